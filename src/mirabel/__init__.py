@@ -1,0 +1,1 @@
+"""Deadline-aware inference and demand-weighted federated learning for vehicle fleets."""

@@ -1,0 +1,18 @@
+"""The entry point of the `mirabel` command."""
+
+import os
+
+
+def main() -> None:
+    # BLAS libraries read these variables on import. A thread pool per process would oversubscribe
+    # the machine and make fork() unsafe.
+    for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"):
+        os.environ.setdefault(variable, "1")
+
+    from mirabel.cli.application import run_application
+
+    run_application()
+
+
+if __name__ == "__main__":
+    main()

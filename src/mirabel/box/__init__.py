@@ -1,0 +1,1 @@
+"""The software on one bus: inference server, synchronisation agent and trainer."""

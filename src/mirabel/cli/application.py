@@ -1,0 +1,35 @@
+"""Command registration and exit statuses.
+
+Command modules import their implementation inside the command function, so that start-up does not
+pay for NumPy, aiohttp or Matplotlib.
+"""
+
+import importlib
+import pkgutil
+import sys
+
+import typer
+
+from mirabel.cli import commands
+from mirabel.common.errors import InputError, OperationError
+
+
+def create_application() -> typer.Typer:
+    """Combine the `application` of every module in `mirabel.cli.commands`."""
+    application = typer.Typer(
+        help="Deadline-aware inference and federated learning for vehicle fleets.",
+        no_args_is_help=True,
+        add_completion=False,
+        pretty_exceptions_enable=False,
+    )
+    for module in pkgutil.iter_modules(commands.__path__, f"{commands.__name__}."):
+        application.add_typer(importlib.import_module(module.name).application)
+    return application
+
+
+def run_application() -> None:
+    try:
+        create_application()(prog_name="mirabel")
+    except (InputError, OperationError, OSError) as error:
+        print(f"mirabel: {error}", file=sys.stderr)
+        sys.exit(2 if isinstance(error, InputError) else 1)

@@ -1,0 +1,1 @@
+"""Fleet provisioning and the launcher that runs many nodes on one machine."""

@@ -1,0 +1,1 @@
+"""Errors, files, logs and process utilities that every other package uses."""

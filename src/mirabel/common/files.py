@@ -1,0 +1,87 @@
+"""Atomic file replacement, content digests and data directory ownership."""
+
+import fcntl
+import os
+import tempfile
+from pathlib import Path
+
+import blake3
+
+from mirabel.common.errors import OperationError
+
+Bytes = bytes | bytearray | memoryview
+
+
+def compute_digest(content: Bytes) -> str:
+    """Return the BLAKE3 digest of `content` in hexadecimal."""
+    return blake3.blake3(content).hexdigest()
+
+
+def sync_directory(directory: Path) -> None:
+    """Make the creations, renames and deletions in `directory` durable."""
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(directory: Path) -> None:
+    """Create `directory` and its missing parents durably."""
+    if not directory.is_dir():
+        create_directory(directory.parent)
+        directory.mkdir(exist_ok=True)
+        sync_directory(directory.parent)
+
+
+def write_atomically(
+    path: Path, content: Bytes, *, durable: bool = True, mode: int = 0o644
+) -> None:
+    """Replace `path` so that readers see either the old or the new content.
+
+    With `durable`, the new content survives a power loss once this function returns. A crash can
+    leave a `.*.tmp` file, which `open_data_directory` removes.
+    """
+    descriptor, name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.", suffix=".tmp")
+    temporary_path = Path(name)
+    try:
+        with os.fdopen(descriptor, "wb") as file:
+            os.fchmod(descriptor, mode)
+            file.write(content)
+            if durable:
+                file.flush()
+                os.fsync(descriptor)
+        temporary_path.replace(path)
+    except BaseException:
+        temporary_path.unlink(missing_ok=True)
+        raise
+    if durable:
+        sync_directory(path.parent)
+
+
+def lock_directory(directory: Path) -> int:
+    """Lock `directory` until every copy of the returned descriptor is closed."""
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        os.close(descriptor)
+        raise OperationError(f"{directory} is in use by another process") from None
+    return descriptor
+
+
+def open_data_directory(directory: Path, format_name: str, format_version: int) -> int:
+    """Create or open a node's data directory, check its format and return its lock descriptor."""
+    create_directory(directory)
+    descriptor = lock_directory(directory)
+    format_path = directory / "FORMAT"
+    expected = f"{format_name} {format_version}"
+    if not format_path.exists():
+        write_atomically(format_path, f"{expected}\n".encode())
+    actual = format_path.read_text(errors="replace").strip()
+    if actual != expected:
+        os.close(descriptor)
+        raise OperationError(f"{format_path}: format is {actual[:80]!r}, expected {expected!r}")
+    for temporary_path in directory.rglob(".*.tmp"):
+        temporary_path.unlink()
+    return descriptor

@@ -1,0 +1,36 @@
+"""Structured logs: one JSON object per line on standard error.
+
+Call `logger.info("event_name", extra={"key": value})`. Values are JSON-encoded, so text from a
+client cannot forge a log line.
+"""
+
+import logging
+from datetime import UTC, datetime
+
+import msgspec
+
+_STANDARD_ATTRIBUTES = frozenset(logging.makeLogRecord({}).__dict__) | {"message", "asctime"}
+
+
+class JsonFormatter(logging.Formatter):
+    def __init__(self, node_id: str) -> None:
+        super().__init__()
+        self._node_id = node_id
+
+    def format(self, record: logging.LogRecord) -> str:
+        entry = {
+            "time": datetime.fromtimestamp(record.created, UTC),
+            "level": record.levelname.lower(),
+            "node": self._node_id,
+            "logger": record.name,
+            "event": record.getMessage(),
+        } | {key: value for key, value in vars(record).items() if key not in _STANDARD_ATTRIBUTES}
+        if record.exc_info:
+            entry["traceback"] = self.formatException(record.exc_info)
+        return msgspec.json.encode(entry, enc_hook=str).decode()
+
+
+def configure_logging(node_id: str, level: str = "info") -> None:
+    handler = logging.StreamHandler()
+    handler.setFormatter(JsonFormatter(node_id))
+    logging.basicConfig(level=level.upper(), handlers=[handler], force=True)

@@ -1,0 +1,56 @@
+"""Child processes that never outlive their parent."""
+
+import ctypes
+import logging
+import os
+import resource
+import signal
+import sys
+from collections.abc import Callable
+
+from mirabel.common.errors import InputError, OperationError
+
+logger = logging.getLogger(__name__)
+
+_PR_SET_PDEATHSIG = 1
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def exit_with_parent(parent_pid: int, signal_number: int = signal.SIGKILL) -> None:
+    """Have the kernel send `signal_number` when the thread that created this process exits."""
+    if _libc.prctl(_PR_SET_PDEATHSIG, int(signal_number), 0, 0, 0) != 0:
+        raise OSError(ctypes.get_errno(), "prctl(PR_SET_PDEATHSIG) failed")
+    if os.getppid() != parent_pid:
+        os._exit(1)
+
+
+def fork_process(target: Callable[[], object]) -> int:
+    """Run `target` in a forked child that is killed when this thread exits, and return its pid.
+
+    Call it from a process with no other threads and no running event loop. The child inherits
+    the signal mask, and has default handlers for SIGINT, SIGTERM and SIGCHLD.
+    """
+    parent_pid = os.getpid()
+    sys.stdout.flush()
+    if pid := os.fork():
+        return pid
+    exit_status = 1
+    try:
+        exit_with_parent(parent_pid)
+        signal.set_wakeup_fd(-1)
+        for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGCHLD):
+            signal.signal(signal_number, signal.SIG_DFL)
+        target()
+        exit_status = 0
+    except (InputError, OperationError) as error:
+        logger.error("process_failed", extra={"error": str(error)})
+    except BaseException:
+        logger.exception("process_failed")
+    finally:
+        os._exit(exit_status)
+
+
+def raise_open_file_limit() -> None:
+    """Raise the soft limit on open file descriptors to the hard limit."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

@@ -1,0 +1,1 @@
+"""A coordinator replica: uploads, rounds, replication, metadata and the dashboard."""

@@ -1,0 +1,34 @@
+"""The interface of the linearizable store for small metadata."""
+
+from dataclasses import dataclass
+from typing import Protocol
+
+
+class MetadataUnavailableError(Exception):
+    """The store did not answer in time. A write may still take effect, so read it back."""
+
+
+@dataclass(frozen=True, slots=True)
+class Entry:
+    value: bytes
+    revision: int  # increases with every write to the key
+
+
+class MetadataStore(Protocol):
+    """Every method is linearizable, and raises `MetadataUnavailableError` on a timeout."""
+
+    async def read_key(self, key: str) -> Entry | None: ...
+
+    async def read_prefix(self, prefix: str) -> dict[str, Entry]: ...
+
+    async def compare_and_swap(self, key: str, expected_revision: int, value: bytes) -> int | None:
+        """Write `value` if the key has `expected_revision`, which is 0 for an absent key.
+
+        Return the new revision, or `None` if the comparison failed.
+        """
+
+    async def elect_leader(self, candidate_id: str) -> str | None:
+        """Take or renew leadership if possible and return the leader's id. Call it repeatedly.
+
+        The result is a hint for liveness. Safety must rest on `compare_and_swap`.
+        """

@@ -1,0 +1,1 @@
+"""Scenarios, load generation, fault injection, promise checks, simulation and reports."""

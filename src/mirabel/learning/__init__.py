@@ -1,0 +1,1 @@
+"""Models, local training, aggregation, update encoding and validation. No I/O and no clock."""

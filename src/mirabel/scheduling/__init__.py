@@ -1,0 +1,1 @@
+"""Admission, batching, metering and task weights. No I/O and no clock."""

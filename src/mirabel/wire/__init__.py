@@ -1,0 +1,1 @@
+"""Messages and settings that boxes, coordinators and operators share."""

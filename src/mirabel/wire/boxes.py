@@ -1,0 +1,75 @@
+"""The protocol between a box and any coordinator replica.
+
+Every request carries `Authorization: Bearer <credential>`. Bodies are JSON unless stated.
+
+    POST /v1/reports                     Report -> Directive, both MessagePack
+    GET  /v1/model                       ModelPointer, from a linearizable read
+    GET  /v1/models/{digest}             safetensors bytes; supports Range
+    GET  /v1/deltas/{digest}             bytes that rebuild model `digest` from its base; Range
+    PUT  /v1/rounds/{round}/updates/{box_id}    update bytes -> Receipt
+    GET  /v1/rounds/{round}/updates/{box_id}    UploadStatus
+
+A PUT carries `DIGEST_HEADER` and `BASE_VERSION_HEADER`. To resume a cut transfer, read
+`UploadStatus.received_bytes` from the same replica and send the rest with `OFFSET_HEADER`.
+Failures carry an `ErrorReply`. After a 4xx status the same request will never succeed, except 416
+(wrong offset); after a 5xx status or a timeout, retry the same bytes on any replica.
+"""
+
+from typing import Literal
+
+from mirabel.common.structs import Digest, Identifier, Message, NonNegativeFloat, NonNegativeInt
+from mirabel.scheduling.demand import DemandReport, TaskGuidance
+
+DIGEST_HEADER = "Mirabel-Digest"
+BASE_VERSION_HEADER = "Mirabel-Base-Version"
+OFFSET_HEADER = "Mirabel-Offset"
+
+
+class ModelPointer(Message, frozen=True):
+    version: int
+    digest: Digest
+    # Set if /v1/deltas/{digest} rebuilds this model from the model with this digest.
+    delta_base_digest: Digest | None = None
+
+
+class Report(Message, frozen=True, array_like=True):
+    box_id: Identifier
+    demand: DemandReport
+    serving_version: NonNegativeInt  # 0 until the box serves
+    serving_s: NonNegativeFloat  # device time since boot
+    training_s: NonNegativeFloat
+    # The last round for which the box decided whether to upload, and a code for the result, such
+    # as "uploaded", "no_labels", "nothing_new", "byte_budget" or "link_too_slow".
+    upload_round: NonNegativeInt = 0
+    upload_result: Identifier | None = None
+
+
+class Directive(Message, frozen=True, array_like=True):
+    """A replica's view of the open round. It may be stale, and never lowers a box's version."""
+
+    round: int
+    remaining_s: float  # negative while the round is closing
+    upload_lead_s: float  # pacing: this box's upload should end this long before the round does
+    frozen: bool
+    model: ModelPointer  # the open round's base
+    guidance: TaskGuidance
+
+
+class Receipt(Message, frozen=True):
+    """A majority has fsynced the update, and the round's manifest will list this box once."""
+
+    round: int
+    box_id: Identifier
+    digest: Digest
+
+
+class UploadStatus(Message, frozen=True):
+    state: Literal["unknown", "partial", "stored", "counted", "rejected", "absent"]
+    digest: Digest | None = None
+    received_bytes: int = 0
+    reason: str | None = None
+
+
+class ErrorReply(Message, frozen=True):
+    code: str  # such as "round_closed", "wrong_base_version", "invalid_update", "unavailable"
+    error: str

@@ -1,0 +1,47 @@
+"""The operator's protocol. Any replica serves it, given the operator's credential.
+
+GET  /v1/status                      ReplicaStatus; answers in every state
+GET  /v1/manifests?after=ROUND       list[Manifest]
+GET  /v1/versions/{version}          ModelPointer; the bytes are at /v1/models/{digest}
+GET  /v1/boxes/{box_id}?round=ROUND  BoxExplanation
+POST /v1/admin/freeze                FleetState; no round closes until the fleet is resumed
+POST /v1/admin/resume                FleetState; the open round gets a full period
+POST /v1/admin/rollback/{version}    FleetState
+POST /v1/admin/enroll/{box_id}       Enrollment; replaces any earlier credential
+POST /v1/admin/revoke/{box_id}       204
+"""
+
+from mirabel.common.structs import Message
+from mirabel.wire.boxes import ModelPointer
+
+
+class FleetState(Message, frozen=True):
+    round: int  # the open round
+    remaining_s: float
+    frozen: bool
+    model: ModelPointer
+
+
+class ReplicaStatus(Message, frozen=True, kw_only=True):
+    id: str
+    ready: bool
+    waiting_reason: str | None = None  # why the replica is not ready
+    leader_id: str | None = None
+    fleet: FleetState | None = None
+    task_weights: dict[str, float] | None = None
+    stored_models: tuple[str, ...] = ()  # digests of the models that are durable on this replica
+    box_counts_by_version: dict[int, int] | None = None
+
+
+class BoxExplanation(Message, frozen=True, kw_only=True):
+    box_id: str
+    round: int
+    counted: bool
+    explanation: str
+    serving_version: int | None = None
+    last_report_age_s: float | None = None
+
+
+class Enrollment(Message, frozen=True):
+    box_id: str
+    credential: str
