@@ -1,0 +1,202 @@
+"""The drift-plus-penalty controller that splits the fleet's leftover compute among tasks.
+
+Each task has a virtual queue Q. Its share of the fleet's pressure, a, fills the queue, and the
+share granted, p, drains it:
+
+    a = normalise(importance * (offered rate + backlog / deadline) * error rate)
+    p = argmin V * KL(p || uniform) - Q . p = softmax(Q / V)
+    dQ/dt = a - p
+
+Reports only determine a, so their staleness is outside the feedback loop. docs/controller.md has
+the derivation.
+"""
+
+import math
+from collections import OrderedDict
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Annotated
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from mirabel.common.structs import NonNegativeFloat, PositiveFloat, Settings
+from mirabel.scheduling.demand import DemandReport, TaskGuidance
+
+Vector = NDArray[np.float64]
+
+# Q / V spans at most this range, which bounds the time that a starved task needs to recover.
+_LOGIT_RANGE = 6.0
+# The queues have converged after this many integration steps, so a longer gap needs no more.
+_STEP_COUNT_MAX = 2000
+
+
+class ControllerSettings(Settings, frozen=True):
+    penalty_weight_s: PositiveFloat = 1.0  # V: larger is smoother and slower
+    # The part of the split that is divided equally, whatever the pressure.
+    floor_share: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.3
+    backlog_weight: NonNegativeFloat = 1.0  # 0 makes demand the offered rate alone
+    demand_window_s: PositiveFloat = 3.0
+    error_window_s: PositiveFloat = 15.0
+    # A task's error window grows until it holds this many labels, which steadies small fleets.
+    label_count_min: NonNegativeFloat = 300.0
+    expiry_s: PositiveFloat = 90.0  # a box that is silent for this long has no demand
+    warmup_s: NonNegativeFloat = 5.0  # the initial weights hold this long after the first rate
+    box_rate_max_per_s: PositiveFloat = 50_000.0  # clips what one box can claim for one task
+
+
+@dataclass(slots=True)
+class _BoxState:
+    report: DemandReport
+    received_s: float
+    rates: list[float]  # rates and backlog are held until the box reports again or expires
+    backlog: list[float]
+
+
+class DemandEstimator:
+    """Fleet-wide demand and error rate per task, from late, repeated or reordered reports."""
+
+    def __init__(self, task_count: int, settings: ControllerSettings) -> None:
+        self._settings = settings
+        self._task_count = task_count
+        self._boxes: OrderedDict[str, _BoxState] = OrderedDict()  # least recently heard first
+        # Lists are several times faster than arrays at this size, and reports are the hot path.
+        self._rate_sums = [0.0] * task_count
+        self._backlog_sums = [0.0] * task_count
+        self._labelled = [0.0] * task_count
+        self._wrong = [0.0] * task_count
+        self.rate_per_s: Vector = np.zeros(task_count)
+        self.backlog: Vector = np.zeros(task_count)
+
+    @property
+    def has_demand(self) -> bool:
+        return bool(self._boxes) and sum(self._rate_sums) > 1e-6
+
+    @property
+    def error_rates(self) -> Vector:
+        """The posterior mean under a uniform prior."""
+        return (np.array(self._wrong) + 1) / (np.array(self._labelled) + 2)
+
+    def observe_report(self, box_id: str, report: DemandReport, now_s: float) -> None:
+        counters = (report.offered, report.refused, report.labelled, report.wrong, report.backlog)
+        if any(len(counter) != self._task_count for counter in counters):
+            raise ValueError(f"every counter of a report must have {self._task_count} values")
+        box = self._boxes.get(box_id)
+        if box is None:
+            zeros = [0.0] * self._task_count
+            self._boxes[box_id] = _BoxState(report, now_s, zeros, zeros.copy())
+            return
+        # The first report of a boot is only a baseline: its counters cover an unknown period.
+        if report.boot_id == box.report.boot_id:
+            if report.sequence <= box.report.sequence or report.uptime_s <= box.report.uptime_s:
+                return
+            self._add_increments(box, report)
+        box.report, box.received_s = report, now_s
+        self._boxes.move_to_end(box_id)
+
+    def advance(self, now_s: float, elapsed_s: float) -> None:
+        self._remove_expired_boxes(now_s)
+        gain = -math.expm1(-elapsed_s / self._settings.demand_window_s)
+        self.rate_per_s += gain * (np.maximum(self._rate_sums, 0) - self.rate_per_s)
+        self.backlog += gain * (np.maximum(self._backlog_sums, 0) - self.backlog)
+        decay = math.exp(-elapsed_s / self._settings.error_window_s)
+        for task, labelled in enumerate(self._labelled):
+            if labelled > self._settings.label_count_min:
+                retained = max(decay, self._settings.label_count_min / labelled)
+                self._labelled[task] *= retained
+                self._wrong[task] *= retained
+
+    def _add_increments(self, box: _BoxState, report: DemandReport) -> None:
+        previous = box.report
+        interval_s = report.uptime_s - previous.uptime_s
+        rate_max = self._settings.box_rate_max_per_s
+        count_max = rate_max * min(interval_s, self._settings.expiry_s)
+        for task in range(self._task_count):
+            offered = max(report.offered[task] - previous.offered[task], 0)
+            rate = min(offered / interval_s, rate_max)
+            self._set_demand(box, task, rate, min(report.backlog[task], rate_max))
+            labelled = min(max(report.labelled[task] - previous.labelled[task], 0), count_max)
+            self._labelled[task] += labelled
+            self._wrong[task] += min(max(report.wrong[task] - previous.wrong[task], 0), labelled)
+
+    def _set_demand(self, box: _BoxState, task: int, rate: float, backlog: float) -> None:
+        self._rate_sums[task] += rate - box.rates[task]
+        self._backlog_sums[task] += backlog - box.backlog[task]
+        box.rates[task], box.backlog[task] = rate, backlog
+
+    def _remove_expired_boxes(self, now_s: float) -> None:
+        while self._boxes:
+            box_id, box = next(iter(self._boxes.items()))
+            if now_s - box.received_s < self._settings.expiry_s:
+                return
+            for task in range(self._task_count):
+                self._set_demand(box, task, 0.0, 0.0)
+            del self._boxes[box_id]
+
+
+class TaskWeightController:
+    """Call `observe_report` for every report and `advance` about once a second.
+
+    Both take amortised time that is independent of the fleet's size. The state is soft: a new
+    leader passes the last recorded weights as `initial_weights`.
+    """
+
+    def __init__(
+        self,
+        importances: Sequence[float],
+        settings: ControllerSettings,
+        initial_weights: Sequence[float] | None = None,
+        deadline_s: float = 0.15,
+    ) -> None:
+        self._importances = np.array(importances, np.float64)
+        self._settings = settings
+        self._deadline_s = deadline_s
+        self._estimator = DemandEstimator(len(importances), settings)
+        self._floor = settings.floor_share / len(importances)
+        self._logits: Vector = np.zeros(len(importances))  # Q / V
+        if initial_weights is not None:
+            if len(initial_weights) != len(importances):
+                raise ValueError(f"initial_weights must have {len(importances)} values")
+            self._set_logits(np.log(np.maximum(np.array(initial_weights) - self._floor, 1e-12)))
+        self._now_s: float | None = None
+        self._observed_s = 0.0  # for how long there has been demand
+
+    def observe_report(self, box_id: str, report: DemandReport, now_s: float) -> None:
+        """Raise `ValueError` if `report` has the wrong number of tasks."""
+        self._estimator.observe_report(box_id, report, now_s)
+
+    def advance(self, now_s: float) -> TaskGuidance:
+        """Integrate the queues up to `now_s`. Without demand, the weights stay as they are."""
+        elapsed_s = 0.0 if self._now_s is None else max(now_s - self._now_s, 0.0)
+        self._now_s = now_s
+        self._estimator.advance(now_s, elapsed_s)
+        if self._estimator.has_demand:
+            self._observed_s += elapsed_s
+            if self._observed_s > self._settings.warmup_s:
+                self._integrate_queues(elapsed_s)
+        weights = self._floor + (1 - self._settings.floor_share) * self._compute_shares()
+        return TaskGuidance(tuple(weights.tolist()), tuple(self._estimator.rate_per_s.tolist()))
+
+    def _integrate_queues(self, elapsed_s: float) -> None:
+        backlog_per_s = self._settings.backlog_weight * self._estimator.backlog / self._deadline_s
+        demand = self._estimator.rate_per_s + backlog_per_s
+        pressure = self._importances * demand * self._estimator.error_rates
+        if pressure.sum() <= 0:
+            return
+        arrivals = pressure / pressure.sum()
+        # The softmax's Jacobian has eigenvalues of at most 1/2, so steps of at most V cannot
+        # overshoot, however irregularly `advance` is called.
+        duration = min(elapsed_s / self._settings.penalty_weight_s, _STEP_COUNT_MAX)
+        step_count = math.ceil(duration)
+        for _ in range(step_count):
+            drift = arrivals - self._compute_shares()
+            self._set_logits(self._logits + duration / step_count * drift)
+
+    def _set_logits(self, logits: Vector) -> None:
+        self._logits = np.maximum(logits - logits.max(), -_LOGIT_RANGE)
+
+    def _compute_shares(self) -> Vector:
+        exponentials = np.exp(self._logits)
+        shares: Vector = exponentials / exponentials.sum()
+        return shares
