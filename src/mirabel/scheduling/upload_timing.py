@@ -1,0 +1,51 @@
+"""When a box stops training and starts its upload.
+
+A lead is a duration before the round's end. Every margin is a fraction of the round period within
+fixed bounds, so the same rules hold for rounds of 4 s and of 120 s.
+"""
+
+from collections import deque
+from typing import NamedTuple
+
+UNMEASURED_UPLINK_BYTES_PER_S = 125_000
+# Covers a link that is slower than it was in the last rounds, and one resumed transfer.
+TRANSFER_SAFETY_FACTOR = 1.5
+MEASUREMENT_COUNT = 3
+
+
+class UploadSchedule(NamedTuple):
+    stop_lead_s: float  # the trainer stops and encodes its update
+    start_lead_s: float  # the agent sends the newest update that it has
+
+
+def scale_to_period(round_period_s: float, fraction: float, low_s: float, high_s: float) -> float:
+    """Return `fraction` of `round_period_s`, clamped to the range from `low_s` to `high_s`."""
+    return min(max(fraction * round_period_s, low_s), high_s)
+
+
+class UploadPlanner:
+    """Fits the upload's start to the slowest of the box's last uploads."""
+
+    def __init__(self, round_period_s: float) -> None:
+        self._round_period_s = round_period_s
+        self._uploads: deque[tuple[int, float]] = deque(maxlen=MEASUREMENT_COUNT)
+
+    def record_upload(self, byte_count: int, duration_s: float, *, completed: bool) -> None:
+        """Record the time from the first attempt to the receipt, or to the round's close."""
+        # The duration of an incomplete upload is only a lower bound.
+        self._uploads.append((max(byte_count, 1), duration_s if completed else 2 * duration_s))
+
+    def estimate_transfer_s(self, byte_count: int) -> float:
+        if not self._uploads:
+            return min(byte_count / UNMEASURED_UPLINK_BYTES_PER_S, 0.1 * self._round_period_s)
+        return max(duration_s * byte_count / size for size, duration_s in self._uploads)
+
+    def plan_upload(self, pacing_lead_s: float, byte_count: int) -> UploadSchedule:
+        """Schedule `byte_count` bytes to arrive `pacing_lead_s` before the round ends."""
+        period_s = self._round_period_s
+        failover_s = scale_to_period(period_s, 0.02, 0.3, 5.0)
+        encoding_s = scale_to_period(period_s, 0.01, 0.3, 2.0)
+        transfer_s = TRANSFER_SAFETY_FACTOR * self.estimate_transfer_s(byte_count)
+        # At least a third of the round remains for the download and for training.
+        start_lead_s = min(max(pacing_lead_s, failover_s) + transfer_s, 2 / 3 * period_s)
+        return UploadSchedule(start_lead_s + encoding_s, start_lead_s)
