@@ -1,0 +1,53 @@
+"""The interface that a user's model implements. The framework owns the task heads."""
+
+from collections.abc import Callable, Mapping
+from typing import Any, NamedTuple, Protocol, runtime_checkable
+
+import numpy as np
+from numpy.typing import NDArray
+
+Array = NDArray[Any]
+FloatArray = NDArray[np.float32]
+
+# Named tensors. The arrays may be read-only views of a mapped file.
+Weights = Mapping[str, Array]
+
+
+class FactoredGradient(NamedTuple):
+    """The gradient `inputs.T @ output_gradients` of a dense layer's `[inputs, outputs]` matrix.
+
+    The optimiser can precondition a gradient only in this form.
+    """
+
+    inputs: FloatArray
+    output_gradients: FloatArray
+
+
+Gradients = dict[str, FloatArray | FactoredGradient]
+
+
+class ForwardPass(NamedTuple):
+    features: FloatArray
+    # Maps the gradient of the loss with respect to `features` to each parameter's gradient.
+    backward: Callable[[FloatArray], Gradients]
+
+
+@runtime_checkable
+class Backbone(Protocol):
+    """A stateless function from a batch of inputs to float32 features `[rows, feature_count]`.
+
+    Tensors named in `buffer_names`, such as batch-norm statistics, may have any datatype. They
+    change only while version 1 is trained. Every other tensor is a float32 parameter.
+    """
+
+    feature_count: int
+    buffer_names: frozenset[str]
+
+    def initialize_weights(self, seed: int) -> Weights:
+        """Return every parameter and buffer. Equal seeds must give equal values."""
+
+    def compute_features(self, weights: Weights, inputs: Array) -> FloatArray:
+        """Run inference. A row's features must not depend on the other rows."""
+
+    def run_forward(self, weights: Weights, inputs: Array, update_buffers: bool) -> ForwardPass:
+        """Run a training pass. Modify the buffers in place if `update_buffers`, else never."""

@@ -1,0 +1,93 @@
+"""The reference backbone: a three-layer perceptron, 2 MB of float32 for a 28x28 input."""
+
+import itertools
+import math
+
+import numpy as np
+
+from mirabel.learning.backbone import (
+    Array,
+    FactoredGradient,
+    FloatArray,
+    ForwardPass,
+    Gradients,
+    Weights,
+)
+from mirabel.learning.spec import ModelSpec
+
+LAYER_WIDTHS = (384, 384, 128)
+
+# A matrix product packs the whole weight matrix first, which costs as much as three
+# vector-matrix products.
+_VECTOR_PRODUCT_ROWS_MAX = 3
+
+_PIXEL_CENTER = np.float32(128)
+_PIXEL_SCALE = np.float32(1 / 128)
+_ZERO = np.float32(0)
+
+
+class Perceptron:
+    """Dense layers with ReLU over the flattened input. UINT8 inputs are scaled to [-1, 1)."""
+
+    buffer_names: frozenset[str] = frozenset()
+
+    def __init__(self, spec: ModelSpec, layer_widths: tuple[int, ...]) -> None:
+        self.feature_count = layer_widths[-1]
+        self._input_count = math.prod(spec.input_shape)
+        self._has_pixel_inputs = spec.input_datatype == "UINT8"
+        self._shapes = list(itertools.pairwise((self._input_count, *layer_widths)))
+        self._names = [
+            (f"layers.{index}.weight", f"layers.{index}.bias") for index in range(len(layer_widths))
+        ]
+
+    def initialize_weights(self, seed: int) -> Weights:
+        generator = np.random.default_rng(seed)
+        weights: dict[str, Array] = {}
+        for (weight_name, bias_name), shape in zip(self._names, self._shapes, strict=True):
+            deviation = math.sqrt(2 / shape[0])
+            weights[weight_name] = deviation * generator.standard_normal(shape, np.float32)
+            weights[bias_name] = np.zeros(shape[1], np.float32)
+        return weights
+
+    def compute_features(self, weights: Weights, inputs: Array) -> FloatArray:
+        return self._compute_activations(weights, inputs)[-1]
+
+    def run_forward(self, weights: Weights, inputs: Array, update_buffers: bool) -> ForwardPass:
+        activations = self._compute_activations(weights, inputs)
+
+        def run_backward(gradient: FloatArray) -> Gradients:
+            gradients: Gradients = {}
+            for index, (weight_name, bias_name) in reversed(list(enumerate(self._names))):
+                gradient = gradient * (activations[index + 1] > 0)
+                gradients[weight_name] = FactoredGradient(activations[index], gradient)
+                gradients[bias_name] = gradient.sum(axis=0)
+                if index > 0:
+                    gradient = gradient @ weights[weight_name].T
+            return gradients
+
+        return ForwardPass(activations[-1], run_backward)
+
+    def _compute_activations(self, weights: Weights, inputs: Array) -> list[FloatArray]:
+        """Return the input of each layer, followed by the features."""
+        values = inputs.reshape(-1, self._input_count).astype(np.float32)
+        if self._has_pixel_inputs:
+            values -= _PIXEL_CENTER
+            values *= _PIXEL_SCALE
+        row_by_row = 1 < len(values) <= _VECTOR_PRODUCT_ROWS_MAX
+        activations = [values]
+        for weight_name, bias_name in self._names:
+            matrix = weights[weight_name]
+            values = (values[:, None] @ matrix)[:, 0] if row_by_row else values.dot(matrix)
+            values += weights[bias_name]
+            np.maximum(values, _ZERO, out=values)
+            activations.append(values)
+        return activations
+
+
+def create_backbone(spec: ModelSpec) -> Perceptron:
+    return Perceptron(spec, LAYER_WIDTHS)
+
+
+def create_small_backbone(spec: ModelSpec) -> Perceptron:
+    """Return a 100 kB backbone, for trials in which model size does not matter."""
+    return Perceptron(spec, (32, 32))
