@@ -1,0 +1,1 @@
+"""Fleet telemetry, Prometheus metrics and the dashboard. Nothing here affects a decision."""

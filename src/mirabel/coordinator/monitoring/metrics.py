@@ -1,0 +1,147 @@
+"""A replica's Prometheus metrics. No label value comes from a box, so the series are bounded."""
+
+from collections.abc import Iterable, Iterator
+
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from mirabel.coordinator.monitoring.monitor import FleetMonitor
+
+VERSION_LAG_LABELS = ("0", "1", "2", "3+", "not_serving")
+
+
+def count_boxes_by_lag(counts_by_version: dict[int, int], version: int) -> dict[str, int]:
+    """Group boxes by how many versions they are behind `version`."""
+    counts = dict.fromkeys(VERSION_LAG_LABELS, 0)
+    for serving_version, count in counts_by_version.items():
+        counts[VERSION_LAG_LABELS[get_lag_index(serving_version, version)]] += count
+    return counts
+
+
+def get_lag_index(serving_version: int, version: int) -> int:
+    """Return a box's index in `VERSION_LAG_LABELS`."""
+    return min(max(version - serving_version, 0), 3) if serving_version else 4
+
+
+def _create_gauge(name: str, documentation: str, value: float) -> Metric:
+    return GaugeMetricFamily(f"mirabel_{name}", documentation, value)
+
+
+def _create_family(
+    name: str, documentation: str, label: str, values: Iterable[tuple[str, float]]
+) -> Metric:
+    """Create a counter if `name` ends in `_total`, and a gauge otherwise."""
+    family_type = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+    family = family_type(f"mirabel_{name}", documentation, labels=[label])
+    for label_value, value in values:
+        family.add_metric([label_value], value)
+    return family
+
+
+class FleetCollector(Collector):
+    def __init__(self, monitor: FleetMonitor) -> None:
+        self._monitor = monitor
+
+    def collect(self) -> Iterator[Metric]:
+        yield from self._collect_replica()
+        yield from self._collect_rounds()
+        yield from self._collect_fleet()
+
+    def _collect_replica(self) -> Iterator[Metric]:
+        monitor, status = self._monitor, self._monitor.get_status()
+        yield _create_gauge(
+            "coordinator_ready",
+            "1 if this replica takes part in receipts and commits.",
+            status is not None and status.ready,
+        )
+        yield _create_gauge(
+            "coordinator_leader",
+            "1 if this replica is the leader.",
+            status is not None and status.leader_id == monitor.replica_id,
+        )
+        yield _create_family(
+            "coordinator_peer_ready",
+            "1 if this replica sees the peer as ready.",
+            "peer",
+            ((name, peer is not None and peer.ready) for name, peer in monitor.replicas.items()),
+        )
+        yield _create_family(
+            "coordinator_uploads_total",
+            "Upload requests that this replica took from boxes.",
+            "result",
+            ({"stored": 0} | monitor.upload_counts).items(),
+        )
+        yield CounterMetricFamily(
+            "mirabel_coordinator_upload_bytes_total",
+            "Update bytes that this replica took from boxes.",
+            monitor.upload_bytes,
+        )
+
+    def _collect_rounds(self) -> Iterator[Metric]:
+        monitor, status = self._monitor, self._monitor.get_status()
+        yield _create_family(
+            "rounds_total",
+            "Decided rounds that this replica has seen since it started.",
+            "status",
+            ((name, monitor.round_counts[name]) for name in ("committed", "skipped")),
+        )
+        if status is not None and (state := status.fleet) is not None:
+            yield _create_gauge("round", "The open round.", state.round)
+            yield _create_gauge(
+                "round_remaining_seconds",
+                "Time until the open round ends; negative while it closes.",
+                state.remaining_s,
+            )
+            yield _create_gauge("frozen", "1 if an operator has frozen rounds.", state.frozen)
+            yield _create_gauge("model_version", "The committed version.", state.model.version)
+            yield _create_family(
+                "fleet_version_lag_boxes",
+                "Reporting boxes, by the number of versions that they are behind.",
+                "lag",
+                count_boxes_by_lag(monitor.count_boxes_by_version(), state.model.version).items(),
+            )
+        if monitor.rounds:
+            last = monitor.rounds[-1]
+            yield _create_family(
+                "last_round_updates",
+                "Updates in the last decided round.",
+                "result",
+                (("counted", last.update_count), ("rejected", last.rejected_count)),
+            )
+            yield _create_gauge(
+                "last_round_commit_delay_seconds",
+                "Time from the last decided round's end to its commit.",
+                last.commit_delay_s,
+            )
+
+    def _collect_fleet(self) -> Iterator[Metric]:
+        monitor, status = self._monitor, self._monitor.get_status()
+        reporting_count = len(monitor.telemetry.list_reporting_boxes(monitor.clock()))
+        silent_count = len(monitor.telemetry.boxes) - reporting_count
+        yield _create_family(
+            "fleet_boxes",
+            "Boxes that this replica has heard from.",
+            "state",
+            (("reporting", reporting_count), ("silent", silent_count)),
+        )
+        totals = monitor.telemetry.get_totals()
+        for name, documentation, values in (
+            ("offered", "Rows offered to boxes.", totals.offered),
+            ("refused", "Rows refused at admission.", totals.refused),
+            ("labelled", "Answers whose true label came back.", totals.labelled),
+            ("wrong", "Labelled answers that were wrong.", totals.wrong),
+        ):
+            by_task = zip(monitor.fleet.model.task_names, values.tolist(), strict=True)
+            yield _create_family(f"fleet_{name}_total", documentation, "task", by_task)
+        yield _create_family(
+            "fleet_device_seconds_total",
+            "Device time, summed over boxes.",
+            "activity",
+            (("serving", totals.serving_s), ("training", totals.training_s)),
+        )
+        yield _create_family(
+            "task_weight",
+            "The task's share of leftover compute.",
+            "task",
+            ((status and status.task_weights) or {}).items(),
+        )
