@@ -10,11 +10,6 @@ class BoxHooks:
     changes is private to the calling process. No method may block.
     """
 
-    # Called in the supervisor.
-
-    def on_processes_changed(self, server_pid: int, agent_pid: int, trainer_pid: int) -> None:
-        """Observe the child processes, at boot and after each restart of one of them."""
-
     # Called in the server. The agent also reads the wall clock.
 
     def get_budget_factor(self) -> float:

@@ -1,0 +1,356 @@
+"""The client of the box protocol: failover between replicas, and transfers that resume."""
+
+import asyncio
+import contextlib
+import logging
+import random
+import socket
+import ssl
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from http import HTTPStatus
+from typing import Any, NamedTuple, TypeVar
+
+import aiohttp
+import msgspec
+
+from mirabel.common.files import Bytes
+from mirabel.wire.boxes import (
+    BASE_VERSION_HEADER,
+    DIGEST_HEADER,
+    OFFSET_HEADER,
+    Directive,
+    ErrorReply,
+    ModelPointer,
+    Receipt,
+    Report,
+    UploadStatus,
+)
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+REPLY_BYTES_MAX = 1 << 16
+CHUNK_BYTES = 1 << 18
+# A TLS handshake costs as many bytes as three reports, so an idle connection stays open.
+KEEPALIVE_S = 240.0
+# After a failover, a client returns to its first replica this much later, to rebalance the load.
+REBALANCE_INTERVAL_S = 300.0
+TIMEOUT_FACTOR_MAX = 8
+
+
+class UnavailableError(Exception):
+    """No replica answered, or the outcome is unknown. The same request may succeed later."""
+
+
+class RefusedError(Exception):
+    """A replica answered with a 4xx status."""
+
+    def __init__(self, status: int, reply: ErrorReply) -> None:
+        super().__init__(f"HTTP {status} {reply.code}: {reply.error}")
+        self.status = status
+        self.code = reply.code
+
+
+class Upload(NamedTuple):
+    round: int
+    box_id: str
+    base_version: int
+    digest: str
+    payload: Bytes
+
+
+def create_session(
+    ssl_context: ssl.SSLContext | None = None,
+    socket_factory: Callable[[Any], socket.socket] | None = None,
+) -> aiohttp.ClientSession:
+    """Create a session that sends no optional header. Several clients may share it."""
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(
+            ssl=ssl_context or True,
+            limit=0,
+            keepalive_timeout=KEEPALIVE_S,
+            socket_factory=socket_factory,
+        ),
+        cookie_jar=aiohttp.DummyCookieJar(),
+        skip_auto_headers=("Accept", "Accept-Encoding", "Content-Type", "User-Agent"),
+        auto_decompress=False,
+    )
+
+
+def generate_backoffs(first_s: float, last_s: float) -> Iterator[float]:
+    """Yield delays that double from `first_s` to `last_s`, each with 50% jitter."""
+    while True:
+        yield first_s * random.uniform(0.5, 1.5)
+        first_s = min(2 * first_s, last_s)
+
+
+class CoordinatorClient:
+    """Stays with one replica until it fails, and then tries the others in the order of `urls`.
+
+    `timeout_s` bounds a small request and each pause within a download. It doubles whenever every
+    replica has failed, because the cause may then be the client's own slow link.
+    """
+
+    def __init__(
+        self,
+        session: aiohttp.ClientSession,
+        urls: Sequence[str],
+        credential: str,
+        timeout_s: float = 2.0,
+    ) -> None:
+        self.urls = tuple(url.rstrip("/") for url in urls)
+        self.credential = credential
+        self._session = session
+        self._base_timeout_s = timeout_s
+        self._replica_index = 0
+        self._failure_count = 0
+        self._failover_time_s = 0.0
+
+    @property
+    def current_url(self) -> str:
+        return self.urls[self._replica_index]
+
+    @property
+    def _timeout_s(self) -> float:
+        doubling_count = min(self._failure_count // len(self.urls), TIMEOUT_FACTOR_MAX)
+        return self._base_timeout_s * min(1 << doubling_count, TIMEOUT_FACTOR_MAX)
+
+    def leave_replica(self, url: str) -> None:
+        """Move to the next replica, unless a concurrent request has already left `url`."""
+        if url == self.current_url:
+            self._replica_index = (self._replica_index + 1) % len(self.urls)
+            self._failover_time_s = time.monotonic()
+
+    async def send_report(self, report: Report) -> Directive:
+        if time.monotonic() > self._failover_time_s + REBALANCE_INTERVAL_S:
+            self._replica_index = 0
+        body = msgspec.msgpack.encode(report)
+
+        async def post_report(url: str) -> Directive:
+            async with self._request("POST", f"{url}/v1/reports", data=body) as response:
+                return msgspec.msgpack.decode(await _read_reply(response), type=Directive)
+
+        return await self._try_replicas(post_report)
+
+    async def read_current_model(self) -> ModelPointer:
+        """Return the newest committed version. The read is linearizable."""
+        return await self._try_replicas(lambda url: self._get(f"{url}/v1/model", ModelPointer))
+
+    async def read_version(self, version: int) -> ModelPointer:
+        path = f"/v1/versions/{version}"
+        return await self._try_replicas(lambda url: self._get(url + path, ModelPointer))
+
+    async def read_upload_status(self, upload: Upload) -> UploadStatus:
+        path = _get_upload_path(upload)
+        return await self._try_replicas(lambda url: self._get(url + path, UploadStatus))
+
+    async def download_file(self, path: str, content: bytearray, bytes_max: int) -> None:
+        """Append the rest of the immutable file at `path` to `content`, from any replica.
+
+        After an `UnavailableError`, `content` is a prefix of the file, and a later call resumes.
+        The caller verifies the digest.
+        """
+
+        async def download_rest(url: str) -> None:
+            while True:
+                size_before = len(content)
+                try:
+                    return await self._append_download(url + path, content, bytes_max)
+                except UnavailableError:
+                    if len(content) <= size_before:
+                        raise
+
+        await self._try_replicas(download_rest)
+
+    async def upload_update(self, upload: Upload, expected_s: float = 0.0) -> Receipt:
+        """Retry `upload` until it gets a receipt or a `RefusedError`. The caller sets a timeout.
+
+        Once the transfer has taken longer than `expected_s`, the replica's health is probed.
+        """
+        url, offset = self.current_url, 0
+        backoffs = generate_backoffs(0.02, 0.5)
+        while True:
+            try:
+                return await self._put_while_healthy(url, upload, offset, expected_s)
+            except RefusedError as error:
+                if error.status != HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE or offset == 0:
+                    raise
+                offset = 0
+            except UnavailableError as error:
+                logger.debug("upload_attempt_failed", extra={"url": url, "error": str(error)})
+                await asyncio.sleep(next(backoffs))
+                # Only a cut connection is worth resuming: a timeout or a 5xx blames the replica.
+                is_cut = isinstance(error.__cause__, aiohttp.ClientError)
+                received_bytes = await self._read_received_bytes(url, upload) if is_cut else 0
+                if received_bytes > offset:
+                    offset = received_bytes
+                else:
+                    self._record_failure(url)
+                    url, offset = self.current_url, 0
+
+    async def put_update(self, url: str, upload: Upload, offset: int = 0) -> Receipt:
+        """Make one attempt on the replica at `url`. The caller sets a timeout."""
+        headers = {
+            DIGEST_HEADER: upload.digest,
+            BASE_VERSION_HEADER: str(upload.base_version),
+            "Content-Length": str(len(upload.payload) - offset),
+        }
+        if offset:
+            headers[OFFSET_HEADER] = str(offset)
+        async with self._request(
+            "PUT",
+            url + _get_upload_path(upload),
+            headers,
+            timeout=aiohttp.ClientTimeout(connect=self._timeout_s),
+            data=_split_chunks(memoryview(upload.payload)[offset:]),
+            middlewares=(_prevent_automatic_retry,),
+        ) as response:
+            receipt = msgspec.json.decode(await _read_reply(response), type=Receipt)
+        if receipt != Receipt(upload.round, upload.box_id, upload.digest):
+            raise UnavailableError(f"{url} sent a receipt for another update: {receipt}")
+        self._failure_count = 0
+        return receipt
+
+    async def _put_while_healthy(
+        self, url: str, upload: Upload, offset: int, expected_s: float
+    ) -> Receipt:
+        # Socket buffers hide an upload's progress, so no timeout on the PUT itself can tell a
+        # slow link from a hung replica. A request on a second connection can.
+        put_task = asyncio.create_task(self.put_update(url, upload, offset))
+        try:
+            wait_s = expected_s + self._base_timeout_s / 2
+            while not put_task.done():
+                await asyncio.wait([put_task], timeout=wait_s)
+                if not put_task.done() and not await self._is_healthy(url) and not put_task.done():
+                    raise UnavailableError(f"{url} failed a health check during the upload")
+                wait_s = max(wait_s, self._timeout_s)
+            return put_task.result()
+        finally:
+            put_task.cancel()
+
+    async def _is_healthy(self, url: str) -> bool:
+        try:
+            async with self._request("GET", f"{url}/v1/health") as response:
+                await _read_reply(response)
+        except (UnavailableError, RefusedError):
+            return False
+        return True
+
+    async def _read_received_bytes(self, url: str, upload: Upload) -> int:
+        with contextlib.suppress(UnavailableError, RefusedError):
+            status = await self._get(url + _get_upload_path(upload), UploadStatus)
+            if status.digest in (None, upload.digest):
+                return min(status.received_bytes, len(upload.payload))
+        return 0
+
+    async def _append_download(self, url: str, content: bytearray, bytes_max: int) -> None:
+        headers = {"Range": f"bytes={len(content)}-"} if content else {}
+        timeout = aiohttp.ClientTimeout(connect=self._timeout_s, sock_read=self._timeout_s)
+        async with self._request("GET", url, headers, timeout) as response:
+            if response.status != HTTPStatus.PARTIAL_CONTENT:
+                content.clear()
+            if len(content) + (response.content_length or 0) > bytes_max:
+                raise UnavailableError(f"{url} exceeds the limit of {bytes_max} bytes")
+            await _append_body(response, content, bytes_max)
+
+    async def _try_replicas(self, send: Callable[[str], Awaitable[T]]) -> T:
+        """Call `send` on each replica in turn. A 404 is final only if no replica has the item."""
+        errors: list[Exception] = []
+        for url in self.urls[self._replica_index :] + self.urls[: self._replica_index]:
+            try:
+                result = await send(url)
+            except RefusedError as error:
+                if error.status != HTTPStatus.NOT_FOUND:
+                    raise
+                errors.append(error)
+            except UnavailableError as error:
+                self._record_failure(url)
+                errors.append(error)
+            else:
+                self._failure_count = 0
+                return result
+        raise next((error for error in errors if isinstance(error, RefusedError)), errors[0])
+
+    def _record_failure(self, url: str) -> None:
+        self._failure_count += 1
+        self.leave_replica(url)
+
+    async def _get(self, url: str, reply_type: type[T]) -> T:
+        async with self._request("GET", url) as response:
+            return msgspec.json.decode(await _read_reply(response), type=reply_type)
+
+    @contextlib.asynccontextmanager
+    async def _request(
+        self,
+        method: str,
+        url: str,
+        headers: dict[str, str] | None = None,
+        timeout: aiohttp.ClientTimeout | None = None,
+        **options: Any,
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        """Yield a 2xx response, and turn every failure into one of this module's two errors."""
+        try:
+            async with self._session.request(
+                method,
+                url,
+                headers={"Authorization": f"Bearer {self.credential}", **(headers or {})},
+                timeout=timeout or aiohttp.ClientTimeout(total=self._timeout_s),
+                allow_redirects=False,
+                **options,
+            ) as response:
+                if response.status not in (HTTPStatus.OK, HTTPStatus.PARTIAL_CONTENT):
+                    raise await _read_error(response)
+                yield response
+        except TimeoutError:
+            raise UnavailableError(f"{method} {url}: timeout") from None
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise UnavailableError(f"{method} {url}: {error!r}") from error
+
+
+def _get_upload_path(upload: Upload) -> str:
+    return f"/v1/rounds/{upload.round}/updates/{upload.box_id}"
+
+
+async def _split_chunks(content: memoryview) -> AsyncIterator[memoryview]:
+    """Bound what the transport copies into its write buffer."""
+    for offset in range(0, len(content), CHUNK_BYTES):
+        yield content[offset : offset + CHUNK_BYTES]
+
+
+async def _prevent_automatic_retry(
+    request: aiohttp.ClientRequest, handler: aiohttp.ClientHandlerType
+) -> aiohttp.ClientResponse:
+    """aiohttp repeats a PUT after these two errors, which would send every byte again."""
+    try:
+        return await handler(request)
+    except (aiohttp.ClientOSError, aiohttp.ServerDisconnectedError) as error:
+        raise aiohttp.ClientConnectionError(repr(error)) from error
+
+
+async def _append_body(
+    response: aiohttp.ClientResponse, content: bytearray, bytes_max: int
+) -> None:
+    async for chunk in response.content.iter_any():
+        if len(content) + len(chunk) > bytes_max:
+            content.clear()
+            raise UnavailableError(f"{response.url} exceeds the limit of {bytes_max} bytes")
+        content += chunk
+
+
+async def _read_reply(response: aiohttp.ClientResponse) -> bytearray:
+    content = bytearray()
+    await _append_body(response, content, REPLY_BYTES_MAX)
+    return content
+
+
+async def _read_error(response: aiohttp.ClientResponse) -> Exception:
+    try:
+        reply = msgspec.json.decode(await _read_reply(response), type=ErrorReply)
+    except msgspec.DecodeError:
+        reply = ErrorReply("http_error", response.reason or "")
+    is_transient = response.status in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
+    if 400 <= response.status < 500 and not is_transient:
+        return RefusedError(response.status, reply)
+    return UnavailableError(f"{response.url}: HTTP {response.status} {reply.code}: {reply.error}")
