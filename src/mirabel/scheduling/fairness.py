@@ -1,0 +1,56 @@
+"""Offered load per task, and the max-min fair division of a box's capacity."""
+
+import math
+from collections.abc import Sequence
+
+_INTERVAL_S = 0.25
+_TIME_CONSTANT_S = 1.0
+# Priority traffic bypasses batch-size protection, so it must stay well below capacity.
+_PRIORITY_UTILIZATION = 0.75
+# Thinning leaves a task this multiple of its fair rate, so that noise never idles the device.
+_THINNING_TOLERANCE = 1.2
+
+
+def compute_fair_rate(rates: Sequence[float], capacity: float) -> float:
+    """Return the level at which `sum(min(rate, level))` equals `capacity`, or infinity."""
+    for index, rate in enumerate(sorted(rates)):
+        level = capacity / (len(rates) - index)
+        if rate > level:
+            return level
+        capacity -= rate
+    return math.inf
+
+
+class TaskLoad:
+    """Add offered rows to `row_counts`, and call `update` once `update_at_s` has passed."""
+
+    def __init__(self, task_count: int) -> None:
+        self.row_counts = [0] * task_count
+        self.update_at_s = -math.inf
+        self.rows_per_s = 0.0
+        self.has_priority = [False] * task_count
+        # Below 1 for a task that would crowd out another task that is also over its fair rate.
+        self.admitted_fractions = [1.0] * task_count
+        self._rates = [0.0] * task_count
+
+    def update(self, capacity_rows_per_s: float, now_s: float) -> None:
+        elapsed_s = now_s - self.update_at_s + _INTERVAL_S
+        self.update_at_s = now_s + _INTERVAL_S
+        gain = -math.expm1(-elapsed_s / _TIME_CONSTANT_S)
+        self._rates = rates = [
+            rate + gain * (row_count / elapsed_s - rate)
+            for rate, row_count in zip(self._rates, self.row_counts, strict=True)
+        ]
+        self.row_counts = [0] * len(rates)
+        self.rows_per_s = sum(rates)
+
+        priority_rate = compute_fair_rate(rates, _PRIORITY_UTILIZATION * capacity_rows_per_s)
+        priority_rate = min(priority_rate, max(rates))
+        self.has_priority = [rate < priority_rate for rate in rates]
+
+        rate_max = math.inf
+        if self.rows_per_s > capacity_rows_per_s:
+            fair_rate = compute_fair_rate(rates, capacity_rows_per_s)
+            smallest_rate = min(rate for rate in rates if rate >= priority_rate)
+            rate_max = max(smallest_rate, _THINNING_TOLERANCE * fair_rate)
+        self.admitted_fractions = [rate_max / rate if rate > rate_max else 1.0 for rate in rates]
