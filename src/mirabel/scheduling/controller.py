@@ -76,7 +76,8 @@ class DemandEstimator:
     @property
     def error_rates(self) -> Vector:
         """The posterior mean under a uniform prior."""
-        return (np.array(self._wrong) + 1) / (np.array(self._labelled) + 2)
+        rates: Vector = np.add(self._wrong, 1) / np.add(self._labelled, 2)
+        return rates
 
     def observe_report(self, box_id: str, report: DemandReport, now_s: float) -> None:
         counters = (report.offered, report.refused, report.labelled, report.wrong, report.backlog)
