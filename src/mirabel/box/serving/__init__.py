@@ -1,0 +1,1 @@
+"""The inference server: HTTP, the Open Inference Protocol, batches and devices."""

@@ -1,0 +1,28 @@
+"""The `[server]` table of a box's configuration file. docs/box-api.md lists the limits."""
+
+from pathlib import Path
+
+from mirabel.common.structs import PositiveFloat, PositiveInt, Settings
+
+
+class ServerSettings(Settings, frozen=True):
+    # With both files the listener speaks TLS. An address other than loopback requires them, unless
+    # `allow_plaintext` is set.
+    certificate_file: Path | None = None
+    key_file: Path | None = None
+    allow_plaintext: bool = False
+
+    body_bytes_max: PositiveInt = 8 << 20
+    header_bytes_max: PositiveInt = 16 << 10
+    connection_count_max: PositiveInt = 8192
+    buffered_bytes_max: PositiveInt = 64 << 20  # incomplete requests, over all connections
+    idle_timeout_s: PositiveFloat = 3600.0  # for a connection with no request in progress
+    transfer_timeout_s: PositiveFloat = 10.0  # to receive one request, or to send one reply
+
+    # Answered requests wait in memory for their labels, within both limits.
+    label_store_bytes_max: PositiveInt = 16 << 20
+    label_timeout_s: PositiveFloat = 120.0
+
+    def __post_init__(self) -> None:
+        if (self.certificate_file is None) != (self.key_file is None):
+            raise ValueError("certificate_file and key_file must be set together")
