@@ -93,14 +93,21 @@ class Model:
         """Return probabilities as in `Prediction`."""
         all_logits = features.dot(weights[HEAD_WEIGHT])
         all_logits += weights[HEAD_BIAS]
-        logits: FloatArray = all_logits.take(self.get_logit_indices(task_indices))
+        logits: FloatArray = all_logits.take(self._get_logit_indices(task_indices))
         logits += self._logit_padding.take(task_indices, axis=0)
         logits -= np.maximum.reduce(logits, axis=1, keepdims=True)
         np.exp(logits, out=logits)
         logits /= np.add.reduce(logits, axis=1, keepdims=True)
         return logits
 
-    def get_logit_indices(self, task_indices: Array) -> Array:
+    def scatter_logits(self, values: FloatArray, task_indices: Array) -> FloatArray:
+        """Move `values`, laid out as probabilities, to their columns in the head tensors."""
+        shape = (len(values), self.head_slices[-1].stop)
+        indices = self._get_logit_indices(task_indices)
+        sums = np.bincount(indices.ravel(), values.ravel(), math.prod(shape))
+        return sums.astype(np.float32).reshape(shape)
+
+    def _get_logit_indices(self, task_indices: Array) -> Array:
         """Return, for each probability, its flat index in `[rows, classes of all tasks]`."""
         indices: Array = self._logit_columns.take(task_indices, axis=0)
         if len(indices) > 1:

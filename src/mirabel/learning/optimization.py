@@ -1,0 +1,59 @@
+"""The gradient of the cross-entropy loss, and the optimiser that boxes use."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from mirabel.learning.backbone import Array, FactoredGradient, FloatArray, Gradients, Weights
+from mirabel.learning.model import HEAD_BIAS, HEAD_WEIGHT, Model
+
+
+class Batch(NamedTuple):
+    inputs: Array
+    task_indices: Array
+    labels: Array
+
+
+def compute_gradients(
+    model: Model, weights: Weights, batch: Batch, update_buffers: bool = False
+) -> Gradients:
+    """Return the gradient of the batch's mean loss."""
+    features, run_backward = model.backbone.run_forward(weights, batch.inputs, update_buffers)
+    errors = model.classify_features(weights, features, batch.task_indices)
+    errors[np.arange(len(errors)), batch.labels] -= 1
+    errors /= len(errors)
+    logit_gradients = model.scatter_logits(errors, batch.task_indices)
+    gradients = run_backward(logit_gradients @ weights[HEAD_WEIGHT].T)
+    gradients[HEAD_WEIGHT] = FactoredGradient(features, logit_gradients)
+    gradients[HEAD_BIAS] = logit_gradients.sum(axis=0)
+    return gradients
+
+
+def expand_gradient(gradient: FloatArray | FactoredGradient) -> FloatArray:
+    if isinstance(gradient, FactoredGradient):
+        return gradient.inputs.T @ gradient.output_gradients
+    return gradient
+
+
+def apply_sgd_step(
+    weights: Weights, gradients: Gradients, learning_rate: float, norm_max: float
+) -> None:
+    """Descend in place, with the norm of the whole gradient clipped to `norm_max`."""
+    norm = math.sqrt(sum(map(_compute_squared_norm, gradients.values())))
+    if not 0 < norm < math.inf:
+        return
+    scale = learning_rate * min(1.0, norm_max / norm)
+    for name, gradient in gradients.items():
+        tensor = weights[name]
+        if isinstance(gradient, FactoredGradient):
+            tensor -= gradient.inputs.T @ (scale * gradient.output_gradients)
+        else:
+            tensor -= scale * gradient
+
+
+def _compute_squared_norm(gradient: FloatArray | FactoredGradient) -> float:
+    if isinstance(gradient, FactoredGradient):
+        inputs, outputs = gradient
+        return max(0.0, float(np.vdot(inputs @ inputs.T, outputs @ outputs.T)))
+    return float(np.vdot(gradient, gradient))

@@ -1,0 +1,67 @@
+"""Named combinations of serving, control and learning settings."""
+
+from collections.abc import Mapping
+from typing import Any
+
+from mirabel.common.errors import InputError
+from mirabel.common.structs import Settings
+from mirabel.common.toml_files import convert_settings
+from mirabel.learning.settings import (
+    AggregationSettings,
+    CentralSettings,
+    CodecSettings,
+    TrainingSettings,
+)
+from mirabel.scheduling.controller import ControllerSettings
+from mirabel.scheduling.settings import ServingSettings
+
+
+class Policy(Settings, frozen=True):
+    name: str
+    serving: ServingSettings = ServingSettings()
+    controller: ControllerSettings = ControllerSettings()
+    training: TrainingSettings = TrainingSettings()
+    aggregation: AggregationSettings = AggregationSettings()
+    codec: CodecSettings = CodecSettings()
+    # If set, every label is trained on centrally at no cost, which only the simulator can do.
+    central: CentralSettings | None = None
+
+
+_FEDAVG: dict[str, Any] = {
+    "training.use_task_weights": False,
+    "training.replay_fraction": 0.0,
+    "aggregation.weighting": "examples",
+}
+
+# Each policy's differences from the default settings.
+_POLICY_OVERRIDES: dict[str, dict[str, Any]] = {
+    "dpp": {},
+    "serve-first": _FEDAVG | {"serving.batching": "greedy"},
+    "static": _FEDAVG | {"serving.batching": "greedy", "serving.serving_share": 0.85},
+    "lazy-fedavg": _FEDAVG,
+    "frozen": {"training.enabled": False},
+    "oracle": {"training.enabled": False, "central": {}},
+}
+
+POLICY_NAMES = tuple(_POLICY_OVERRIDES)
+
+
+def get_policy(name: str, overrides: Mapping[str, Any] | None = None) -> Policy:
+    """Return policy `name`. `overrides` has nested tables or keys such as `codec.update_bits`."""
+    if name not in _POLICY_OVERRIDES:
+        raise InputError(f"policy = {name!r}: expected one of {', '.join(POLICY_NAMES)}")
+    document: dict[str, Any] = {}
+    for values in (_POLICY_OVERRIDES[name], overrides or {}):
+        _merge_values(document, values)
+    return convert_settings(document | {"name": name}, Policy, "policy_overrides")
+
+
+def _merge_values(document: dict[str, Any], values: Mapping[str, Any]) -> None:
+    for path, value in values.items():
+        key, _, remainder = path.partition(".")
+        if remainder or isinstance(value, Mapping):
+            if not isinstance(document.get(key), dict):
+                document[key] = {}
+            _merge_values(document[key], {remainder: value} if remainder else value)
+        else:
+            document[key] = value

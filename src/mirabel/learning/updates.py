@@ -1,0 +1,122 @@
+"""The update that a box uploads: what it trained on, and the change in its parameters.
+
+Layout: a 4-byte magic number, a little-endian uint32 header length, a MessagePack header padded
+with zeros to a multiple of 64 bytes, and the body. The body is either little-endian float32 values
+in the order of `Model.parameter_slices`, or a `QuantizedVector` in MessagePack.
+"""
+
+import math
+import struct
+from typing import Annotated
+
+import msgspec
+import numpy as np
+
+from mirabel.common.files import Bytes
+from mirabel.common.structs import Fraction, Message
+from mirabel.learning.backbone import FloatArray
+from mirabel.learning.model import Model
+from mirabel.learning.quantization import QuantizedVector, dequantize_vector, quantize_vector
+
+_MAGIC = b"MRU1"  # the digit is the format version
+_PREFIX = struct.Struct("<4sI")
+_ALIGNMENT = 64
+_HEADER_BYTES_MAX = 4096
+
+Count = Annotated[int, msgspec.Meta(ge=0, le=2**40)]
+
+
+class InvalidUpdateError(Exception):
+    """An update is malformed, does not fit the model, or is not finite."""
+
+
+class TrainingRecord(Message, frozen=True, array_like=True):
+    """What a box claims about its round. Tuples have one element per task."""
+
+    example_counts: tuple[Count, ...]
+    wrong_counts: tuple[Count, ...]
+    task_weights: tuple[Fraction, ...]  # the mean of the fleet's weights over the box's steps
+    step_count: Count
+
+
+class UpdateSummary(Message, frozen=True, array_like=True):
+    record: TrainingRecord
+    norm: float  # measured by the coordinator, not claimed
+
+
+class _Header(Message, frozen=True, array_like=True):
+    record: TrainingRecord
+    quantized: bool
+
+
+def get_update_bytes_max(model: Model) -> int:
+    return _HEADER_BYTES_MAX + 4 * model.parameter_count + 16 * len(model.parameter_slices)
+
+
+def encode_update(
+    model: Model, record: TrainingRecord, delta: FloatArray, bits: float | None = None
+) -> bytes:
+    """Encode `delta` in about `bits` per parameter, or as float32 if `bits` is `None`."""
+    header = msgspec.msgpack.encode(_Header(record, bits is not None))
+    prefix = _PREFIX.pack(_MAGIC, len(header)) + header
+    prefix += bytes(-len(prefix) % _ALIGNMENT)
+    if bits is None:
+        return prefix + np.ascontiguousarray(delta, "<f4").data
+    return prefix + msgspec.msgpack.encode(quantize_vector(model, delta, bits))
+
+
+def decode_update(model: Model, payload: Bytes) -> tuple[TrainingRecord, FloatArray]:
+    """Return the record and the delta, which may be a view of `payload` and may not be finite."""
+    view = memoryview(payload)
+    try:
+        magic, header_length = _PREFIX.unpack_from(view)
+        if magic != _MAGIC:
+            raise ValueError(f"the magic number is {magic!r}, expected {_MAGIC!r}")
+        header_end = _PREFIX.size + header_length
+        if header_end > _HEADER_BYTES_MAX:
+            raise ValueError(f"the header has {header_end} bytes, at most {_HEADER_BYTES_MAX}")
+        header = msgspec.msgpack.decode(view[_PREFIX.size : header_end], type=_Header)
+        _check_record(model, header.record)
+        body = view[header_end + -header_end % _ALIGNMENT :]
+        if header.quantized:
+            quantized = msgspec.msgpack.decode(body, type=QuantizedVector)
+            return header.record, dequantize_vector(model, quantized)
+        if len(body) != 4 * model.parameter_count:
+            raise ValueError(
+                f"the body has {len(body)} bytes, expected {4 * model.parameter_count}"
+            )
+        return header.record, np.frombuffer(body, "<f4")
+    except (struct.error, msgspec.DecodeError, ValueError, RecursionError) as error:
+        raise InvalidUpdateError(str(error)) from None
+
+
+def inspect_update(model: Model, payload: Bytes) -> UpdateSummary:
+    """Validate `payload`. If this returns, aggregation accepts the payload."""
+    record, delta = decode_update(model, payload)
+    with np.errstate(over="ignore", invalid="ignore"):
+        squared_norm = float(delta @ delta)
+    if not math.isfinite(squared_norm):
+        raise InvalidUpdateError(f"the squared norm is {squared_norm}, expected a finite value")
+    return UpdateSummary(record, math.sqrt(squared_norm))
+
+
+def scale_update(model: Model, payload: Bytes, factor: float) -> bytes:
+    """Return `payload` uncompressed and multiplied by `factor`, for fault injection."""
+    record, delta = decode_update(model, payload)
+    return encode_update(model, record, delta * np.float32(factor))
+
+
+def create_random_update(
+    model: Model, seed: int, bits: float | None = None, deviation: float = 1e-4
+) -> bytes:
+    """Return a valid update of Gaussian noise, for load generators and tests."""
+    count = model.task_count
+    record = TrainingRecord((100,) * count, (10,) * count, (1 / count,) * count, 10)
+    delta = np.random.default_rng(seed).standard_normal(model.parameter_count, np.float32)
+    return encode_update(model, record, deviation * delta, bits)
+
+
+def _check_record(model: Model, record: TrainingRecord) -> None:
+    for name in ("example_counts", "wrong_counts", "task_weights"):
+        if (length := len(getattr(record, name))) != model.task_count:
+            raise ValueError(f"{name} has {length} elements, expected {model.task_count}")
