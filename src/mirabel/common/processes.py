@@ -1,5 +1,6 @@
 """Child processes that never outlive their parent."""
 
+import contextlib
 import ctypes
 import logging
 import os
@@ -7,19 +8,40 @@ import resource
 import signal
 import sys
 from collections.abc import Callable
+from pathlib import Path
 
 from mirabel.common.errors import InputError, OperationError
 
 logger = logging.getLogger(__name__)
 
 _PR_SET_PDEATHSIG = 1
+_PR_SET_CHILD_SUBREAPER = 36
 _libc = ctypes.CDLL(None, use_errno=True)
+
+
+def _call_prctl(option: int, value: int) -> None:
+    if _libc.prctl(option, value, 0, 0, 0) != 0:
+        raise OSError(ctypes.get_errno(), f"prctl({option}, {value}) failed")
+
+
+def adopt_orphans() -> None:
+    """Become the parent of every descendant whose own parent exits."""
+    _call_prctl(_PR_SET_CHILD_SUBREAPER, 1)
+
+
+def list_child_pids(pid: int) -> list[int]:
+    """List the children of `pid`. Unlike psutil, this does not scan every process."""
+    children: list[int] = []
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                children.extend(map(int, (thread / "children").read_text().split()))
+    return sorted(children)
 
 
 def exit_with_parent(parent_pid: int, signal_number: int = signal.SIGKILL) -> None:
     """Have the kernel send `signal_number` when the thread that created this process exits."""
-    if _libc.prctl(_PR_SET_PDEATHSIG, int(signal_number), 0, 0, 0) != 0:
-        raise OSError(ctypes.get_errno(), "prctl(PR_SET_PDEATHSIG) failed")
+    _call_prctl(_PR_SET_PDEATHSIG, int(signal_number))
     if os.getppid() != parent_pid:
         os._exit(1)
 

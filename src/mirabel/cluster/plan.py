@@ -1,0 +1,57 @@
+"""The description of a fleet from which every node's configuration is generated."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from mirabel.box.config import DeviceSettings
+from mirabel.wire.fleet import FleetSettings
+
+LOOPBACK_HOST = "127.0.0.1"
+COORDINATOR_COUNTS = (1, 3, 5)
+
+
+def format_box_id(index: int) -> str:
+    return f"box-{index:04d}"
+
+
+def format_coordinator_id(index: int) -> str:
+    return f"coordinator-{index}"
+
+
+def format_url(host: str, port: int, tls: bool) -> str:
+    authority = f"[{host}]" if ":" in host else host
+    return f"{'https' if tls else 'http'}://{authority}:{port}"
+
+
+@dataclass(frozen=True, kw_only=True)
+class CoordinatorPlan:
+    host: str = LOOPBACK_HOST  # the name or address at which other nodes reach this replica
+    port: int
+    etcd_client_port: int
+    etcd_peer_port: int
+    # Set these if the other replicas connect through a proxy on `host`.
+    replica_proxy_port: int | None = None
+    etcd_proxy_port: int | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class BoxPlan:
+    port: int
+    device: DeviceSettings = field(default_factory=DeviceSettings)
+    seed: int = 0
+    # Set this if the box connects through proxies: one loopback port for each coordinator.
+    coordinator_proxy_ports: tuple[int, ...] | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class FleetPlan:
+    fleet: FleetSettings
+    initial_model_file: Path
+    validation_file: Path | None
+    coordinators: tuple[CoordinatorPlan, ...]
+    boxes: tuple[BoxPlan, ...]
+    tls: bool = False
+    start_frozen: bool = False
+    # Each node's data_dir is a subdirectory of this. A relative path is relative to the node's
+    # configuration file; the default is `data` in the fleet's directory.
+    data_root: Path = Path("../../data")
