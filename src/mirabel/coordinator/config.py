@@ -3,7 +3,9 @@
 from pathlib import Path
 from typing import Literal
 
+from mirabel.common.errors import InputError
 from mirabel.common.structs import Identifier, Port, Settings
+from mirabel.security.tls import check_url, is_loopback
 from mirabel.wire.fleet import FleetSettings
 
 
@@ -12,12 +14,12 @@ class ReplicaAddress(Settings, frozen=True):
 
     id: Identifier
     url: str
-    etcd_peer_url: str | None = None
+    etcd_peer_url: str | None = None  # only its host and port count: etcd always uses mutual TLS
 
 
 class EtcdSettings(Settings, frozen=True):
-    client_port: Port = 2379
-    peer_port: Port = 2380
+    client_port: Port = 2379  # on 127.0.0.1
+    peer_port: Port = 2380  # on the replica's `host`
     executable: str = "etcd"
 
 
@@ -36,9 +38,40 @@ class CoordinatorConfig(Settings, frozen=True, kw_only=True):
     initial_model_file: Path  # version 1
     validation_file: Path | None = None
     start_frozen: bool = False  # applies only at bootstrap
-    progress_file: Path | None = None  # on separate storage; proves that data_dir is current
+    # On storage that is never restored together with data_dir. It proves that data_dir is current,
+    # so the replica restarts without hearing from its peers. Off by default because it needs a
+    # second device and two more fsyncs per group commit; see journal/safe-rejoin.md.
+    progress_dir: Path | None = None
+    allow_plaintext: bool = False  # permits HTTP off loopback, for a network that is encrypted
     log_level: Literal["debug", "info", "warning", "error"] = "info"
     replicas: tuple[ReplicaAddress, ...]  # every replica, including this one
     etcd: EtcdSettings | None = None  # required with more than one replica
     tls: TlsSettings | None = None
     fleet: FleetSettings
+
+    @property
+    def peers(self) -> tuple[ReplicaAddress, ...]:
+        return tuple(replica for replica in self.replicas if replica.id != self.id)
+
+
+def check_config(config: CoordinatorConfig) -> None:
+    """Refuse inconsistent replica settings, and plaintext off loopback."""
+    replica_ids = [replica.id for replica in config.replicas]
+    if config.id not in replica_ids or len(set(replica_ids)) < len(replica_ids):
+        raise InputError(f"replicas: ids {replica_ids} must be unique and include {config.id!r}")
+    if config.peers and config.etcd is None:
+        raise InputError(f"etcd: the table is required with {len(replica_ids)} replicas")
+    for replica in config.replicas:
+        check_url(replica.url, allow_plaintext=config.allow_plaintext)
+        if config.etcd is not None:
+            if replica.etcd_peer_url is None:
+                raise InputError(f"replicas: etcd_peer_url is missing for {replica.id!r}")
+            check_url(replica.etcd_peer_url, allow_plaintext=True)
+    if config.tls is None and not config.allow_plaintext and not is_loopback(config.host):
+        raise InputError(
+            f"host = {config.host!r} is not loopback; add a [tls] table, "
+            "or set allow_plaintext = true"
+        )
+    progress_dir = config.progress_dir
+    if progress_dir and progress_dir.resolve().is_relative_to(config.data_dir.resolve()):
+        raise InputError(f"progress_dir = '{progress_dir}' must be outside data_dir")

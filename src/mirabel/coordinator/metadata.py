@@ -11,7 +11,7 @@ class MetadataUnavailableError(Exception):
 @dataclass(frozen=True, slots=True)
 class Entry:
     value: bytes
-    revision: int  # increases with every write to the key
+    revision: int  # one counter for the whole store, which increases with every write
 
 
 class MetadataStore(Protocol):
@@ -19,7 +19,8 @@ class MetadataStore(Protocol):
 
     async def read_key(self, key: str) -> Entry | None: ...
 
-    async def read_prefix(self, prefix: str) -> dict[str, Entry]: ...
+    async def read_prefix(self, prefix: str, after_revision: int = 0) -> dict[str, Entry]:
+        """Return the entries under `prefix` whose revision exceeds `after_revision`."""
 
     async def compare_and_swap(self, key: str, expected_revision: int, value: bytes) -> int | None:
         """Write `value` if the key has `expected_revision`, which is 0 for an absent key.

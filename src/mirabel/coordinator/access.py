@@ -1,0 +1,105 @@
+"""Authentication with revocation.
+
+The metadata store holds the one valid generation of each identity that was ever enrolled or
+revoked; any other identity has generation 0. Generations are random, so that a store restored from
+a backup never makes a generation valid a second time.
+"""
+
+import asyncio
+import contextlib
+import secrets
+
+from mirabel.coordinator.metadata import MetadataStore, MetadataUnavailableError
+from mirabel.security.credentials import (
+    AuthenticationError,
+    Identity,
+    Role,
+    issue_credential,
+    verify_authorization,
+)
+
+GENERATIONS_PREFIX = "v1/generations/"
+REFRESH_PERIOD_S = 1.0
+READ_INTERVAL_MIN_S = 0.02  # bounds the load on the store during an upload flood
+
+
+class AccessControl:
+    def __init__(self, secret: bytes, store: MetadataStore) -> None:
+        self._secret = secret
+        self._store = store
+        self._generations: dict[str, int] = {}
+        self._revision = 0
+        self._read_lock = asyncio.Lock()
+        self._next_read_time_s = 0.0
+        self._pending_read: asyncio.Task[bool] | None = None
+
+    async def authenticate(self, header: str | None, *roles: Role) -> Identity:
+        """Check an `Authorization` header against the cached generations.
+
+        The cache is up to `REFRESH_PERIOD_S` old, or older without a quorum, so call `confirm`
+        before a change. Only a generation that differs from the cached one causes a read.
+        """
+        identity = verify_authorization(self._secret, header, *roles)
+        if not self._is_valid(identity):
+            await self.confirm(identity)
+        return identity
+
+    async def confirm(self, identity: Identity) -> None:
+        """Check linearizably that `identity` is not revoked. Concurrent calls share one read."""
+        await self.refresh_cache()
+        if not self._is_valid(identity):
+            raise AuthenticationError(f"the credential of {identity.name} was revoked or replaced")
+
+    async def enroll(self, name: str, role: Role = "box") -> str:
+        """Return a new credential for `name`, which replaces every earlier one."""
+        generation = 1 + secrets.randbits(48)
+        credential = issue_credential(self._secret, Identity(role, name, generation))
+        key = _get_key(role, name)
+        while True:
+            entry = await self._store.read_key(key)
+            revision = entry.revision if entry else 0
+            if await self._store.compare_and_swap(key, revision, b"%d" % generation) is not None:
+                await self.refresh_cache()
+                return credential
+
+    async def revoke(self, name: str, role: Role = "box") -> None:
+        """Replace the credential of `name` with one that nobody receives."""
+        await self.enroll(name, role)
+
+    async def refresh_periodically(self) -> None:
+        """Keep the cache fresh until cancelled."""
+        while True:
+            with contextlib.suppress(MetadataUnavailableError):
+                await self.refresh_cache()
+            await asyncio.sleep(REFRESH_PERIOD_S)
+
+    async def refresh_cache(self) -> None:
+        """Update the cache from a read that starts after this call."""
+        if self._pending_read is None:
+            self._pending_read = asyncio.create_task(self._read_changes())
+        if not await asyncio.shield(self._pending_read):
+            raise MetadataUnavailableError("cannot read credential revocations without a quorum")
+
+    async def _read_changes(self) -> bool:
+        async with self._read_lock:
+            loop = asyncio.get_running_loop()
+            await asyncio.sleep(max(0.0, self._next_read_time_s - loop.time()))
+            self._next_read_time_s = loop.time() + READ_INTERVAL_MIN_S
+            # A caller that arrives from now on needs a later read than this one.
+            self._pending_read = None
+            try:
+                entries = await self._store.read_prefix(GENERATIONS_PREFIX, self._revision)
+            except MetadataUnavailableError:
+                return False
+            for key, entry in entries.items():
+                self._generations[key] = int(entry.value)
+                self._revision = max(self._revision, entry.revision)
+            return True
+
+    def _is_valid(self, identity: Identity) -> bool:
+        key = _get_key(identity.role, identity.name)
+        return identity.generation == self._generations.get(key, 0)
+
+
+def _get_key(role: Role, name: str) -> str:
+    return f"{GENERATIONS_PREFIX}{role}/{name}"

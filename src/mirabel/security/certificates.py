@@ -1,0 +1,122 @@
+"""Create certificate authorities and node certificates."""
+
+import hmac
+import ipaddress
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from datetime import UTC, datetime, timedelta
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from mirabel.common.errors import InputError
+
+AUTHORITY_LIFETIME_DAYS = 20 * 365
+CERTIFICATE_LIFETIME_DAYS = 5 * 365
+
+# A box without a clock battery boots in 1970, and must still accept a certificate.
+_NOT_BEFORE = datetime(1970, 1, 1, tzinfo=UTC)
+_NO_EXPIRY = datetime(9999, 12, 31, 23, 59, 59, tzinfo=UTC)  # RFC 5280, section 4.1.2.5
+
+
+@dataclass(frozen=True, slots=True)
+class KeyPair:
+    certificate_pem: bytes
+    key_pem: bytes = field(repr=False)
+
+
+def create_authority(name: str) -> KeyPair:
+    return _create_authority(name, ec.generate_private_key(ec.SECP256R1()), AUTHORITY_LIFETIME_DAYS)
+
+
+def derive_authority(secret_key: bytes, purpose: str) -> KeyPair:
+    """Return an authority whose key and name are the same for every holder of `secret_key`."""
+    seed = hmac.digest(secret_key, f"authority:{purpose}".encode(), "sha256")
+    # 248 bits are always below the order of the curve.
+    key = ec.derive_private_key(int.from_bytes(seed[:31]) + 1, ec.SECP256R1())
+    key_id = x509.SubjectKeyIdentifier.from_public_key(key.public_key()).digest.hex()[:16]
+    return _create_authority(f"{purpose} {key_id}", key, lifetime_days=None)
+
+
+def issue_certificate(
+    authority: KeyPair,
+    name: str,
+    hosts: Iterable[str],
+    lifetime_days: int | None = CERTIFICATE_LIFETIME_DAYS,
+) -> KeyPair:
+    """Issue a server and client certificate for `hosts`, which are DNS names or IP addresses."""
+    issuer = x509.load_pem_x509_certificate(authority.certificate_pem)
+    issuer_key = serialization.load_pem_private_key(authority.key_pem, password=None)
+    if not isinstance(issuer_key, ec.EllipticCurvePrivateKey):
+        raise InputError("the CA key is not an elliptic curve key")
+    key = ec.generate_private_key(ec.SECP256R1())
+    usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+    alternative_names = [_encode_host(host) for host in dict.fromkeys(hosts)]
+    authority_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key())
+    certificate = (
+        _start_certificate(name, key, lifetime_days, is_authority=False)
+        .issuer_name(issuer.subject)
+        .add_extension(x509.SubjectAlternativeName(alternative_names), critical=False)
+        .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+        .add_extension(authority_id, critical=False)
+        .sign(issuer_key, hashes.SHA256())
+    )
+    return _encode_key_pair(certificate, key)
+
+
+def _create_authority(
+    name: str, key: ec.EllipticCurvePrivateKey, lifetime_days: int | None
+) -> KeyPair:
+    # The suffix keeps the subject distinct from that of any node certificate.
+    name = f"{name[:61]} CA"
+    builder = _start_certificate(name, key, lifetime_days, is_authority=True)
+    return _encode_key_pair(builder.issuer_name(_encode_name(name)).sign(key, hashes.SHA256()), key)
+
+
+def _start_certificate(
+    name: str, key: ec.EllipticCurvePrivateKey, lifetime_days: int | None, *, is_authority: bool
+) -> x509.CertificateBuilder:
+    key_usage = x509.KeyUsage(
+        digital_signature=True,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        key_cert_sign=is_authority,
+        crl_sign=is_authority,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    expiry = _NO_EXPIRY if lifetime_days is None else datetime.now(UTC) + timedelta(lifetime_days)
+    return (
+        x509.CertificateBuilder()
+        .subject_name(_encode_name(name))
+        .public_key(key.public_key())
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(_NOT_BEFORE)
+        .not_valid_after(expiry)
+        .add_extension(x509.BasicConstraints(ca=is_authority, path_length=None), critical=True)
+        .add_extension(key_usage, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+    )
+
+
+def _encode_name(name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
+
+
+def _encode_host(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host.encode("idna").decode())
+
+
+def _encode_key_pair(certificate: x509.Certificate, key: ec.EllipticCurvePrivateKey) -> KeyPair:
+    pem = serialization.Encoding.PEM
+    return KeyPair(
+        certificate.public_bytes(pem),
+        key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()),
+    )

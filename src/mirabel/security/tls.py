@@ -1,0 +1,53 @@
+"""TLS contexts, and the rule that plaintext stays on loopback."""
+
+import ipaddress
+import ssl
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from mirabel.common.errors import InputError
+
+
+def create_server_context(certificate_file: Path, key_file: Path) -> ssl.SSLContext:
+    """Return a server's context. Clients authenticate with credentials, not certificates."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    try:
+        context.load_cert_chain(certificate_file, key_file, password="")
+    except OSError as error:
+        raise InputError(
+            f"cannot load certificate {certificate_file} with key {key_file}: {error.strerror}"
+        ) from None
+    return context
+
+
+def create_client_context(ca_file: Path | None) -> ssl.SSLContext:
+    """Return a context that trusts only `ca_file`, or the system's authorities if it is `None`."""
+    try:
+        context = ssl.create_default_context(cafile=ca_file)
+    except OSError as error:
+        raise InputError(f"{ca_file}: cannot load CA certificates: {error.strerror}") from None
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    return context
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host.lower() == "localhost"
+
+
+def check_url(url: str, *, allow_plaintext: bool = False) -> None:
+    """Refuse a malformed `url`, and one that would send a credential off loopback in plaintext."""
+    try:
+        parts = urlsplit(url)
+        is_valid = parts.scheme in ("http", "https") and parts.port != 0
+    except ValueError:
+        is_valid = False
+    if not is_valid or not parts.hostname:
+        raise InputError(f"URL {url!r}: expected https://HOST:PORT")
+    if parts.scheme == "http" and not allow_plaintext and not is_loopback(parts.hostname):
+        raise InputError(
+            f"URL {url!r} is plaintext and not loopback; use https, or set allow_plaintext = true"
+        )
