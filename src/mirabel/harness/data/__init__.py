@@ -1,0 +1,1 @@
+"""Labelled images for scenarios: sources, drifts, request pools and version 1."""

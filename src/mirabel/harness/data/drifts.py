@@ -1,0 +1,118 @@
+"""Drifts: changes of viewing conditions that apply to any image data set and preserve its labels.
+
+Every drift has the same parts, each scaled by its severity: the camera moves, contrast falls, a
+fixed pattern appears, and moving patterns are added with new random strengths in each image. The
+moving patterns span a small subspace: they corrupt a backbone's features until it learns to ignore
+them, which retraining the heads alone cannot do. Record any change in journal/synthetic-data.md
+and raise `cache.FORMAT_VERSION`.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.random import Generator
+from numpy.typing import NDArray
+
+from mirabel.harness.data.drawing import Floats, Pixels, draw_noise, quantize_images
+
+Field = NDArray[np.float64]
+
+
+@dataclass(frozen=True)
+class Drift:
+    """The parameters at severity 1. Coordinates run from -1 to 1 across the image."""
+
+    displacement: tuple[Field, Field]  # x and y, each [height, width]
+    contrast: float
+    fixed_pattern: Field  # [height, width]
+    moving_patterns: Field  # [k, height, width]
+    noise: float
+
+
+def create_drift(name: str | None, shape: tuple[int, int], generator: Generator) -> Drift:
+    """Create a drift of the family `name`, or of a random family if `name` is not one."""
+    family = name if name in DRIFT_FAMILIES else str(generator.choice(list(DRIFT_FAMILIES)))
+    x, y = np.meshgrid(np.linspace(-1, 1, shape[1]), np.linspace(-1, 1, shape[0]))
+    return DRIFT_FAMILIES[family](x, y, generator)
+
+
+def apply_drift(drift: Drift, severity: float, images: Pixels, generator: Generator) -> Pixels:
+    """Return `images`, `[n, height, width]` or `[n, height, width, channels]`, under `drift`."""
+    count, height, width = images.shape[:3]
+    result: Floats = images.reshape(count, height, width, -1).astype(np.float32)
+    result /= 255
+    result = _warp_images(result, *(severity * field for field in drift.displacement))
+    result *= 1 + severity * (drift.contrast - 1)
+    strengths = generator.uniform(-1, 1, (count, len(drift.moving_patterns))).astype(np.float32)
+    overlay = np.tensordot(strengths, drift.moving_patterns.astype(np.float32), 1)
+    overlay += drift.fixed_pattern.astype(np.float32)
+    overlay += draw_noise(generator, overlay.shape, drift.noise)
+    result += severity * overlay[..., None]
+    return quantize_images(result).reshape(images.shape)
+
+
+def _warp_images(images: Floats, dx: Field, dy: Field) -> Floats:
+    """Resample `[n, height, width, channels]` bilinearly, repeating the border."""
+    count, height, width, _ = images.shape
+    rows, columns = np.indices((height, width))
+    y = np.clip(rows + dy * height / 2, 0, height - 1).ravel()
+    x = np.clip(columns + dx * width / 2, 0, width - 1).ravel()
+    pixels = images.reshape(count, height * width, -1)
+    result = np.zeros_like(pixels)
+    for row, row_weight in ((np.floor(y), 1 - y % 1), (np.ceil(y), y % 1)):
+        for column, column_weight in ((np.floor(x), 1 - x % 1), (np.ceil(x), x % 1)):
+            weight = (row_weight * column_weight).astype(np.float32)[:, None]
+            result += weight * pixels.take((row * width + column).astype(np.intp), axis=1)
+    return result.reshape(images.shape)
+
+
+def _create_rain(x: Field, y: Field, generator: Generator) -> Drift:
+    """Slanted streaks, and drops on a lens whose water film refracts the scene."""
+    across = x + generator.choice([-1, 1]) * generator.uniform(0.3, 0.7) * y
+    offsets = np.linspace(across.min(), across.max(), 20)[:, None, None]
+    phases = generator.uniform(0, 2 * np.pi, 2)
+    return Drift(
+        displacement=(0.14 * np.sin(3 * y + phases[0]), 0.14 * np.sin(3 * x + phases[1])),
+        contrast=0.7,
+        fixed_pattern=0.12 + 0.35 * _create_spots(x, y, 10, 0.16, generator).max(axis=0),
+        moving_patterns=0.18 * np.exp(-(((across - offsets) / 0.07) ** 2)),
+        noise=0.02,
+    )
+
+
+def _create_night(x: Field, y: Field, generator: Generator) -> Drift:
+    """A dim, noisy image with street lamps and passing headlights."""
+    return Drift(
+        displacement=(0 * x, 0 * y),
+        contrast=0.55,
+        fixed_pattern=0.5 * _create_spots(x, y, 5, 0.35, generator).max(axis=0),
+        moving_patterns=0.12 * _create_spots(x, y, 8, 0.4, generator),
+        noise=0.02,
+    )
+
+
+def _create_crowd(x: Field, y: Field, generator: Generator) -> Drift:
+    """The camera pans and zooms out, and passers-by cast long shadows across the scene."""
+    direction = generator.uniform(0, 2 * np.pi)
+    offsets = np.linspace(-1, 1, 8)[:, None, None] + generator.uniform(-0.06, 0.06, (8, 1, 1))
+    return Drift(
+        displacement=(0.12 * x + 0.16 * np.cos(direction), 0.12 * y + 0.16 * np.sin(direction)),
+        contrast=0.75,
+        fixed_pattern=0.25 - 0.35 * _create_spots(x, y, 8, 0.25, generator).max(axis=0),
+        moving_patterns=0.16 * np.exp(-(((x - offsets) / 0.13) ** 2)),
+        noise=0.02,
+    )
+
+
+def _create_spots(x: Field, y: Field, count: int, radius: float, generator: Generator) -> Field:
+    center_x, center_y = generator.uniform(-0.85, 0.85, (2, count, 1, 1))
+    spots: Field = np.exp(-((x - center_x) ** 2 + (y - center_y) ** 2) / radius**2)
+    return spots
+
+
+DRIFT_FAMILIES: dict[str, Callable[[Field, Field, Generator], Drift]] = {
+    "rain": _create_rain,
+    "night": _create_night,
+    "crowd": _create_crowd,
+}
