@@ -1,0 +1,207 @@
+"""The requests that a scenario offers to each box, the same in real and in simulated runs.
+
+Each (box, window) has its own random stream, so the arrivals do not depend on the policy, on how
+boxes are divided among processes, or on the order in which windows are generated.
+"""
+
+import math
+from dataclasses import dataclass
+from typing import NamedTuple, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from mirabel.harness.events import Drift, Surge, TaskEvent
+from mirabel.harness.scenario import Distribution, RandomStream, Scenario
+from mirabel.learning.spec import ModelSpec
+
+WINDOW_S = 10.0
+NO_LABEL = -1
+
+
+class Pools(Protocol):
+    """The labelled inputs that requests are drawn from."""
+
+    @property
+    def spec(self) -> ModelSpec: ...
+
+    @property
+    def labels(self) -> NDArray[np.integer]: ...
+
+    def get_rows(
+        self, task_index: int, distribution: Distribution | None, labelled: bool
+    ) -> range: ...
+
+
+class Arrivals(NamedTuple):
+    """One box's requests in order of time, as parallel arrays."""
+
+    time_s: NDArray[np.float64]
+    task_indices: NDArray[np.int64]
+    rows: NDArray[np.int64]  # indices into the pools' inputs
+    labels: NDArray[np.int64]  # the true labels
+    sent_labels: NDArray[np.int64]  # what is sent if the request is answered, or NO_LABEL
+
+
+@dataclass(frozen=True, slots=True)
+class _ClassIndex:
+    """The rows of one pool, grouped by class."""
+
+    sorted_rows: NDArray[np.int64]
+    starts: NDArray[np.int64]
+    counts: NDArray[np.int64]
+
+    def draw_rows(
+        self, class_mix: NDArray[np.float64], count: int, generator: np.random.Generator
+    ) -> NDArray[np.int64]:
+        # A small pool may lack a class. The floor keeps the remaining mass above zero.
+        cumulative = np.cumsum(np.maximum(class_mix, 1e-12) * (self.counts > 0))
+        class_draws, row_draws = generator.random((2, count))
+        classes = np.searchsorted(cumulative / cumulative[-1], class_draws, side="right")
+        offsets = (row_draws * self.counts[classes]).astype(np.int64)
+        return np.asarray(self.sorted_rows[self.starts[classes] + offsets])
+
+
+@dataclass(frozen=True, slots=True)
+class _TaskProfile:
+    """One task on one box."""
+
+    task_index: int
+    base_rate_per_s: float
+    class_mix: NDArray[np.float64]
+    surges: list[Surge]
+    drifts: list[Drift]
+
+
+class Traffic:
+    def __init__(self, scenario: Scenario, pools: Pools) -> None:
+        scenario.check_tasks(pools.spec.task_names, f"scenario {scenario.name!r}")
+        self._scenario = scenario
+        self._pools = pools
+        self._labels = np.asarray(pools.labels)
+        self._task_mix = scenario.get_task_mix(pools.spec.task_names)
+        self._class_indices: dict[tuple[int, Distribution | None, bool], _ClassIndex] = {}
+        self._profiles: dict[int, list[_TaskProfile]] = {}
+        generator = scenario.create_generator(RandomStream.BOX_RATES)
+        factors = generator.lognormal(0, scenario.traffic.box_rate_sigma, scenario.box_count)
+        self.base_rates_per_s = scenario.traffic.rate_per_s * factors / factors.mean()
+
+    def generate_arrivals(self, box_index: int, start_s: float, end_s: float) -> Arrivals:
+        """Return the arrivals in [start_s, end_s). Multiples of `WINDOW_S` waste no work."""
+        first_window = math.floor(start_s / WINDOW_S)
+        stop_window = max(math.ceil(end_s / WINDOW_S), first_window + 1)
+        parts = []
+        for window_index in range(first_window, stop_window):
+            generator = self._scenario.create_generator(
+                RandomStream.ARRIVALS, box_index, window_index
+            )
+            parts += [
+                self._generate_task(profile, window_index * WINDOW_S, generator)
+                for profile in self._get_profiles(box_index)
+            ]
+        columns = [np.concatenate(column) for column in zip(*parts, strict=True)]
+        order = np.argsort(columns[0], kind="stable")
+        bounds_s = (start_s, min(end_s, self._scenario.duration_s))
+        first, stop = np.searchsorted(columns[0][order], bounds_s)
+        return Arrivals(*(column[order[first:stop]] for column in columns))
+
+    def get_peak_rate(self, box_index: int) -> float:
+        """Return an upper bound on the box's mean requests per second at any time."""
+        return sum(
+            max([profile.base_rate_per_s, *(surge.rate_per_s for surge in profile.surges)])
+            for profile in self._get_profiles(box_index)
+        )
+
+    def _get_profiles(self, box_index: int) -> list[_TaskProfile]:
+        if box_index not in self._profiles:
+            scenario = self._scenario
+            generator = scenario.create_generator(RandomStream.CLASS_MIX, box_index)
+            surges = scenario.select_events(Surge, box_index)
+            drifts = scenario.select_events(Drift, box_index)
+            self._profiles[box_index] = [
+                _TaskProfile(
+                    task_index,
+                    float(self.base_rates_per_s[box_index]) * self._task_mix[task_index],
+                    generator.dirichlet([scenario.traffic.class_skew_alpha] * task.class_count),
+                    [surge for surge in surges if surge.task == task.name],
+                    [drift for drift in drifts if drift.task == task.name],
+                )
+                for task_index, task in enumerate(self._pools.spec.tasks)
+            ]
+        return self._profiles[box_index]
+
+    def _generate_task(
+        self, profile: _TaskProfile, start_s: float, generator: np.random.Generator
+    ) -> Arrivals:
+        settings = self._scenario.traffic
+        times_s = _draw_times(profile, start_s, settings.clump_size, generator)
+        is_labelled = generator.random(len(times_s)) < settings.label_fraction
+        rows = self._draw_rows(profile, start_s, times_s, is_labelled, generator)
+        labels = self._labels[rows].astype(np.int64)
+        sent_labels = labels
+        if settings.label_noise > 0:
+            class_count = len(profile.class_mix)
+            wrong_labels = (labels + generator.integers(1, class_count, len(rows))) % class_count
+            is_noisy = generator.random(len(rows)) < settings.label_noise
+            sent_labels = np.where(is_noisy, wrong_labels, labels)
+        task_indices = np.full(len(rows), profile.task_index, np.int64)
+        sent_labels = np.where(is_labelled, sent_labels, NO_LABEL)
+        return Arrivals(times_s, task_indices, rows, labels, sent_labels)
+
+    def _draw_rows(
+        self,
+        profile: _TaskProfile,
+        start_s: float,
+        times_s: NDArray[np.float64],
+        is_labelled: NDArray[np.bool_],
+        generator: np.random.Generator,
+    ) -> NDArray[np.int64]:
+        """Draw inputs. On a ramp, a drift replaces a rising or falling share of them."""
+        sources: list[tuple[Distribution | None, NDArray[np.bool_]]] = [
+            (None, np.ones(len(times_s), np.bool_))
+        ]
+        for drift in profile.drifts:
+            if _overlaps_window(drift, start_s):
+                is_drifted = generator.random(len(times_s)) < drift.compute_strength(times_s)
+                sources = [(distribution, mask & ~is_drifted) for distribution, mask in sources]
+                sources.append((self._scenario.get_distribution(drift), is_drifted))
+        rows = np.empty(len(times_s), np.int64)
+        for distribution, mask in sources:
+            for labelled in (False, True):
+                selected = np.flatnonzero(mask & (is_labelled == labelled))
+                if len(selected):
+                    index = self._get_class_index(profile.task_index, distribution, labelled)
+                    rows[selected] = index.draw_rows(profile.class_mix, len(selected), generator)
+        return rows
+
+    def _get_class_index(
+        self, task_index: int, distribution: Distribution | None, labelled: bool
+    ) -> _ClassIndex:
+        key = (task_index, distribution, labelled)
+        if key not in self._class_indices:
+            rows = self._pools.get_rows(*key)
+            labels = self._labels[rows.start : rows.stop]
+            counts = np.bincount(labels, minlength=self._pools.spec.tasks[task_index].class_count)
+            sorted_rows = rows.start + np.argsort(labels, kind="stable")
+            self._class_indices[key] = _ClassIndex(sorted_rows, np.cumsum(counts) - counts, counts)
+        return self._class_indices[key]
+
+
+def _overlaps_window(event: TaskEvent, start_s: float) -> bool:
+    return event.start_s < start_s + WINDOW_S and start_s < event.end_s
+
+
+def _draw_times(
+    profile: _TaskProfile, start_s: float, clump_size: int, generator: np.random.Generator
+) -> NDArray[np.float64]:
+    """Draw Poisson clumps at the window's peak rate, then thin them to the rate at each time."""
+    surges = [surge for surge in profile.surges if _overlaps_window(surge, start_s)]
+    peak_rate = max([profile.base_rate_per_s, *(surge.rate_per_s for surge in surges)])
+    clump_count = generator.poisson(peak_rate * WINDOW_S / clump_size)
+    times_s = start_s + WINDOW_S * generator.random(clump_count)
+    if surges:
+        rates = np.full(clump_count, profile.base_rate_per_s)
+        for surge in surges:
+            rates += (surge.rate_per_s - rates) * surge.compute_strength(times_s)
+        times_s = times_s[generator.random(clump_count) * peak_rate < rates]
+    return np.repeat(times_s, clump_size)
