@@ -131,6 +131,11 @@ class EventLog:
     def get_events(self, event_type: type[E]) -> list[E]:
         return cast(list[E], self._events[event_type])
 
+    def get_first_manifests(self) -> dict[int, ManifestObservation]:
+        """Return the first observation of each round, in the order of the rounds."""
+        events = reversed(self.get_events(ManifestObservation))
+        return dict(sorted({event.manifest.round: event for event in events}.items()))
+
 
 def read_events(directory: Path) -> EventLog:
     events: list[Event] = []

@@ -1,0 +1,1 @@
+"""One independent checker per promise. None imports the code that it checks."""

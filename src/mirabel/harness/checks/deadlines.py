@@ -1,0 +1,81 @@
+"""P1: every request is answered or refused in time, and each answer names a committed version."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from mirabel.harness.checks.excuses import CAUSES, NO_CAUSE, Excuses
+from mirabel.harness.checks.findings import Finding, RequestTally
+from mirabel.harness.history.events import (
+    EventLog,
+    Injection,
+    ManifestObservation,
+)
+from mirabel.harness.history.requests import (
+    STATUS_ANSWERED,
+    STATUS_EXPIRED,
+    STATUS_NO_CONNECTION,
+    STATUS_NO_REPLY,
+    STATUS_REFUSED,
+    Outcome,
+    Requests,
+)
+from mirabel.harness.history.run import RunInfo
+
+_EXPECTED_FAILURES = (
+    STATUS_NO_REPLY,
+    STATUS_NO_CONNECTION,
+    STATUS_ANSWERED,
+    STATUS_REFUSED,
+    STATUS_EXPIRED,
+)
+
+
+class DeadlineChecker:
+    def __init__(self, run: RunInfo, events: EventLog) -> None:
+        self._run = run
+        self._excuses = Excuses(run, events.get_events(Injection))
+        manifests = [event.manifest for event in events.get_events(ManifestObservation)]
+        self._committed_versions = np.array(
+            sorted({1} | {item.version for item in manifests if item.status == "committed"})
+        )
+        self._unexcused = {
+            outcome: RequestTally("P1", outcome.name.lower())
+            for outcome in (Outcome.LATE, Outcome.LOST, Outcome.UNREACHABLE)
+        }
+        self._unexpected = RequestTally("P1", "unexpected_status")
+        self._uncommitted = RequestTally("P1", "uncommitted_version")
+        self._request_count = 0
+        self._excused_counts = np.zeros((len(Outcome), NO_CAUSE + 1), np.int64)
+
+    def observe_requests(self, requests: Requests, outcomes: NDArray[np.uint8]) -> None:
+        self._request_count += len(requests)
+        committed = np.isin(requests["version"], self._committed_versions)
+        self._uncommitted.add_requests(
+            requests, (requests["status"] == STATUS_ANSWERED) & ~committed
+        )
+        missed = outcomes >= Outcome.LATE
+        if missed.any():
+            self._observe_misses(requests[missed], outcomes[missed])
+
+    def count_excused(self, *outcomes: Outcome) -> dict[str, int]:
+        """Count the excused requests with one of `outcomes`, by cause."""
+        counts = self._excused_counts[list(outcomes)].sum(axis=0)
+        return {cause: int(counts[index]) for index, cause in enumerate(CAUSES) if counts[index]}
+
+    def build_finding(self) -> Finding:
+        tallies = (*self._unexcused.values(), self._unexpected, self._uncommitted)
+        evidence = f"{self._request_count:,} requests"
+        for cause, count in self.count_excused(*self._unexcused).items():
+            evidence += f", {count:,} excused by a {cause}"
+        violations = [item for tally in tallies for item in tally.list_violations(self._run)]
+        return Finding("P1", evidence, violations, self._request_count > 0)
+
+    def _observe_misses(self, requests: Requests, outcomes: NDArray[np.uint8]) -> None:
+        expected = np.isin(requests["status"], _EXPECTED_FAILURES)
+        self._unexpected.add_requests(requests, ~expected)
+        causes = self._excuses.find_causes(requests)
+        # A slower device still accepts connections.
+        causes[(outcomes == Outcome.UNREACHABLE) & (causes == CAUSES.index("throttle"))] = NO_CAUSE
+        np.add.at(self._excused_counts, (outcomes[expected], causes[expected]), 1)
+        for outcome, tally in self._unexcused.items():
+            tally.add_requests(requests, expected & (causes == NO_CAUSE) & (outcomes == outcome))

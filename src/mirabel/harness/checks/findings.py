@@ -1,0 +1,73 @@
+"""What a checker returns."""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from mirabel.harness.history.requests import Requests
+from mirabel.harness.history.run import RunInfo
+
+Case = tuple[str, str]  # the rule that was broken, and a description
+
+CHECK_TITLES = {
+    "P1": "Answered in time or refused at once",
+    "P2": "Committed versions survive and only rise",
+    "P3": "No box returns to an older version",
+    "P4": "Each update counts at most once",
+    "P5": "Requests never wait on training",
+    "load": "The whole load was offered on time",
+}
+
+
+class Violation(msgspec.Struct, frozen=True):
+    promise: str  # a key of CHECK_TITLES
+    rule: str
+    count: int
+    example: str  # the first case
+
+
+class Finding(msgspec.Struct, frozen=True):
+    promise: str
+    evidence: str  # what the checker examined
+    violations: list[Violation]
+    exercised: bool = True  # False if the run held nothing that could have failed the check
+
+
+def collect_violations(promise: str, cases: Sequence[Case]) -> list[Violation]:
+    """Return one violation per rule in `cases`."""
+    by_rule: dict[str, list[str]] = {}
+    for rule, description in cases:
+        by_rule.setdefault(rule, []).append(description)
+    return [Violation(promise, rule, len(found), found[0]) for rule, found in by_rule.items()]
+
+
+class RequestTally:
+    """Counts the requests that break one rule, and keeps the earliest."""
+
+    def __init__(self, promise: str, rule: str) -> None:
+        self._promise = promise
+        self._rule = rule
+        self._earliest: np.void | None = None
+        self.count = 0
+
+    def add_requests(self, requests: Requests, mask: NDArray[np.bool_]) -> None:
+        if not mask.any():
+            return
+        selected = requests[mask]
+        self.count += len(selected)
+        earliest = selected[selected["scheduled_us"].argmin()]
+        if self._earliest is None or earliest["scheduled_us"] < self._earliest["scheduled_us"]:
+            self._earliest = earliest.copy()
+
+    def list_violations(self, run: RunInfo) -> list[Violation]:
+        if (request := self._earliest) is None:
+            return []
+        example = (
+            f"{run.box_ids[request['box_index']]} at {request['scheduled_us'] / 1e6:.3f} s: "
+            f"status {request['status']}, version {request['version']}, "
+            f"latency {request['latency_us'] / 1000:.1f} ms, "
+            f"of which {request['send_lag_us'] / 1000:.1f} ms before the send"
+        )
+        return [Violation(self._promise, self._rule, self.count, example)]

@@ -1,0 +1,143 @@
+"""P5: requests never wait on training.
+
+If they did, service would be worse while the trainer computes than while it is idle, or worse while
+it is stopped or dead than while it runs. Load also changes service and correlates with training, so
+only seconds of the same box at nearly the same offered rate are compared: the estimate is the
+exposure's coefficient in a regression with one fixed effect per box and rate.
+"""
+
+from collections import defaultdict
+from itertools import pairwise
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from mirabel.harness.checks.excuses import CAUSES
+from mirabel.harness.checks.findings import Finding, collect_violations
+from mirabel.harness.history.events import ComputeSample, EventLog, Injection
+from mirabel.harness.history.requests import Outcome
+from mirabel.harness.history.run import RunInfo
+from mirabel.harness.history.timeline import (
+    Timeline,
+    select_seconds_touching,
+    select_seconds_within,
+)
+
+Mask = NDArray[np.bool_]  # indexed by second and box
+
+# A shift is a violation if it is both large and statistically significant.
+LATENCY_SHIFT_DEADLINE_FRACTION = 0.05
+UNSERVED_SHIFT_MAX = 0.01
+STANDARD_ERROR_COUNT = 5.0
+PAIRED_SECONDS_MIN = 3.0
+BUSY_SHARE_MIN = 0.02  # of device time
+RECOVERY_S = 10.0  # a restarted box refuses until it has its model
+_RATE_BUCKETS_PER_OCTAVE = 4
+_RATE_BUCKET_COUNT = 128
+
+
+class Comparison(msgspec.Struct, frozen=True):
+    """How much worse service was in one trainer state than in the reference state."""
+
+    paired_seconds: float  # the effective sample size
+    latency_shift_ms: float
+    latency_error_ms: float  # standard error
+    unserved_shift: float  # in the share of requests refused, late or lost
+    unserved_error: float
+
+
+def compare_trainer_states(events: EventLog, timeline: Timeline) -> dict[str, Comparison]:
+    """Return the comparisons for which the run has data, keyed by "busy" and "faulted"."""
+    injections = events.get_events(Injection)
+    busy, idle = _find_training_seconds(events.get_events(ComputeSample), timeline)
+    faulted, disturbed = np.zeros_like(busy), np.zeros_like(busy)
+    for injection in injections:
+        boxes = list(injection.box_indices)
+        if injection.target == "trainer" and injection.kind in CAUSES:
+            faulted[select_seconds_touching(injection.time_s, injection.end_s), boxes] = True
+        elif injection.target == "box" and injection.kind in CAUSES:
+            seconds = select_seconds_touching(injection.time_s - 1, injection.end_s + RECOVERY_S)
+            disturbed[seconds, boxes] = True
+    healthy = ~faulted & ~disturbed
+    comparisons = {
+        "busy": _compare_seconds(timeline, busy & healthy, idle & ~disturbed),
+        "faulted": _compare_seconds(timeline, faulted & ~disturbed, healthy),
+    }
+    return {state: value for state, value in comparisons.items() if value is not None}
+
+
+def check_isolation(run: RunInfo, comparisons: dict[str, Comparison]) -> Finding:
+    cases, evidence = [], []
+    latency_limit_ms = run.deadline_ms * LATENCY_SHIFT_DEADLINE_FRACTION
+    for state, result in comparisons.items():
+        description = (
+            f"trainer {state}: latency {result.latency_shift_ms:+.1f} ms, "
+            f"unserved {100 * result.unserved_shift:+.2f} points"
+        )
+        evidence.append(description)
+        for metric, shift, limit, error in (
+            ("latency", result.latency_shift_ms, latency_limit_ms, result.latency_error_ms),
+            ("unserved", result.unserved_shift, UNSERVED_SHIFT_MAX, result.unserved_error),
+        ):
+            if shift > max(limit, STANDARD_ERROR_COUNT * error):
+                cases.append((f"{metric}_rose_with_trainer_{state}", description))
+    summary = "; ".join(evidence) or "no box had comparable seconds in two trainer states"
+    return Finding("P5", summary, collect_violations("P5", cases), bool(comparisons))
+
+
+def _find_training_seconds(samples: list[ComputeSample], timeline: Timeline) -> tuple[Mask, Mask]:
+    """Return the seconds in which the trainer was busy, and those in which it did nothing."""
+    busy, idle = np.zeros((2, timeline.second_count, timeline.box_count), np.bool_)
+    by_box: dict[int, list[ComputeSample]] = defaultdict(list)
+    for sample in samples:
+        by_box[sample.box_index].append(sample)
+    for box_index, box_samples in by_box.items():
+        for first, second in pairwise(box_samples):
+            training_s = second.training_s - first.training_s
+            seconds = select_seconds_within(first.time_s, second.time_s)
+            if training_s == 0:
+                idle[seconds, box_index] = True
+            elif training_s >= BUSY_SHARE_MIN * (second.time_s - first.time_s):
+                busy[seconds, box_index] = True
+    return busy, idle
+
+
+def _compare_seconds(timeline: Timeline, exposed: Mask, reference: Mask) -> Comparison | None:
+    compared_boxes = exposed.any(axis=0) & reference.any(axis=0)
+    cells = np.nonzero((exposed | reference) & compared_boxes)
+    counts = timeline.counts[cells].sum(axis=1, dtype=np.uint32)
+    offered = counts.sum(axis=1, dtype=np.float64)
+    answered = counts[:, : Outcome.REFUSED].sum(axis=1, dtype=np.float64)
+    buckets = (np.log2(np.maximum(offered, 1)) * _RATE_BUCKETS_PER_OCTAVE).astype(np.intp)
+    strata = cells[1] * _RATE_BUCKET_COUNT + buckets
+    exposure = exposed[cells].astype(np.float64)
+
+    keep = offered > 0
+    paired_seconds, unserved_shift, unserved_error = _estimate_shift(
+        strata[keep], exposure[keep], 1 - answered[keep] / offered[keep]
+    )
+    if paired_seconds < PAIRED_SECONDS_MIN:
+        return None
+    keep = answered > 0
+    _, latency_shift_ms, latency_error_ms = _estimate_shift(
+        strata[keep], exposure[keep], timeline.latency_sums_us[cells][keep] / answered[keep] / 1000
+    )
+    return Comparison(
+        paired_seconds, latency_shift_ms, latency_error_ms, unserved_shift, unserved_error
+    )
+
+
+def _estimate_shift(
+    strata: NDArray[np.intp], exposure: NDArray[np.float64], values: NDArray[np.float64]
+) -> tuple[float, float, float]:
+    """Return the effective sample size, the shift and its heteroskedasticity-robust error."""
+    sizes = np.bincount(strata)[strata]
+    exposure = exposure - np.bincount(strata, exposure)[strata] / sizes
+    values = values - np.bincount(strata, values)[strata] / sizes
+    sample_size = float(exposure @ exposure)
+    if sample_size == 0:
+        return 0.0, 0.0, 0.0
+    shift = float(exposure @ values) / sample_size
+    scores = exposure * (values - shift * exposure)
+    return sample_size, shift, float(np.sqrt(scores @ scores)) / sample_size

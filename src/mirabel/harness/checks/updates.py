@@ -1,0 +1,90 @@
+"""P4: an update counts at most once, a receipt is honoured, and the weights are recorded."""
+
+import math
+from collections import Counter
+from collections.abc import Iterator, Sequence
+
+from mirabel.harness.checks.findings import Case, Finding, collect_violations
+from mirabel.harness.history.events import EventLog, Injection, ReceiptObservation
+from mirabel.harness.history.run import RunInfo
+from mirabel.wire.boxes import Receipt
+from mirabel.wire.manifest import Manifest
+
+WEIGHT_SUM_TOLERANCE = 1e-4
+
+
+def check_updates(run: RunInfo, events: EventLog) -> Finding:
+    manifests = [event.manifest for event in events.get_first_manifests().values()]
+    receipts = list(dict.fromkeys(event.receipt for event in events.get_events(ReceiptObservation)))
+    wiped_box_ids = {
+        run.box_ids[index]
+        for injection in events.get_events(Injection)
+        if injection.kind == "crash" and injection.disk != "kept"
+        for index in injection.box_indices
+    }
+    cases = [
+        *_check_uniqueness(manifests),
+        *_check_receipts(manifests, receipts, wiped_box_ids),
+        *_check_weights(manifests, run.task_names),
+    ]
+    update_count = sum(len(manifest.updates) for manifest in manifests)
+    evidence = f"{update_count:,} updates, {len(receipts):,} receipts, {len(manifests):,} rounds"
+    return Finding("P4", evidence, collect_violations("P4", cases), update_count > 0)
+
+
+def _check_uniqueness(manifests: Sequence[Manifest]) -> Iterator[Case]:
+    counted_rounds: dict[tuple[str, str], int] = {}
+    for manifest in manifests:
+        listed = Counter(update.box_id for update in manifest.updates)
+        listed.update(update.box_id for update in manifest.rejected)
+        for box_id, count in listed.items():
+            if count > 1:
+                yield "listed_twice", f"round {manifest.round} lists {box_id} {count} times"
+        for update in manifest.updates if manifest.status == "committed" else ():
+            first = counted_rounds.setdefault((update.box_id, update.digest), manifest.round)
+            if first != manifest.round:
+                yield (
+                    "counted_in_two_rounds",
+                    f"rounds {first} and {manifest.round} count one update of {update.box_id}",
+                )
+
+
+def _check_receipts(
+    manifests: Sequence[Manifest], receipts: Sequence[Receipt], wiped_box_ids: set[str]
+) -> Iterator[Case]:
+    open_round = manifests[-1].round + 1 if manifests else 1
+    committed_rounds = {manifest.round for manifest in manifests if manifest.status == "committed"}
+    digests = {(m.round, update.box_id): update.digest for m in manifests for update in m.updates}
+    rejected = {(m.round, update.box_id) for m in manifests for update in m.rejected}
+    for receipt in receipts:
+        key = (receipt.round, receipt.box_id)
+        subject = f"{receipt.box_id} has a receipt for round {receipt.round}"
+        if receipt.round == open_round:
+            continue
+        if key not in digests and key not in rejected:
+            yield "receipt_dropped", f"{subject}, but no manifest of that round lists it"
+        elif key not in digests:
+            if receipt.round in committed_rounds:
+                yield "receipt_not_counted", f"{subject}, which committed and rejected it"
+        elif digests[key] != receipt.digest:
+            # A box that lost its disk may send a second update; the lower digest is counted.
+            superseded = receipt.box_id in wiped_box_ids and digests[key] < receipt.digest
+            if not superseded:
+                yield "different_update_counted", f"{subject}, which lists another digest for it"
+
+
+def _check_weights(manifests: Sequence[Manifest], task_names: Sequence[str]) -> Iterator[Case]:
+    for manifest in manifests:
+        weights = manifest.task_weights
+        if (
+            set(weights) != set(task_names)
+            or min(weights.values()) < 0
+            or not math.isclose(sum(weights.values()), 1, abs_tol=WEIGHT_SUM_TOLERANCE)
+        ):
+            yield "invalid_task_weights", f"round {manifest.round} records task weights {weights}"
+        for update in manifest.updates:
+            if update.weight < 0:
+                yield (
+                    "invalid_update_weight",
+                    f"round {manifest.round} gives {update.box_id} weight {update.weight}",
+                )

@@ -1,0 +1,1 @@
+"""The results directory: tables, summary.json, report.html and the terminal verdict."""

@@ -1,0 +1,85 @@
+import pytest
+
+from tests.support.histories import REPLICA_IDS, create_digest, create_manifest
+
+
+def test_commits_and_skips_pass(history):
+    history.add_rounds(
+        create_manifest(1),
+        create_manifest(2, status="skipped", reason="no_updates", version=2, updates=()),
+        create_manifest(3, base_version=2, version=3),
+    )
+    assert history.count_violations() == {}
+
+
+@pytest.mark.parametrize(
+    ("second", "rule"),
+    [
+        (create_manifest(2, version=2), "version_not_rising"),
+        (create_manifest(2, version=1), "version_not_rising"),
+        (create_manifest(2, status="skipped"), "version_not_rising"),
+        (create_manifest(2, base_version=1), "broken_chain"),
+        (create_manifest(3), "round_missing"),
+        (
+            create_manifest(2, status="skipped", version=2, model_digest=create_digest(9)),
+            "version_reused",
+        ),
+    ],
+)
+def test_invalid_sequence_of_manifests_is_caught(history, second, rule):
+    history.add_rounds(create_manifest(1), second)
+    assert rule in history.count_violations("P2")
+
+
+def test_replicas_that_disagree_are_caught(history):
+    history.add_rounds(create_manifest(1))
+    history.add_manifest(30, create_manifest(1, updates=()), REPLICA_IDS[2:])
+    assert history.count_violations("P2") == {"manifests_differ": 1}
+
+
+@pytest.mark.parametrize(("ready", "expected"), [(True, {"version_decreased": 1}), (False, {})])
+def test_ready_replica_may_not_return_to_an_older_version(history, ready, expected):
+    history.add_rounds(create_manifest(1))
+    history.add_poll(30, REPLICA_IDS[0], 1, [1], ready=ready)
+    assert history.count_violations("P2") == expected
+
+
+@pytest.mark.parametrize(("holder_count", "expected"), [(2, {}), (1, {"not_on_majority": 1})])
+def test_version_must_be_on_a_majority_as_soon_as_it_is_disclosed(history, holder_count, expected):
+    history.add_rounds(create_manifest(1))  # every replica has it at 20.6 s
+    history.add_manifest(20.1, create_manifest(1), REPLICA_IDS[:1])
+    for index, replica_id in enumerate(REPLICA_IDS):
+        history.add_poll(20.2, replica_id, 1, [1, 2] if index < holder_count else [1])
+    assert history.count_violations("P2") == expected
+
+
+def test_poll_that_began_before_the_commit_proves_nothing(history):
+    history.add_rounds(create_manifest(1))
+    for replica_id in REPLICA_IDS:
+        history.add_poll(20.4, replica_id, 1, [1], duration_s=0.15)
+    assert history.count_violations("P2") == {}
+
+
+def test_model_that_a_majority_lost_later_is_caught(history):
+    history.add_rounds(create_manifest(1))
+    for replica_id in REPLICA_IDS[:2]:
+        history.add_poll(50, replica_id, 2, [])
+    assert history.count_violations("P2") == {"not_on_majority": 1}
+
+
+def test_commit_with_no_evidence_of_storage_does_not_pass(history):
+    history.add_manifest(20, create_manifest(1), final=True)
+    assert history.count_violations("P2") == {"not_on_majority": 1}
+
+
+def test_round_that_is_gone_at_the_end_is_caught(history):
+    history.add_rounds(create_manifest(1))
+    history.add_manifest(40, create_manifest(2), REPLICA_IDS[:1])
+    history.add_poll(41, REPLICA_IDS[0], 3, [3])
+    assert history.count_violations("P2") == {"round_lost": 1}
+
+
+def test_gap_in_one_final_list_is_caught(history):
+    history.add_manifest(1000, create_manifest(1), REPLICA_IDS[:2], final=True)
+    history.add_rounds(create_manifest(2))
+    assert history.count_violations("P2") == {"round_lost": 1}

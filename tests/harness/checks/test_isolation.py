@@ -1,0 +1,72 @@
+import numpy as np
+import pytest
+
+from mirabel.harness.history.events import ComputeSample
+
+TIMES_S = np.arange(0, 60, 0.01)
+INSIDE = (TIMES_S >= 20) & (TIMES_S < 40)
+LATENCIES_MS = np.random.default_rng(1).uniform(10, 60, len(TIMES_S))
+
+
+def add_trainer_state(history, state):
+    """Put the trainer of box 0 in `state` from 20 s to 40 s."""
+    if state == "faulted":
+        history.add_injection("pause", 20, 40, target="trainer")
+    else:
+        history.events += [
+            ComputeSample(time_s=time_s, box_index=0, serving_s=0, training_s=training_s)
+            for time_s, training_s in ((0, 0), (20, 0), (40, 8), (60, 8))
+        ]
+
+
+def get_finding(history):
+    return next(item for item in history.summarize_run().findings if item.promise == "P5")
+
+
+@pytest.mark.parametrize("state", ["busy", "faulted"])
+def test_service_that_is_independent_of_the_trainer_passes(history, state):
+    add_trainer_state(history, state)
+    history.add_requests(TIMES_S, latency_ms=LATENCIES_MS)
+    finding = get_finding(history)
+    assert finding.exercised
+    assert finding.violations == []
+
+
+@pytest.mark.parametrize("state", ["busy", "faulted"])
+def test_latency_shift_within_the_deadline_is_caught(history, state):
+    add_trainer_state(history, state)
+    history.add_requests(TIMES_S, latency_ms=LATENCIES_MS + 12 * INSIDE)
+    assert history.count_violations() == {f"latency_rose_with_trainer_{state}": 1}
+    comparison = history.summarize_run().trainer_comparisons[state]
+    assert comparison.latency_shift_ms == pytest.approx(12, abs=1.5)
+
+
+@pytest.mark.parametrize("state", ["busy", "faulted"])
+@pytest.mark.parametrize("status", [503, 504, 0])
+def test_refusals_and_misses_that_coincide_with_the_trainer_are_caught(history, state, status):
+    add_trainer_state(history, state)
+    affected = INSIDE & (np.arange(len(TIMES_S)) % 25 == 0)
+    history.add_requests(TIMES_S, status=np.where(affected, status, 200))
+    assert history.count_violations("P5") == {f"unserved_rose_with_trainer_{state}": 1}
+
+
+def test_surge_that_coincides_with_training_is_not_attributed_to_it(history):
+    add_trainer_state(history, "busy")
+    surging = (TIMES_S >= 25) & (TIMES_S < 45)
+    history.add_requests(TIMES_S, latency_ms=LATENCIES_MS + 80 * surging)
+    history.add_requests(TIMES_S[surging], latency_ms=LATENCIES_MS[surging] + 80)
+    finding = get_finding(history)
+    assert finding.exercised
+    assert finding.violations == []
+
+
+def test_throttle_that_coincides_with_a_trainer_fault_is_not_attributed_to_it(history):
+    add_trainer_state(history, "faulted")
+    history.add_injection("throttle", 20, 25)
+    history.add_requests(TIMES_S, latency_ms=LATENCIES_MS + 80 * (INSIDE & (TIMES_S < 25)))
+    assert get_finding(history).violations == []
+
+
+def test_run_with_nothing_to_compare_is_reported_as_untested(history):
+    history.add_requests(TIMES_S)
+    assert not get_finding(history).exercised

@@ -1,0 +1,60 @@
+import pytest
+
+from mirabel.wire.manifest import CountedUpdate, RejectedUpdate
+from tests.support.histories import create_digest, create_manifest
+
+UPDATE = CountedUpdate("box-0000", create_digest(101), 0.5)
+REJECTION = RejectedUpdate("box-0000", "invalid")
+SKIPPED = {"status": "skipped", "reason": "gate", "version": 1}
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected"),
+    [
+        ({}, {}),
+        (SKIPPED, {}),
+        (SKIPPED | {"updates": (), "rejected": (REJECTION,)}, {}),
+        ({"updates": (UPDATE, UPDATE)}, {"listed_twice": 1}),
+        ({"rejected": (REJECTION,)}, {"listed_twice": 1}),
+        ({"updates": ()}, {"receipt_dropped": 1}),
+        (SKIPPED | {"updates": ()}, {"receipt_dropped": 1}),
+        ({"updates": (), "rejected": (REJECTION,)}, {"receipt_not_counted": 1}),
+        (
+            {"updates": (CountedUpdate("box-0000", create_digest(7), 1),)},
+            {"different_update_counted": 1},
+        ),
+        (
+            {"updates": (CountedUpdate("box-0000", UPDATE.digest, -1),)},
+            {"invalid_update_weight": 1},
+        ),
+        ({"task_weights": {}}, {"invalid_task_weights": 1}),
+        ({"task_weights": {"crowding": 0.5, "hazards": 0.4}}, {"invalid_task_weights": 1}),
+        ({"task_weights": {"crowding": 1.5, "hazards": -0.5}}, {"invalid_task_weights": 1}),
+    ],
+)
+def test_manifest_is_checked_against_a_receipt(history, changes, expected):
+    history.add_receipt(1, "box-0000", UPDATE.digest)
+    history.add_receipt(1, "box-0000", UPDATE.digest)  # a retry gets the same receipt again
+    history.add_rounds(create_manifest(1, **changes))
+    assert history.count_violations() == expected
+
+
+def test_update_counted_in_two_rounds_is_caught(history):
+    history.add_rounds(create_manifest(1), create_manifest(2, updates=(UPDATE,)))
+    assert history.count_violations() == {"counted_in_two_rounds": 1}
+
+
+@pytest.mark.parametrize(("number", "expected"), [(2, {}), (3, {"receipt_dropped": 1})])
+def test_only_the_open_round_may_lack_a_manifest(history, number, expected):
+    history.add_rounds(create_manifest(1))
+    history.add_receipt(number, "box-0000", UPDATE.digest)
+    assert history.count_violations() == expected
+
+
+@pytest.mark.parametrize(("other", "expected"), [(102, {}), (100, {"different_update_counted": 1})])
+def test_lowest_digest_of_a_wiped_box_is_counted(history, other, expected):
+    history.add_injection("crash", 5, 6, disk="empty")
+    history.add_receipt(1, "box-0000", UPDATE.digest)
+    history.add_receipt(1, "box-0000", create_digest(other))
+    history.add_rounds(create_manifest(1))
+    assert history.count_violations() == expected
