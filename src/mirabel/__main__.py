@@ -1,6 +1,8 @@
 """The entry point of the `mirabel` command."""
 
 import os
+import sys
+from pathlib import Path
 
 
 def main() -> None:
@@ -8,6 +10,7 @@ def main() -> None:
     # the machine and make fork() unsafe.
     for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"):
         os.environ.setdefault(variable, "1")
+    sys.path.append(str(Path.cwd()))  # --model may name a module in the working directory
 
     from mirabel.cli.application import run_application
 

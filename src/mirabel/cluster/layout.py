@@ -28,6 +28,12 @@ class ClusterNodes(msgspec.Struct):
     coordinators: list[Node]
     boxes: list[BoxNode]
 
+    def get_node(self, node_id: str) -> Node:
+        for node in self.coordinators + self.boxes:
+            if node.id == node_id:
+                return node
+        raise InputError(f"the cluster has no node {node_id!r}")
+
 
 @dataclass(frozen=True)
 class FleetLayout:

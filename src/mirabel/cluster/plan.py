@@ -8,6 +8,7 @@ from mirabel.wire.fleet import FleetSettings
 
 LOOPBACK_HOST = "127.0.0.1"
 COORDINATOR_COUNTS = (1, 3, 5)
+DEFAULT_BOX_PORT = 9000
 
 
 def format_box_id(index: int) -> str:
@@ -50,6 +51,7 @@ class FleetPlan:
     validation_file: Path | None
     coordinators: tuple[CoordinatorPlan, ...]
     boxes: tuple[BoxPlan, ...]
+    default_device: DeviceSettings = field(default_factory=DeviceSettings)  # for `enroll`
     tls: bool = False
     start_frozen: bool = False
     # Each node's data_dir is a subdirectory of this. A relative path is relative to the node's

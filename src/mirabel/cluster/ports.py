@@ -2,6 +2,7 @@
 
 import secrets
 import socket
+from collections.abc import Iterator
 from typing import Self
 
 from mirabel.cluster.plan import LOOPBACK_HOST
@@ -20,7 +21,7 @@ class PortReservation:
     def __init__(self) -> None:
         self._sockets: list[socket.socket] = []
         start = secrets.randbelow(len(_PORTS))
-        self._candidates = iter([*_PORTS[start:], *_PORTS[:start]])
+        self._candidates: Iterator[int] = iter([*_PORTS[start:], *_PORTS[:start]])
 
     def reserve_port(self) -> int:
         reservation = socket.socket()

@@ -1,0 +1,160 @@
+"""Commands that create a fleet and run its nodes on separate machines."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+from urllib.parse import urlsplit
+
+import typer
+
+from mirabel.cli import options
+from mirabel.common.errors import InputError
+
+if TYPE_CHECKING:
+    from mirabel.cluster.plan import CoordinatorPlan
+
+application = typer.Typer()
+
+_PANEL = "Deploy on separate machines"
+_DEFAULT_COORDINATOR_PORT = 8400
+
+
+@application.command("init", rich_help_panel=_PANEL)
+def initialize_fleet(
+    output_dir: Annotated[
+        Path, typer.Option("--output-dir", "--data-dir", help="Where to write the fleet's files.")
+    ],
+    addresses: Annotated[
+        list[str],
+        typer.Option(
+            "--coordinator",
+            metavar="HOST[:PORT]",
+            help="Give it 1, 3 or 5 times. PORT defaults to 8400; etcd uses the next two ports.",
+        ),
+    ],
+    boxes: Annotated[int, typer.Option(min=0, max=100_000, help="`enroll` adds more.")] = 0,
+    boxes_per_machine: Annotated[
+        int, typer.Option(min=1, max=6000, help="Gives this many boxes in a row distinct ports.")
+    ] = 1,
+    node_data_dir: Annotated[
+        Path, typer.Option(help="On each machine, the parent of the nodes' data directories.")
+    ] = Path("/var/lib/mirabel"),
+    round_period: options.RoundPeriodOption = 120.0,
+    deadline_ms: options.DeadlineOption = 150.0,
+    dataset: options.DatasetOption = None,
+    validation: options.ValidationOption = None,
+    model: options.ModelOption = None,
+    policy: options.FleetPolicyOption = "dpp",
+    device: options.DeviceOption = "native",
+    seed: options.ModelSeedOption = 1,
+    frozen: Annotated[
+        bool, typer.Option("--frozen", help="Commit no round until `mirabel resume`.")
+    ] = False,
+) -> None:
+    """Create a fleet: keys, certificates, version 1 and one directory for each node."""
+    import dataclasses
+
+    from mirabel.box.config import DeviceSettings
+    from mirabel.cli.fleet_setup import FleetOptions, plan_fleet, progress_console
+    from mirabel.cluster.plan import DEFAULT_BOX_PORT
+    from mirabel.cluster.provisioning import (
+        check_coordinator_count,
+        check_unprovisioned,
+        provision_fleet,
+    )
+
+    check_coordinator_count(len(addresses))
+    check_unprovisioned(output_dir)
+    coordinators = _plan_coordinators(addresses)
+    fleet_options = FleetOptions(
+        dataset_file=dataset,
+        validation_file=validation,
+        model_factory=model,
+        policy=policy,
+        round_period_s=round_period,
+        deadline_ms=deadline_ms,
+        seed=seed,
+        device=DeviceSettings(kind=device),
+    )
+    box_ports = [DEFAULT_BOX_PORT + index % boxes_per_machine for index in range(boxes)]
+    plan = dataclasses.replace(
+        plan_fleet(fleet_options, coordinators, box_ports),
+        tls=True,
+        start_frozen=frozen,
+        data_root=node_data_dir.absolute(),
+    )
+    with progress_console.status("Writing keys and configuration files"):
+        provision_fleet(output_dir, plan)
+    print(f"Copy each directory in {output_dir / 'nodes'} to its machine, and run there:")
+    print("  mirabel coordinator config.toml    (with --bootstrap the first time)")
+    print("  mirabel box config.toml")
+    print(f"Keep {output_dir / 'operator'} private: it controls the fleet.")
+
+
+def _plan_coordinators(addresses: list[str]) -> list["CoordinatorPlan"]:
+    from mirabel.cluster.plan import CoordinatorPlan
+
+    plans: list[CoordinatorPlan] = []
+    for address in addresses:
+        host, port = _parse_address(address)
+        if any(plan.host == host and abs(plan.port - port) < 3 for plan in plans):
+            raise InputError(f"--coordinator {address}: ports on one host must be 3 or more apart")
+        plans.append(
+            CoordinatorPlan(
+                host=host, port=port, etcd_client_port=port + 1, etcd_peer_port=port + 2
+            )
+        )
+    return plans
+
+
+def _parse_address(address: str) -> tuple[str, int]:
+    try:
+        parts = urlsplit(f"//{address}")
+        port = _DEFAULT_COORDINATOR_PORT if parts.port is None else parts.port
+        if parts.hostname and parts.netloc == address and 0 < port <= 65_533:
+            return parts.hostname, port
+    except ValueError:
+        pass
+    raise InputError(f"--coordinator {address!r}: expected HOST or HOST:PORT")
+
+
+@application.command("coordinator", rich_help_panel=_PANEL)
+def run_coordinator_node(
+    config_file: Annotated[Path, typer.Argument(help="The replica's config.toml.")],
+    bootstrap: Annotated[
+        bool, typer.Option("--bootstrap", help="Only for the first start of a new fleet.")
+    ] = False,
+) -> None:
+    """Run one coordinator replica, with its etcd member, until SIGINT or SIGTERM."""
+    from mirabel.common.logs import configure_logging
+    from mirabel.common.processes import raise_open_file_limit
+    from mirabel.common.toml_files import read_toml
+    from mirabel.coordinator.config import CoordinatorConfig
+    from mirabel.coordinator.consensus.membership import bootstrap_replica
+    from mirabel.coordinator.main import run_coordinator
+
+    config = read_toml(config_file, CoordinatorConfig)
+    configure_logging(config.id, config.log_level)
+    raise_open_file_limit()
+    if bootstrap:
+        bootstrap_replica(config)
+    run_coordinator(config)
+
+
+@application.command("box", rich_help_panel=_PANEL)
+def run_box_nodes(
+    config_files: Annotated[
+        list[Path], typer.Argument(help="The box's config.toml. Several files run several boxes.")
+    ],
+) -> None:
+    """Run a box until SIGINT or SIGTERM."""
+    from mirabel.box.config import BoxConfig
+    from mirabel.cluster.box_group import run_box_group, run_logged_box
+    from mirabel.common.processes import raise_open_file_limit
+    from mirabel.common.toml_files import read_toml
+
+    configs = [read_toml(path, BoxConfig) for path in config_files]
+    raise_open_file_limit()
+    if len(configs) == 1:
+        run_logged_box(configs[0])
+    else:
+        run_box_group(configs)

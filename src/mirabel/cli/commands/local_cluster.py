@@ -1,0 +1,156 @@
+"""Commands that run a cluster on this machine."""
+
+import contextlib
+import signal
+import time
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from mirabel.cli import options
+from mirabel.cluster import control
+from mirabel.cluster.layout import FleetLayout
+from mirabel.common.errors import InputError, OperationError
+
+application = typer.Typer()
+
+_PANEL = "Run a local cluster"
+_READY_TIMEOUT_S = 5.0
+ClusterDirectoryOption = Annotated[
+    Path, typer.Option("--data-dir", help="Holds the cluster's configuration, state and logs.")
+]
+
+
+@application.command("up", rich_help_panel=_PANEL)
+def run_cluster(
+    context: typer.Context,
+    data_dir: ClusterDirectoryOption,
+    boxes: Annotated[int, typer.Option(min=0, max=6000)] = 4,
+    coordinators: Annotated[
+        int | None, typer.Option(help="1, 3 or 5. Default: 3, or 1 if etcd is not installed.")
+    ] = None,
+    round_period: options.RoundPeriodOption = 120.0,
+    deadline_ms: options.DeadlineOption = 150.0,
+    dataset: options.DatasetOption = None,
+    validation: options.ValidationOption = None,
+    model: options.ModelOption = None,
+    policy: options.FleetPolicyOption = "dpp",
+    device: options.DeviceOption = "metered",
+    seed: options.ModelSeedOption = 1,
+    tls: Annotated[bool, typer.Option("--tls", help="Use TLS although on loopback.")] = False,
+) -> None:
+    """Run a cluster until SIGINT or SIGTERM. It resumes if the directory already holds one."""
+    import dataclasses
+
+    from mirabel.box.config import DeviceSettings
+    from mirabel.cli.fleet_setup import FleetOptions, plan_fleet, progress_console
+    from mirabel.cluster.local import LocalCluster, plan_local_coordinator
+    from mirabel.cluster.ports import PortReservation
+    from mirabel.common.processes import raise_open_file_limit
+
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.default_int_handler)
+    raise_open_file_limit()
+    layout = FleetLayout(data_dir)
+    with contextlib.suppress(KeyboardInterrupt), PortReservation() as ports:
+        plan = None
+        if layout.operator_config_file.exists():
+            _check_resume_options(context, layout)
+        else:
+            fleet_options = FleetOptions(
+                dataset_file=dataset,
+                validation_file=validation,
+                model_factory=model,
+                policy=policy,
+                round_period_s=round_period,
+                deadline_ms=deadline_ms,
+                seed=seed,
+                device=DeviceSettings(kind=device),
+            )
+            coordinator_count = _choose_coordinator_count(coordinators)
+            plan = plan_fleet(
+                fleet_options,
+                [plan_local_coordinator(ports) for _ in range(coordinator_count)],
+                [ports.reserve_port() for _ in range(boxes)],
+            )
+            plan = dataclasses.replace(plan, tls=tls)
+        with contextlib.ExitStack() as stack:
+            with progress_console.status("Starting the cluster"):
+                cluster = stack.enter_context(LocalCluster(data_dir, plan))
+            nodes = cluster.read_nodes()
+            print(f"Ready. Every node is listed in {layout.nodes_file}. Ctrl-C stops the cluster.")
+            for node in nodes.coordinators + nodes.boxes[:4]:
+                print(f"  {node.id:15} {node.url}", flush=True)
+            cluster.wait()
+
+
+def _choose_coordinator_count(requested_count: int | None) -> int:
+    from mirabel.cluster.local import check_local_coordinator_count
+    from mirabel.cluster.provisioning import is_etcd_installed
+
+    if requested_count is not None:
+        check_local_coordinator_count(requested_count)
+        return requested_count
+    if is_etcd_installed():
+        return 3
+    print("etcd is not on PATH, so the cluster has one coordinator, on SQLite.")
+    return 1
+
+
+def _check_resume_options(context: typer.Context, layout: FleetLayout) -> None:
+    """Refuse an explicit option that contradicts the stored cluster, rather than ignore it."""
+    from mirabel.box.config import BoxConfig
+    from mirabel.cluster.local import check_local_coordinator_count
+    from mirabel.common.toml_files import read_toml
+    from mirabel.coordinator.config import CoordinatorConfig
+
+    config = read_toml(layout.get_config_file("coordinator-0"), CoordinatorConfig)
+    box_files = layout.list_config_files("box")
+    check_local_coordinator_count(len(config.replicas))
+    stored_values: dict[str, Any] = {
+        "boxes": len(box_files),
+        "coordinators": len(config.replicas),
+        "round_period": config.fleet.round_period_s,
+        "deadline_ms": config.fleet.deadline_ms,
+        "model": config.fleet.model.factory,
+        "policy": config.fleet.policy,
+        "tls": config.tls is not None,
+    }
+    if box_files:
+        stored_values["device"] = read_toml(box_files[0], BoxConfig).device.kind
+    for name, value in context.params.items():
+        source = context.get_parameter_source(name)
+        if name == "data_dir" or source is None or source.name == "DEFAULT":
+            continue
+        option = f"--{name.replace('_', '-')}"
+        if name not in stored_values:
+            print(f"Resuming with the stored models and data; {option} applies to a new cluster.")
+        elif value != stored_values[name]:
+            raise InputError(
+                f"{option} is {value}, but the cluster in {layout.directory} has "
+                f"{stored_values[name]}; omit the option or choose another directory"
+            )
+
+
+@application.command("restart", rich_help_panel=_PANEL)
+def restart_node(
+    node_id: Annotated[str, typer.Argument(help="For example, box-0002 or coordinator-1.")],
+    data_dir: ClusterDirectoryOption,
+) -> None:
+    """Start a killed node of a running cluster again, at the same address."""
+    from mirabel.cluster.readiness import check_node_ready
+
+    layout = FleetLayout(data_dir)
+    layout.read_nodes().get_node(node_id)
+    control.request_restart(data_dir, node_id)
+    deadline = time.monotonic() + _READY_TIMEOUT_S
+    while (node := layout.read_nodes().get_node(node_id)).pids:
+        if check_node_ready(layout, node):
+            print(f"{node_id} is ready at {node.url}")
+            return
+        if time.monotonic() > deadline:
+            print(f"{node_id} is running, and waits for the coordinators; see `mirabel status`")
+            return
+        time.sleep(0.1)
+    raise OperationError(f"{node_id} exited; see {layout.get_log_file(node_id)}")

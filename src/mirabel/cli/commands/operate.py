@@ -1,0 +1,169 @@
+"""Commands that inspect or change a running fleet."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from mirabel.cli.options import (
+    FleetDirectoryOption,
+    JsonOption,
+    OperatorConfigOption,
+    create_operator_client,
+    print_json,
+)
+from mirabel.common.errors import OperationError
+from mirabel.common.files import compute_digest, write_atomically
+from mirabel.wire.operator import FleetState, ReplicaStatus
+
+application = typer.Typer()
+
+_PANEL = "Operate a fleet"
+VersionArgument = Annotated[int, typer.Argument(min=1, help="A committed model version.")]
+BoxIdArgument = Annotated[str, typer.Argument(help="For example, box-0042.")]
+
+
+@application.command("status", rich_help_panel=_PANEL)
+def show_status(
+    data_dir: FleetDirectoryOption = None,
+    config: OperatorConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Show the open round, the model version, the task weights and each replica's health."""
+    from mirabel.cli.fleet_views import print_status, summarize_statuses
+
+    statuses = create_operator_client(data_dir, config).get_statuses()
+    summary = summarize_statuses(statuses)
+    (print_json if json else print_status)(summary)
+    ready_count = sum(isinstance(item, ReplicaStatus) and item.ready for item in statuses.values())
+    if ready_count <= len(statuses) // 2:
+        raise OperationError(f"no majority: {ready_count} of {len(statuses)} replicas are ready")
+
+
+@application.command("versions", rich_help_panel=_PANEL)
+def list_versions(
+    data_dir: FleetDirectoryOption = None,
+    config: OperatorConfigOption = None,
+    after_round: Annotated[int, typer.Option(min=0, help="List only later rounds.")] = 0,
+    json: JsonOption = False,
+) -> None:
+    """List each round with the version that it committed."""
+    from mirabel.cli.fleet_views import print_manifests
+
+    manifests = create_operator_client(data_dir, config).list_manifests(after_round)
+    (print_json if json else print_manifests)(manifests)
+
+
+@application.command("rollback", rich_help_panel=_PANEL)
+def roll_back(
+    version: VersionArgument,
+    data_dir: FleetDirectoryOption = None,
+    config: OperatorConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Commit the weights of VERSION again, under a new and higher version."""
+    _print_fleet_state(create_operator_client(data_dir, config).roll_back(version), json)
+
+
+@application.command("freeze", rich_help_panel=_PANEL)
+def freeze_fleet(
+    data_dir: FleetDirectoryOption = None,
+    config: OperatorConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Stop committing rounds. Boxes keep serving the current version."""
+    _print_fleet_state(create_operator_client(data_dir, config).freeze_fleet(), json)
+
+
+@application.command("resume", rich_help_panel=_PANEL)
+def resume_fleet(
+    data_dir: FleetDirectoryOption = None,
+    config: OperatorConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Commit rounds again after `freeze`."""
+    _print_fleet_state(create_operator_client(data_dir, config).resume_fleet(), json)
+
+
+@application.command("export", rich_help_panel=_PANEL)
+def export_model(
+    version: VersionArgument,
+    output: Annotated[
+        Path | None, typer.Option("--output", "-o", help="Default: version-VERSION.safetensors.")
+    ] = None,
+    data_dir: FleetDirectoryOption = None,
+    config: OperatorConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Write the weights of VERSION to a safetensors file."""
+    content = create_operator_client(data_dir, config).download_model(version)
+    output = output or Path(f"version-{version}.safetensors")
+    write_atomically(output, content)
+    if json:
+        print_json({"version": version, "digest": compute_digest(content), "path": str(output)})
+    else:
+        print(f"Wrote version {version} to {output}")
+
+
+@application.command("enroll", rich_help_panel=_PANEL)
+def enroll_box(
+    box_id: BoxIdArgument,
+    output_dir: Annotated[
+        Path | None,
+        typer.Option(help="The box's directory. Default: inside the fleet's directory."),
+    ] = None,
+    data_dir: FleetDirectoryOption = None,
+    config: OperatorConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Issue a credential and a configuration file for a box. Earlier credentials stop working."""
+    from mirabel.cluster.enrollment import enroll_and_write_files
+
+    config_file = enroll_and_write_files(
+        create_operator_client(data_dir, config), box_id, output_dir
+    )
+    if json:
+        print_json({"box_id": box_id, "config_file": str(config_file)})
+    else:
+        print(f"Enrolled {box_id}. Copy {config_file.parent} to the box.")
+
+
+@application.command("revoke", rich_help_panel=_PANEL)
+def revoke_box(
+    box_id: BoxIdArgument,
+    data_dir: FleetDirectoryOption = None,
+    config: OperatorConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Revoke a box's credential. The box keeps serving the version that it holds."""
+    create_operator_client(data_dir, config).revoke_box(box_id)
+    if json:
+        print_json({"box_id": box_id, "revoked": True})
+    else:
+        print(f"Revoked {box_id}")
+
+
+@application.command("explain", rich_help_panel=_PANEL)
+def explain_box(
+    box_id: BoxIdArgument,
+    round_number: Annotated[
+        int | None, typer.Option("--round", min=1, help="Default: the last closed round.")
+    ] = None,
+    data_dir: FleetDirectoryOption = None,
+    config: OperatorConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Say whether a box was counted in a round and, if it was not, why."""
+    from mirabel.cli.fleet_views import print_explanation
+
+    explanation = create_operator_client(data_dir, config).explain_box(box_id, round_number)
+    (print_json if json else print_explanation)(explanation)
+
+
+def _print_fleet_state(state: FleetState, json: bool) -> None:
+    from mirabel.cli.fleet_views import format_fleet_state
+
+    if json:
+        print_json(state)
+    else:
+        print(format_fleet_state(state))

@@ -1,0 +1,95 @@
+"""Terminal output of the operator's commands."""
+
+from collections.abc import Mapping
+
+import msgspec
+from rich import box
+from rich.console import Console
+from rich.table import Table
+
+from mirabel.wire.manifest import Manifest
+from mirabel.wire.operator import BoxExplanation, FleetState, ReplicaStatus
+
+# Text from the fleet is printed as text, never interpreted as markup.
+_console = Console(markup=False, highlight=False)
+
+
+class ReplicaSummary(msgspec.Struct):
+    url: str
+    id: str | None
+    state: str  # "leader", "follower", "waiting" or "unreachable"
+    detail: str | None
+
+
+class StatusSummary(msgspec.Struct):
+    replicas: list[ReplicaSummary]
+    fleet: FleetState | None = None
+    task_weights: dict[str, float] | None = None
+    box_counts_by_version: dict[int, int] | None = None
+
+
+def summarize_statuses(statuses: Mapping[str, ReplicaStatus | Exception]) -> StatusSummary:
+    """Combine the replicas' replies. Fleet values come from the most current replica."""
+    replicas = [_summarize_replica(url, status) for url, status in statuses.items()]
+    candidates = [
+        ((status.fleet.round, status.id == status.leader_id), status)
+        for status in statuses.values()
+        if isinstance(status, ReplicaStatus) and status.ready and status.fleet
+    ]
+    if not candidates:
+        return StatusSummary(replicas)
+    _, newest = max(candidates, key=lambda candidate: candidate[0])
+    return StatusSummary(replicas, newest.fleet, newest.task_weights, newest.box_counts_by_version)
+
+
+def _summarize_replica(url: str, status: ReplicaStatus | Exception) -> ReplicaSummary:
+    if isinstance(status, Exception):
+        return ReplicaSummary(url, None, "unreachable", str(status).removeprefix(f"{url}: "))
+    if not status.ready:
+        return ReplicaSummary(url, status.id, "waiting", status.waiting_reason)
+    state = "leader" if status.id == status.leader_id else "follower"
+    return ReplicaSummary(url, status.id, state, None)
+
+
+def format_fleet_state(state: FleetState) -> str:
+    progress = "is frozen" if state.frozen else f"closes in {max(state.remaining_s, 0):.0f} s"
+    return f"Version {state.model.version} is current. Round {state.round} {progress}."
+
+
+def print_status(summary: StatusSummary) -> None:
+    if summary.fleet:
+        _console.print(format_fleet_state(summary.fleet))
+    if summary.task_weights:
+        _console.print(f"Task weights: {_format_weights(summary.task_weights)}")
+    if summary.box_counts_by_version:
+        counts = sorted(summary.box_counts_by_version.items(), reverse=True)
+        _console.print("Boxes: " + ", ".join(f"{n} on version {version}" for version, n in counts))
+    table = Table("replica", "url", "state", "detail", box=box.SIMPLE_HEAD)
+    for replica in summary.replicas:
+        table.add_row(replica.id, replica.url, replica.state, replica.detail)
+    _console.print(table)
+
+
+def print_manifests(manifests: list[Manifest]) -> None:
+    """Print aligned plain lines, which stay quick and searchable over thousands of rounds."""
+    print("round  status     version  counted  rejected  delay_s  digest    detail")
+    for manifest in manifests:
+        print(
+            f"{manifest.round:5}  {manifest.status:9}  {manifest.version:7}"
+            f"  {len(manifest.updates):7}  {len(manifest.rejected):8}"
+            f"  {manifest.commit_delay_s:7.2f}  {manifest.model_digest[:8]}"
+            f"  {manifest.reason or _format_weights(manifest.task_weights)}"
+        )
+
+
+def print_explanation(explanation: BoxExplanation) -> None:
+    print(f"{explanation.box_id}, round {explanation.round}: {explanation.explanation}")
+    if explanation.last_report_age_s is not None:
+        print(
+            f"Its last report, {explanation.last_report_age_s:.0f} s ago, "
+            f"named version {explanation.serving_version}."
+        )
+
+
+def _format_weights(task_weights: Mapping[str, float]) -> str:
+    return ", ".join(f"{task} {weight:.2f}" for task, weight in task_weights.items())

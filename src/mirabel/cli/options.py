@@ -1,0 +1,60 @@
+"""Options and output that several commands share."""
+
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Literal
+
+import msgspec
+import typer
+
+from mirabel.cluster.layout import FleetLayout
+from mirabel.common.errors import InputError
+
+if TYPE_CHECKING:
+    from mirabel.cluster.operator_client import OperatorClient
+
+FleetDirectoryOption = Annotated[
+    Path | None, typer.Option("--data-dir", help="The directory given to `up` or `init`.")
+]
+OperatorConfigOption = Annotated[
+    Path | None,
+    typer.Option("--config", envvar="MIRABEL_CONFIG", help="The operator's configuration file."),
+]
+JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+DatasetOption = Annotated[
+    Path | None, typer.Option("--dataset", help="An .npz dataset. Default: synthetic scenes.")
+]
+ValidationOption = Annotated[
+    Path | None, typer.Option("--validation", help="Held-out .npz data for the validation gate.")
+]
+ModelOption = Annotated[
+    str | None, typer.Option("--model", metavar="MODULE:FACTORY", help="Your own backbone.")
+]
+RoundPeriodOption = Annotated[
+    float, typer.Option("--round-period", min=1, max=86_400, help="Seconds per round.")
+]
+DeadlineOption = Annotated[
+    float, typer.Option("--deadline-ms", min=1, max=60_000, help="The deadline of each request.")
+]
+FleetPolicyOption = Annotated[str, typer.Option("--policy", help="See docs/policies.md.")]
+ModelSeedOption = Annotated[
+    int, typer.Option("--seed", min=0, help="The seed from which version 1 is trained.")
+]
+DeviceOption = Annotated[
+    Literal["metered", "native"],
+    typer.Option("--device", help="metered: 350 work units/s. native: the CPU's own speed."),
+]
+
+
+def create_operator_client(data_dir: Path | None, config_file: Path | None) -> "OperatorClient":
+    from mirabel.cluster.operator_client import OperatorClient
+
+    if data_dir is not None:
+        config_file = FleetLayout(data_dir).operator_config_file
+    if config_file is None:
+        raise InputError("pass --data-dir DIR for a local cluster, or --config FILE")
+    return OperatorClient(config_file)
+
+
+def print_json(value: object) -> None:
+    sys.stdout.write(msgspec.json.format(msgspec.json.encode(value)).decode() + "\n")

@@ -1,0 +1,108 @@
+"""Start, inspect and stop a cluster of real processes on this machine."""
+
+import signal
+import subprocess
+import sys
+from pathlib import Path
+from typing import Self
+
+from mirabel.cluster import control
+from mirabel.cluster.layout import ClusterNodes, FleetLayout
+from mirabel.cluster.operator_client import OperatorClient
+from mirabel.cluster.plan import CoordinatorPlan, FleetPlan
+from mirabel.cluster.ports import PortReservation
+from mirabel.cluster.provisioning import check_coordinator_count, is_etcd_installed, provision_fleet
+from mirabel.common.errors import InputError, OperationError
+
+
+def check_local_coordinator_count(count: int) -> None:
+    check_coordinator_count(count)
+    if count > 1 and not is_etcd_installed():
+        raise InputError(f"{count} coordinators need etcd 3.4 or later on PATH; 1 does not")
+
+
+def plan_local_coordinator(ports: PortReservation) -> CoordinatorPlan:
+    return CoordinatorPlan(
+        port=ports.reserve_port(),
+        etcd_client_port=ports.reserve_port(),
+        etcd_peer_port=ports.reserve_port(),
+    )
+
+
+class LocalCluster:
+    """A context manager that runs the fleet in `directory`.
+
+    With a `plan`, the fleet is provisioned first; without one, it resumes. `node_hook` names a
+    function, as "module:function", that each node calls as `hook(directory, node_id)` before it
+    starts. For a box it may return `BoxHooks`.
+    """
+
+    def __init__(
+        self, directory: Path, plan: FleetPlan | None = None, node_hook: str | None = None
+    ) -> None:
+        self.layout = FleetLayout(directory.absolute())
+        self._plan = plan
+        self._node_hook = node_hook
+        self._launcher: subprocess.Popen[bytes] | None = None
+
+    def start(self) -> None:
+        """Return once every node is ready."""
+        if self._plan is not None:
+            check_local_coordinator_count(len(self._plan.coordinators))
+            provision_fleet(self.layout.directory, self._plan, bootstrap=True)
+            self._plan = None
+        # A fresh interpreter, so that the nodes inherit none of this process's memory or sockets.
+        # Its own process group keeps Ctrl-C from reaching the nodes out of order.
+        arguments = [str(self.layout.directory), *filter(None, [self._node_hook])]
+        self._launcher = subprocess.Popen(
+            [sys.executable, "-P", "-m", "mirabel.cluster.launcher", *arguments],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            process_group=0,
+        )
+        try:
+            outcome = self._read_launcher_line()
+            if outcome != control.SUCCESS:
+                raise OperationError(outcome)
+        except BaseException:
+            self.stop()
+            raise
+
+    def wait(self) -> None:
+        """Block while the cluster runs. A signal handler's exception ends the wait."""
+        raise OperationError(self._read_launcher_line())
+
+    def stop(self) -> None:
+        """Return once every process of the cluster has exited."""
+        if self._launcher is None:
+            return
+        previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT, signal.SIGTERM})
+        try:
+            self._launcher.terminate()
+            self._launcher.communicate()
+            self._launcher = None
+        finally:
+            signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
+
+    def read_nodes(self) -> ClusterNodes:
+        return self.layout.read_nodes()
+
+    def restart_node(self, node_id: str) -> None:
+        """Start a killed node again. It may not be ready yet when this returns."""
+        control.request_restart(self.layout.directory, node_id)
+
+    def create_operator_client(self) -> OperatorClient:
+        return OperatorClient(self.layout.operator_config_file)
+
+    def _read_launcher_line(self) -> str:
+        if self._launcher is None or self._launcher.stdout is None:
+            raise OperationError("the cluster is not running")
+        line = self._launcher.stdout.readline().decode().strip()
+        return line or "the launcher exited unexpectedly"
+
+    def __enter__(self) -> Self:
+        self.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.stop()

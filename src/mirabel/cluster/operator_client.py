@@ -1,0 +1,154 @@
+"""A blocking client of the operator's protocol (`mirabel.wire.operator`)."""
+
+import http.client
+import time
+import urllib.error
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Annotated, TypeVar
+
+import msgspec
+
+from mirabel.common.errors import InputError, OperationError
+from mirabel.common.files import compute_digest
+from mirabel.common.structs import Identifier, Settings
+from mirabel.common.toml_files import read_toml
+from mirabel.security.credentials import read_credential
+from mirabel.security.tls import create_client_context
+from mirabel.wire.boxes import ErrorReply, ModelPointer
+from mirabel.wire.manifest import Manifest
+from mirabel.wire.operator import BoxExplanation, Enrollment, FleetState, ReplicaStatus
+
+T = TypeVar("T")
+
+_RETRY_INTERVAL_S = 0.2
+_READ_TIMEOUT_S = 3.0
+
+
+class OperatorConfig(Settings, frozen=True, kw_only=True):
+    coordinator_urls: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
+    credential_file: Path
+    ca_file: Path | None = None
+
+
+class ReplicaUnavailableError(OperationError):
+    """A replica failed or did not answer. Another replica, or a later attempt, may succeed."""
+
+    def __init__(self, message: str, request_sent: bool) -> None:
+        super().__init__(message)
+        self.request_sent = request_sent
+
+
+class OperatorClient:
+    """Tries each replica in turn until `timeout_s` has passed."""
+
+    def __init__(self, config_file: Path, timeout_s: float = 15.0) -> None:
+        self.config_file = config_file
+        self.config = read_toml(config_file, OperatorConfig)
+        self._timeout_s = timeout_s
+        self._headers = {"Authorization": f"Bearer {read_credential(self.config.credential_file)}"}
+        context = create_client_context(self.config.ca_file) if self.config.ca_file else None
+        self._opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+        )
+
+    def get_replica_status(self, url: str) -> ReplicaStatus:
+        return msgspec.json.decode(self.send_request(url, "GET", "/v1/status"), type=ReplicaStatus)
+
+    def get_statuses(self) -> dict[str, ReplicaStatus | ReplicaUnavailableError]:
+        """Ask every replica once, in parallel. The result is keyed by URL."""
+
+        def get_status(url: str) -> ReplicaStatus | ReplicaUnavailableError:
+            try:
+                return self.get_replica_status(url)
+            except ReplicaUnavailableError as error:
+                return error
+
+        urls = self.config.coordinator_urls
+        with ThreadPoolExecutor(len(urls)) as executor:
+            return dict(zip(urls, executor.map(get_status, urls), strict=True))
+
+    def list_manifests(self, after_round: int = 0) -> list[Manifest]:
+        manifests: list[Manifest] = []
+        while page := self._call("GET", f"/v1/manifests?after={after_round}", list[Manifest]):
+            manifests += page
+            after_round = page[-1].round
+        return manifests
+
+    def download_model(self, version: int) -> bytes:
+        digest = self._call("GET", f"/v1/versions/{version}", ModelPointer).digest
+        content = self.send_with_failover("GET", f"/v1/models/{digest}")
+        if compute_digest(content) != digest:
+            raise OperationError(f"the download of version {version} does not match {digest}")
+        return content
+
+    def explain_box(self, box_id: str, round_number: int | None = None) -> BoxExplanation:
+        query = "" if round_number is None else f"?round={round_number}"
+        return self._call("GET", f"/v1/boxes/{validate_box_id(box_id)}{query}", BoxExplanation)
+
+    def freeze_fleet(self) -> FleetState:
+        return self._call("POST", "/v1/admin/freeze", FleetState)
+
+    def resume_fleet(self) -> FleetState:
+        return self._call("POST", "/v1/admin/resume", FleetState)
+
+    def roll_back(self, version: int) -> FleetState:
+        return self._call("POST", f"/v1/admin/rollback/{version}", FleetState)
+
+    def enroll_box(self, box_id: str) -> Enrollment:
+        return self._call("POST", f"/v1/admin/enroll/{validate_box_id(box_id)}", Enrollment)
+
+    def revoke_box(self, box_id: str) -> None:
+        self.send_with_failover("POST", f"/v1/admin/revoke/{validate_box_id(box_id)}")
+
+    def _call(self, method: str, path: str, reply_type: type[T]) -> T:
+        return msgspec.json.decode(self.send_with_failover(method, path), type=reply_type)
+
+    def send_with_failover(self, method: str, path: str) -> bytes:
+        """Every operation is safe to repeat: a repeated rollback commits the same weights again."""
+        deadline = time.monotonic() + self._timeout_s
+        while True:
+            errors = []
+            for url in self.config.coordinator_urls:
+                try:
+                    return self.send_request(url, method, path)
+                except ReplicaUnavailableError as error:
+                    errors.append(error)
+            if time.monotonic() > deadline or not any(error.request_sent for error in errors):
+                raise OperationError(f"no coordinator succeeded: {'; '.join(map(str, errors))}")
+            time.sleep(_RETRY_INTERVAL_S)
+
+    def send_request(self, url: str, method: str, path: str) -> bytes:
+        """Send one request to one replica and return the body of its reply."""
+        request = urllib.request.Request(url + path, method=method, headers=self._headers)
+        timeout_s = min(self._timeout_s, _READ_TIMEOUT_S) if method == "GET" else self._timeout_s
+        try:
+            with self._opener.open(request, timeout=timeout_s) as response:
+                return bytes(response.read())
+        except urllib.error.HTTPError as error:
+            message = f"{url}: {_describe_failure(error)}"
+            if error.code < 500:
+                raise OperationError(message) from None
+            raise ReplicaUnavailableError(message, request_sent=True) from None
+        except urllib.error.URLError as error:
+            raise ReplicaUnavailableError(f"{url}: {error.reason}", request_sent=False) from None
+        except (OSError, http.client.HTTPException) as error:
+            raise ReplicaUnavailableError(f"{url}: {error}", request_sent=True) from None
+
+
+def validate_box_id(box_id: str) -> str:
+    try:
+        return str(msgspec.convert(box_id, Identifier))
+    except msgspec.ValidationError:
+        raise InputError(
+            f"box id {box_id!r} must be 1 to 64 letters, digits, hyphens or underscores"
+        ) from None
+
+
+def _describe_failure(error: urllib.error.HTTPError) -> str:
+    try:
+        with error:
+            return msgspec.json.decode(error.read(), type=ErrorReply).error
+    except (msgspec.DecodeError, OSError, http.client.HTTPException):
+        return f"HTTP {error.code} {error.reason}"

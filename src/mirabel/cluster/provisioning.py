@@ -1,0 +1,165 @@
+"""Write a fleet's keys, certificates and configuration files.
+
+Each directory under `nodes` holds all that one node needs and names its files by relative paths,
+so it can be copied to that node's machine. `operator` holds the operator's files and the CA's key.
+"""
+
+import functools
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from mirabel.box.config import BoxConfig
+from mirabel.cluster.enrollment import (
+    BOX_TEMPLATE_NAME,
+    CA_FILE,
+    CREDENTIAL_FILE,
+    PRIVATE_MODE,
+    write_node_files,
+)
+from mirabel.cluster.layout import FleetLayout
+from mirabel.cluster.operator_client import OperatorConfig
+from mirabel.cluster.plan import (
+    COORDINATOR_COUNTS,
+    DEFAULT_BOX_PORT,
+    LOOPBACK_HOST,
+    BoxPlan,
+    FleetPlan,
+    format_box_id,
+    format_coordinator_id,
+    format_url,
+)
+from mirabel.common.errors import InputError
+from mirabel.common.files import create_directory, write_atomically
+from mirabel.common.toml_files import encode_toml, read_toml
+from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings, ReplicaAddress, TlsSettings
+from mirabel.coordinator.consensus.membership import bootstrap_replica
+from mirabel.security.certificates import create_authority, issue_certificate
+from mirabel.security.credentials import Identity, generate_secret, issue_credential
+from mirabel.security.tls import is_loopback
+
+_WRITER_THREAD_COUNT = 16  # concurrent fsyncs share journal commits
+_SECRET_FILE = Path("secret.key")
+_MODEL_FILE = Path("version-1.safetensors")
+_VALIDATION_FILE = Path("validation.npz")
+_TLS = TlsSettings(CA_FILE, certificate_file=Path("certificate.pem"), key_file=Path("key.pem"))
+
+
+def is_etcd_installed() -> bool:
+    return shutil.which(EtcdSettings().executable) is not None
+
+
+def check_coordinator_count(count: int) -> None:
+    if count not in COORDINATOR_COUNTS:
+        raise InputError(f"the number of coordinators is {count}, expected 1, 3 or 5")
+
+
+def check_unprovisioned(directory: Path) -> None:
+    for name in ("nodes", "operator", "data"):
+        if (directory / name).exists():
+            raise InputError(f"{directory / name} already exists; choose another directory")
+
+
+def provision_fleet(directory: Path, plan: FleetPlan, *, bootstrap: bool = False) -> None:
+    """With `bootstrap`, also mark each coordinator's data directory on this machine as new."""
+    check_coordinator_count(len(plan.coordinators))
+    check_unprovisioned(directory)
+    layout = FleetLayout(directory)
+    provisioner = _Provisioner(layout, plan)
+    for index in range(len(plan.coordinators)):
+        config_file = provisioner.write_coordinator(index)
+        if bootstrap:
+            bootstrap_replica(read_toml(config_file, CoordinatorConfig))
+    with ThreadPoolExecutor(_WRITER_THREAD_COUNT) as executor:
+        list(executor.map(provisioner.write_box, range(len(plan.boxes))))
+    provisioner.write_operator()
+
+
+class _Provisioner:
+    def __init__(self, layout: FleetLayout, plan: FleetPlan) -> None:
+        self._layout = layout
+        self._plan = plan
+        self._secret = generate_secret()
+        self._authority = create_authority(plan.fleet.fleet_id) if plan.tls else None
+        self._ca_file = CA_FILE if plan.tls else None
+        self._ca_files = {CA_FILE: self._authority.certificate_pem} if self._authority else {}
+        self._format_url = functools.partial(format_url, tls=plan.tls)
+        self._urls = tuple(self._format_url(item.host, item.port) for item in plan.coordinators)
+
+    def write_coordinator(self, index: int) -> Path:
+        plan, coordinator = self._plan, self._plan.coordinators[index]
+        node_id = format_coordinator_id(index)
+        files = {_SECRET_FILE: self._secret, _MODEL_FILE: plan.initial_model_file.read_bytes()}
+        if plan.validation_file is not None:
+            files[_VALIDATION_FILE] = plan.validation_file.read_bytes()
+        if self._authority is not None:
+            pair = issue_certificate(self._authority, node_id, [coordinator.host, LOOPBACK_HOST])
+            files |= {_TLS.certificate_file: pair.certificate_pem, _TLS.key_file: pair.key_pem}
+        etcd = EtcdSettings(coordinator.etcd_client_port, coordinator.etcd_peer_port)
+        wildcard_host = "::" if ":" in coordinator.host else "0.0.0.0"
+        config = CoordinatorConfig(
+            id=node_id,
+            data_dir=plan.data_root / node_id,
+            host=coordinator.host if is_loopback(coordinator.host) else wildcard_host,
+            port=coordinator.port,
+            secret_file=_SECRET_FILE,
+            initial_model_file=_MODEL_FILE,
+            validation_file=_VALIDATION_FILE if plan.validation_file else None,
+            start_frozen=plan.start_frozen,
+            replicas=self._list_replicas(),
+            etcd=etcd if len(plan.coordinators) > 1 else None,
+            tls=_TLS if plan.tls else None,
+            fleet=plan.fleet,
+        )
+        config_file = self._layout.get_config_file(node_id)
+        write_node_files(config_file, config, files | self._ca_files)
+        return config_file
+
+    def write_box(self, index: int) -> None:
+        config = self._create_box_config(format_box_id(index), self._plan.boxes[index])
+        files = self._create_client_files(Identity("box", config.id))
+        write_node_files(self._layout.get_config_file(config.id), config, files)
+
+    def write_operator(self) -> None:
+        config_file = self._layout.operator_config_file
+        create_directory(config_file.parent)
+        default_box = BoxPlan(port=DEFAULT_BOX_PORT, device=self._plan.default_device)
+        template = self._create_box_config("template", default_box)
+        write_atomically(config_file.with_name(BOX_TEMPLATE_NAME), encode_toml(template))
+        if self._authority is not None:
+            key_file = config_file.with_name("ca-key.pem")
+            write_atomically(key_file, self._authority.key_pem, mode=PRIVATE_MODE)
+        config = OperatorConfig(
+            coordinator_urls=self._urls, credential_file=CREDENTIAL_FILE, ca_file=self._ca_file
+        )
+        files = self._create_client_files(Identity("operator", "operator"))
+        write_node_files(config_file, config, files)
+
+    def _list_replicas(self) -> tuple[ReplicaAddress, ...]:
+        return tuple(
+            ReplicaAddress(
+                format_coordinator_id(index),
+                self._format_url(item.host, item.replica_proxy_port or item.port),
+                format_url(item.host, item.etcd_proxy_port or item.etcd_peer_port, tls=True),
+            )
+            for index, item in enumerate(self._plan.coordinators)
+        )
+
+    def _create_box_config(self, box_id: str, box: BoxPlan) -> BoxConfig:
+        proxy_ports = box.coordinator_proxy_ports or ()
+        proxy_urls = tuple(self._format_url(LOOPBACK_HOST, port) for port in proxy_ports)
+        return BoxConfig(
+            id=box_id,
+            data_dir=self._plan.data_root / box_id,
+            port=box.port,
+            coordinator_urls=proxy_urls or self._urls,
+            credential_file=CREDENTIAL_FILE,
+            ca_file=self._ca_file,
+            seed=box.seed,
+            device=box.device,
+            fleet=self._plan.fleet,
+        )
+
+    def _create_client_files(self, identity: Identity) -> dict[Path, bytes]:
+        credential = issue_credential(self._secret, identity)
+        return {CREDENTIAL_FILE: f"{credential}\n".encode()} | self._ca_files
