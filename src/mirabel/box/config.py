@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from mirabel.box.serving.settings import ServerSettings
 from mirabel.common.structs import Identifier, Port, PositiveFloat, PositiveInt, Settings
 from mirabel.scheduling.costs import ComputeCosts
 from mirabel.wire.fleet import FleetSettings
@@ -23,10 +24,21 @@ class BoxConfig(Settings, frozen=True, kw_only=True):
     port: Port = 9000
     coordinator_urls: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
     credential_file: Path
-    ca_file: Path | None = None
-    version_floor_file: Path | None = None  # on separate storage; permits a boot while offline
+    ca_file: Path | None = None  # by default, the system's authorities
+    allow_plaintext: bool = False  # permits http:// coordinator URLs that leave loopback
+    # Lets the box serve after a boot without a coordinator. Off by default, because it is safe only
+    # on storage that is never restored together with `data_dir`. Set it on a bus that boots out of
+    # coverage. See journal/box-boot-rule.md.
+    version_floor_file: Path | None = None
     monthly_bytes_max: PositiveInt | None = None
+    label_log_bytes_max: Annotated[int, msgspec.Meta(ge=1 << 16, le=1 << 40)] = 8 << 20
     seed: int = 0
     log_level: Literal["debug", "info", "warning", "error"] = "info"
     device: DeviceSettings = DeviceSettings()
+    server: ServerSettings = ServerSettings()
     fleet: FleetSettings
+
+    def __post_init__(self) -> None:
+        floor_file = self.version_floor_file
+        if floor_file is not None and floor_file.resolve().is_relative_to(self.data_dir.resolve()):
+            raise ValueError(f"version_floor_file: {floor_file} must be outside data_dir")

@@ -10,7 +10,7 @@ class BoxHooks:
     changes is private to the calling process. No method may block.
     """
 
-    # Called in the server. The agent also reads the wall clock.
+    # Called in the server. The trainer also reads the budget, and the agent the wall clock.
 
     def get_budget_factor(self) -> float:
         """Return the factor by which the metered device's budget is multiplied now."""

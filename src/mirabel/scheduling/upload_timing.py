@@ -11,6 +11,8 @@ UNMEASURED_UPLINK_BYTES_PER_S = 125_000
 # Covers a link that is slower than it was in the last rounds, and one resumed transfer.
 TRANSFER_SAFETY_FACTOR = 1.5
 MEASUREMENT_COUNT = 3
+# Below this size an upload's duration is latency, and says nothing about the link's rate.
+TRANSFER_BYTES_MIN = 1 << 16
 
 
 class UploadSchedule(NamedTuple):
@@ -33,9 +35,11 @@ class UploadPlanner:
     def record_upload(self, byte_count: int, duration_s: float, *, completed: bool) -> None:
         """Record the time from the first attempt to the receipt, or to the round's close."""
         # The duration of an incomplete upload is only a lower bound.
-        self._uploads.append((max(byte_count, 1), duration_s if completed else 2 * duration_s))
+        duration_s *= 1 if completed else 2
+        self._uploads.append((max(byte_count, TRANSFER_BYTES_MIN), duration_s))
 
     def estimate_transfer_s(self, byte_count: int) -> float:
+        byte_count = max(byte_count, TRANSFER_BYTES_MIN)
         if not self._uploads:
             return min(byte_count / UNMEASURED_UPLINK_BYTES_PER_S, 0.1 * self._round_period_s)
         return max(duration_s * byte_count / size for size, duration_s in self._uploads)

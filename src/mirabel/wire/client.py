@@ -113,6 +113,11 @@ class CoordinatorClient:
         return self.urls[self._replica_index]
 
     @property
+    def is_connected(self) -> bool:
+        """Whether a request has succeeded since every replica last failed."""
+        return self._failure_count < len(self.urls)
+
+    @property
     def _timeout_s(self) -> float:
         doubling_count = min(self._failure_count // len(self.urls), TIMEOUT_FACTOR_MAX)
         return self._base_timeout_s * min(1 << doubling_count, TIMEOUT_FACTOR_MAX)

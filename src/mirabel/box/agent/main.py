@@ -1,0 +1,211 @@
+"""The agent's process: connects the reporter, the installer, the uploader and the trainer."""
+
+import asyncio
+import random
+import signal
+import ssl
+import time
+
+from mirabel.box.agent.byte_budget import ByteBudget
+from mirabel.box.agent.context import AgentContext
+from mirabel.box.agent.installer import ModelInstaller
+from mirabel.box.agent.reporter import Reporter
+from mirabel.box.agent.support import DiskThread, FailureLog
+from mirabel.box.agent.traffic import TrafficMeter
+from mirabel.box.agent.uploader import RoundUpload, Uploader
+from mirabel.box.config import BoxConfig
+from mirabel.box.hooks import BoxHooks
+from mirabel.box.shared_state import SharedState
+from mirabel.box.storage.label_log import LabelLogWriter, LabelRecord
+from mirabel.box.training.channel import Assignment, RoundKey, TrainerChannel
+from mirabel.learning.model import Model
+from mirabel.scheduling.demand import DemandReport
+from mirabel.scheduling.report_timing import get_tick_interval_s
+from mirabel.scheduling.upload_timing import scale_to_period
+from mirabel.security.credentials import read_credential
+from mirabel.security.tls import check_url, create_client_context
+from mirabel.wire.boxes import Directive, Report
+from mirabel.wire.client import CoordinatorClient, create_session
+
+
+class Agent:
+    def __init__(
+        self,
+        context: AgentContext,
+        channel: TrainerChannel,
+        meter: TrafficMeter,
+        tasks: asyncio.TaskGroup,
+    ) -> None:
+        config = context.config
+        self._context = context
+        self._channel = channel
+        self._meter = meter
+        self._tasks = tasks
+        self._installer = ModelInstaller(context, self._send_assignment)
+        self._uploader = Uploader(context)
+        self._reporter = Reporter(context, self._create_report, self._accept_directive)
+        self._round: RoundUpload | None = None
+        self._round_task: asyncio.Task[None] | None = None
+        self._label_log = LabelLogWriter(config.data_dir, config.label_log_bytes_max)
+        self._unsaved_labels: LabelRecord | None = None
+        self._label_failures = FailureLog("label_log_write")
+        self._usage_failures = FailureLog("traffic_file_write")
+
+    async def run(self) -> None:
+        """Run until cancelled, and then save what is still only in memory."""
+        loop = asyncio.get_running_loop()
+        loop.add_reader(self._channel.agent_socket, self._receive_checkpoints)
+        self._tasks.create_task(self._installer.run())
+        self._tasks.create_task(self._reporter.run())
+        interval_s = get_tick_interval_s(self._context.config.fleet.round_period_s)
+        try:
+            # Boxes that boot together must not tick together.
+            await asyncio.sleep(interval_s * random.uniform(0.5, 1.5))
+            while True:
+                self._save_labels()
+                self._send_assignment()
+                self._reporter.sample_demand()
+                await self._count_traffic()
+                await asyncio.sleep(interval_s)
+        finally:
+            loop.remove_reader(self._channel.agent_socket)
+            self._save_labels()
+            await self._count_traffic()
+
+    def _create_report(self, demand: DemandReport) -> Report:
+        state = self._context.shared_state
+        return Report(
+            self._context.config.id,
+            demand,
+            state.get_serving_version(),
+            state.get_serving_s(),
+            self._channel.get_training_s(),
+            *self._uploader.result,
+        )
+
+    def _accept_directive(self, directive: Directive) -> None:
+        self._installer.offer_model(directive.model)
+        key = RoundKey(directive.round, directive.model.version)
+        if self._round is not None and self._round.key == key:
+            self._round.accept_directive(directive)
+            return
+        if self._round_task is not None:
+            self._round_task.cancel()
+        self._round = RoundUpload(self._uploader, directive, self._has_base)
+        self._round_task = self._tasks.create_task(self._round.run())
+        self._send_assignment()
+
+    def _has_base(self, key: RoundKey) -> bool:
+        held = self._installer.held
+        return held is not None and held.version == key.base_version
+
+    def _send_assignment(self) -> None:
+        current, held = self._round, self._installer.held
+        assignment = None
+        is_open = current is not None and current.is_training and not current.directive.frozen
+        if current and held and is_open and self._has_base(current.key):
+            assignment = Assignment(
+                current.key,
+                str(held.path),
+                current.directive.guidance,
+                current.get_stop_time_s(),
+                compress=current.forced_lead_s is None,
+                sent_digest=self._uploader.sent_digest,
+            )
+        self._channel.send_assignment(assignment)
+
+    def _receive_checkpoints(self) -> None:
+        while checkpoint := self._channel.receive_checkpoint():
+            if self._round is not None:
+                self._round.accept_checkpoint(checkpoint)
+        # The checkpoint's size may have moved the stop time.
+        self._send_assignment()
+
+    def _save_labels(self) -> None:
+        # While the disk is full, newer labels wait in the server's bounded ring.
+        if self._unsaved_labels is None:
+            examples = self._context.shared_state.read_examples()
+            if len(examples) == 0:
+                return
+            self._unsaved_labels = LabelRecord(time.time(), examples)
+        try:
+            self._label_log.append_record(self._unsaved_labels)
+        except OSError as error:
+            self._label_failures.record_failure(error)
+        else:
+            self._label_failures.record_success()
+            self._unsaved_labels = None
+
+    async def _count_traffic(self) -> None:
+        context = self._context
+        sent_bytes, received_bytes = self._meter.collect_bytes()
+        if sent_bytes or received_bytes:
+            context.budget.add_bytes(sent_bytes + received_bytes)
+            context.hooks.on_bytes_transferred(sent_bytes, received_bytes)
+        if usage := context.budget.get_unsaved_usage():
+            try:
+                await context.disk.run(context.budget.write_usage, usage)
+            except OSError as error:
+                self._usage_failures.record_failure(error)
+            else:
+                self._usage_failures.record_success()
+
+
+def load_tls_context(config: BoxConfig) -> ssl.SSLContext | None:
+    """Check `coordinator_urls`, and return a context if any of them uses TLS."""
+    for url in config.coordinator_urls:
+        check_url(url, allow_plaintext=config.allow_plaintext)
+    uses_tls = any(url.lower().startswith("https:") for url in config.coordinator_urls)
+    return create_client_context(config.ca_file) if uses_tls else None
+
+
+def run_agent(
+    config: BoxConfig,
+    model: Model,
+    shared_state: SharedState,
+    hooks: BoxHooks,
+    channel: TrainerChannel,
+) -> None:
+    """Run until SIGTERM."""
+    asyncio.run(_serve_until_signal(config, model, shared_state, hooks, channel))
+
+
+async def _serve_until_signal(
+    config: BoxConfig,
+    model: Model,
+    shared_state: SharedState,
+    hooks: BoxHooks,
+    channel: TrainerChannel,
+) -> None:
+    task = asyncio.create_task(serve_agent(config, model, shared_state, hooks, channel))
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+    await asyncio.wait([task])
+    if not task.cancelled():
+        task.result()
+
+
+async def serve_agent(
+    config: BoxConfig,
+    model: Model,
+    shared_state: SharedState,
+    hooks: BoxHooks,
+    channel: TrainerChannel,
+) -> None:
+    """Run until cancelled."""
+    meter = TrafficMeter()
+    budget = ByteBudget(
+        config.data_dir,
+        config.monthly_bytes_max,
+        model.file_bytes,
+        lambda: time.time() + hooks.get_wall_clock_offset_s(),
+    )
+    # Each box has its own order, so the boxes of a failed replica spread over the others.
+    urls = random.Random(config.id).sample(config.coordinator_urls, len(config.coordinator_urls))
+    timeout_s = scale_to_period(config.fleet.round_period_s, 0.02, 1.0, 3.0)
+    async with create_session(load_tls_context(config), meter.create_socket) as session:
+        client = CoordinatorClient(
+            session, urls, read_credential(config.credential_file), timeout_s
+        )
+        context = AgentContext(config, model, shared_state, hooks, client, budget, DiskThread())
+        async with asyncio.TaskGroup() as tasks:
+            await Agent(context, channel, meter, tasks).run()

@@ -1,0 +1,170 @@
+"""A box's parent process. It forks the server, the agent and the trainer, and then only waits.
+
+This module imports all that the three children need, so that they share those pages.
+"""
+
+import contextlib
+import gc
+import logging
+import os
+import signal
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from mirabel.box.agent.main import load_tls_context, run_agent
+from mirabel.box.config import BoxConfig
+from mirabel.box.hooks import BoxHooks
+from mirabel.box.serving.server import create_listener, run_server
+from mirabel.box.shared_state import SharedState
+from mirabel.box.training.channel import TrainerChannel
+from mirabel.box.training.trainer import run_trainer
+from mirabel.common.errors import OperationError
+from mirabel.common.files import open_data_directory
+from mirabel.common.processes import fork_process
+from mirabel.learning.model import load_model
+from mirabel.learning.policies import get_policy
+from mirabel.security.credentials import read_credential
+
+logger = logging.getLogger(__name__)
+
+DATA_FORMAT_VERSION = 1
+STOP_TIMEOUT_S = 4.0  # for each of the server and the agent
+# A child that keeps failing is restarted after a delay that doubles between these bounds.
+RESTART_DELAY_MIN_S = 0.1
+RESTART_DELAY_MAX_S = 10.0
+
+_STOP_SIGNALS = {signal.SIGINT, signal.SIGTERM}
+_SIGNALS = _STOP_SIGNALS | {signal.SIGCHLD}
+
+ProcessObserver = Callable[[int, int, int], None]
+
+
+@dataclass(slots=True)
+class _Child:
+    name: str
+    target: Callable[[], object]
+    pid: int = 0  # 0 while it is not running
+    start_time_s: float = 0.0  # of the latest start, or of the next one while it is not running
+    restart_delay_s: float = 0.0
+
+    def start(self) -> None:
+        self.pid = fork_process(self._run_target)
+        self.start_time_s = time.monotonic()
+
+    def reap(self) -> int | None:
+        """Return the exit status if the process has just exited."""
+        if not self.pid:
+            return None
+        pid, status = os.waitpid(self.pid, os.WNOHANG)
+        if not pid:
+            return None
+        self.pid = 0
+        return os.waitstatus_to_exitcode(status)
+
+    def schedule_restart(self) -> None:
+        now_s = time.monotonic()
+        was_stable = now_s - self.start_time_s > RESTART_DELAY_MAX_S
+        delay_s = 0.0 if was_stable else 2 * self.restart_delay_s
+        self.restart_delay_s = min(max(delay_s, RESTART_DELAY_MIN_S), RESTART_DELAY_MAX_S)
+        self.start_time_s = now_s + self.restart_delay_s
+
+    def stop(self, timeout_s: float) -> None:
+        deadline_s = time.monotonic() + timeout_s
+        if self.pid:
+            os.kill(self.pid, signal.SIGTERM)
+            os.kill(self.pid, signal.SIGCONT)
+        while self.pid and self.reap() is None:
+            if (remaining_s := deadline_s - time.monotonic()) > 0:
+                signal.sigtimedwait({signal.SIGCHLD}, remaining_s)
+            else:
+                os.kill(self.pid, signal.SIGKILL)
+                signal.sigwait({signal.SIGCHLD})
+
+    def _run_target(self) -> None:
+        # Ctrl-C reaches the whole process group, but the supervisor decides the order of exits.
+        signal.signal(signal.SIGINT, signal.SIG_IGN)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, _SIGNALS)
+        self.target()
+
+
+def run_box(
+    config: BoxConfig,
+    hooks: BoxHooks | None = None,
+    on_processes_changed: ProcessObserver | None = None,
+) -> None:
+    """Run a box until SIGTERM or SIGINT. Raise `OperationError` if its server dies.
+
+    `on_processes_changed` gets the pids of the server, the agent and the trainer, at boot and after
+    each change. A pid is 0 while that process waits for its restart.
+    """
+    hooks = hooks or BoxHooks()
+    # A bad setting must stop the box here, rather than fail a child on every restart.
+    model = load_model(config.fleet.model)
+    get_policy(config.fleet.policy, config.fleet.policy_overrides)
+    read_credential(config.credential_file)
+    load_tls_context(config)
+
+    with contextlib.ExitStack() as stack:
+        lock_descriptor = _open_data_directory(config)
+        stack.callback(os.close, lock_descriptor)
+        listener = stack.enter_context(create_listener(config))
+        shared_state, channel = SharedState(model), TrainerChannel()
+
+        def start_trainer() -> None:
+            # A starved trainer is slow even to die, and must not delay the box's next boot.
+            os.close(lock_descriptor)
+            run_trainer(config, model, shared_state, hooks, channel)
+
+        server = _Child("server", lambda: run_server(config, model, shared_state, hooks, listener))
+        agent = _Child("agent", lambda: run_agent(config, model, shared_state, hooks, channel))
+        trainer = _Child("trainer", start_trainer)
+        previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS)
+        stack.callback(signal.pthread_sigmask, signal.SIG_SETMASK, previous_mask)
+        # These run in reverse: the server drains, and then the agent saves its last labels.
+        stack.callback(trainer.stop, 0.0)
+        stack.callback(agent.stop, STOP_TIMEOUT_S)
+        stack.callback(server.stop, STOP_TIMEOUT_S)
+        gc.freeze()
+        server.start()
+        listener.close()
+        _supervise_children(server, agent, trainer, on_processes_changed)
+
+
+def _open_data_directory(config: BoxConfig) -> int:
+    # Versions of different fleets are unrelated, so the format names the fleet.
+    format_name = f"mirabel-box {config.fleet.fleet_id}"
+    try:
+        return open_data_directory(config.data_dir, format_name, DATA_FORMAT_VERSION)
+    except OSError as error:
+        raise OperationError(f"data_dir {config.data_dir}: {error.strerror}") from None
+
+
+def _supervise_children(
+    server: _Child, agent: _Child, trainer: _Child, observer: ProcessObserver | None
+) -> None:
+    """Return on a stop signal."""
+    published_pids = None
+    while True:
+        for child in (agent, trainer):
+            if (exit_status := child.reap()) is not None:
+                logger.warning("child_exited", extra={"child": child.name, "status": exit_status})
+                child.schedule_restart()
+            if not child.pid and time.monotonic() >= child.start_time_s:
+                child.start()
+        pids = (server.pid, agent.pid, trainer.pid)
+        if observer is not None and pids != published_pids:
+            observer(*pids)
+            published_pids = pids
+        start_times_s = [child.start_time_s for child in (agent, trainer) if not child.pid]
+        if start_times_s:
+            received = signal.sigtimedwait(_SIGNALS, max(min(start_times_s) - time.monotonic(), 0))
+        else:
+            received = signal.sigwaitinfo(_SIGNALS)
+        if received is not None and received.si_signo in _STOP_SIGNALS:
+            return
+        # The server exits with 0 after a SIGTERM that was sent to every process of the box.
+        if (exit_status := server.reap()) == 0:
+            return
+        if exit_status is not None:
+            raise OperationError(f"the server process exited with status {exit_status}")

@@ -1,0 +1,171 @@
+"""The trainer: feeds the label log to the learner, runs its steps and checkpoints its update.
+
+It does no network I/O, writes no file and holds no lock, so it may be starved, stopped or killed
+at any point.
+"""
+
+import math
+import mmap
+import os
+import time
+import zlib
+from pathlib import Path
+
+from mirabel.box.config import BoxConfig
+from mirabel.box.hooks import BoxHooks
+from mirabel.box.shared_state import SharedState
+from mirabel.box.storage.label_log import LabelLogReader
+from mirabel.box.storage.outbox import Outbox
+from mirabel.box.training.channel import (
+    Assignment,
+    Checkpoint,
+    CheckpointHeader,
+    RoundKey,
+    TrainerChannel,
+)
+from mirabel.box.training.device import MeteredDevice, NativeDevice
+from mirabel.common.files import Bytes, compute_digest
+from mirabel.learning.learner import LocalLearner, Step
+from mirabel.learning.model import Model
+from mirabel.learning.policies import get_policy
+
+# The host may give this process no CPU time near the round's end. The agent then sends the update
+# as it was at the last of these fractions of the training window.
+CHECKPOINT_FRACTIONS = (0.4, 0.8)
+
+
+class Trainer:
+    def __init__(
+        self,
+        config: BoxConfig,
+        model: Model,
+        learner: LocalLearner,
+        device: NativeDevice,
+        channel: TrainerChannel,
+    ) -> None:
+        self._model = model
+        self._learner = learner
+        self._device = device
+        self._channel = channel
+        self._label_log = LabelLogReader(config.data_dir)
+        self._outbox = Outbox(config.data_dir)
+        self._assignment: Assignment | None = None
+        self._round_key: RoundKey | None = None
+        self._start_time_s = 0.0
+        self._label_time_s = -math.inf
+        self._step: Step | None = None
+        self._checkpoint_count = 0  # how many of CHECKPOINT_FRACTIONS have passed
+        self._final_header: CheckpointHeader | None = None
+        self._checkpoint_digests: set[str] = set()
+
+    def run(self) -> None:
+        while True:
+            if self._channel.wait_for_assignment(self.advance(time.monotonic())):
+                self.accept_assignment(self._channel.receive_assignment(), time.monotonic())
+
+    def accept_assignment(self, assignment: Assignment | None, now_s: float) -> None:
+        if assignment is not None and assignment.key != self._round_key:
+            try:
+                self._start_round(assignment, now_s)
+            except FileNotFoundError:
+                # The agent has pruned the base, so a newer assignment follows.
+                assignment = None
+        if assignment is not None:
+            self._learner.set_guidance(assignment.guidance)
+        self._assignment = assignment
+        self._read_labels(now_s)
+
+    def advance(self, now_s: float) -> float | None:
+        """Do at most one unit of work. Return how long to wait for an assignment before more."""
+        assignment = self._assignment
+        if assignment is None:
+            self._stop_training()
+            return None
+        if now_s >= assignment.stop_time_s:
+            self._stop_training()
+            header = CheckpointHeader(assignment.key, True, assignment.compress)
+            if header != self._final_header:
+                self._send_checkpoint(header)
+                self._final_header = header
+            return None
+        self._final_header = None
+        window_s = assignment.stop_time_s - self._start_time_s
+        times_s = [self._start_time_s + window_s * part for part in CHECKPOINT_FRACTIONS]
+        passed_count = sum(now_s >= time_s for time_s in times_s)
+        if passed_count > self._checkpoint_count:
+            self._checkpoint_count = passed_count
+            self._send_checkpoint(CheckpointHeader(assignment.key, False, assignment.compress))
+            return 0.0
+        next_time_s = [*times_s, assignment.stop_time_s][passed_count]
+        return min(self._advance_step(now_s, assignment.stop_time_s), next_time_s - now_s)
+
+    def _advance_step(self, now_s: float, stop_time_s: float) -> float:
+        if self._step is None:
+            self._step = self._learner.plan_step(now_s, stop_time_s - now_s)
+            if self._step is None:
+                self._device.stop_training()
+                return math.inf
+            self._device.begin_step(self._step.units, now_s)
+        if wait_s := self._device.get_wait_s(now_s):
+            return wait_s
+        cpu_start_s = time.process_time()
+        self._learner.run_step(self._step)
+        self._step = None
+        cpu_s = time.process_time() - cpu_start_s
+        self._channel.add_training_s(self._device.get_step_duration_s(cpu_s))
+        return 0.0
+
+    def _stop_training(self) -> None:
+        self._step = None
+        self._device.stop_training()
+
+    def _start_round(self, assignment: Assignment, now_s: float) -> None:
+        with Path(assignment.base_path).open("rb") as file:
+            weights = self._model.deserialize(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))
+        self._stop_training()
+        sent_update = self._read_sent_update(assignment.sent_digest)
+        self._learner.start_round(weights, assignment.key.base_version, now_s, sent_update)
+        self._round_key = assignment.key
+        self._start_time_s = now_s
+        self._checkpoint_count = 0
+        self._checkpoint_digests.clear()
+
+    def _read_sent_update(self, digest: str | None) -> Bytes | None:
+        """Return the checkpoint of the previous round that got a receipt, for error feedback."""
+        upload = self._outbox.read_upload() if digest in self._checkpoint_digests else None
+        return upload.payload if upload is not None and upload.digest == digest else None
+
+    def _read_labels(self, now_s: float) -> None:
+        # Only the wall clock spans a reboot. If it steps, labels seem older or newer than they are.
+        wall_time_s = time.time()
+        for record in self._label_log.read_records():
+            age_s = max(wall_time_s - record.wall_time_s, 0.0)
+            self._label_time_s = max(self._label_time_s, now_s - age_s)
+            self._learner.add_examples(record.examples, self._label_time_s)
+
+    def _send_checkpoint(self, header: CheckpointHeader) -> None:
+        payload = self._learner.build_update(header.is_compressed)
+        if payload is not None:
+            self._checkpoint_digests.add(compute_digest(payload))
+        self._channel.send_checkpoint(Checkpoint(header, payload))
+
+
+def run_trainer(
+    config: BoxConfig,
+    model: Model,
+    shared_state: SharedState,
+    hooks: BoxHooks,
+    channel: TrainerChannel,
+) -> None:
+    """Train until the process is killed."""
+    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    device = NativeDevice()
+    if config.device.kind == "metered":
+        device = MeteredDevice(
+            shared_state.get_idle_account,
+            lambda: config.device.budget_units_per_s * hooks.get_budget_factor(),
+        )
+    policy = get_policy(config.fleet.policy, config.fleet.policy_overrides)
+    seed = zlib.crc32(f"{config.id} {config.seed}".encode())
+    learner = LocalLearner(model, policy, config.device.costs, seed)
+    Trainer(config, model, learner, device, channel).run()
