@@ -1,11 +1,26 @@
-"""The routes that need no credential."""
+"""The routes that need no credential: the dashboard, its data and the metrics."""
 
+import math
+from collections.abc import Callable
+
+import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, ProcessCollector
 from prometheus_client.exposition import generate_latest
 
+from mirabel.coordinator.monitoring.assets import read_asset
 from mirabel.coordinator.monitoring.metrics import FleetCollector
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
+from mirabel.coordinator.monitoring.snapshot import build_snapshot
+
+# Anyone may call these routes, so their cost to the event loop must not grow with the call rate.
+CACHE_DURATION_S = 1.0
+_HEADERS = {
+    "Cache-Control": "no-cache",
+    "Content-Security-Policy": "default-src 'self'; img-src data:; form-action 'none'; "
+    "base-uri 'none'; frame-ancestors 'none'",
+    "X-Content-Type-Options": "nosniff",
+}
 
 
 def create_monitoring_routes(monitor: FleetMonitor) -> list[web.RouteDef]:
@@ -14,8 +29,29 @@ def create_monitoring_routes(monitor: FleetMonitor) -> list[web.RouteDef]:
     registry.register(FleetCollector(monitor))
     ProcessCollector(registry=registry)
 
-    async def get_metrics(_: web.Request) -> web.Response:
-        headers = {"Content-Type": CONTENT_TYPE_LATEST}
-        return web.Response(body=generate_latest(registry), headers=headers)
+    def create_route(path: str, content_type: str, render: Callable[[], bytes]) -> web.RouteDef:
+        body, expiry_s = b"", -math.inf
 
-    return [web.get("/metrics", get_metrics)]
+        async def get_content(_: web.Request) -> web.Response:
+            nonlocal body, expiry_s
+            if monitor.clock() >= expiry_s:
+                body, expiry_s = render(), monitor.clock() + CACHE_DURATION_S
+            return web.Response(body=body, headers=_HEADERS | {"Content-Type": content_type})
+
+        return web.get(path, get_content)
+
+    def create_asset_route(path: str, content_type: str, name: str) -> web.RouteDef:
+        return create_route(path, f"{content_type}; charset=utf-8", read_asset(name).encode)
+
+    return [
+        create_asset_route("/", "text/html", "dashboard.html"),
+        create_asset_route("/dashboard/style.css", "text/css", "style.css"),
+        create_asset_route("/dashboard/charts.js", "text/javascript", "charts.js"),
+        create_asset_route("/dashboard/dashboard.js", "text/javascript", "dashboard.js"),
+        create_route(
+            "/dashboard/data.json",
+            "application/json",
+            lambda: msgspec.json.encode(build_snapshot(monitor)),
+        ),
+        create_route("/metrics", CONTENT_TYPE_LATEST, lambda: generate_latest(registry)),
+    ]

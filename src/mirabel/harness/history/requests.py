@@ -39,9 +39,10 @@ STATUS_ANSWERED = 200
 STATUS_REFUSED = 503
 STATUS_EXPIRED = 504
 
-BLOCK_RECORD_COUNT = 1 << 15
-_BLOCK_BYTES_MAX = 2 * BLOCK_RECORD_COUNT * REQUEST_DTYPE.itemsize
+BLOCK_RECORD_COUNT = 30_000  # a power of two would alias in the cache during the transposition
+_BLOCK_BYTES_MAX = 2 << 20
 _PENDING_BLOCK_COUNT_MAX = 128
+_OPAQUE_DTYPE = np.dtype((np.void, REQUEST_DTYPE.itemsize))  # copied whole, not field by field
 _INTEGER = struct.Struct("<Q")
 
 
@@ -82,11 +83,12 @@ class RequestWriter:
         self._compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
         self._executor = ThreadPoolExecutor(1, "history")
         self._pending: deque[Future[None]] = deque()
-        self._block = np.empty(BLOCK_RECORD_COUNT, REQUEST_DTYPE)
+        self._block = np.empty(BLOCK_RECORD_COUNT, _OPAQUE_DTYPE)
         self._block_length = 0
 
     def append_requests(self, requests: Requests) -> None:
         """Copy `requests`, an array of `REQUEST_DTYPE`."""
+        requests = requests.astype(REQUEST_DTYPE, casting="no", copy=False).view(_OPAQUE_DTYPE)
         while len(requests):
             count = min(len(requests), BLOCK_RECORD_COUNT - self._block_length)
             self._block[self._block_length : self._block_length + count] = requests[:count]
@@ -109,7 +111,7 @@ class RequestWriter:
         while pending and (pending[0].done() or len(pending) >= _PENDING_BLOCK_COUNT_MAX):
             pending.popleft().result()
         pending.append(self._executor.submit(self._write_block, self._block[: self._block_length]))
-        self._block = np.empty(BLOCK_RECORD_COUNT, REQUEST_DTYPE)
+        self._block = np.empty(BLOCK_RECORD_COUNT, _OPAQUE_DTYPE)
         self._block_length = 0
 
     def _write_block(self, block: Requests) -> None:

@@ -1,0 +1,137 @@
+"""report.html: the verdict, the tables and the series on one time axis, in one file."""
+
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+
+import jinja2
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from mirabel.coordinator.monitoring.assets import encode_series, read_asset
+from mirabel.harness.checks.findings import CHECK_TITLES
+from mirabel.harness.checks.run_check import CheckedRun
+from mirabel.harness.history.events import ComputeSample, Injection, ResourceSample
+from mirabel.harness.history.requests import OUTCOME_NAMES, Outcome
+from mirabel.harness.results.breakdowns import RESOURCE_NAMES, find_groups
+from mirabel.harness.results.summary import Summary
+from mirabel.harness.results.tables import resample_task_weights
+from mirabel.harness.results.verdict import describe_run, format_percent, get_status
+
+
+def write_report(path: Path, checked: CheckedRun, summary: Summary) -> None:
+    environment = jinja2.Environment(
+        loader=jinja2.PackageLoader(__package__),
+        autoescape=True,
+        undefined=jinja2.StrictUndefined,
+        trim_blocks=True,
+        lstrip_blocks=True,
+    )
+    environment.filters |= {"percent": format_percent, "integer": "{:,.0f}".format}
+    environment.globals |= {"read_asset": read_asset, "get_status": get_status}
+    environment.policies["json.dumps_function"] = lambda data: msgspec.json.encode(data).decode()
+    environment.policies["json.dumps_kwargs"] = {}
+    content = environment.get_template("report.html.jinja").render(
+        summary=summary,
+        description=describe_run(summary),
+        titles=CHECK_TITLES,
+        deadline_ms=checked.run.deadline_ms,
+        data=_build_chart_data(checked, summary),
+    )
+    path.write_text(content, encoding="utf-8")
+
+
+def _build_chart_data(checked: CheckedRun, summary: Summary) -> dict[str, Any]:
+    run, timeline = checked.run, checked.timeline
+    starts_s = np.arange(0, timeline.second_count, timeline.interval_s)
+    edges_s = np.append(starts_s, run.duration_s)
+    groups, totals = [], np.zeros((len(starts_s), len(Outcome)), np.int64)
+    device_times = _resample_device_times(checked, edges_s)
+    for name, boxes in find_groups(checked).items():
+        counts = np.add.reduceat(timeline.sum_outcomes(slice(None), boxes), starts_s)
+        totals += counts.sum(axis=1)
+        correct, wrong = counts[..., Outcome.CORRECT], counts[..., Outcome.WRONG]
+        measured = ~np.isnan(device_times[boxes])
+        serving, training = encode_series(
+            np.nansum(device_times[boxes], axis=0), measured.sum(axis=0)
+        )
+        groups.append(
+            {
+                "name": name,
+                "box_count": int(boxes.sum()),
+                "accuracy": encode_series(correct, correct + wrong),
+                "serving": serving,
+                "training": training,
+            }
+        )
+    return {
+        "duration_s": run.duration_s,
+        "deadline_ms": run.deadline_ms,
+        "task_names": run.task_names,
+        "times_s": encode_series(edges_s[:-1] + edges_s[1:], 2),
+        "outcomes": dict(
+            zip(OUTCOME_NAMES, encode_series(totals, np.diff(edges_s)[:, None]), strict=True)
+        ),
+        "latencies_ms": {
+            name: [
+                histogram.compute_percentile_ms(percent) if histogram.max_ms else None
+                for histogram in timeline.interval_latencies
+            ]
+            for name, percent in (("p50", 50), ("p99", 99), ("max", 100))
+        },
+        "task_weights": encode_series(resample_task_weights(checked)[starts_s]),
+        "groups": groups,
+        "rounds": summary.rounds,
+        "injections": [
+            {
+                "kind": item.kind,
+                "start": item.time_s,
+                "end": item.end_s,
+                "label": _describe_injection(item),
+            }
+            for item in checked.events.get_events(Injection)
+        ],
+        "resources": _resample_resources(checked, edges_s[1:]),
+    }
+
+
+def _resample_device_times(checked: CheckedRun, edges_s: NDArray[Any]) -> NDArray[np.float64]:
+    """Return shares of time by box, interval and (serving, training); NaN where unmeasured."""
+    by_box: dict[int, list[ComputeSample]] = defaultdict(list)
+    for sample in checked.events.get_events(ComputeSample):
+        by_box[sample.box_index].append(sample)
+    shares = np.full((checked.run.box_count, len(edges_s) - 1, 2), np.nan)
+    for box_index, samples in by_box.items():
+        times_s = [sample.time_s for sample in samples]
+        counters = np.array([(sample.serving_s, sample.training_s) for sample in samples])
+        # The counters return to zero when a box restarts.
+        cumulative = np.diff(counters, axis=0, prepend=counters[:1]).clip(min=0).cumsum(axis=0)
+        for column, values in enumerate(cumulative.T):
+            at_edges = np.interp(edges_s, times_s, values, left=np.nan, right=np.nan)
+            shares[box_index, :, column] = np.diff(at_edges) / np.diff(edges_s)
+    return shares
+
+
+def _resample_resources(checked: CheckedRun, times_s: NDArray[Any]) -> dict[str, Any]:
+    resources: dict[str, Any] = defaultdict(dict)
+    for group in ("box", "coordinator"):
+        samples = [s for s in checked.events.get_events(ResourceSample) if s.group == group]
+        for name in RESOURCE_NAMES if len(samples) > 1 else ():
+            values = [getattr(sample, name) for sample in samples]
+            resampled = np.interp(times_s, [sample.time_s for sample in samples], values)
+            resources[name][group] = encode_series(resampled.round())
+    return resources
+
+
+def _describe_injection(injection: Injection) -> str:
+    count = len(injection.box_indices)
+    nouns = ("trainer", "trainers") if injection.target == "trainer" else ("box", "boxes")
+    details = [", ".join(injection.replica_ids) or f"{count:,} {nouns[count != 1]}"]
+    if injection.task:
+        details.append(injection.task)
+    if injection.rate_per_s is not None:
+        details.append(f"{injection.rate_per_s:g}/s")
+    if injection.disk != "kept":
+        details.append(f"{injection.disk} disk")
+    return f"{injection.kind}: {', '.join(details)}"

@@ -1,0 +1,84 @@
+// Draws the report's charts from the JSON in #data.
+"use strict";
+
+const data = JSON.parse(document.getElementById("data").textContent);
+const OUTCOME_COLORS = {
+  correct: "good",
+  wrong: "series-1",
+  refused: "series-0",
+  late: "bad",
+  lost: "series-4",
+  unreachable: "series-3",
+};
+const INJECTION_COLORS = { surge: "series-0", drift: "series-1", crash: "bad", pause: "bad", partition: "bad" };
+const RESOURCE_TITLES = {
+  memory_bytes: "Memory per node, MB",
+  descriptor_count: "File descriptors per node",
+  disk_bytes: "Disk per node, MB",
+};
+const LANE_COUNT_MAX = 10;
+
+function createLanes() {
+  const rounds = data.rounds.map(({ time_s, status, version, round }) => ({
+    start: time_s,
+    label: status === "committed" ? `v${version}` : `round ${round} skipped`,
+    color: getColor(status === "committed" ? "good" : "warning"),
+  }));
+  const lanes = Array.from({ length: Math.min(data.injections.length, LANE_COUNT_MAX) }, () => []);
+  data.injections.forEach((injection, index) => {
+    const color = getColor(INJECTION_COLORS[injection.kind] ?? "series-3");
+    lanes[index % lanes.length].push({ ...injection, color });
+  });
+  return [rounds, ...lanes];
+}
+
+function createNamedSeries(columns, colors) {
+  return Object.entries(columns).map(([name, values]) => ({ name, values, color: getColor(colors[name]) }));
+}
+
+function drawReport() {
+  const axis = new TimeAxis({
+    times: data.times_s,
+    start: 0,
+    end: data.duration_s,
+    markers: data.rounds.filter(({ status }) => status === "committed").map(({ time_s }) => time_s),
+  });
+  const charts = document.getElementById("charts");
+  const appendContainer = () => charts.appendChild(createElement("div", { class: "chart" }));
+  const drawChart = (title, series, options) => {
+    if (series.every(({ values }) => values.every((value) => value === null))) return;
+    axis.drawChart(appendContainer(), { title, series, format: formatPercent, ...options });
+  };
+  const describeGroup = ({ name, box_count }) => `${name} boxes (${formatCount(box_count)})`;
+  charts.replaceChildren();
+
+  axis.drawLanes(appendContainer(), "Rounds and faults", createLanes());
+  const { correct, wrong, ...unanswered } = data.outcomes;
+  const asRates = { stacked: true, format: formatCompact };
+  drawChart("Outcomes, requests a second", createNamedSeries(data.outcomes, OUTCOME_COLORS), asRates);
+  if (Object.values(unanswered).some((values) => values.some(Boolean))) {
+    const series = createNamedSeries(unanswered, OUTCOME_COLORS);
+    drawChart("Not answered in time, requests a second", series, { ...asRates, height: 100 });
+  }
+  for (const group of data.groups) {
+    drawChart(`Accuracy, ${describeGroup(group)}`, createTaskSeries(data.task_names, group.accuracy), { top: 1 });
+  }
+  const latencyColors = { p50: "series-0", p99: "series-3", max: "neutral" };
+  drawChart("Latency of admitted requests, ms", createNamedSeries(data.latencies_ms, latencyColors), {
+    format: formatCompact,
+    limit: { name: "deadline", value: data.deadline_ms },
+  });
+  const asShares = { stacked: true, top: 1, height: 100 };
+  drawChart("Task weights", createTaskSeries(data.task_names, data.task_weights), asShares);
+  for (const group of data.groups) {
+    drawChart(`Device time, ${describeGroup(group)}`, createComputeSeries(group), asShares);
+  }
+  for (const [name, columns] of Object.entries(data.resources)) {
+    const unit = name.endsWith("_bytes") ? 1e6 : 1;
+    const series = createNamedSeries(columns, { box: "series-0", coordinator: "series-1" });
+    drawChart(RESOURCE_TITLES[name], series, { format: (value) => formatCompact(value / unit), height: 100 });
+  }
+}
+
+addEventListener("resize", drawReport);
+drawReport();
