@@ -1,7 +1,9 @@
 """A coordinator replica's configuration file."""
 
 from pathlib import Path
-from typing import Literal
+from typing import Annotated, Literal
+
+import msgspec
 
 from mirabel.common.errors import InputError
 from mirabel.common.structs import Identifier, Port, Settings
@@ -21,6 +23,8 @@ class EtcdSettings(Settings, frozen=True):
     client_port: Port = 2379  # on 127.0.0.1
     peer_port: Port = 2380  # on the replica's `host`
     executable: str = "etcd"
+    # Failover takes one to two of these. Keep it above ten round trips between replicas.
+    election_timeout_ms: Annotated[int, msgspec.Meta(ge=100, le=50_000)] = 500
 
 
 class TlsSettings(Settings, frozen=True):
@@ -48,6 +52,10 @@ class CoordinatorConfig(Settings, frozen=True, kw_only=True):
     etcd: EtcdSettings | None = None  # required with more than one replica
     tls: TlsSettings | None = None
     fleet: FleetSettings
+
+    @property
+    def address(self) -> ReplicaAddress:
+        return next(replica for replica in self.replicas if replica.id == self.id)
 
     @property
     def peers(self) -> tuple[ReplicaAddress, ...]:

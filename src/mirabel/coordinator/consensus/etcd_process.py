@@ -1,0 +1,195 @@
+"""Run an etcd member as a child process."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import platform
+import re
+import shutil
+import socket
+import ssl
+import subprocess
+from dataclasses import dataclass
+from functools import partial
+from typing import Literal
+from urllib.parse import urlsplit
+
+from mirabel.common.errors import OperationError
+from mirabel.common.processes import exit_with_parent
+from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings, ReplicaAddress
+from mirabel.coordinator.consensus.etcd_storage import MemberStorage
+from mirabel.security.certificates import derive_authority, issue_certificate
+
+logger = logging.getLogger(__name__)
+
+VERSION_MIN = (3, 4)  # learners and pre-vote
+STOP_TIMEOUT_S = 1.0
+
+
+@dataclass(frozen=True, slots=True)
+class InitialCluster:
+    """etcd reads this only if the member has no log yet."""
+
+    state: Literal["new", "existing"]
+    peer_urls: tuple[str, ...]
+
+
+def format_peer_url(replica: ReplicaAddress, incarnation: str = "0") -> str:
+    """Return a peer URL whose user name identifies one incarnation of `replica`.
+
+    A member without a log takes its id from the first peer that answers, by matching peer URLs. If
+    the URL never changed, a lagging peer could give it the id and vote of its predecessor.
+    """
+    return f"https://{replica.id}.{incarnation}@{urlsplit(replica.etcd_peer_url or '').netloc}"
+
+
+def parse_replica_id(peer_url: str) -> str:
+    return (urlsplit(peer_url).username or "").partition(".")[0]
+
+
+class EtcdProcess:
+    """Both ports require a certificate derived from the fleet's secret, on loopback too."""
+
+    def __init__(self, config: CoordinatorConfig, settings: EtcdSettings, secret: bytes) -> None:
+        self._config = config
+        self._settings = settings
+        self._executable, self._version = _find_executable(settings.executable)
+        self._peer_host = _check_port(config.host, settings.peer_port)
+        _check_port("127.0.0.1", settings.client_port)
+        self.client_url = f"https://127.0.0.1:{settings.client_port}"
+        self._descriptors = _create_tls_files(config, secret)
+        self._ca_path, self._key_pair_path = (f"/proc/self/fd/{fd}" for fd in self._descriptors)
+        self._process: asyncio.subprocess.Process | None = None
+
+    @property
+    def is_running(self) -> bool:
+        return self._process is not None and self._process.returncode is None
+
+    def create_client_context(self) -> ssl.SSLContext:
+        context = ssl.create_default_context(cafile=self._ca_path)
+        context.load_cert_chain(self._key_pair_path)
+        return context
+
+    async def start(self, storage: MemberStorage, cluster: InitialCluster) -> None:
+        """Start the member. The kernel kills it when the calling thread exits."""
+        await asyncio.to_thread(storage.create_directories)
+        # The caller's ETCD_* and proxy variables must not reconfigure the member.
+        environment = {"GOMAXPROCS": "2"}
+        if platform.machine() == "aarch64" and self._version < (3, 5):
+            environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"
+        self._process = await asyncio.create_subprocess_exec(
+            self._executable,
+            *(f"--{name}={value}" for name, value in self._build_flags(storage, cluster).items()),
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.PIPE,
+            env=environment,
+            pass_fds=self._descriptors,
+            preexec_fn=partial(exit_with_parent, os.getpid()),
+        )
+
+    async def wait_for_exit(self) -> str:
+        """Forward the member's log until it exits, and return a description of the exit."""
+        process = self._process
+        if process is None or process.stderr is None:
+            raise RuntimeError("the etcd member was never started")
+        last_message = ""
+        async for line in process.stderr:
+            text = line.decode(errors="replace").rstrip()
+            logger.debug("etcd_output", extra={"line": text})
+            if text.startswith(("{", "panic:")) or not last_message:
+                last_message = text[:500]
+        return f"etcd exited with status {await process.wait()}: {last_message}"
+
+    async def kill(self) -> None:
+        if self._process is not None:
+            with contextlib.suppress(ProcessLookupError):
+                self._process.kill()
+            await self._process.wait()
+
+    async def close(self) -> None:
+        """Stop the member. On SIGTERM a leader first transfers its leadership."""
+        if self._process is not None:
+            with contextlib.suppress(ProcessLookupError, TimeoutError):
+                self._process.terminate()
+                await asyncio.wait_for(self._process.communicate(), STOP_TIMEOUT_S)
+        await self.kill()
+        for descriptor in self._descriptors:
+            os.close(descriptor)
+
+    def _build_flags(self, storage: MemberStorage, cluster: InitialCluster) -> dict[str, object]:
+        peer_urls = {parse_replica_id(url): url for url in cluster.peer_urls}
+        flags: dict[str, object] = {
+            "name": self._config.id,
+            "data-dir": storage.data_directory,
+            "wal-dir": storage.wal_directory,
+            "listen-client-urls": self.client_url,
+            "advertise-client-urls": self.client_url,
+            "listen-peer-urls": f"https://{self._peer_host}:{self._settings.peer_port}",
+            "initial-advertise-peer-urls": peer_urls[self._config.id],
+            "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
+            "initial-cluster-state": cluster.state,
+            "initial-cluster-token": self._config.fleet.fleet_id,
+            "heartbeat-interval": self._settings.election_timeout_ms // 10,
+            "election-timeout": self._settings.election_timeout_ms,
+            "pre-vote": "true",
+            # The strict check refuses to add a learner unless every voter has been connected for
+            # 5 s. A learner does not change the quorum, and only stopped members are removed.
+            "strict-reconfig-check": "false",
+            "auto-compaction-mode": "revision",
+            "auto-compaction-retention": 1000,
+            "max-wals": 2,
+            "logger": "zap",
+            "log-outputs": "stderr",
+            "log-level": "warn",
+        }
+        for prefix in ("", "peer-"):
+            flags[f"{prefix}client-cert-auth"] = "true"
+            flags[f"{prefix}trusted-ca-file"] = self._ca_path
+            flags[f"{prefix}cert-file"] = flags[f"{prefix}key-file"] = self._key_pair_path
+        # Behind NAT or a proxy, a peer's source address is not in its certificate.
+        prefix = "experimental-" if self._version < (3, 6) else ""
+        flags[f"{prefix}peer-skip-client-san-verification"] = "true"
+        return flags
+
+
+def _find_executable(name: str) -> tuple[str, tuple[int, int]]:
+    executable = shutil.which(name)
+    if executable is None:
+        raise OperationError(
+            f"etcd.executable = {name!r} was not found; replicated coordinators need etcd 3.4 or "
+            "later (Debian's etcd-server or conda-forge's etcd)"
+        )
+    output = subprocess.run([executable, "--version"], capture_output=True, text=True).stdout
+    match = re.search(r"Version: (\d+)\.(\d+)", output)
+    if match is None or (version := (int(match[1]), int(match[2]))) < VERSION_MIN:
+        raise OperationError(
+            f"{executable} --version printed {output[:40]!r}, expected 3.4 or later"
+        )
+    return executable, version
+
+
+def _check_port(host: str, port: int) -> str:
+    """Check that `port` is free, and return `host` as an IP address, which etcd requires."""
+    try:
+        family, _, _, _, address = min(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
+        socket.create_server(address, family=family).close()
+    except OSError as error:
+        raise OperationError(f"etcd cannot listen on {host}:{port}: {error.strerror}") from None
+    return f"[{address[0]}]" if family == socket.AF_INET6 else str(address[0])
+
+
+def _create_tls_files(config: CoordinatorConfig, secret: bytes) -> list[int]:
+    """Return anonymous files with the trusted authorities, and with a certificate and its key."""
+    authorities = [derive_authority(key, "mirabel etcd") for key in secret.split()]
+    hosts = ["127.0.0.1", urlsplit(config.address.etcd_peer_url or "").hostname or config.host]
+    key_pair = issue_certificate(authorities[0], config.id, hosts, lifetime_days=None)
+    descriptors = []
+    for content in (
+        b"".join(authority.certificate_pem for authority in authorities),
+        key_pair.certificate_pem + key_pair.key_pem,
+    ):
+        descriptors.append(os.memfd_create("etcd-tls"))
+        os.write(descriptors[-1], content)
+    return descriptors

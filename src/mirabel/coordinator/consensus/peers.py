@@ -1,0 +1,112 @@
+"""The protocol between the replicas' `Membership` objects. It needs a replica's credential.
+
+POST /v1/membership/status           StatusRequest -> PeerStatus, both MessagePack
+POST /v1/membership/archive          MemberArchive as MessagePack; 409 if there is a quorum
+POST /v1/membership/member/{action}  etcd's member API: list, remove, add or promote
+POST /v1/membership/trust            204; the operator declares this replica's disk current
+"""
+
+import asyncio
+
+import aiohttp
+import msgspec
+
+from mirabel.common.structs import Identifier, Message
+from mirabel.coordinator.config import CoordinatorConfig, ReplicaAddress
+from mirabel.coordinator.consensus.etcd_client import Json
+from mirabel.coordinator.consensus.etcd_storage import MemberArchive
+from mirabel.coordinator.consensus.etcd_wal import LogPosition
+from mirabel.security.credentials import Identity, issue_credential
+from mirabel.security.tls import create_client_context
+
+ROUTE_PREFIX = "/v1/membership"
+STATUS_TIMEOUT_S = 1.0
+REQUEST_TIMEOUT_S = 3.0
+LOG_TIMEOUT_S = 30.0  # for requests that read the log, which has up to two 64 MB segments
+
+
+class PeerError(Exception):
+    """A peer did not answer, or refused the request."""
+
+
+class StatusRequest(Message, frozen=True):
+    attempt_id: Identifier  # new each time the sender's member stops and must rejoin
+    restart_member: bool = False  # unless it has a quorum or `is_reset` already holds
+    read_position: bool = False
+
+
+class PeerStatus(Message, frozen=True, kw_only=True):
+    replica_id: Identifier
+    attempt_id: Identifier
+    is_running: bool
+    has_quorum: bool
+    # The peer's member is stopped, or started after the requester's attempt began, so it holds no
+    # vote or acknowledgement from the requester in memory.
+    is_reset: bool
+    may_bootstrap: bool
+    position: LogPosition | None = None
+
+
+class PeerClient:
+    def __init__(self, config: CoordinatorConfig, secret: bytes) -> None:
+        credential = issue_credential(secret, Identity("replica", config.id))
+        tls_context = create_client_context(config.tls.ca_file) if config.tls else True
+        self._session = aiohttp.ClientSession(
+            # A connection from before a partition or a power loss would delay the next attempt.
+            connector=aiohttp.TCPConnector(ssl=tls_context, force_close=True, use_dns_cache=False),
+            headers={"Authorization": f"Bearer {credential}"},
+        )
+        self._peers = config.peers
+        self.errors: dict[str, str] = {}  # why each missing peer did not answer the last poll
+        self.attempt_ids: dict[str, str] = {}  # the latest that each peer has sent
+
+    async def poll_statuses(self, request: StatusRequest) -> dict[ReplicaAddress, PeerStatus]:
+        """Return the status of each peer that answers."""
+        statuses = {}
+        errors = {}
+        timeout_s = LOG_TIMEOUT_S if request.read_position else STATUS_TIMEOUT_S
+
+        async def poll_peer(peer: ReplicaAddress) -> None:
+            try:
+                body = await self._post(peer, "status", msgspec.msgpack.encode(request), timeout_s)
+                status = msgspec.msgpack.decode(body, type=PeerStatus)
+                if status.replica_id != peer.id:
+                    raise PeerError(f"{peer.url} belongs to {status.replica_id}")
+                statuses[peer] = status
+                self.attempt_ids[peer.id] = status.attempt_id
+            except (PeerError, msgspec.DecodeError) as error:
+                errors[peer.id] = str(error)
+
+        await asyncio.gather(*map(poll_peer, self._peers))
+        self.errors = errors
+        return statuses
+
+    async def fetch_archive(self, peer: ReplicaAddress) -> MemberArchive:
+        body = await self._post(peer, "archive", b"", LOG_TIMEOUT_S)
+        return msgspec.msgpack.decode(body, type=MemberArchive)
+
+    async def call_member_api(self, peer: ReplicaAddress, action: str, request: Json) -> Json:
+        body = await self._post(peer, f"member/{action}", msgspec.json.encode(request))
+        return msgspec.json.decode(body, type=Json)
+
+    async def trust_disk(self, replica: ReplicaAddress) -> None:
+        await self._post(replica, "trust", b"")
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def _post(
+        self, peer: ReplicaAddress, path: str, body: bytes, timeout_s: float = REQUEST_TIMEOUT_S
+    ) -> bytes:
+        url = f"{peer.url.rstrip('/')}{ROUTE_PREFIX}/{path}"
+        try:
+            async with asyncio.timeout(timeout_s), self._session.post(url, data=body) as response:
+                reply = await response.read()
+        except TimeoutError:
+            raise PeerError(f"no reply within {timeout_s} s") from None
+        except (aiohttp.ClientError, OSError) as error:
+            cause = getattr(error, "os_error", error)
+            raise PeerError(str(cause) or type(cause).__name__) from None
+        if not response.ok:
+            raise PeerError(f"status {response.status}: {reply[:200].decode(errors='replace')}")
+        return reply

@@ -1,0 +1,84 @@
+"""A replica that runs only `Membership`, and exposes its store over HTTP.
+
+Usage: python -m tests.support.replica_process CONFIG_FILE [CRASH_STEP]
+"""
+
+import asyncio
+import os
+import signal
+import sys
+from pathlib import Path
+
+from aiohttp import web
+
+from mirabel.common.files import open_data_directory
+from mirabel.common.logs import configure_logging
+from mirabel.common.toml_files import read_toml
+from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.coordinator.consensus.etcd_storage import MemberStorage
+from mirabel.coordinator.consensus.membership import Membership
+from mirabel.coordinator.consensus.peers import PeerClient
+from mirabel.coordinator.metadata import MetadataUnavailableError
+
+
+def install_crash(step):
+    """Kill this process after the member API call `step`, or after `clear`."""
+    call_member_api, clear = PeerClient.call_member_api, MemberStorage.clear
+
+    def crash_after(completed_step, result):
+        if completed_step == step:
+            os.kill(os.getpid(), signal.SIGKILL)
+        return result
+
+    async def call_and_crash(self, peer, action, request):
+        return crash_after(action, await call_member_api(self, peer, action, request))
+
+    PeerClient.call_member_api = call_and_crash
+    MemberStorage.clear = lambda self: crash_after("clear", clear(self))
+
+
+async def run_replica(config):
+    open_data_directory(config.data_dir, "test", 1)
+    membership = Membership(config)
+    store = membership.store
+
+    async def read_value(key):
+        entry = await store.read_key(key)
+        return (entry.value.decode(), entry.revision) if entry else (None, 0)
+
+    async def write_value(key, revision, value):
+        revision = await store.compare_and_swap(key, revision, value.encode())
+        await asyncio.to_thread(membership.progress.advance)
+        return revision
+
+    async def list_keys(prefix, after_revision=0):
+        return sorted(await store.read_prefix(prefix, after_revision))
+
+    async def get_waiting_reason():
+        return membership.waiting_reason
+
+    methods = (read_value, write_value, list_keys, get_waiting_reason, store.elect_leader)
+    methods_by_name = {method.__name__: method for method in methods}
+
+    async def handle_call(request):
+        name, *arguments = await request.json()
+        try:
+            return web.json_response(await methods_by_name[name](*arguments))
+        except MetadataUnavailableError as error:
+            return web.Response(status=503, text=str(error))
+
+    application = web.Application()
+    application.add_routes([*membership.routes, web.post("/call", handle_call)])
+    runner = web.AppRunner(application, access_log=None)
+    await runner.setup()
+    await web.TCPSite(runner, config.host, config.port).start()
+    await membership.start()
+    membership.progress.mark_recovered()
+    await asyncio.Event().wait()
+
+
+if __name__ == "__main__":
+    replica_config = read_toml(Path(sys.argv[1]), CoordinatorConfig)
+    configure_logging(replica_config.id, os.environ.get("REPLICA_LOG_LEVEL", "info"))
+    install_crash(sys.argv[2] if len(sys.argv) > 2 else None)
+    asyncio.run(run_replica(replica_config))
