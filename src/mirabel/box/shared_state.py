@@ -120,6 +120,7 @@ class SharedState:
         self._announcement = _Record(
             _VERSION_FORMAT.pack(0), _VERSION_FORMAT.size + _PATH_BYTES_MAX
         )
+        self._training_us = _allocate_counters(1)  # the trainer writes this
 
         # The server writes everything below.
         self.offered = _allocate_counters(model.task_count)
@@ -154,6 +155,13 @@ class SharedState:
     def get_serving_s(self) -> float:
         """Return the device time that batches have taken since boot."""
         return float(_DEVICE_FORMAT.unpack(self._device.read())[0])
+
+    def get_training_s(self) -> float:
+        """Return the device time that training has taken since boot."""
+        return self._training_us[0] / 1e6
+
+    def add_training_s(self, duration_s: float) -> None:
+        self._training_us[0] += round(duration_s * 1e6)
 
     def get_idle_account(self) -> IdleAccount:
         """Return the metered device's idle units, as a function of time until its next batch."""

@@ -12,7 +12,7 @@ class ServerSettings(Settings, frozen=True):
     key_file: Path | None = None
     allow_plaintext: bool = False
 
-    body_bytes_max: PositiveInt = 8 << 20
+    body_bytes_max: PositiveInt | None = None  # default: 2 MiB, or one row as JSON if larger
     header_bytes_max: PositiveInt = 16 << 10
     connection_count_max: PositiveInt = 8192
     buffered_bytes_max: PositiveInt = 64 << 20  # incomplete requests, over all connections

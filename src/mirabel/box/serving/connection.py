@@ -1,0 +1,371 @@
+"""Client connections: timestamped reads, replies in request order, backpressure and limits."""
+
+import contextlib
+import errno
+import logging
+import math
+import resource
+import select
+import socket
+import ssl
+import time
+from collections import deque
+from collections.abc import Callable
+
+from mirabel.box.serving.arrival import ANCILLARY_BYTES, ArrivalClock
+from mirabel.box.serving.event_loop import EventLoop
+from mirabel.box.serving.http import (
+    CONTINUE_REPLY,
+    HeadCache,
+    HttpError,
+    RequestReader,
+    mark_last_reply,
+)
+from mirabel.box.serving.settings import ServerSettings
+from mirabel.box.serving.tls_session import TlsSession
+
+logger = logging.getLogger(__name__)
+
+_READ_BYTES = 96 << 10  # below the size at which malloc would call mmap
+_HANGUP_MASK = select.EPOLLRDHUP | select.EPOLLHUP | select.EPOLLERR
+# One connection's pipelined requests get this long before the other connections have a turn.
+_TURN_S = 0.002
+_QUEUED_REPLY_COUNT_MAX = 8192
+_ACCEPT_COUNT_MAX = 32
+# Connections over the limit stay open until the client has read their refusal, up to this many.
+_REFUSED_CONNECTION_COUNT_MAX = 64
+_RESERVED_DESCRIPTOR_COUNT = 128
+
+
+class PendingReply:
+    """A reply's position in its connection. Set `content`, then call `connection.flush()`."""
+
+    __slots__ = ("connection", "content")
+
+    def __init__(self, connection: "Connection") -> None:
+        self.connection = connection
+        self.content: bytes | None = None
+
+
+# Takes the connection, the body and the arrival time. It may raise `HttpError`.
+Handler = Callable[["Connection", bytes, float], bytes | PendingReply]
+
+
+class Connection:
+    __slots__ = (
+        "_active_at_s",
+        "_buffered_bytes",
+        "_has_input_ended",
+        "_is_closed",
+        "_is_closing",
+        "_is_paused",
+        "_is_shut_down",
+        "_newest_arrival_s",
+        "_oldest_arrival_s",
+        "_output",
+        "_pool",
+        "_reader",
+        "_replies",
+        "_socket",
+        "_tls",
+        "_transfer_started_at_s",
+        "_unread_since_s",
+    )
+
+    def __init__(self, pool: "ConnectionPool", client: socket.socket) -> None:
+        self._pool = pool
+        self._socket = client
+        self._tls = TlsSession(pool.tls_context) if pool.tls_context else None
+        self._reader = RequestReader(pool.heads)
+        self._replies: deque[bytes | PendingReply] = deque()
+        self._output = b""  # accepted for sending, and not yet taken by the kernel
+        self._buffered_bytes = 0
+        self._is_paused = False  # input is left unread until `_resume` runs
+        self._is_closing = False  # no further request will be parsed
+        self._has_input_ended = self._is_shut_down = self._is_closed = False
+        self._active_at_s = time.monotonic()
+        self._transfer_started_at_s = math.inf
+        self._unread_since_s = self._oldest_arrival_s = self._newest_arrival_s = -math.inf
+
+    def handle_events(self, mask: int) -> None:
+        if self._output:
+            self._send_output(b"")
+            if self._output or self._is_closed:
+                return
+            self.flush()
+        if self._is_paused or self._is_closed:
+            return
+        try:
+            data, ancillary, _, _ = self._socket.recvmsg(_READ_BYTES, ANCILLARY_BYTES)
+        except BlockingIOError:
+            return
+        except OSError:
+            self.close()
+            return
+        if not data:
+            self._has_input_ended = self._is_closing = True
+            self.flush()
+            return
+        is_drained = len(data) < _READ_BYTES
+        if not is_drained or mask & _HANGUP_MASK:
+            self._pool.loop.rearm(self._socket.fileno())
+        if self._is_closing:
+            return
+        now_s = self._active_at_s = time.monotonic()
+        self._record_arrival(ancillary[0][2] if ancillary else None, is_drained, now_s)
+        if self._tls is not None:
+            data = self._decrypt_input(self._tls, data)
+        self._reader.feed_bytes(data)
+        self._handle_requests(now_s)
+
+    def flush(self) -> None:
+        """Send the replies that are complete and not behind an incomplete one."""
+        replies, contents = self._replies, []
+        while replies:
+            reply = replies[0]
+            content = reply if isinstance(reply, bytes) else reply.content
+            if content is None:
+                break
+            contents.append(content)
+            replies.popleft()
+        if self._is_closed:
+            return
+        is_finished = self._is_closing and not replies
+        if contents:
+            if is_finished:
+                contents[-1] = mark_last_reply(contents[-1])
+            data = b"".join(contents)
+            self._send_output(data if self._tls is None else self._tls.encrypt(data))
+        if is_finished:
+            self._shut_down()
+
+    def refuse(self, error: HttpError) -> None:
+        """Answer with `error` after the pending replies, and end the connection."""
+        self._replies.append(error.encode_reply())
+        self._is_closing = True
+
+    def check_timeouts(self, now_s: float) -> None:
+        settings = self._pool.settings
+        if now_s - self._transfer_started_at_s > settings.transfer_timeout_s:
+            if self._is_closing or self._output:
+                self.close()
+                return
+            limit = f"transfer_timeout_s={settings.transfer_timeout_s:g}"
+            self.refuse(HttpError(408, f"the request was incomplete after {limit}"))
+            self.flush()
+        elif not self._replies and now_s - self._active_at_s > settings.idle_timeout_s:
+            self.close()
+
+    def close(self) -> None:
+        if not self._is_closed:
+            self._is_closed = self._is_closing = True
+            self._output = b""
+            self._discard_input()
+            self._pool.remove_connection(self, self._socket.fileno())
+            self._socket.close()
+
+    def _record_arrival(self, timespec: bytes | None, is_drained: bool, now_s: float) -> None:
+        """Bound the arrival times of a read. The kernel stamps only its newest bytes."""
+        unread_since_s = self._pool.loop.unread_since_s
+        if timespec is None:
+            arrival_s = unread_since_s
+        else:
+            arrival_s = self._pool.clock.convert_timestamp(timespec, unread_since_s, now_s)
+        # A full read left data behind, which is older than the loop's last poll.
+        previous_s = self._unread_since_s
+        if previous_s != self._newest_arrival_s or previous_s == -math.inf:
+            previous_s = max(previous_s, unread_since_s)
+        self._oldest_arrival_s = previous_s if previous_s < arrival_s else arrival_s
+        self._newest_arrival_s = arrival_s
+        self._unread_since_s = now_s if is_drained else arrival_s
+
+    def _decrypt_input(self, tls: TlsSession, data: bytes) -> bytes:
+        try:
+            plaintext = tls.decrypt(data)
+        except ssl.SSLError:
+            self._send_output(tls.take_output())
+            self.close()
+            return b""
+        if handshake := tls.take_output():
+            self._pool.waited_on_at_s = self._active_at_s
+            self._send_output(handshake)
+        return plaintext
+
+    def _handle_requests(self, now_s: float) -> None:
+        reader, replies = self._reader, self._replies
+        try:
+            while not self._is_closing and (request := reader.read_request()):
+                head, handler, body = request
+                is_last = not reader.unparsed_bytes
+                arrival_s = self._newest_arrival_s if is_last else self._oldest_arrival_s
+                try:
+                    replies.append(handler(self, body, arrival_s))
+                except HttpError as error:
+                    replies.append(error.encode_reply())
+                self._is_closing = not head.keep_alive
+                self._transfer_started_at_s = math.inf
+                if is_last:
+                    break
+                if time.monotonic() - now_s > _TURN_S:
+                    self._is_paused = True
+                    self._pool.loop.defer(self._resume)
+                    break
+            else:
+                self._wait_for_input(now_s)
+            if reader.unparsed_bytes != self._buffered_bytes:
+                self._account_input()
+            if len(replies) > _QUEUED_REPLY_COUNT_MAX:
+                raise HttpError(
+                    503, f"refused: pipeline exceeds {_QUEUED_REPLY_COUNT_MAX} requests"
+                )
+        except HttpError as error:
+            self.refuse(error)
+        if self._is_closing or (replies and isinstance(replies[0], bytes)):
+            self.flush()
+
+    def _wait_for_input(self, now_s: float) -> None:
+        if self._reader.is_incomplete:
+            self._transfer_started_at_s = min(self._transfer_started_at_s, now_s)
+            self._pool.waited_on_at_s = now_s
+        if self._reader.needs_continue:
+            self._reader.needs_continue = False
+            self._replies.append(CONTINUE_REPLY)
+
+    def _resume(self) -> None:
+        self._is_paused = False
+        if not self._is_closed:
+            self._pool.loop.rearm(self._socket.fileno())
+            self._handle_requests(time.monotonic())
+
+    def _account_input(self) -> None:
+        pool, byte_count = self._pool, self._reader.unparsed_bytes
+        has_grown = byte_count > self._buffered_bytes
+        pool.buffered_bytes += byte_count - self._buffered_bytes
+        self._buffered_bytes = byte_count
+        if has_grown and pool.buffered_bytes > pool.settings.buffered_bytes_max:
+            limit = f"buffered_bytes_max={pool.settings.buffered_bytes_max}"
+            raise HttpError(503, f"refused: memory (incomplete requests exceed {limit})")
+
+    def _discard_input(self) -> None:
+        self._reader = RequestReader(self._pool.heads)
+        self._account_input()
+
+    def _send_output(self, data: bytes) -> None:
+        """Send or queue `data`. No input is read while output is queued, which bounds it."""
+        was_blocked = bool(self._output)
+        if was_blocked:
+            data = self._output + data
+        try:
+            sent_bytes = self._socket.send(data)
+        except BlockingIOError:
+            sent_bytes = 0
+        except OSError:
+            self.close()
+            return
+        self._output = data[sent_bytes:]
+        if self._output:
+            self._pool.blocked_connections.add(self)
+            self._transfer_started_at_s = min(self._transfer_started_at_s, time.monotonic())
+        elif was_blocked:
+            self._pool.blocked_connections.discard(self)
+            self._transfer_started_at_s = math.inf
+            self._pool.loop.rearm(self._socket.fileno())
+
+    def _shut_down(self) -> None:
+        """End the output, then discard input until the client closes.
+
+        Closing with unread input would reset the connection, and could destroy the last reply.
+        """
+        if self._tls is not None and not self._is_shut_down and not self._is_closed:
+            self._send_output(self._tls.close())
+        if self._output or self._is_closed:
+            return
+        if self._has_input_ended:
+            self.close()
+        elif not self._is_shut_down:
+            self._is_shut_down = True
+            self._transfer_started_at_s = time.monotonic()
+            self._discard_input()
+            with contextlib.suppress(OSError):
+                self._socket.shutdown(socket.SHUT_WR)
+
+
+class ConnectionPool:
+    """Accepts connections, and holds what they share."""
+
+    def __init__(
+        self,
+        listener: socket.socket,
+        loop: EventLoop,
+        clock: ArrivalClock,
+        heads: HeadCache[Handler],
+        settings: ServerSettings,
+        tls_context: ssl.SSLContext | None,
+    ) -> None:
+        self.loop = loop
+        self.clock = clock
+        self.heads = heads
+        self.settings = settings
+        self.tls_context = tls_context
+        self.connections: set[Connection] = set()
+        self.blocked_connections: set[Connection] = set()  # with replies not yet in the kernel
+        self.buffered_bytes = 0
+        # The last time at which a client could not continue until the server read or wrote.
+        self.waited_on_at_s = -math.inf
+        descriptor_count_max, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self._connection_count_max = min(
+            settings.connection_count_max, descriptor_count_max - _RESERVED_DESCRIPTOR_COUNT
+        )
+        self._listener: socket.socket | None = listener
+        listener.setblocking(False)
+        loop.register(listener.fileno(), lambda _: self.accept_connections())
+
+    def accept_connections(self) -> None:
+        if self._listener is None:
+            return
+        for _ in range(_ACCEPT_COUNT_MAX):
+            try:
+                client, _ = self._listener.accept()
+            except OSError as error:
+                if error.errno == errno.ECONNABORTED:
+                    continue
+                if error.errno != errno.EAGAIN:  # `check_timeouts` retries
+                    logger.warning("accept_failed", extra={"error": str(error)})
+                return
+            self._add_connection(client)
+        self.loop.rearm(self._listener.fileno())
+
+    def stop_listening(self) -> None:
+        self.accept_connections()
+        if self._listener is not None:
+            self.loop.unregister(self._listener.fileno())
+            # Unlike close(), this also affects the copies that other processes inherited.
+            self._listener.shutdown(socket.SHUT_RD)
+            self._listener = None
+
+    def check_timeouts(self, now_s: float) -> None:
+        for connection in list(self.connections):
+            connection.check_timeouts(now_s)
+        self.accept_connections()
+
+    def remove_connection(self, connection: Connection, descriptor: int) -> None:
+        self.loop.unregister(descriptor)
+        self.connections.discard(connection)
+        self.blocked_connections.discard(connection)
+
+    def _add_connection(self, client: socket.socket) -> None:
+        excess_count = len(self.connections) - self._connection_count_max
+        if excess_count >= (0 if self.tls_context else _REFUSED_CONNECTION_COUNT_MAX):
+            client.close()
+            return
+        client.setblocking(False)
+        connection = Connection(self, client)
+        self.connections.add(connection)
+        self.loop.register(client.fileno(), connection.handle_events)
+        if excess_count >= 0:
+            limit = self._connection_count_max
+            connection.refuse(HttpError(503, f"refused: connections (the limit is {limit})"))
+            connection.flush()
+        else:
+            # The first request has usually arrived, and must not wait for another poll.
+            connection.handle_events(select.EPOLLIN)

@@ -1,0 +1,152 @@
+"""The device that runs batches: the CPU at its own speed, or behind a meter."""
+
+import functools
+import logging
+import math
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future
+from typing import NamedTuple
+
+import numpy as np
+
+from mirabel.box.config import DeviceSettings
+from mirabel.box.serving.background import run_in_background
+from mirabel.box.serving.protocol import BatchResult
+from mirabel.box.shared_state import SharedState
+from mirabel.learning.model import Model, Weights
+from mirabel.scheduling.meter import IdleAccount, Meter
+
+logger = logging.getLogger(__name__)
+
+# Longer arithmetic runs in a thread, so that the event loop can refuse requests meanwhile.
+_INLINE_COMPUTE_MAX_S = 0.008
+_NO_IDLE_UNITS = IdleAccount(0.0, 0.0, 0.0)
+
+
+class LoadedModel(NamedTuple):
+    version: int
+    weights: Weights
+
+
+class Completion(NamedTuple):
+    result: BatchResult | None  # None if the model raised an exception
+    duration_s: float  # on the device, as an accelerator's event timer would report it
+    completed_at_s: float
+
+
+class Device:
+    """Runs one batch at a time."""
+
+    def __init__(
+        self,
+        model: Model,
+        settings: DeviceSettings,
+        serving_share: float | None,
+        get_budget_factor: Callable[[], float],
+        shared_state: SharedState,
+        wake_descriptor: int,
+    ) -> None:
+        self._model = model
+        self._budget_units_per_s = settings.budget_units_per_s
+        self._serving_share = serving_share
+        self._get_budget_factor = get_budget_factor
+        self._budget_factor = 1.0
+        self._shared_state = shared_state
+        self._wake_descriptor = wake_descriptor
+        self._meter: Meter | None = None
+        if settings.kind == "metered":
+            self._meter = Meter(
+                settings.budget_units_per_s, settings.costs, serving_share, time.monotonic()
+            )
+            shared_state.publish_device(0.0, self._meter.idle_account)
+        self.is_metered = self._meter is not None
+        self._native_busy_s = 0.0
+        self._compute_row_s = math.inf
+        self._future: Future[Completion] | None = None
+        self._completion: Completion | None = None
+
+    def measure_batch(self, loaded: LoadedModel, row_count: int) -> float:
+        """Run a batch of zeros to its end, blocking the calling thread, and return its duration."""
+        inputs = np.zeros((row_count, *self._model.spec.input_shape), self._model.input_dtype)
+        now_s = time.monotonic()
+        metered_s = self._start_meter(row_count, now_s)
+        completion = self._compute(loaded, inputs.tobytes(), [0] * row_count, now_s, metered_s)
+        time.sleep(max(0.0, completion.completed_at_s - time.monotonic()))
+        return completion.duration_s
+
+    def start_batch(
+        self, loaded: LoadedModel, inputs: bytes, task_indices: Sequence[int], now_s: float
+    ) -> None:
+        row_count = len(task_indices)
+        metered_s = self._start_meter(row_count, now_s)
+        if self._compute_row_s * row_count <= _INLINE_COMPUTE_MAX_S:
+            self._completion = self._compute(loaded, inputs, task_indices, now_s, metered_s)
+        else:
+            compute = functools.partial(
+                self._compute, loaded, inputs, task_indices, now_s, metered_s
+            )
+            self._future = run_in_background(compute, self._wake_descriptor)
+
+    def get_completion_time(self) -> float:
+        """Return when the running batch completes, or infinity if that is not yet known."""
+        if self._future is not None and self._future.done():
+            self._completion, self._future = self._future.result(), None
+        return math.inf if self._completion is None else self._completion.completed_at_s
+
+    def take_completion(self, now_s: float) -> Completion | None:
+        if self.get_completion_time() > now_s:
+            return None
+        completion, self._completion = self._completion, None
+        return completion
+
+    def _start_meter(self, row_count: int, now_s: float) -> float | None:
+        meter = self._meter
+        if meter is None:
+            return None
+        factor = self._get_budget_factor()
+        if factor != self._budget_factor:
+            self._budget_factor = factor
+            meter.set_budget(self._budget_units_per_s * factor, now_s)
+        duration_s = meter.start_batch(row_count, now_s) - now_s
+        self._shared_state.publish_device(meter.busy_s, meter.idle_account)
+        return duration_s
+
+    def _compute(
+        self,
+        loaded: LoadedModel,
+        inputs: bytes,
+        task_indices: Sequence[int],
+        started_at_s: float,
+        metered_s: float | None,
+    ) -> Completion:
+        cpu_before_s = time.thread_time()
+        result = self._predict(loaded, inputs, task_indices)
+        cpu_s = time.thread_time() - cpu_before_s
+        now_s = time.monotonic()
+        if metered_s is not None:
+            # A preemption of this process delays the batch, but says nothing of the meter's speed.
+            self._record_compute_time(cpu_s, len(task_indices))
+            return Completion(result, max(metered_s, cpu_s), max(started_at_s + metered_s, now_s))
+        compute_s = now_s - started_at_s
+        self._record_compute_time(compute_s, len(task_indices))
+        self._native_busy_s += compute_s
+        self._shared_state.publish_device(self._native_busy_s, _NO_IDLE_UNITS)
+        duration_s = compute_s / (self._serving_share or 1.0)
+        return Completion(result, duration_s, started_at_s + duration_s)
+
+    def _record_compute_time(self, compute_s: float, row_count: int) -> None:
+        """Track the lower envelope of the time per row, which small batches overstate."""
+        self._compute_row_s = min(compute_s / row_count, 1.01 * self._compute_row_s)
+
+    def _predict(
+        self, loaded: LoadedModel, inputs: bytes, task_indices: Sequence[int]
+    ) -> BatchResult | None:
+        model = self._model
+        rows = np.ndarray((len(task_indices), *model.spec.input_shape), model.input_dtype, inputs)
+        try:
+            features, probabilities = model.predict(loaded.weights, rows, np.array(task_indices))
+        except Exception:
+            logger.exception("inference_failed", extra={"version": loaded.version})
+            return None
+        return BatchResult(loaded.version, rows, features, probabilities, probabilities.argmax(1))

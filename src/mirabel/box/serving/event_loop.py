@@ -1,0 +1,82 @@
+"""A minimal edge-triggered epoll loop.
+
+asyncio cannot leave ready sockets unread for a while, and wake-ups dominate a fleet's CPU time.
+See journal/serving-request-path.md.
+"""
+
+import math
+import select
+import time
+from collections import deque
+from collections.abc import Callable
+
+_EVENT_MASK = select.EPOLLIN | select.EPOLLOUT | select.EPOLLRDHUP | select.EPOLLET
+_EVENT_COUNT_MAX = 1024
+# `run_once` returns after this much work, so that a flood of input cannot delay a batch.
+_TIME_SLICE_S = 0.003
+# A poll that took longer than this has blocked, so no input was waiting before it.
+_BLOCKED_POLL_S = 0.001
+
+
+class EventLoop:
+    def __init__(self, on_events: Callable[[], None]) -> None:
+        """`on_events` is called after each poll that reports input, before any handler."""
+        self._on_events = on_events
+        self._epoll = select.epoll()
+        self._handlers: dict[int, Callable[[int], None]] = {}
+        self._events: deque[tuple[int, int]] = deque()
+        self._deferred: deque[Callable[[], None]] = deque()
+        self._emptied_at_s = time.monotonic()
+        # The input that is being handled arrived no earlier than this, scheduling delay aside.
+        self.unread_since_s = self._emptied_at_s
+
+    def register(self, descriptor: int, handler: Callable[[int], None]) -> None:
+        """Call `handler(event_mask)` when `descriptor` becomes ready, and possibly spuriously."""
+        self._handlers[descriptor] = handler
+        self._epoll.register(descriptor, _EVENT_MASK)
+
+    def unregister(self, descriptor: int) -> None:
+        del self._handlers[descriptor]
+        self._epoll.unregister(descriptor)
+
+    def rearm(self, descriptor: int) -> None:
+        """Report `descriptor` again, after the others, if it is still ready."""
+        self._epoll.modify(descriptor, _EVENT_MASK)
+
+    def defer(self, callback: Callable[[], None]) -> None:
+        """Run `callback` in a later iteration. Each iteration runs one."""
+        self._deferred.append(callback)
+
+    def run_once(self, wake_at_s: float, ignore_input: bool) -> None:
+        """Wait for input or `wake_at_s`, and handle one time slice of input.
+
+        With `ignore_input`, input does not end the wait, and is handled after it.
+        """
+        events, handlers = self._events, self._handlers
+        if not events:
+            self._poll(-math.inf if self._deferred else wake_at_s, ignore_input)
+        slice_end_s = time.monotonic() + _TIME_SLICE_S
+        if self._deferred:
+            self._deferred.popleft()()
+        while events:
+            descriptor, mask = events.popleft()
+            if handler := handlers.get(descriptor):
+                handler(mask)
+            if time.monotonic() > slice_end_s:
+                break
+
+    def _poll(self, wake_at_s: float, ignore_input: bool) -> None:
+        before_s = time.monotonic()
+        timeout_s = max(0.0, wake_at_s - before_s)
+        if ignore_input and timeout_s:
+            time.sleep(timeout_s)
+            timeout_s = 0.0
+        events = self._epoll.poll(min(timeout_s, 3600.0), _EVENT_COUNT_MAX)
+        now_s = time.monotonic()
+        has_blocked = timeout_s > 0 and now_s - before_s > _BLOCKED_POLL_S
+        self.unread_since_s = now_s if has_blocked else self._emptied_at_s
+        if len(events) < _EVENT_COUNT_MAX:
+            self._emptied_at_s = now_s
+        if events:
+            self._events.extend(events)
+            self._on_events()

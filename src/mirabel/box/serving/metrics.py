@@ -1,0 +1,118 @@
+"""The server's counters, and their Prometheus text. Every label has a fixed set of values."""
+
+import itertools
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
+
+from prometheus_client import CollectorRegistry, generate_latest
+from prometheus_client.core import (
+    CounterMetricFamily,
+    GaugeMetricFamily,
+    HistogramMetricFamily,
+    Metric,
+)
+from prometheus_client.registry import Collector
+
+from mirabel.box.shared_state import SharedState
+
+LATENCY_BOUNDS_S = (0.001, 0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.125, 0.15, 0.25, 1.0)
+
+REFUSAL_REASONS = {
+    "deadline": "the request cannot finish before its deadline",
+    "overload": "the box is offered more than it can serve",
+    "fair_share": "the task is over its fair share of an overloaded box",
+    "stale": "the request waited too long in the socket buffer",
+    "no_model": "the box does not yet hold the current model",
+    "draining": "the box is shutting down",
+}
+LATE_CAUSES = {
+    "stalled": "the server process was paused or not scheduled",
+    "slowdown": "the device became slower after admission",
+}
+
+
+@dataclass(slots=True)
+class ServingCounters:
+    refusals: Counter[str] = field(default_factory=Counter)
+    late: Counter[str] = field(default_factory=Counter)
+    batch_count: int = 0
+    latency_counts: list[int] = field(default_factory=lambda: [0] * (len(LATENCY_BOUNDS_S) + 1))
+    latency_sum_s: float = 0.0
+
+
+class _Snapshot(Collector):
+    def __init__(self, metrics: Iterable[Metric]) -> None:
+        self._metrics = metrics
+
+    def collect(self) -> Iterable[Metric]:
+        return self._metrics
+
+
+def encode_metrics(
+    task_names: tuple[str, ...],
+    shared_state: SharedState,
+    counters: ServingCounters,
+    label_counts: Mapping[str, int],
+    gauges: Iterable[tuple[str, str, float]],
+) -> bytes:
+    """`gauges` holds a name, a description and a value for each."""
+    registry = CollectorRegistry(auto_describe=False)
+    registry.register(_Snapshot(_describe_tasks(task_names, shared_state)))
+    registry.register(_Snapshot(_describe_requests(shared_state, counters, label_counts)))
+    registry.register(
+        _Snapshot(
+            GaugeMetricFamily(f"mirabel_box_{name}", text, value) for name, text, value in gauges
+        )
+    )
+    return generate_latest(registry)
+
+
+def _create_family(
+    name: str,
+    description: str,
+    label: str,
+    values: Iterable[tuple[str, int]],
+    family_type: type[CounterMetricFamily | GaugeMetricFamily] = CounterMetricFamily,
+) -> Metric:
+    family = family_type(f"mirabel_box_{name}", description, labels=[label])
+    for label_value, value in values:
+        family.add_metric([label_value], value)
+    return family
+
+
+def _describe_tasks(task_names: tuple[str, ...], state: SharedState) -> Iterator[Metric]:
+    for name, description, counts in (
+        ("offered_rows", "Rows of well-formed inference requests.", state.offered),
+        ("refused_rows", "Rows refused at admission.", state.refused),
+        ("labelled_rows", "Answered rows whose label has arrived.", state.labelled),
+        ("wrong_rows", "Labelled rows that were answered wrongly.", state.wrong),
+    ):
+        yield _create_family(name, description, "task", zip(task_names, counts, strict=True))
+    backlog = zip(task_names, state.backlog, strict=True)
+    description = "Rows admitted and not yet answered."
+    yield _create_family("backlog_rows", description, "task", backlog, GaugeMetricFamily)
+
+
+def _describe_requests(
+    state: SharedState, counters: ServingCounters, label_counts: Mapping[str, int]
+) -> Iterator[Metric]:
+    refusals = ((reason, counters.refusals[reason]) for reason in REFUSAL_REASONS)
+    yield _create_family("refused_requests", "Requests refused at admission.", "reason", refusals)
+    late = ((cause, counters.late[cause]) for cause in LATE_CAUSES)
+    yield _create_family("late_requests", "Admitted requests answered with 504.", "cause", late)
+    yield _create_family("labels", "Entries posted to /v1/labels.", "result", label_counts.items())
+    yield CounterMetricFamily("mirabel_box_batches", "Batches run.", counters.batch_count)
+    yield CounterMetricFamily(
+        "mirabel_box_serving_seconds", "Device time spent on batches.", state.get_serving_s()
+    )
+    yield CounterMetricFamily(
+        "mirabel_box_training_seconds", "Device time spent on training.", state.get_training_s()
+    )
+    bounds = (*map(str, LATENCY_BOUNDS_S), "+Inf")
+    yield HistogramMetricFamily(
+        "mirabel_box_latency_seconds",
+        "Time from a request's arrival in the kernel to its answer.",
+        list(zip(bounds, itertools.accumulate(counters.latency_counts), strict=True)),
+        counters.latency_sum_s,
+    )

@@ -1,0 +1,56 @@
+"""Load the model versions that the agent announces, off the event loop."""
+
+import functools
+import logging
+import mmap
+from concurrent.futures import Future
+
+from mirabel.box.serving.background import run_in_background
+from mirabel.box.serving.device import LoadedModel
+from mirabel.box.shared_state import Announcement, SharedState
+from mirabel.learning.model import InvalidModelError, Model
+
+logger = logging.getLogger(__name__)
+
+
+class ModelLoader:
+    """Yields models in strictly increasing version order, whatever is announced."""
+
+    def __init__(self, model: Model, shared_state: SharedState) -> None:
+        self._model = model
+        self._shared_state = shared_state
+        self._loaded_version = 0
+        self._loading: tuple[Announcement, Future[LoadedModel]] | None = None
+
+    def poll_model(self) -> LoadedModel | None:
+        """Return a newly loaded model, if any. Call it whenever the announcement eventfd fires."""
+        loaded = None
+        if self._loading is not None:
+            announcement, future = self._loading
+            if not future.done():
+                return None
+            self._loading = None
+            try:
+                loaded = future.result()
+                self._loaded_version = loaded.version
+            except (OSError, ValueError, InvalidModelError) as error:
+                # The agent may have pruned the file after announcing a newer one.
+                logger.warning(
+                    "model_load_failed",
+                    extra={"version": announcement.version, "error": str(error)},
+                )
+                if self._shared_state.get_announcement() == announcement:
+                    return None  # a repeated announcement retries
+        latest = self._shared_state.get_announcement()
+        if latest is not None and latest.version > self._loaded_version:
+            load = functools.partial(self._map_model, latest)
+            descriptor = self._shared_state.announcement_descriptor
+            self._loading = (latest, run_in_background(load, descriptor))
+        return loaded
+
+    def _map_model(self, announcement: Announcement) -> LoadedModel:
+        """Map every page now, so that the first batch takes no page fault."""
+        with announcement.path.open("rb") as file:
+            flags = mmap.MAP_SHARED | mmap.MAP_POPULATE
+            buffer = mmap.mmap(file.fileno(), 0, flags, mmap.PROT_READ)
+        return LoadedModel(announcement.version, self._model.deserialize(buffer))

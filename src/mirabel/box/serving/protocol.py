@@ -1,0 +1,273 @@
+"""Inference requests and replies of the Open Inference Protocol, in JSON and binary tensors."""
+
+import math
+import reprlib
+from typing import Annotated, Any, NamedTuple
+
+import msgspec
+import numpy as np
+
+from mirabel.box.serving.http import HttpError
+from mirabel.common.structs import NonNegativeInt
+from mirabel.learning.backbone import Array, FloatArray
+from mirabel.learning.model import Model
+
+LABEL_OUTPUT = "label"
+PROBABILITIES_OUTPUT = "probabilities"
+JSON_LENGTH_HEADER = b"inference-header-content-length"
+
+RequestId = Annotated[str, msgspec.Meta(max_length=1024)]
+
+_LAYOUT_CACHE_COUNT_MAX = 256
+_JSON_REPLY = b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%b"
+_BINARY_REPLY = (
+    b"HTTP/1.1 200 OK\r\nContent-Type: application/octet-stream\r\nContent-Length: %d\r\n"
+    b"Inference-Header-Content-Length: %d\r\n\r\n%b%b"
+)
+
+
+class _InputParameters(msgspec.Struct, frozen=True, gc=False):
+    binary_data_size: NonNegativeInt | None = None
+
+
+class _Input(msgspec.Struct, gc=False):
+    name: str
+    shape: tuple[NonNegativeInt, ...]
+    datatype: str
+    parameters: _InputParameters | None = None
+    data: list[Any] | None = None
+
+
+class _OutputParameters(msgspec.Struct, frozen=True, gc=False):
+    binary_data: bool | None = None
+    classification: int = 0
+
+
+class _Output(msgspec.Struct, frozen=True, gc=False):
+    name: str
+    parameters: _OutputParameters | None = None
+
+
+class _RequestParameters(msgspec.Struct, gc=False):
+    timeout: NonNegativeInt = 0  # microseconds; 0 selects the fleet's deadline
+    binary_data_output: bool = False
+
+
+class _Request(msgspec.Struct, gc=False):
+    inputs: tuple[_Input]
+    id: RequestId | None = None
+    parameters: _RequestParameters | None = None
+    outputs: tuple[_Output, ...] | None = None
+
+
+_decode_request = msgspec.json.Decoder(_Request).decode
+_encode_json = msgspec.json.Encoder().encode
+_DEFAULT_PARAMETERS = _RequestParameters()
+
+
+class BatchResult(NamedTuple):
+    version: int
+    inputs: Array
+    features: FloatArray
+    probabilities: FloatArray
+    labels: Array  # int64
+
+
+class Layout:
+    """The validated shape of a request and of its reply, which many requests share."""
+
+    __slots__ = ("_class_count", "_outputs", "_template", "input_bytes", "row_count", "task_index")
+
+    def __init__(
+        self, model: Model, task_index: int, row_count: int, is_binary_by_output: dict[str, bool]
+    ) -> None:
+        self.task_index = task_index
+        self.row_count = row_count
+        self.input_bytes = (
+            row_count * math.prod(model.spec.input_shape) * model.input_dtype.itemsize
+        )
+        self._class_count = model.class_counts[task_index]
+        self._outputs = [
+            (name == LABEL_OUTPUT, is_binary) for name, is_binary in is_binary_by_output.items()
+        ]
+        tensors = {
+            tensor["name"]: tensor for tensor in describe_outputs(model, task_index, row_count)
+        }
+        for name, is_binary in is_binary_by_output.items():
+            byte_count = row_count * (8 if name == LABEL_OUTPUT else 4 * self._class_count)
+            tensors[name] |= (
+                {"parameters": {"binary_data_size": byte_count}}
+                if is_binary
+                else {"data": msgspec.Raw(b"%b")}
+            )
+        # Task names are identifiers, so the only % signs in the template are its fields.
+        self._template = _encode_json(
+            {
+                "model_name": model.spec.task_names[task_index],
+                "model_version": "%d",
+                "id": msgspec.Raw(b"%b"),
+                "outputs": [tensors[name] for name in is_binary_by_output],
+            }
+        )
+
+    def encode_reply(self, request_id: str, result: BatchResult, first_row: int) -> bytes:
+        end_row = first_row + self.row_count
+        fields: tuple[int | bytes, ...] = (result.version, _encode_json(request_id))
+        binary = b""
+        for is_label, is_binary in self._outputs:
+            if is_label:
+                values = result.labels[first_row:end_row]
+            else:
+                values = result.probabilities[first_row:end_row, : self._class_count]
+            if is_binary:
+                binary += values.tobytes()
+            else:
+                fields += (_encode_json(values.ravel().tolist()),)
+        text = self._template % fields
+        if binary:
+            return _BINARY_REPLY % (len(text) + len(binary), len(text), text, binary)
+        return _JSON_REPLY % (len(text), text)
+
+
+class RequestDecoder:
+    """Decodes the inference requests of one task."""
+
+    def __init__(self, model: Model, task_index: int, row_count_max: int) -> None:
+        self._model = model
+        self._task_index = task_index
+        self._row_count_max = row_count_max
+        self._has_float_inputs = model.input_dtype.kind == "f"
+        self._layouts: dict[tuple[object, ...], Layout] = {}
+        self._raw_layout = Layout(
+            model, task_index, 1, {LABEL_OUTPUT: True, PROBABILITIES_OUTPUT: True}
+        )
+
+    def decode_request(
+        self, body: bytes, json_bytes: int | None
+    ) -> tuple[str, Layout, bytes | bytearray, int]:
+        """Return the id, layout, input bytes and timeout in microseconds, or raise `HttpError`.
+
+        `json_bytes` is the value of the Inference-Header-Content-Length header.
+        """
+        if json_bytes is None:
+            json_bytes = len(body)
+        elif json_bytes == 0:
+            return "", self._raw_layout, self._check_inputs(body, self._raw_layout), 0
+        elif json_bytes > len(body):
+            raise HttpError(
+                400, f"Inference-Header-Content-Length {json_bytes} exceeds the body ({len(body)})"
+            )
+        try:
+            request = _decode_request(body[:json_bytes])
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise HttpError(400, f"invalid inference request: {str(error)[:200]}") from None
+        tensor = request.inputs[0]
+        parameters = request.parameters or _DEFAULT_PARAMETERS
+        key = (
+            tensor.name,
+            tensor.shape,
+            tensor.datatype,
+            request.outputs,
+            parameters.binary_data_output,
+        )
+        layout = self._layouts.get(key)
+        if layout is None:
+            if len(self._layouts) >= _LAYOUT_CACHE_COUNT_MAX:
+                self._layouts.clear()
+            layout = self._layouts[key] = self._create_layout(request, parameters)
+
+        inputs: bytes | bytearray = body[json_bytes:]
+        binary_bytes = tensor.parameters.binary_data_size if tensor.parameters else None
+        if (binary_bytes is None) == (tensor.data is None):
+            raise HttpError(400, "the input needs either data or parameters.binary_data_size")
+        if len(inputs) != (binary_bytes or 0):
+            raise HttpError(
+                400, f"{len(inputs)} bytes follow the JSON, but binary_data_size is {binary_bytes}"
+            )
+        if tensor.data is not None:
+            inputs = self._convert_data(tensor.data, tensor.shape)
+        if len(inputs) != layout.input_bytes or self._has_float_inputs:
+            self._check_inputs(inputs, layout)
+        return request.id or "", layout, inputs, parameters.timeout
+
+    def _create_layout(self, request: _Request, parameters: _RequestParameters) -> Layout:
+        spec, tensor = self._model.spec, request.inputs[0]
+        for field, actual, expected in (
+            ("name", tensor.name, spec.input_name),
+            ("datatype", tensor.datatype, spec.input_datatype),
+        ):
+            if actual != expected:
+                raise HttpError(
+                    400, f"input {field} is {reprlib.repr(actual)}, expected {expected!r}"
+                )
+        if tensor.shape[1:] != spec.input_shape or tensor.shape[:1] in ((), (0,)):
+            raise HttpError(
+                400,
+                f"input shape is {reprlib.repr(list(tensor.shape))}, "
+                f"expected {[-1, *spec.input_shape]} with at least one row",
+            )
+        row_count = tensor.shape[0]
+        if row_count > self._row_count_max:
+            raise HttpError(413, f"{row_count} rows exceed batch_rows_max={self._row_count_max}")
+        outputs = _select_outputs(request.outputs, parameters.binary_data_output)
+        return Layout(self._model, self._task_index, row_count, outputs)
+
+    def _convert_data(self, data: list[Any], shape: tuple[int, ...]) -> bytes | bytearray:
+        if not self._has_float_inputs:
+            try:
+                return bytearray(data)
+            except (TypeError, ValueError):
+                pass  # nested, not integers, or out of range
+        try:
+            values = np.array(data)
+        except ValueError:
+            raise HttpError(400, "input data is nested unevenly or too deeply") from None
+        if values.dtype.kind not in "biuf":
+            raise HttpError(400, "input data must hold only numbers")
+        if values.ndim > 1 and values.shape[0] != shape[0]:
+            raise HttpError(400, f"input data is nested as {values.shape}, but shape is {shape}")
+        with np.errstate(all="ignore"):
+            converted = values.astype(self._model.input_dtype)
+        if not self._has_float_inputs and not np.array_equal(converted, values):
+            raise HttpError(400, "UINT8 input data must hold integers from 0 to 255")
+        return converted.tobytes()
+
+    def _check_inputs(self, inputs: bytes | bytearray, layout: Layout) -> bytes | bytearray:
+        if len(inputs) != layout.input_bytes:
+            raise HttpError(
+                400,
+                f"the input holds {len(inputs) / self._model.input_dtype.itemsize:.10g} elements, "
+                f"which does not match shape {[layout.row_count, *self._model.spec.input_shape]}",
+            )
+        if self._has_float_inputs and not np.isfinite(np.frombuffer(inputs, np.float32)).all():
+            raise HttpError(400, "the input holds a value that is not a finite FP32")
+        return inputs
+
+
+def _select_outputs(outputs: tuple[_Output, ...] | None, is_binary: bool) -> dict[str, bool]:
+    """Return, for each requested output in order, whether it is binary."""
+    available = dict.fromkeys((LABEL_OUTPUT, PROBABILITIES_OUTPUT), is_binary)
+    selected = {}
+    for output in outputs or ():
+        if output.name not in available:
+            raise HttpError(
+                400,
+                f"unknown output {reprlib.repr(output.name)}, expected one of {list(available)}",
+            )
+        if output.name in selected:
+            raise HttpError(400, f"output {output.name!r} is requested twice")
+        parameters = output.parameters or _OutputParameters()
+        if parameters.classification:
+            raise HttpError(400, "the classification extension is not supported")
+        selected[output.name] = (
+            is_binary if parameters.binary_data is None else parameters.binary_data
+        )
+    return selected or available
+
+
+def describe_outputs(model: Model, task_index: int, row_count: int) -> list[dict[str, Any]]:
+    class_count = model.class_counts[task_index]
+    return [
+        {"name": LABEL_OUTPUT, "datatype": "INT64", "shape": [row_count]},
+        {"name": PROBABILITIES_OUTPUT, "datatype": "FP32", "shape": [row_count, class_count]},
+    ]

@@ -1,0 +1,232 @@
+"""The server process: start-up, the main loop, model swaps and the drain on SIGTERM."""
+
+import contextlib
+import functools
+import gc
+import logging
+import math
+import os
+import signal
+import socket
+import ssl
+import time
+from concurrent.futures import Future
+
+from mirabel.box.config import BoxConfig
+from mirabel.box.hooks import BoxHooks
+from mirabel.box.serving.arrival import SO_TIMESTAMPNS, ArrivalClock
+from mirabel.box.serving.background import run_in_background
+from mirabel.box.serving.connection import ConnectionPool
+from mirabel.box.serving.device import Device, LoadedModel
+from mirabel.box.serving.engine import InferenceEngine
+from mirabel.box.serving.event_loop import EventLoop
+from mirabel.box.serving.http import HeadCache
+from mirabel.box.serving.labels import LabelEndpoint
+from mirabel.box.serving.models import ModelLoader
+from mirabel.box.serving.routes import Router
+from mirabel.box.serving.settings import ServerSettings
+from mirabel.box.shared_state import SharedState
+from mirabel.common.errors import InputError, OperationError
+from mirabel.common.processes import raise_open_file_limit
+from mirabel.learning.model import Model
+from mirabel.learning.policies import get_policy
+from mirabel.scheduling.latency import LatencyModel, calibrate_latency
+from mirabel.scheduling.scheduler import BatchScheduler
+from mirabel.security.tls import create_server_context, is_loopback
+
+logger = logging.getLogger(__name__)
+
+_LISTEN_BACKLOG = 4096
+_BODY_BYTES_DEFAULT = 2 << 20
+_JSON_BYTES_PER_ELEMENT_MAX = 32
+# After a refusal or a transfer that takes several reads, input is read at once for this long.
+_PROMPT_READ_S = 0.5
+# A swap waits this long for slow clients to take the old version's replies.
+_SWAP_TIMEOUT_S = 1.0
+# A draining server refuses requests for at least the first time, and exits by the second.
+_DRAIN_MIN_S = 0.2
+_DRAIN_MAX_S = 2.0
+_DRAIN_POLL_S = 0.02
+_GC_THRESHOLD = 50_000
+
+
+def create_listener(config: BoxConfig) -> socket.socket:
+    """Bind and listen. Accepted sockets inherit the options that are set here."""
+    family, _, _, _, address = socket.getaddrinfo(
+        config.host, config.port, type=socket.SOCK_STREAM
+    )[0]
+    has_tls = _create_tls_context(config.server) is not None
+    if not (has_tls or config.server.allow_plaintext or is_loopback(str(address[0]))):
+        raise InputError(
+            f"host = {config.host!r} is not loopback: set server.certificate_file and "
+            "server.key_file, or server.allow_plaintext = true"
+        )
+    listener = socket.create_server(address, family=family, backlog=_LISTEN_BACKLOG)
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    listener.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+    return listener
+
+
+def run_server(
+    config: BoxConfig,
+    model: Model,
+    shared_state: SharedState,
+    hooks: BoxHooks,
+    listener: socket.socket,
+) -> None:
+    """Serve on `listener`, from `create_listener`, until SIGTERM and the drain that follows."""
+    raise_open_file_limit()
+    server = _Server(config, model, shared_state, hooks, listener)
+    # Requests create few cycles, and a collection pauses every request.
+    gc.freeze()
+    gc.set_threshold(_GC_THRESHOLD)
+    gc.enable()
+    server.run()
+
+
+def _create_tls_context(settings: ServerSettings) -> ssl.SSLContext | None:
+    if settings.certificate_file is None or settings.key_file is None:
+        return None
+    return create_server_context(settings.certificate_file, settings.key_file)
+
+
+class _Server:
+    def __init__(
+        self,
+        config: BoxConfig,
+        model: Model,
+        shared_state: SharedState,
+        hooks: BoxHooks,
+        listener: socket.socket,
+    ) -> None:
+        settings = config.server
+        self._task_count = model.task_count
+        self._serving = get_policy(config.fleet.policy, config.fleet.policy_overrides).serving
+        self._deadline_s = config.fleet.deadline_ms / 1000
+        # Announcements, background threads and signals all wake the loop through this eventfd.
+        self._wake_descriptor = shared_state.announcement_descriptor
+
+        clock = ArrivalClock(hooks.get_wall_clock_offset_s)
+        self._loop = loop = EventLoop(clock.synchronize)
+        self._loader = ModelLoader(model, shared_state)
+        self._labels = LabelEndpoint(model, shared_state, loop, settings)
+        self._device = Device(
+            model,
+            config.device,
+            self._serving.serving_share,
+            hooks.get_budget_factor,
+            shared_state,
+            self._wake_descriptor,
+        )
+        self._engine = InferenceEngine(
+            model, self._device, shared_state, self._labels.store, self._deadline_s
+        )
+        router = Router(
+            model, shared_state, self._engine, self._labels, self._serving.batch_rows_max
+        )
+        body_bytes_max = settings.body_bytes_max or max(
+            _BODY_BYTES_DEFAULT, _JSON_BYTES_PER_ELEMENT_MAX * math.prod(model.spec.input_shape)
+        )
+        heads = HeadCache(router.route_request, settings.header_bytes_max, body_bytes_max)
+        self._pool = ConnectionPool(
+            listener, loop, clock, heads, settings, _create_tls_context(settings)
+        )
+
+        self._calibration: Future[LatencyModel] | None = None
+        self._sweep_interval_s = min(settings.transfer_timeout_s, settings.idle_timeout_s) / 2
+        self._sweep_at_s = 0.0
+        self._swap_by_s = math.inf
+        self._is_terminating = False
+        self._drain_started_at_s = math.inf
+
+    def run(self) -> None:
+        self._loop.register(self._wake_descriptor, self._handle_wake)
+        signal.signal(signal.SIGTERM, self._handle_signal)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGTERM})
+        engine, pool = self._engine, self._pool
+        while True:
+            now_s = time.monotonic()
+            prompt_until_s = max(engine.refused_at_s, pool.waited_on_at_s) + _PROMPT_READ_S
+            wake_at_s, ignore_input = engine.plan_wait(now_s > prompt_until_s, now_s)
+            self._loop.run_once(min(wake_at_s, self._sweep_at_s), ignore_input)
+
+            expected_s, now_s = max(wake_at_s, now_s), time.monotonic()
+            if now_s > expected_s:
+                engine.record_lateness(now_s - expected_s, now_s)
+            engine.finish_batch(now_s)
+            if engine.next_loaded is not None:
+                self._try_swap(now_s)
+            if engine.start_batch(time.monotonic()):
+                engine.finish_batch(time.monotonic())
+            if now_s >= self._sweep_at_s and not self._sweep(now_s):
+                break
+        for connection in list(pool.connections):
+            connection.close()
+
+    def _handle_signal(self, signal_number: int, frame: object) -> None:
+        self._is_terminating = True
+        os.eventfd_write(self._wake_descriptor, 1)
+
+    def _handle_wake(self, mask: int) -> None:
+        with contextlib.suppress(BlockingIOError):
+            os.eventfd_read(self._wake_descriptor)
+        now_s = time.monotonic()
+        if self._is_terminating and self._drain_started_at_s == math.inf:
+            self._drain_started_at_s = self._sweep_at_s = now_s
+            self._engine.start_draining()
+            self._pool.stop_listening()
+        if loaded := self._loader.poll_model():
+            self._engine.next_loaded = loaded
+            self._swap_by_s = min(self._swap_by_s, now_s + _SWAP_TIMEOUT_S)
+            self._sweep_at_s = min(self._sweep_at_s, self._swap_by_s)
+            if self._calibration is None:
+                calibrate = functools.partial(self._calibrate_device, loaded)
+                self._calibration = run_in_background(calibrate, self._wake_descriptor)
+        if self._engine.scheduler is None and self._calibration and self._calibration.done():
+            latency = self._calibration.result()
+            self._swap_by_s = math.inf
+            self._engine.start_serving(
+                BatchScheduler(self._serving, self._deadline_s, self._task_count, latency)
+            )
+
+    def _calibrate_device(self, loaded: LoadedModel) -> LatencyModel:
+        """Measure and warm the device. This runs in a thread while the loop refuses requests."""
+        measure_batch = functools.partial(self._device.measure_batch, loaded)
+        latency = calibrate_latency(measure_batch, self._deadline_s, self._serving.batch_rows_max)
+        row_ms = 1000 * latency.predict_duration(1)
+        margin_ms = min(self._serving.safety_margin_ms, 1000 * self._deadline_s / 3)
+        if row_ms > 1000 * self._deadline_s - margin_ms:
+            raise OperationError(
+                f"the model is too slow for this device: one row takes {row_ms:.0f} ms, but "
+                f"deadline_ms is {1000 * self._deadline_s:g} with a margin of {margin_ms:g} ms"
+            )
+        details = {"overhead_ms": 1000 * latency.overhead_s, "row_ms": 1000 * latency.row_s}
+        logger.info("device_calibrated", extra=details)
+        return latency
+
+    def _try_swap(self, now_s: float) -> None:
+        """Swap between batches, once every reply of the old version is in the kernel."""
+        if self._engine.scheduler is None or not self._engine.can_swap_model():
+            return
+        unsent = [*self._pool.blocked_connections, *self._labels.get_waiting_connections()]
+        if unsent and now_s < self._swap_by_s:
+            return
+        for connection in unsent:
+            connection.close()
+        self._swap_by_s = math.inf
+        self._engine.swap_model()
+
+    def _sweep(self, now_s: float) -> bool:
+        """Enforce the timeouts, and return whether to keep running."""
+        self._pool.check_timeouts(now_s)
+        self._labels.store.evict_requests(now_s)
+        if not self._is_terminating:
+            self._sweep_at_s = now_s + self._sweep_interval_s
+            return True
+        self._sweep_at_s = now_s + _DRAIN_POLL_S
+        elapsed_s = now_s - self._drain_started_at_s
+        if self._engine.pending_count:
+            return True
+        if self._pool.blocked_connections or self._labels.is_busy:
+            return elapsed_s < _DRAIN_MAX_S
+        return bool(self._pool.connections) and elapsed_s < _DRAIN_MIN_S
