@@ -18,7 +18,7 @@ from mirabel.learning.spec import ModelSpec
 
 _TRAINING_ROWS_PER_TASK = 25_000
 _VALIDATION_ROWS_PER_TASK = 1000
-_TRAINING = CentralSettings(step_count=1500, batch_size=128, learning_rate=0.002, weight_decay=0.1)
+_TRAINING = CentralSettings(step_count=1200, batch_size=128, learning_rate=0.002, weight_decay=0.1)
 # A small dataset needs fewer steps.
 _EPOCH_COUNT_MAX = 20
 

@@ -8,7 +8,7 @@ and raise `cache.FORMAT_VERSION`.
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.random import Generator
@@ -21,7 +21,11 @@ Field = NDArray[np.float64]
 
 @dataclass(frozen=True)
 class Drift:
-    """The parameters at severity 1. Coordinates run from -1 to 1 across the image."""
+    """The parameters at severity 1. Coordinates run from -1 to 1 across the image.
+
+    A family gives patterns and noise in standard deviations of a pixel. `create_drift` converts
+    them to intensities.
+    """
 
     displacement: tuple[Field, Field]  # x and y, each [height, width]
     contrast: float
@@ -30,11 +34,23 @@ class Drift:
     noise: float
 
 
-def create_drift(name: str | None, shape: tuple[int, int], generator: Generator) -> Drift:
-    """Create a drift of the family `name`, or of a random family if `name` is not one."""
+def create_drift(name: str, sample: Pixels, generator: Generator) -> Drift:
+    """Create a drift of the family `name`, or of a random family if `name` is not one.
+
+    The patterns are scaled to the variation among the `sample` images, so that a severity means
+    about the same on faint and on high-contrast data.
+    """
     family = name if name in DRIFT_FAMILIES else str(generator.choice(list(DRIFT_FAMILIES)))
-    x, y = np.meshgrid(np.linspace(-1, 1, shape[1]), np.linspace(-1, 1, shape[0]))
-    return DRIFT_FAMILIES[family](x, y, generator)
+    x, y = np.meshgrid(np.linspace(-1, 1, sample.shape[2]), np.linspace(-1, 1, sample.shape[1]))
+    drift = DRIFT_FAMILIES[family](x, y, generator)
+    deviation = float(np.sqrt(sample.var(axis=0).mean())) / 255
+    mean = float(sample.mean()) / 255
+    return replace(
+        drift,
+        fixed_pattern=(1 - drift.contrast) * mean + deviation * drift.fixed_pattern,
+        moving_patterns=deviation * drift.moving_patterns,
+        noise=deviation * drift.noise,
+    )
 
 
 def apply_drift(drift: Drift, severity: float, images: Pixels, generator: Generator) -> Pixels:
@@ -74,10 +90,10 @@ def _create_rain(x: Field, y: Field, generator: Generator) -> Drift:
     phases = generator.uniform(0, 2 * np.pi, 2)
     return Drift(
         displacement=(0.14 * np.sin(3 * y + phases[0]), 0.14 * np.sin(3 * x + phases[1])),
-        contrast=0.7,
-        fixed_pattern=0.12 + 0.35 * _create_spots(x, y, 10, 0.16, generator).max(axis=0),
-        moving_patterns=0.18 * np.exp(-(((across - offsets) / 0.07) ** 2)),
-        noise=0.02,
+        contrast=0.85,
+        fixed_pattern=0.3 + 2.0 * _create_spots(x, y, 10, 0.16, generator).max(axis=0),
+        moving_patterns=1.4 * np.exp(-(((across - offsets) / 0.07) ** 2)),
+        noise=0.15,
     )
 
 
@@ -85,10 +101,10 @@ def _create_night(x: Field, y: Field, generator: Generator) -> Drift:
     """A dim, noisy image with street lamps and passing headlights."""
     return Drift(
         displacement=(0 * x, 0 * y),
-        contrast=0.55,
-        fixed_pattern=0.5 * _create_spots(x, y, 5, 0.35, generator).max(axis=0),
-        moving_patterns=0.12 * _create_spots(x, y, 8, 0.4, generator),
-        noise=0.02,
+        contrast=0.7,
+        fixed_pattern=-1.2 + 2.5 * _create_spots(x, y, 5, 0.35, generator).max(axis=0),
+        moving_patterns=0.9 * _create_spots(x, y, 8, 0.4, generator),
+        noise=0.15,
     )
 
 
@@ -98,10 +114,10 @@ def _create_crowd(x: Field, y: Field, generator: Generator) -> Drift:
     offsets = np.linspace(-1, 1, 8)[:, None, None] + generator.uniform(-0.06, 0.06, (8, 1, 1))
     return Drift(
         displacement=(0.12 * x + 0.16 * np.cos(direction), 0.12 * y + 0.16 * np.sin(direction)),
-        contrast=0.75,
-        fixed_pattern=0.25 - 0.35 * _create_spots(x, y, 8, 0.25, generator).max(axis=0),
-        moving_patterns=0.16 * np.exp(-(((x - offsets) / 0.13) ** 2)),
-        noise=0.02,
+        contrast=0.85,
+        fixed_pattern=1.0 - 2.0 * _create_spots(x, y, 8, 0.25, generator).max(axis=0),
+        moving_patterns=1.2 * np.exp(-(((x - offsets) / 0.13) ** 2)),
+        noise=0.15,
     )
 
 

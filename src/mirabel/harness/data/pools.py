@@ -122,7 +122,7 @@ def _create_pools(directory: Path, source: Source, plan: dict[PoolKey, int], see
             inputs, labels = source.draw_examples(part, key.task_index, row_count)
             if key.distribution is not None:
                 generator = np.random.default_rng([seed, part, key.task_index, 2])
-                inputs = drift_images(inputs, key.distribution, seed, generator)
+                inputs = drift_images(inputs, source, key.distribution, seed, generator)
             file.write(inputs.data)
             all_labels.append(labels)
     offsets = np.cumsum([0, *map(len, all_labels)])
@@ -130,11 +130,12 @@ def _create_pools(directory: Path, source: Source, plan: dict[PoolKey, int], see
 
 
 def drift_images(
-    images: Array, distribution: Distribution, seed: int, generator: np.random.Generator
+    images: Array, source: Source, distribution: Distribution, seed: int, generator: np.random.Generator
 ) -> Array:
     """Apply the drift that `distribution.name` and `seed` select. `generator` varies each image."""
     drift_generator = np.random.default_rng([seed, *distribution.name.encode()])
-    drift = create_drift(distribution.name, images.shape[1:3], drift_generator)
+    sample, _ = source.draw_examples(Part.VALIDATION, 0, CHUNK_ROW_COUNT)
+    drift = create_drift(distribution.name, sample, drift_generator)
     chunks = np.split(images, range(CHUNK_ROW_COUNT, len(images), CHUNK_ROW_COUNT))
     return np.concatenate(
         [apply_drift(drift, distribution.severity, chunk, generator) for chunk in chunks]

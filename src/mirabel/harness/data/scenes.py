@@ -25,6 +25,10 @@ Labels = NDArray[np.int64]
 
 _SHAPE = (28, 28)
 _SENSOR_NOISE = 0.05
+# A label counts what is there, but the camera misses some of it, so no model can be perfect.
+_HIDDEN_PERSON_PROBABILITY = 0.025
+_HIDDEN_HAZARD_PROBABILITY = 0.06
+_CROWD_SIZE_DEVIATION = 0.7
 # Parts are rectangles: x, y, width, height, relative intensity.
 _STANDING_PERSON = ((0, -3.5, 1.8, 2, 1), (0, 0.5, 3.2, 5.5, 1))
 _PERSON_FROM_ABOVE = ((0, 0, 6, 3, 0.7), (0, 0, 3, 4.5, 0.6))
@@ -40,7 +44,7 @@ _HAZARDS = (
     ((0, -2, 14, 3, 1), (-5, 2.5, 1.5, 6, 1), (5, 2.5, 1.5, 6, 1)),  # barrier
     ((0, -3, 7, 4, 0.8), (0, 1.5, 11, 5, 0.8), _NO_PART),  # stopped car
 )
-_CROWD_SIZES = np.array([0, 2, 5, 8, 12])
+_CROWD_SIZES = np.array([0, 3, 6, 9, 12])
 
 SYNTHETIC_SPEC = ModelSpec(
     tasks=(
@@ -64,7 +68,8 @@ def render_scenes(task_index: int, labels: Labels, generator: Generator) -> Pixe
 
 def _render_stop(labels: Labels, generator: Generator) -> Floats:
     x, y = np.meshgrid(np.linspace(3.5, 24.5, 6), [9.5, 20])
-    return _render_people(_CROWD_SIZES[labels], x, y, 0.6, _STANDING_PERSON, generator)
+    counts = np.rint(generator.normal(_CROWD_SIZES[labels], _CROWD_SIZE_DEVIATION)).astype(np.int64)
+    return _render_people(counts, x, y, 0.6, _STANDING_PERSON, generator)
 
 
 def _render_door(labels: Labels, generator: Generator) -> Floats:
@@ -78,7 +83,8 @@ def _render_road(labels: Labels, generator: Generator) -> Floats:
     scale = generator.uniform(0.85, 1.2, shape)
     x = generator.uniform(10, 17, shape) + scale * dx
     y = generator.uniform(13.5, 17.5, shape) + scale * dy
-    contrast = _draw_contrasts(shape, generator)
+    is_visible = generator.random(shape) >= _HIDDEN_HAZARD_PROBABILITY
+    contrast = is_visible * _draw_contrasts(shape, generator)
     return draw_rectangles(_SHAPE, x, y, scale * width, scale * height, contrast * intensity)
 
 
@@ -93,6 +99,7 @@ def _render_people(
     """Put `counts[i]` people near distinct random slots of image i."""
     shape = (len(counts), slot_x.size)
     occupied = generator.random(shape).argsort(axis=1) < counts[:, None]
+    occupied &= generator.random(shape) >= _HIDDEN_PERSON_PROBABILITY
     x = slot_x.ravel() + generator.uniform(-jitter, jitter, shape)
     y = slot_y.ravel() + generator.uniform(-jitter, jitter, shape)
     contrast = occupied * _draw_contrasts(shape, generator)
