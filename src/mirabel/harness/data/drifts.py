@@ -18,6 +18,9 @@ from mirabel.harness.data.drawing import Floats, Pixels, draw_noise, quantize_im
 
 Field = NDArray[np.float64]
 
+_DEVIATION_MAX = 0.1
+_FAINT_DEVIATION = 0.12
+
 
 @dataclass(frozen=True)
 class Drift:
@@ -32,22 +35,27 @@ class Drift:
     fixed_pattern: Field  # [height, width]
     moving_patterns: Field  # [k, height, width]
     noise: float
+    pivot: float = 0.5  # the intensity that the change of contrast preserves
 
 
 def create_drift(name: str, sample: Pixels, generator: Generator) -> Drift:
     """Create a drift of the family `name`, or of a random family if `name` is not one.
 
-    The patterns are scaled to the variation among the `sample` images, so that a severity means
-    about the same on faint and on high-contrast data.
+    At severity 1, data like `sample` becomes a faint image around mid-grey, so the patterns do not
+    saturate the pixels. High-contrast data is reduced the most, because models have wide margins
+    on it; that makes a severity mean about the same for any data.
     """
     family = name if name in DRIFT_FAMILIES else str(generator.choice(list(DRIFT_FAMILIES)))
     x, y = np.meshgrid(np.linspace(-1, 1, sample.shape[2]), np.linspace(-1, 1, sample.shape[1]))
     drift = DRIFT_FAMILIES[family](x, y, generator)
-    deviation = float(np.sqrt(sample.var(axis=0).mean())) / 255
+    sample_deviation = max(float(np.sqrt(sample.var(axis=0).mean())), 1.0) / 255
+    deviation = min(sample_deviation, _DEVIATION_MAX)
     mean = float(sample.mean()) / 255
     return replace(
         drift,
-        fixed_pattern=(1 - drift.contrast) * mean + deviation * drift.fixed_pattern,
+        contrast=drift.contrast * min(1.0, (_FAINT_DEVIATION / sample_deviation) ** 2),
+        pivot=mean,
+        fixed_pattern=0.5 - mean + deviation * drift.fixed_pattern,
         moving_patterns=deviation * drift.moving_patterns,
         noise=deviation * drift.noise,
     )
@@ -59,7 +67,7 @@ def apply_drift(drift: Drift, severity: float, images: Pixels, generator: Genera
     result: Floats = images.reshape(count, height, width, -1).astype(np.float32)
     result /= 255
     result = _warp_images(result, *(severity * field for field in drift.displacement))
-    result *= 1 + severity * (drift.contrast - 1)
+    result += (drift.contrast**severity - 1) * (result - drift.pivot)
     strengths = generator.uniform(-1, 1, (count, len(drift.moving_patterns))).astype(np.float32)
     overlay = np.tensordot(strengths, drift.moving_patterns.astype(np.float32), 1)
     overlay += drift.fixed_pattern.astype(np.float32)
