@@ -79,6 +79,14 @@ def test_round_that_is_gone_at_the_end_is_caught(history):
     assert history.count_violations("P2") == {"round_lost": 1}
 
 
+@pytest.mark.parametrize(("oldest", "expected"), [(3, {}), (4, {"round_lost": 1})])
+def test_only_rounds_beyond_the_retention_may_be_pruned(history, oldest, expected):
+    for number in range(1, 723):
+        history.add_manifest(number, create_manifest(number), REPLICA_IDS[:1], number >= oldest)
+    history.add_poll(1000, REPLICA_IDS[0], 723, [723])
+    assert history.count_violations("P2") == expected
+
+
 def test_gap_in_one_final_list_is_caught(history):
     history.add_manifest(1000, create_manifest(1), REPLICA_IDS[:2], final=True)
     history.add_rounds(create_manifest(2))

@@ -115,7 +115,7 @@ class FleetCollector(Collector):
             )
 
     def _collect_fleet(self) -> Iterator[Metric]:
-        monitor, status = self._monitor, self._monitor.get_status()
+        monitor = self._monitor
         reporting_count = len(monitor.telemetry.list_reporting_boxes(monitor.clock()))
         silent_count = len(monitor.telemetry.boxes) - reporting_count
         yield _create_family(
@@ -143,5 +143,5 @@ class FleetCollector(Collector):
             "task_weight",
             "The task's share of leftover compute.",
             "task",
-            ((status and status.task_weights) or {}).items(),
+            (monitor.get_task_weights() or {}).items(),
         )

@@ -98,6 +98,14 @@ class FleetMonitor:
         """Return this replica's own last status."""
         return self.replicas.get(self.replica_id)
 
+    def get_task_weights(self) -> dict[str, float] | None:
+        """Return the leader's task weights if it answers, and otherwise this replica's copy."""
+        status = self.get_status()
+        if status is None:
+            return None
+        leader = self.replicas.get(status.leader_id) if status.leader_id else None
+        return (leader or status).task_weights
+
     def count_boxes_by_version(self) -> dict[int, int]:
         """Count the reporting boxes by the version that they serve."""
         return self.telemetry.count_boxes_by_version(self.clock())
@@ -110,12 +118,11 @@ class FleetMonitor:
     def _sample_fleet(self, now_s: float) -> None:
         self.telemetry.forget_old_boxes(now_s)
         records = self.telemetry.list_reporting_boxes(now_s)
-        status = self.get_status()
         self.samples.append(
             FleetSample(
                 time_s=now_s,
                 box_count=len(records),
                 rates=self.telemetry.sum_rates(records),
-                task_weights=status.task_weights if status else None,
+                task_weights=self.get_task_weights(),
             )
         )

@@ -11,6 +11,8 @@ from mirabel.harness.history.run import RunInfo
 from mirabel.wire.boxes import ModelPointer
 from mirabel.wire.manifest import Manifest
 
+RETAINED_ROUND_COUNT = 720  # replicas may prune older manifests
+
 
 class _Poll(NamedTuple):
     """The status of a ready replica. One that is not ready may still be recovering its disk."""
@@ -110,9 +112,11 @@ def _check_survival(
     for event in observations:
         if event.final:
             final_rounds[event.replica_id].add(event.manifest.round)
-    for number in first_observations:
+    newest = max(first_observations, default=0)
+    for number in first_observations.keys() - range(newest - RETAINED_ROUND_COUNT + 1):
         if not any(number in rounds for rounds in final_rounds.values()):
             yield "round_lost", f"no replica returned round {number} at the end of the run"
+            continue
         for replica_id, rounds in final_rounds.items():
             if number not in rounds and number < max(rounds):
                 yield "round_lost", f"{replica_id} has later rounds but not round {number}"

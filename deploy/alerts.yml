@@ -1,0 +1,103 @@
+# Example Prometheus alert rules. docs/monitoring.md describes the metrics.
+#
+# The rules assume one fleet per Prometheus server, 120 s rounds, and a job named
+# mirabel-coordinator that scrapes every replica. Each replica reports the whole fleet, so fleet
+# metrics are combined with max, never with sum.
+groups:
+  - name: mirabel-coordinators
+    rules:
+      - alert: MirabelQuorumLost
+        expr: >
+          2 * (sum(mirabel_coordinator_ready) or vector(0))
+          <= count(up{job="mirabel-coordinator"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No majority of replicas is ready. No round commits, and a box that boots refuses.
+
+      - alert: MirabelReplicaNotReady
+        expr: up{job="mirabel-coordinator"} == 0 or mirabel_coordinator_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down or waiting. `mirabel status` gives the reason."
+
+      - alert: MirabelRoundStalled
+        expr: max(mirabel_round_remaining_seconds and mirabel_frozen == 0) < -30
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A round ended more than 30 s ago and has not been decided.
+
+      - alert: MirabelNoCommit
+        expr: >
+          max(increase(mirabel_rounds_total{status="skipped"}[30m])) >= 10
+          and max(increase(mirabel_rounds_total{status="committed"}[30m])) == 0
+        labels: {severity: warning}
+        annotations:
+          summary: Every round of the last 30 minutes was skipped. `mirabel versions` gives reasons.
+
+      - alert: MirabelFrozen
+        expr: max(mirabel_frozen) == 1
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: Rounds have been frozen for 6 hours. `mirabel resume` starts them again.
+
+  - name: mirabel-fleet
+    rules:
+      - alert: MirabelRefusalsHigh
+        expr: >
+          max by (task) (
+            rate(mirabel_fleet_refused_total[5m]) / rate(mirabel_fleet_offered_total[5m])
+          ) > 0.02
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Boxes refuse {{ $value | humanizePercentage }} of {{ $labels.task }} requests."
+
+      - alert: MirabelErrorHigh
+        expr: >
+          max by (task) (
+            rate(mirabel_fleet_wrong_total[5m]) / rate(mirabel_fleet_labelled_total[5m])
+          ) > 0.3
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.task }} is wrong on {{ $value | humanizePercentage }} of labels."
+
+      - alert: MirabelVersionLag
+        expr: >
+          max(
+            mirabel_fleet_version_lag_boxes{lag="3+"}
+            / ignoring (lag, state) mirabel_fleet_boxes{state="reporting"}
+          ) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of boxes are 3 or more versions behind."
+
+      - alert: MirabelBoxesWentSilent
+        expr: >
+          max(mirabel_fleet_boxes{state="reporting"})
+          < 0.5 * max(mirabel_fleet_boxes{state="reporting"} offset 10m)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Half of the boxes that reported 10 minutes ago have stopped.
+
+  # These need a scrape of each box's /metrics.
+  - name: mirabel-boxes
+    rules:
+      - alert: MirabelBoxLate
+        expr: increase(mirabel_box_late_requests_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} missed deadlines after admission: {{ $labels.cause }}."
+
+      - alert: MirabelBoxHasNoModel
+        expr: rate(mirabel_box_refused_requests_total{reason="no_model"}[2m]) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses every request until it gets the current model."

@@ -1,0 +1,89 @@
+from prometheus_client.parser import text_string_to_metric_families
+
+from mirabel.coordinator.monitoring.monitor import ROUND_COUNT_MAX, SAMPLE_COUNT_MAX
+from mirabel.coordinator.monitoring.telemetry import REPORT_AGE_MAX_S, RETENTION_S
+from tests.support.histories import create_manifest
+
+
+async def read_metrics(client):
+    text = await (await client.get("/metrics")).text()
+    return {
+        (sample.name, *sample.labels.values()): sample.value
+        for family in text_string_to_metric_families(text)
+        for sample in family.samples
+    }
+
+
+async def read_snapshot(client):
+    return await (await client.get("/dashboard/data.json")).json()
+
+
+async def test_repeated_reordered_and_lost_reports_count_once(fleet, client):
+    for uptime_s in (10, 30, 20, 30, 50):
+        fleet.send_report("box-0", uptime_s)
+    assert (await read_metrics(client))["mirabel_fleet_offered_total", "crowding"] == 20 * 40
+    expected = {"offered_per_s": 30, "refusal_rate": 0.06667, "accuracy": 0.75}
+    assert (await read_snapshot(client))["current"] == expected
+
+
+async def test_restart_of_a_box_does_not_lower_a_counter(fleet, client):
+    for boot_id, uptime_s in ((1, 100), (1, 110), (2, 1), (2, 6)):
+        fleet.send_report("box-0", uptime_s, boot_id=boot_id)
+    assert (await read_metrics(client))["mirabel_fleet_offered_total", "hazards"] == 10 * 15
+
+
+def test_report_with_the_wrong_task_count_is_ignored(fleet):
+    fleet.send_report("box-0", 10, offered=(1, 2, 3))
+    assert fleet.monitor.get_last_report("box-0") is None
+
+
+async def test_version_lag_counts_only_reporting_boxes(fleet, client):
+    fleet.send_report("silent", 10, version=1)
+    fleet.now_s += REPORT_AGE_MAX_S + 1
+    for index, version in enumerate((6, 5, 4, 3, 2, 1, 0)):
+        fleet.send_report(f"box-{index}", 10, version=version)
+    fleet.send_status()
+    snapshot = await read_snapshot(client)
+    assert snapshot["version_lag"] == {"0": 2, "1": 1, "2": 1, "3+": 2, "not_serving": 1}
+    assert snapshot["silent_count"] == 1
+    assert fleet.monitor.get_last_report("silent")[1] == REPORT_AGE_MAX_S + 1
+
+
+async def test_follower_shows_the_weights_of_the_leader(fleet, client):
+    fleet.send_status("coordinator-1", task_weights={"crowding": 0.1, "hazards": 0.9})
+    fleet.send_status(leader_id="coordinator-1")
+    metrics = await read_metrics(client)
+    assert metrics["mirabel_task_weight", "hazards"] == 0.9
+    assert metrics["mirabel_coordinator_leader",] == 0
+
+
+async def test_routes_answer_before_anything_is_known(client):
+    assert (await read_metrics(client))["mirabel_coordinator_ready",] == 0
+    assert (await read_snapshot(client))["current"]["accuracy"] is None
+
+
+async def test_output_names_no_box_and_does_not_grow_with_the_fleet(fleet, client):
+    fleet.send_status()
+    fleet.monitor.observe_manifest(create_manifest(1))
+    series = set(await read_metrics(client))
+    for index in range(6000):
+        fleet.send_report(f"box-{index:04}", 10, version=index)
+    fleet.now_s += 2
+    assert set(await read_metrics(client)) == series
+    for path in ("/metrics", "/dashboard/data.json"):
+        text = await (await client.get(path)).text()
+        assert "box-0" not in text
+        assert len(text) < 10_000
+
+
+def test_state_is_bounded(fleet):
+    fleet.send_report("box-0", 10)
+    for number in range(1, 2 * SAMPLE_COUNT_MAX):
+        fleet.now_s += RETENTION_S / SAMPLE_COUNT_MAX
+        fleet.send_status()
+        fleet.monitor.observe_manifest(create_manifest(number))
+        fleet.monitor.observe_manifest(create_manifest(number))
+    assert fleet.monitor.round_counts["committed"] == number
+    assert len(fleet.monitor.samples) == SAMPLE_COUNT_MAX
+    assert len(fleet.monitor.rounds) == ROUND_COUNT_MAX
+    assert fleet.monitor.get_last_report("box-0") is None

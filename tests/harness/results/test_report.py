@@ -1,0 +1,54 @@
+import re
+
+import numpy as np
+from selenium.webdriver import ActionChains
+
+from mirabel.harness.history.events import ComputeSample, ResourceSample, TaskWeightSample
+from mirabel.harness.results.writer import write_results
+from tests.support.browser import list_console_errors, open_browser
+from tests.support.histories import HistoryBuilder, create_manifest
+
+MARKUP = "</script><img src=x onerror=alert(1)>"
+
+
+def test_report_draws_every_series_and_keeps_text_as_text(tmp_path):
+    history = HistoryBuilder(tmp_path, scenario=MARKUP)
+    history.add_injection("surge", 10, 50, task="crowding", rate_per_s=250)
+    history.add_injection("drift", 10, 50, task="crowding")
+    history.add_injection("crash", 15, 40, (), target="coordinator", replica_ids=(MARKUP,))
+    history.add_rounds(create_manifest(1, reason=MARKUP))
+    history.add_requests(np.arange(600) / 10, correct=np.arange(600) % 5)
+    history.add_requests(5, box_index=1, latency_ms=200)
+    for time_s in (0, 60):
+        history.events += [
+            TaskWeightSample(time_s=time_s, weights=(0.75, 0.25)),
+            ComputeSample(time_s=time_s, box_index=0, serving_s=time_s / 2, training_s=time_s / 4),
+            ResourceSample(
+                time_s=time_s, group="box", memory_bytes=3e7, descriptor_count=9, disk_bytes=1e6
+            ),
+        ]
+    history.write_history()
+    write_results(tmp_path)
+    path = tmp_path / "report.html"
+    assert not re.search(r'(src|href)="(?!data:)|url\(|@import', path.read_text())
+
+    with open_browser() as browser:
+        browser.get(path.as_uri())
+        assert browser.find_element("id", "verdict").text == "Failed"
+        assert "box-0001 at 5.000 s" in browser.find_element("id", "promises").text
+        assert browser.find_element("tag name", "h1").text == MARKUP
+        assert browser.find_elements("tag name", "img") == []
+        ActionChains(browser).move_to_element(browser.find_element("tag name", "svg")).perform()
+        text = " ".join(browser.find_element("id", "charts").text.split())
+        assert list_console_errors(browser) == []
+    for expected in (
+        f"v2 surge: 1 box, crowding, 250/s drift: 1 box, crowding crash: {MARKUP}",
+        "Outcomes, requests a second correct 8 wrong 2 refused 0",
+        "Accuracy, surging boxes (1) crowding 80%",
+        "Accuracy, quiet boxes (3)",
+        "Latency of admitted requests, ms p50 10",
+        "Task weights crowding 75% hazards 25%",
+        "Device time, surging boxes (1) serving 50% training 25%",
+        "Memory per node, MB box 30",
+    ):
+        assert expected in text
