@@ -32,8 +32,8 @@ def get_poll_delay_s(round_period_s: float, jitter: float) -> float:
 
     `jitter` is uniform from 0 to 1. It spreads the fleet's downloads, hashing and fsyncs.
     """
-    commit_s = scale_to_period(round_period_s, 0.008, 0.15, 1.0)
-    return commit_s + jitter * scale_to_period(round_period_s, 0.03, 0.1, 4.0)
+    commit_s = scale_to_period(round_period_s, 0.02, 0.02, 1.0)
+    return commit_s + jitter * scale_to_period(round_period_s, 0.03, 0.02, 4.0)
 
 
 class ReportPlanner:

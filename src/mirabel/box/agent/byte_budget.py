@@ -50,9 +50,9 @@ class ByteBudget:
         self._model_bytes = model_bytes
         self._get_wall_time_s = get_wall_time_s
         self._month = self._used_bytes = 0
+        self._stored = Usage(1, 0, 0)
         if bytes_max is not None:
             self._read_usage(bytes_max)
-        self._stored = Usage(1, self._month, self._used_bytes)
 
     def add_bytes(self, byte_count: int) -> None:
         self._advance_month()
@@ -77,8 +77,8 @@ class ByteBudget:
 
     def _read_usage(self, bytes_max: int) -> None:
         try:
-            usage = msgspec.json.decode(self._path.read_bytes(), type=Usage)
-            self._month, self._used_bytes = usage.month, usage.used_bytes
+            self._stored = msgspec.json.decode(self._path.read_bytes(), type=Usage)
+            self._month, self._used_bytes = self._stored.month, self._stored.used_bytes
         except FileNotFoundError:
             pass
         except (OSError, ValueError) as error:

@@ -79,7 +79,7 @@ class Agent:
             demand,
             state.get_serving_version(),
             state.get_serving_s(),
-            self._channel.get_training_s(),
+            state.get_training_s(),
             *self._uploader.result,
         )
 

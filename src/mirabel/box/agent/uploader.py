@@ -79,7 +79,9 @@ class RoundUpload:
         self._has_base = has_base
         self._signal = Signal()
         self._checkpoint: Checkpoint | None = None
-        self.is_training = True
+        stored = uploader.unsettled
+        # False once the round's update is chosen, which may have been before a restart.
+        self.is_training = stored is None or self.key != (stored.round, stored.base_version)
         self.accept_directive(directive)
 
     def accept_directive(self, directive: Directive) -> None:
@@ -105,7 +107,7 @@ class RoundUpload:
 
     async def run(self) -> None:
         upload = self._uploader.unsettled
-        if upload is not None and RoundKey(upload.round, upload.base_version) != self.key:
+        if upload is not None and self.is_training:
             await self._uploader.settle_closed_upload(upload)
             upload = None
         if upload is None:

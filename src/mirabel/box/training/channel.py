@@ -51,7 +51,6 @@ class TrainerChannel:
         self.agent_socket, self._trainer_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self.agent_socket.setblocking(False)
         self._trainer_socket.setblocking(False)
-        self._training_s = memoryview(mmap.mmap(-1, 8)).cast("d")
 
     # Called in the agent.
 
@@ -70,10 +69,6 @@ class TrainerChannel:
             payload = memoryview(mmap.mmap(descriptor, 0, prot=mmap.PROT_READ))
             os.close(descriptor)
         return Checkpoint(msgspec.msgpack.decode(message, type=CheckpointHeader), payload)
-
-    def get_training_s(self) -> float:
-        """Return the device time that training has taken since boot."""
-        return self._training_s[0]
 
     # Called in the trainer.
 
@@ -100,9 +95,6 @@ class TrainerChannel:
             file.flush()
             descriptors = [file.fileno()] if checkpoint.payload else []
             socket.send_fds(self._trainer_socket, [message], descriptors)
-
-    def add_training_s(self, duration_s: float) -> None:
-        self._training_s[0] += duration_s
 
 
 _assignment_decoder: msgspec.msgpack.Decoder[Assignment | None] = msgspec.msgpack.Decoder(

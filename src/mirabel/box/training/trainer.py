@@ -37,18 +37,20 @@ CHECKPOINT_FRACTIONS = (0.4, 0.8)
 class Trainer:
     def __init__(
         self,
-        config: BoxConfig,
+        data_dir: Path,
         model: Model,
         learner: LocalLearner,
         device: NativeDevice,
         channel: TrainerChannel,
+        shared_state: SharedState,
     ) -> None:
+        self._shared_state = shared_state
         self._model = model
         self._learner = learner
         self._device = device
         self._channel = channel
-        self._label_log = LabelLogReader(config.data_dir)
-        self._outbox = Outbox(config.data_dir)
+        self._label_log = LabelLogReader(data_dir)
+        self._outbox = Outbox(data_dir)
         self._assignment: Assignment | None = None
         self._round_key: RoundKey | None = None
         self._start_time_s = 0.0
@@ -112,7 +114,7 @@ class Trainer:
         self._learner.run_step(self._step)
         self._step = None
         cpu_s = time.process_time() - cpu_start_s
-        self._channel.add_training_s(self._device.get_step_duration_s(cpu_s))
+        self._shared_state.add_training_s(self._device.get_step_duration_s(cpu_s))
         return 0.0
 
     def _stop_training(self) -> None:
@@ -168,4 +170,4 @@ def run_trainer(
     policy = get_policy(config.fleet.policy, config.fleet.policy_overrides)
     seed = zlib.crc32(f"{config.id} {config.seed}".encode())
     learner = LocalLearner(model, policy, config.device.costs, seed)
-    Trainer(config, model, learner, device, channel).run()
+    Trainer(config.data_dir, model, learner, device, channel, shared_state).run()

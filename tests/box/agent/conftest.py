@@ -1,0 +1,88 @@
+import asyncio
+
+import pytest
+
+from mirabel.box.agent.main import serve_agent
+from mirabel.box.hooks import BoxHooks
+from mirabel.box.shared_state import SharedState
+from mirabel.box.training.channel import Checkpoint, CheckpointHeader, TrainerChannel
+from tests.support.fake_coordinator import serve_fake_fleet, wait_for_condition
+from tests.support.learning import load_small_model
+
+
+class AgentDriver(BoxHooks):
+    """Runs a real agent in the test's event loop, in place of its server and its trainer."""
+
+    def __init__(self, fleet, directory):
+        self.fleet = fleet
+        self.directory = directory
+        self.data_dir = directory / "data"
+        self.receipts = []
+        self._task = None
+
+    def on_receipt(self, receipt):
+        self.receipts.append(receipt)
+
+    async def boot(self, **options):
+        self.state, self.channel = SharedState(self.fleet.model), TrainerChannel()
+        await self.restart_agent(**options)
+
+    async def restart_agent(self, **options):
+        await self.stop()
+        self.config = self.fleet.create_box_config(self.directory, **options)
+        self.data_dir.mkdir(exist_ok=True)
+        agent = serve_agent(self.config, self.fleet.model, self.state, self, self.channel)
+        self._task = asyncio.create_task(agent)
+
+    async def stop(self):
+        task, self._task = self._task, None
+        if task is not None:
+            task.cancel()
+            await asyncio.wait([task])
+            assert task.cancelled(), task.exception()
+
+    def get_version(self):
+        announcement = self.state.get_announcement()
+        return announcement.version if announcement else 0
+
+    async def wait_for_version(self, version):
+        await wait_for_condition(lambda: self.get_version() >= version)
+        announcement = self.state.get_announcement()
+        assert announcement.version == version
+        assert announcement.path.read_bytes() == self.fleet.get_model_bytes(version)
+
+    async def wait_for_requests(self, path, count):
+        total_count = len(self.fleet.list_paths(path)) + count
+        await wait_for_condition(lambda: len(self.fleet.list_paths(path)) >= total_count)
+
+    async def wait_for_result(self, round_number, result):
+        await wait_for_condition(
+            lambda: any(
+                (report.upload_round, report.upload_result) == (round_number, result)
+                for report in self.fleet.reports
+            )
+        )
+
+    async def receive_assignment(self):
+        channel = self.channel
+        return await wait_for_condition(
+            lambda: channel.wait_for_assignment(0) and channel.receive_assignment()
+        )
+
+    async def send_checkpoint(self, payload, is_final=True):
+        assignment = await self.receive_assignment()
+        header = CheckpointHeader(assignment.key, is_final, assignment.compress)
+        self.channel.send_checkpoint(Checkpoint(header, payload))
+
+
+@pytest.fixture
+async def fleet():
+    async with serve_fake_fleet(load_small_model()) as fleet:
+        yield fleet
+
+
+@pytest.fixture
+async def box(fleet, tmp_path):
+    driver = AgentDriver(fleet, tmp_path)
+    yield driver
+    await driver.stop()

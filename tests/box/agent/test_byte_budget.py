@@ -1,0 +1,77 @@
+import asyncio
+import socket
+from datetime import UTC, datetime
+
+from mirabel.box.agent.byte_budget import WRITE_AHEAD_BYTES, ByteBudget, Priority
+from mirabel.box.agent.traffic import TrafficMeter
+
+MEGABYTE = 1_000_000
+
+
+def open_budget(directory, *date):
+    """Open a budget of 1 MB a day in April, for a model of 0.1 MB."""
+    wall_time_s = datetime(*date, tzinfo=UTC).timestamp()
+    return ByteBudget(directory, 30 * MEGABYTE, 100_000, lambda: wall_time_s)
+
+
+def spend_bytes(budget, byte_count):
+    budget.add_bytes(byte_count)
+    budget.write_usage(budget.get_unsaved_usage())
+
+
+def test_budget_accrues_through_the_month(tmp_path):
+    budget = open_budget(tmp_path, 2030, 4, 10)
+    assert budget.allows_transfer(Priority.DOWNLOAD, 10 * MEGABYTE - 1)
+    assert not budget.allows_transfer(Priority.DOWNLOAD, 10 * MEGABYTE + 1)
+
+
+def test_uploads_stop_first_and_downloads_last(tmp_path):
+    budget = open_budget(tmp_path, 2030, 4, 1)
+    allowed = []
+    for byte_count in (850_000, 100_000, 100_000):
+        budget.add_bytes(byte_count)
+        allowed.append({priority for priority in Priority if budget.allows_transfer(priority, 1)})
+    assert allowed == [{Priority.DOWNLOAD, Priority.REPORT}, {Priority.DOWNLOAD}, set()]
+
+
+def test_crash_never_undercounts(tmp_path):
+    budget = open_budget(tmp_path, 2030, 4, 1)
+    spend_bytes(budget, MEGABYTE - WRITE_AHEAD_BYTES)
+    budget.add_bytes(WRITE_AHEAD_BYTES)
+    assert budget.get_unsaved_usage() is None
+    assert not open_budget(tmp_path, 2030, 4, 1).allows_transfer(Priority.DOWNLOAD, 1)
+
+
+def test_only_a_later_month_resets_the_count(tmp_path):
+    spend_bytes(open_budget(tmp_path, 2030, 4, 30), 30 * MEGABYTE)
+    assert not open_budget(tmp_path, 1970, 1, 1).allows_transfer(Priority.DOWNLOAD, 1)
+    assert open_budget(tmp_path, 2030, 5, 1).allows_transfer(Priority.UPLOAD, 1)
+
+
+def test_corrupt_file_forfeits_only_the_past_allowance(tmp_path):
+    (tmp_path / "traffic.json").write_text("{")
+    budget = open_budget(tmp_path, 2030, 4, 10)
+    assert not budget.allows_transfer(Priority.DOWNLOAD, 1000)
+    budget.write_usage(budget.get_unsaved_usage())
+    assert open_budget(tmp_path, 2030, 4, 11).allows_transfer(Priority.UPLOAD, 1000)
+
+
+async def test_meter_counts_payload_and_headers_of_a_closed_connection():
+    async def send_reply(reader, writer):
+        await reader.readexactly(5000)
+        writer.write(bytes(20_000))
+        writer.close()
+
+    meter = TrafficMeter()
+    async with await asyncio.start_server(send_reply, "127.0.0.1") as server:
+        connection = meter.create_socket((socket.AF_INET, socket.SOCK_STREAM, 0, "", None))
+        connection.connect(server.sockets[0].getsockname())
+        reader, writer = await asyncio.open_connection(sock=connection)
+        writer.write(bytes(5000))
+        await reader.read()
+        writer.close()
+        await writer.wait_closed()
+    sent_bytes, received_bytes = meter.collect_bytes()
+    assert 5000 + 4 * 52 <= sent_bytes < 6000
+    assert 20_000 + 4 * 52 <= received_bytes < 21_000
+    assert meter.collect_bytes() == (0, 0)

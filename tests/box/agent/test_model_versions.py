@@ -1,0 +1,190 @@
+import errno
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from mirabel.box.agent.downloader import DELTA_COUNT_MAX
+from tests.support.fake_coordinator import create_credential, wait_for_condition
+
+
+async def install_first_version(box, **options):
+    await box.boot(**options)
+    await box.wait_for_version(1)
+    await box.stop()
+
+
+def corrupt_file(path):
+    content = bytearray(path.read_bytes())
+    content[-3] ^= 1
+    path.write_bytes(content)
+
+
+async def test_old_disk_announces_nothing_before_a_linearizable_read(box, fleet):
+    await install_first_version(box)
+    fleet.stale_pointer = fleet.commit_version()
+    fleet.commit_version()
+    fleet.has_quorum = False
+    await box.boot()
+    await box.wait_for_requests("/v1/reports", 3)
+    assert box.get_version() == 0
+    fleet.has_quorum = True
+    await wait_for_condition(box.get_version)
+    assert box.get_version() == 3
+
+
+async def test_stale_directive_does_not_lower_the_version(box, fleet):
+    fleet.commit_version()
+    await box.boot()
+    await box.wait_for_version(2)
+    fleet.stale_pointer = fleet.pointers[0]
+    await box.wait_for_requests("/v1/reports", 2)
+    assert box.get_version() == 2
+
+
+async def test_coordinators_behind_the_disk_do_not_lower_the_version(box, fleet, caplog):
+    fleet.commit_version()
+    await box.boot()
+    await box.wait_for_version(2)
+    corrupt_file(box.state.get_announcement().path)
+    fleet.pointers.pop()
+    await box.boot()
+    await box.wait_for_requests("/v1/reports", 2)
+    assert box.get_version() == 0
+    assert "coordinator_version_behind" in caplog.messages
+
+
+async def test_version_floor_permits_a_boot_without_coordinators(box, fleet, tmp_path):
+    await install_first_version(box, version_floor_file=tmp_path / "floor")
+    fleet.set_mode("unavailable")
+    await box.boot(version_floor_file=tmp_path / "floor")
+    await box.wait_for_version(1)
+
+
+@pytest.mark.parametrize("fault", ["old_disk", "corrupt_floor", "missing_floor"])
+async def test_offline_boot_refuses_unless_the_floor_proves_the_disk(box, fleet, tmp_path, fault):
+    floor_file = tmp_path / "floor"
+    await box.boot(version_floor_file=floor_file)
+    await box.wait_for_version(1)
+    shutil.copytree(box.data_dir, tmp_path / "copy")
+    fleet.commit_version()
+    await box.wait_for_version(2)
+    await box.stop()
+    shutil.rmtree(box.data_dir)
+    shutil.copytree(tmp_path / "copy", box.data_dir)
+    if fault == "corrupt_floor":
+        floor_file.write_text(floor_file.read_text().replace('"version":2', '"version":1'))
+    elif fault == "missing_floor":
+        floor_file.unlink()
+    fleet.set_mode("unavailable")
+    await box.boot(version_floor_file=floor_file)
+    await box.wait_for_requests("/v1/model", 4)
+    assert box.get_version() == 0
+    fleet.set_mode("healthy")
+    await box.wait_for_version(2)
+
+
+async def test_model_then_floor_are_fsynced_before_the_announcement(
+    box, fleet, tmp_path, monkeypatch
+):
+    await box.boot(version_floor_file=tmp_path / "floor")
+    await box.wait_for_version(1)
+    events = []
+    fsync = os.fsync
+
+    def record_fsync(descriptor):
+        fsync(descriptor)
+        path = Path(f"/proc/self/fd/{descriptor}").readlink()
+        events.append((path if path.is_dir() else path.name[:3], box.get_version()))
+
+    monkeypatch.setattr(os, "fsync", record_fsync)
+    fleet.commit_version()
+    await box.wait_for_version(2)
+    assert events == [(".2-", 1), (box.data_dir / "models", 1), (".fl", 1), (tmp_path, 1)]
+
+
+async def test_corrupt_model_file_is_downloaded_again(box, caplog):
+    await install_first_version(box)
+    corrupt_file(box.state.get_announcement().path)
+    await box.boot()
+    await box.wait_for_version(1)
+    assert "model_file_corrupt" in caplog.messages
+
+
+async def test_corrupt_download_is_never_announced(box, fleet):
+    path = f"/v1/models/{fleet.pointers[0].digest}"
+    content = fleet.files[path]
+    fleet.files[path] = content[:-1] + b"\xff"
+    await box.boot()
+    await box.wait_for_requests(path, 2)
+    assert box.get_version() == 0
+    fleet.files[path] = content
+    await box.wait_for_version(1)
+
+
+async def test_full_disk_delays_the_swap_and_costs_one_download(box, fleet, monkeypatch, caplog):
+    await box.boot()
+    await box.wait_for_version(1)
+    failures = []
+
+    def fail_fsync(descriptor):
+        failures.append(descriptor)
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fsync", fail_fsync)
+        fleet.commit_version()
+        await wait_for_condition(lambda: len(failures) >= 2)
+        await box.wait_for_version(1)
+    await box.wait_for_version(2)
+    assert len(fleet.list_paths("/v1/deltas/")) == 1
+    assert caplog.messages.count("model_install_failed") == 1
+
+
+@pytest.mark.parametrize(
+    ("version_count", "delta_count", "model_count"),
+    [(1, 1, 0), (3, 3, 0), (DELTA_COUNT_MAX + 1, 0, 1)],
+)
+async def test_box_catches_up_by_the_cheaper_of_deltas_and_the_newest_model(
+    box, fleet, version_count, delta_count, model_count
+):
+    await install_first_version(box)
+    for _ in range(version_count):
+        fleet.commit_version()
+    await box.boot()
+    await box.wait_for_version(1 + version_count)
+    assert len(fleet.list_paths("/v1/deltas/")) == delta_count
+    assert len(fleet.list_paths("/v1/models/")) == 1 + model_count
+
+
+@pytest.mark.parametrize("fault", ["pruned", "malformed", "wrong_step", "corrupt_base"])
+async def test_unusable_delta_falls_back_to_the_full_model(box, fleet, fault):
+    await box.boot()
+    await box.wait_for_version(1)
+    earlier, target = (f"/v1/deltas/{fleet.commit_version().digest}" for _ in range(2))
+    if fault == "pruned":
+        del fleet.files[target]
+    elif fault == "corrupt_base":
+        corrupt_file(box.state.get_announcement().path)
+    else:
+        fleet.files[target] = b"malformed" if fault == "malformed" else fleet.files[earlier]
+    await box.wait_for_version(3)
+
+
+async def test_at_most_two_model_files_remain(box, fleet):
+    await box.boot()
+    await box.wait_for_version(1)
+    for _ in range(2):
+        await box.wait_for_version(fleet.commit_version().version)
+    assert sorted(path.name[0] for path in (box.data_dir / "models").iterdir()) == ["2", "3"]
+
+
+async def test_revoked_box_recovers_when_its_credential_file_is_replaced(box, fleet, caplog):
+    await box.boot()
+    await box.wait_for_version(1)
+    fleet.credential = create_credential()
+    await wait_for_condition(lambda: "report_failed" in caplog.messages)
+    fleet.commit_version()
+    box.config.credential_file.write_text(fleet.credential)
+    await box.wait_for_version(2)

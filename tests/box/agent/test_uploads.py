@@ -1,0 +1,117 @@
+import errno
+import os
+import time
+
+from mirabel.box.storage.outbox import Outbox
+from mirabel.common.files import compute_digest
+from tests.support.fake_coordinator import wait_for_condition
+
+
+async def test_final_checkpoint_is_stored_and_uploaded(box, fleet):
+    await box.boot()
+    await box.send_checkpoint(b"early", is_final=False)
+    await box.send_checkpoint(b"final")
+    await box.wait_for_result(1, "uploaded")
+    assert fleet.uploads == [(1, b"final")]
+    assert bytes(Outbox(box.data_dir).read_upload().payload) == b"final"
+    fleet.commit_version()
+    assert (await box.receive_assignment()).sent_digest == compute_digest(b"final")
+
+
+async def test_early_checkpoint_is_uploaded_when_the_trainer_is_starved(box, fleet):
+    await box.boot()
+    await box.send_checkpoint(b"early", is_final=False)
+    fleet.set_remaining_s(1.5)
+    await wait_for_condition(lambda: box.receipts)
+    assert fleet.uploads == [(1, b"early")]
+
+
+async def test_restart_sends_the_stored_bytes_and_assigns_no_more_training(box, fleet):
+    fleet.accepts_uploads = False
+    await box.boot()
+    await box.send_checkpoint(b"first")
+    await wait_for_condition(lambda: fleet.uploads)
+    await box.boot()
+    fleet.accepts_uploads = True
+    await wait_for_condition(lambda: box.receipts)
+    assert set(fleet.uploads) == {(1, b"first")}
+    assert box.channel.wait_for_assignment(1.0)
+    assert box.channel.receive_assignment() is None
+
+
+async def test_box_learns_that_an_update_without_a_receipt_was_counted(box, fleet):
+    fleet.set_mode("drop_receipt")
+    await box.boot()
+    await box.send_checkpoint(b"update")
+    await wait_for_condition(lambda: fleet.uploads)
+    await box.stop()
+    fleet.commit_version()
+    await box.boot()
+    await box.wait_for_result(1, "uploaded")
+    assert not box.receipts
+
+
+async def test_corrupt_stored_update_is_not_sent(box, fleet, caplog):
+    await box.boot()
+    await box.send_checkpoint(b"first")
+    await wait_for_condition(lambda: box.receipts)
+    path = box.data_dir / "update"
+    path.write_bytes(path.read_bytes().replace(b"first", b"frost"))
+    await box.boot()
+    await box.receive_assignment()
+    assert fleet.uploads == [(1, b"first")]
+    assert "update_file_corrupt" in caplog.messages
+
+
+async def test_update_that_cannot_be_stored_is_not_sent(box, fleet, monkeypatch):
+    def fail_fsync(descriptor):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    await box.boot()
+    await box.wait_for_version(1)
+    monkeypatch.setattr(os, "fsync", fail_fsync)
+    await box.send_checkpoint(b"update")
+    await box.wait_for_result(1, "disk_error")
+    assert not fleet.uploads
+
+
+async def test_byte_budget_skips_an_upload_and_keeps_downloads(box, fleet):
+    box.get_wall_clock_offset_s = lambda: 2_678_000 - time.time()  # the end of a month
+    await box.boot(monthly_bytes_max=1_000_000)
+    await box.send_checkpoint(bytes(1_000_000))
+    await box.wait_for_result(1, "byte_budget")
+    await box.wait_for_version(fleet.commit_version().version)
+    assert not fleet.uploads
+
+
+async def test_forced_upload_is_uncompressed_delayed_tampered_and_duplicated(box, fleet):
+    box.get_forced_upload_lead_s = lambda round_number, remaining_s: 60.0
+    box.tamper_update = lambda round_number, payload: payload.upper()
+    box.get_duplicate_count = lambda round_number: 2
+    await box.boot()
+    assert not (await box.receive_assignment()).compress
+    await box.send_checkpoint(b"update")
+    await box.wait_for_requests("/v1/reports", 2)
+    assert not fleet.uploads
+    fleet.set_remaining_s(59)
+    await wait_for_condition(lambda: len(box.receipts) == 7)
+    assert fleet.uploads == [(1, b"UPDATE")] * 7
+
+
+async def test_delayed_reports_carry_old_counters(box, fleet):
+    box.get_report_delay_s = lambda: 0.8
+    await box.boot()
+    await box.wait_for_requests("/v1/reports", 1)
+    box.state.offered[0] = 5
+    change_time_s = time.monotonic()
+    await wait_for_condition(lambda: fleet.reports[-1].demand.offered[0] == 5)
+    assert time.monotonic() - change_time_s >= 0.8
+
+
+async def test_restarted_agent_continues_the_report_sequence(box, fleet):
+    await box.boot()
+    await box.wait_for_requests("/v1/reports", 2)
+    await box.restart_agent()
+    await box.wait_for_requests("/v1/reports", 1)
+    sequences = [report.demand.sequence for report in fleet.reports]
+    assert sequences == sorted(set(sequences))

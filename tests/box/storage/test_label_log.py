@@ -1,0 +1,75 @@
+import resource
+import signal
+
+import numpy as np
+import pytest
+
+from mirabel.box.storage.label_log import LabelLogReader, LabelLogWriter, LabelRecord
+from tests.support.learning import create_data, load_small_model, serve_examples
+
+BYTES_MAX = 1 << 18
+
+
+@pytest.fixture(scope="module")
+def examples():
+    model = load_small_model()
+    return serve_examples(model, model.initialize_weights(1), create_data(3, seed=1), 0)
+
+
+def append_records(directory, examples, times_s):
+    writer = LabelLogWriter(directory, BYTES_MAX)
+    for time_s in times_s:
+        writer.append_record(LabelRecord(time_s, examples))
+    writer.close()
+
+
+def read_times(reader):
+    return [record.wall_time_s for record in reader.read_records()]
+
+
+def test_reader_yields_each_record_once_across_writer_restarts(tmp_path, examples):
+    reader = LabelLogReader(tmp_path)
+    assert read_times(reader) == []
+    for start in range(0, 40, 2):
+        append_records(tmp_path, examples, [start, start + 1])
+        assert read_times(reader) == [start, start + 1]
+    records = list(LabelLogReader(tmp_path).read_records())
+    assert len(records) == 40
+    np.testing.assert_array_equal(records[0].examples.features, examples.features)
+
+
+def test_log_keeps_the_newest_records_within_its_limit(tmp_path, examples):
+    append_records(tmp_path, examples, range(1000))
+    total_bytes = sum(path.stat().st_size for path in (tmp_path / "labels").iterdir())
+    assert 0.7 * BYTES_MAX < total_bytes <= BYTES_MAX
+    times_s = read_times(LabelLogReader(tmp_path))
+    assert times_s == list(range(1000 - len(times_s), 1000))
+
+
+@pytest.mark.parametrize("tail", [b"", bytes(4096), b"\xff" * 4096])
+def test_torn_record_loses_only_itself(tmp_path, examples, tail):
+    append_records(tmp_path, examples, [1, 2])
+    (segment,) = (tmp_path / "labels").iterdir()
+    segment.write_bytes(segment.read_bytes()[:-10] + tail)
+    append_records(tmp_path, examples, [3])
+    assert read_times(LabelLogReader(tmp_path)) == [1, 3]
+
+
+def test_retries_on_a_full_disk_lose_and_repeat_nothing(tmp_path, examples):
+    writer, reader = LabelLogWriter(tmp_path, BYTES_MAX), LabelLogReader(tmp_path)
+    writer.append_record(LabelRecord(1, examples))
+    assert read_times(reader) == [1]
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    handler = signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (100, limits[1]))
+    try:
+        for _ in range(300):
+            with pytest.raises(OSError, match="too large"):
+                writer.append_record(LabelRecord(2, examples))
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        signal.signal(signal.SIGXFSZ, handler)
+    writer.append_record(LabelRecord(2, examples))
+    writer.close()
+    assert read_times(reader) == [2]
+    assert read_times(LabelLogReader(tmp_path)) == [1, 2]

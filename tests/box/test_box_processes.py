@@ -1,0 +1,195 @@
+"""A whole box, as four real processes, against scripted coordinators."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import sys
+import time
+
+import aiohttp
+import msgspec
+import numpy as np
+import pytest
+
+from mirabel.box.config import DeviceSettings
+from mirabel.box.storage.label_log import LabelLogReader
+from mirabel.box.supervisor import run_box
+from mirabel.cluster.ports import PortReservation
+from mirabel.common.errors import InputError, OperationError
+from mirabel.common.files import open_data_directory
+from mirabel.common.toml_files import encode_toml
+from mirabel.learning.model import load_model
+from mirabel.learning.updates import inspect_update
+from tests.support.fake_coordinator import serve_fake_fleet, wait_for_condition
+from tests.support.serving import INFER_PATH, SPEC, create_images, create_json_body
+
+pytestmark = pytest.mark.cluster
+
+MODEL = load_model(SPEC)
+PROGRAM = """
+import sys
+from pathlib import Path
+from mirabel.box.config import BoxConfig
+from mirabel.box.supervisor import run_box
+from mirabel.common.toml_files import read_toml
+run_box(read_toml(Path(sys.argv[1]), BoxConfig), None, lambda *pids: print(*pids, flush=True))
+"""
+
+
+class BoxProcess:
+    def __init__(self, config, session):
+        self.config = config
+        self.session = session
+        self.process = None
+
+    async def start(self):
+        path = self.config.data_dir.with_name("config.toml")
+        path.write_bytes(encode_toml(self.config))
+        self.process = await asyncio.create_subprocess_exec(
+            sys.executable, "-c", PROGRAM, path, stdout=asyncio.subprocess.PIPE
+        )
+        await self.read_pids()
+        async with asyncio.timeout(20):
+            while (await self.infer(create_images(1)))[0] != 200:
+                await asyncio.sleep(0.02)
+
+    async def read_pids(self):
+        """Wait until every child is running again."""
+        while not all(pids := [int(pid) for pid in (await self.process.stdout.readline()).split()]):
+            pass
+        self.pids = dict(zip(("server", "agent", "trainer"), pids, strict=True))
+
+    async def infer(self, images, **fields):
+        body = create_json_body(images, **fields)
+        async with self.session.post(INFER_PATH, json=body) as response:
+            return response.status, await response.json(content_type=None)
+
+    async def send_labels(self, count):
+        status, _ = await self.infer(create_images(count), id="labelled")
+        assert status == 200
+        body = {"labels": [{"id": "labelled", "label": [index % 5 for index in range(count)]}]}
+        async with self.session.post("/v1/labels", json=body) as response:
+            assert (await response.json(content_type=None))["unknown"] == 0
+
+    def count_logged_labels(self):
+        records = LabelLogReader(self.config.data_dir).read_records()
+        return sum(len(record.examples) for record in records)
+
+    async def wait_for_exit(self):
+        # Every child holds the pipe, so the end of the output shows that none is left.
+        await self.process.communicate()
+        return self.process.returncode
+
+
+@pytest.fixture
+async def fleet():
+    async with serve_fake_fleet(MODEL) as fleet:
+        yield fleet
+
+
+@pytest.fixture
+async def box(fleet, tmp_path):
+    with PortReservation() as ports:
+        config = fleet.create_box_config(tmp_path, port=ports.reserve_port())
+        async with aiohttp.ClientSession(f"http://127.0.0.1:{config.port}") as session:
+            box = BoxProcess(config, session)
+            yield box
+    if box.process is not None:
+        with contextlib.suppress(ProcessLookupError):
+            box.process.kill()
+        await box.wait_for_exit()
+
+
+async def collect_update(fleet):
+    fleet.set_remaining_s(2.0)
+    await wait_for_condition(lambda: fleet.uploads)
+    return inspect_update(MODEL, fleet.uploads[0][1]).record
+
+
+async def test_hundred_swaps_under_load_keep_outputs_and_versions_right(box, fleet):
+    await box.start()
+    replies = []  # the highest version seen before sending, the seed and the reply
+    highest_version = 0
+
+    async def send_request(seed):
+        nonlocal highest_version
+        version_before = highest_version
+        status, reply = await box.infer(create_images(1, seed))
+        assert status == 200, reply
+        highest_version = max(highest_version, int(reply["model_version"]))
+        replies.append((version_before, seed, reply))
+        if highest_version == len(fleet.pointers) <= 100:
+            fleet.commit_version()
+            fleet.set_remaining_s(0)
+
+    start_s, request_count = time.monotonic(), 0
+    async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
+        while highest_version <= 100:
+            request_count += 1
+            tasks.create_task(send_request(request_count))
+            await asyncio.sleep(start_s + request_count / 250 - time.monotonic())
+
+    assert {int(reply["model_version"]) for _, _, reply in replies} == set(range(1, 102))
+    for version_before, seed, reply in replies:
+        version = int(reply["model_version"])
+        assert version >= version_before
+        weights = MODEL.deserialize(fleet.get_model_bytes(version))
+        expected = MODEL.predict(weights, create_images(1, seed), np.zeros(1, int)).probabilities
+        outputs = {output["name"]: output["data"] for output in reply["outputs"]}
+        np.testing.assert_allclose(outputs["probabilities"], expected[0], atol=1e-4)
+
+
+async def test_labels_survive_restarts_of_the_box_the_agent_and_the_trainer(box, fleet):
+    box.config = msgspec.structs.replace(box.config, device=DeviceSettings("metered"))
+    await box.start()
+    await box.send_labels(20)
+    box.process.terminate()
+    assert await box.wait_for_exit() == 0
+    assert box.count_logged_labels() == 20
+
+    await box.start()
+    server_pid = box.pids["server"]
+    for name in ("agent", "trainer"):
+        os.kill(box.pids[name], signal.SIGKILL)
+        await box.read_pids()
+    await box.send_labels(20)
+    record = await collect_update(fleet)
+    assert record.example_counts == (40, 0, 0)
+    assert record.step_count > 0
+    assert box.pids["server"] == server_pid
+    assert os.sched_getscheduler(box.pids["trainer"]) == os.SCHED_IDLE
+
+
+async def test_box_serves_through_a_coordinator_outage_and_then_catches_up(box, fleet):
+    await box.start()
+    fleet.set_mode("hung")
+    fleet.commit_version()
+    os.kill(box.pids["agent"], signal.SIGKILL)
+    request_count = len(fleet.list_paths("/"))
+    while len(fleet.list_paths("/")) < request_count + 2:
+        status, reply = await box.infer(create_images(1))
+        assert (status, reply["model_version"]) == (200, "1")
+    fleet.set_mode("healthy")
+    await wait_for_condition(lambda: fleet.reports[-1].serving_version == 2)
+
+
+async def test_box_fails_and_leaves_no_process_when_its_server_dies(box):
+    await box.start()
+    with pytest.raises(OperationError, match="in use by another process"):
+        run_box(box.config)
+    os.kill(box.pids["trainer"], signal.SIGSTOP)
+    os.kill(box.pids["server"], signal.SIGKILL)
+    assert await box.wait_for_exit() == 1
+
+
+async def test_plaintext_coordinator_off_loopback_is_refused(box):
+    config = msgspec.structs.replace(box.config, coordinator_urls=("http://fleet.invalid:8400",))
+    with pytest.raises(InputError, match="plaintext"):
+        run_box(config)
+
+
+async def test_data_directory_of_another_fleet_is_refused(box):
+    os.close(open_data_directory(box.config.data_dir, "mirabel-box other", 1))
+    with pytest.raises(OperationError, match="expected 'mirabel-box test 1'"):
+        run_box(box.config)

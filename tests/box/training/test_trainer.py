@@ -1,0 +1,85 @@
+import time
+
+import msgspec
+import pytest
+
+from mirabel.box.shared_state import SharedState
+from mirabel.box.storage.label_log import LabelLogWriter, LabelRecord
+from mirabel.box.training.channel import Assignment, RoundKey, TrainerChannel
+from mirabel.box.training.device import NativeDevice
+from mirabel.box.training.trainer import Trainer
+from mirabel.learning.learner import LocalLearner
+from mirabel.learning.policies import get_policy
+from mirabel.learning.updates import inspect_update
+from mirabel.scheduling.costs import ComputeCosts
+from mirabel.scheduling.demand import TaskGuidance
+from tests.support.learning import create_data, load_small_model, serve_examples
+
+MODEL = load_small_model()
+
+
+@pytest.fixture
+def assignment(tmp_path):
+    weights = MODEL.initialize_weights(1)
+    (tmp_path / "base").write_bytes(MODEL.serialize(weights))
+    writer = LabelLogWriter(tmp_path, 1 << 20)
+    examples = serve_examples(MODEL, weights, create_data(200, seed=1), 0)
+    writer.append_record(LabelRecord(time.time(), examples))
+    writer.close()
+    guidance = TaskGuidance((0.4, 0.3, 0.3), (1.0, 1.0, 1.0))
+    return Assignment(RoundKey(1, 1), str(tmp_path / "base"), guidance, 100.0, True, None)
+
+
+@pytest.fixture
+def channel():
+    return TrainerChannel()
+
+
+@pytest.fixture
+def trainer(tmp_path, channel):
+    learner = LocalLearner(MODEL, get_policy("lazy-fedavg"), ComputeCosts(), seed=1)
+    return Trainer(tmp_path, MODEL, learner, NativeDevice(), channel, SharedState(MODEL))
+
+
+def collect_checkpoints(trainer, channel, times_s):
+    """Return the time and the checkpoint for each one that was sent."""
+    checkpoints = []
+    for now_s in times_s:
+        trainer.advance(now_s)
+        if checkpoint := channel.receive_checkpoint():
+            checkpoints.append((now_s, checkpoint))
+    return checkpoints
+
+
+def test_new_trainer_trains_on_the_log_and_checkpoints_early(trainer, channel, assignment):
+    trainer.accept_assignment(assignment, 0.0)
+    checkpoints = collect_checkpoints(trainer, channel, range(0, 130, 10))
+    assert [(now_s, checkpoint.header.is_final) for now_s, checkpoint in checkpoints] == [
+        (40, False),
+        (80, False),
+        (100, True),
+    ]
+    records = [inspect_update(MODEL, checkpoint.payload).record for _, checkpoint in checkpoints]
+    assert [record.step_count for record in records] == [4, 7, 8]
+    assert records[-1].example_counts == (200, 0, 0)
+
+
+def test_later_stop_time_resumes_training(trainer, channel, assignment):
+    trainer.accept_assignment(assignment, 0.0)
+    collect_checkpoints(trainer, channel, [0, 100])
+    trainer.accept_assignment(msgspec.structs.replace(assignment, stop_time_s=300.0), 101.0)
+    ((_, checkpoint),) = collect_checkpoints(trainer, channel, [101, 300])
+    assert inspect_update(MODEL, checkpoint.payload).record.step_count == 2
+
+
+def test_pruned_base_makes_the_trainer_wait(trainer, assignment):
+    trainer.accept_assignment(msgspec.structs.replace(assignment, base_path="missing"), 0.0)
+    assert trainer.advance(1.0) is None
+
+
+def test_stopped_trainer_never_blocks_the_agent(channel, assignment):
+    for _ in range(5000):
+        channel.send_assignment(None)
+    assert channel.receive_assignment() is None
+    channel.send_assignment(assignment)
+    assert channel.receive_assignment() == assignment

@@ -1,0 +1,33 @@
+import numpy as np
+import pytest
+
+from mirabel.scheduling.demand import DemandReport
+from mirabel.scheduling.report_timing import ReportPlanner, get_tick_interval_s
+
+
+def list_report_times(get_rate_per_s, duration_s, clump_size=1):
+    generator = np.random.default_rng(1)
+    planner, tick_s = ReportPlanner(120), get_tick_interval_s(120)
+    offered, times_s = 0, []
+    for sequence, now_s in enumerate(np.arange(0, duration_s, tick_s)):
+        offered += clump_size * int(generator.poisson(get_rate_per_s(now_s) * tick_s / clump_size))
+        demand = DemandReport(1, sequence, now_s, (offered,), (0,), (0,), (0,), (0,))
+        if planner.is_report_due(demand):
+            planner.record_report(demand)
+            times_s.append(now_s)
+    return times_s
+
+
+@pytest.mark.parametrize("rate_per_s", [0, 2, 20, 250])
+def test_steady_traffic_is_reported_twelve_times_a_round(rate_per_s):
+    assert len(list_report_times(lambda now_s: rate_per_s, 12_000)) / 100 == pytest.approx(12, 0.02)
+
+
+@pytest.mark.parametrize(("before", "after"), [(8, 250), (250, 8)])
+def test_rate_change_is_reported_within_two_ticks(before, after):
+    times_s = list_report_times(lambda now_s: before if now_s < 103 else after, 200)
+    assert any(103 < time_s <= 106 for time_s in times_s)
+
+
+def test_bursty_traffic_cannot_exceed_eighteen_reports_a_round():
+    assert 13 < len(list_report_times(lambda now_s: 50, 12_000, clump_size=200)) / 100 <= 18.1

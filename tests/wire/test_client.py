@@ -1,0 +1,93 @@
+import pytest
+
+from mirabel.common.files import compute_digest
+from mirabel.wire.client import (
+    CoordinatorClient,
+    RefusedError,
+    UnavailableError,
+    Upload,
+    create_session,
+)
+from tests.support.fake_coordinator import BOX_ID, serve_fake_fleet
+from tests.support.learning import load_small_model
+
+PAYLOAD = bytes(range(256)) * 4000
+UPLOAD = Upload(1, BOX_ID, 1, compute_digest(PAYLOAD), PAYLOAD)
+
+
+@pytest.fixture
+async def fleet():
+    async with serve_fake_fleet(load_small_model()) as fleet:
+        yield fleet
+
+
+@pytest.fixture
+async def client(fleet):
+    async with create_session() as session:
+        yield CoordinatorClient(session, fleet.urls, fleet.credential, timeout_s=0.4)
+
+
+@pytest.mark.parametrize("mode", ["hung", "unavailable"])
+async def test_client_fails_over_and_stays_with_the_healthy_replica(fleet, client, mode):
+    fleet.replicas[0].mode = mode
+    assert [await client.read_current_model() for _ in range(2)] == fleet.pointers * 2
+    assert len(fleet.replicas[0].paths) == 1
+
+
+async def test_request_fails_when_no_replica_is_available(fleet, client):
+    fleet.set_mode("unavailable")
+    with pytest.raises(UnavailableError, match="HTTP 503"):
+        await client.read_current_model()
+    assert not client.is_connected
+
+
+async def test_refusal_is_not_retried(fleet, client):
+    client.credential = "revoked"
+    with pytest.raises(RefusedError) as raised:
+        await client.upload_update(UPLOAD)
+    assert (raised.value.status, len(fleet.list_paths("/"))) == (401, 1)
+
+
+async def test_cut_download_resumes_without_repeating_bytes(fleet, client):
+    expected = fleet.get_model_bytes(1)
+    fleet.replicas[0].cut_after_bytes = len(expected) // 5
+    content = bytearray()
+    await client.download_file(f"/v1/models/{fleet.pointers[0].digest}", content, len(expected))
+    assert content == expected
+    assert sum(replica.transferred_bytes for replica in fleet.replicas) == len(expected)
+
+
+async def test_download_above_the_limit_is_abandoned(fleet, client):
+    content = bytearray()
+    with pytest.raises(UnavailableError, match="exceeds the limit of 100 bytes"):
+        await client.download_file(f"/v1/models/{fleet.pointers[0].digest}", content, 100)
+    assert not content
+
+
+async def test_missing_file_is_requested_from_every_replica(fleet, client):
+    with pytest.raises(RefusedError, match="HTTP 404"):
+        await client.download_file("/v1/models/missing", bytearray(), 100)
+    assert [len(replica.paths) for replica in fleet.replicas] == [1, 1, 1]
+
+
+async def test_cut_upload_resumes_without_repeating_bytes(fleet, client):
+    fleet.replicas[0].cut_after_bytes = 300_000
+    receipt = await client.upload_update(UPLOAD)
+    assert receipt.digest == UPLOAD.digest
+    assert fleet.uploads == [(1, PAYLOAD)]
+    assert [replica.transferred_bytes for replica in fleet.replicas] == [len(PAYLOAD), 0, 0]
+
+
+@pytest.mark.parametrize("mode", ["hung", "unavailable", "drop_receipt"])
+async def test_upload_sends_the_same_bytes_to_another_replica(fleet, client, mode):
+    fleet.replicas[0].mode = mode
+    await client.upload_update(UPLOAD)
+    assert set(fleet.uploads) == {(1, PAYLOAD)}
+    assert fleet.replicas[1].transferred_bytes == len(PAYLOAD)
+
+
+async def test_upload_to_a_slow_healthy_replica_is_not_repeated(fleet, client):
+    fleet.replicas[0].upload_delay_s = 0.7
+    await client.upload_update(UPLOAD)
+    assert fleet.list_paths("/v1/health")
+    assert len(fleet.list_paths("/v1/rounds/")) == 1
