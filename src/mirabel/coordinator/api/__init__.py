@@ -1,0 +1,1 @@
+"""The HTTP endpoints for boxes, operators and other replicas."""

@@ -1,0 +1,202 @@
+"""The endpoints of `mirabel.wire.boxes`."""
+
+import asyncio
+
+import msgspec
+from aiohttp import hdrs, web
+
+from mirabel.common.structs import Digest, Identifier, NonNegativeInt, PositiveInt
+from mirabel.coordinator.api.bodies import get_content_length, read_small_body, send_content
+from mirabel.coordinator.api.ingest import UploadClaim
+from mirabel.coordinator.api.replies import (
+    EXPECTED_ERRORS,
+    RequestError,
+    classify_error,
+    create_json_reply,
+    parse_parameter,
+)
+from mirabel.coordinator.metadata import MetadataUnavailableError
+from mirabel.coordinator.node import Node
+from mirabel.coordinator.protocol.messages import UnavailableError
+from mirabel.coordinator.protocol.records import StoredVersion
+from mirabel.coordinator.protocol.transitions import UnknownVersionError
+from mirabel.security.credentials import AuthorizationError, Identity, Role
+from mirabel.wire.boxes import (
+    BASE_VERSION_HEADER,
+    DIGEST_HEADER,
+    OFFSET_HEADER,
+    Directive,
+    Receipt,
+    Report,
+    UploadStatus,
+)
+
+REPORT_BYTES_MAX = 16 << 10
+# The revocation check is retried this long, which covers an election in the metadata store.
+CONFIRM_TIMEOUT_S = 2.0
+
+_REPORT_DECODER = msgspec.msgpack.Decoder(Report)
+
+
+class BoxRoutes:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._replica = node.replica
+
+    def list_routes(self) -> list[web.RouteDef]:
+        upload_path = "/v1/rounds/{round}/updates/{box_id}"
+        return [
+            web.post("/v1/reports", self._post_report),
+            web.get("/v1/model", self._get_current_model),
+            web.get("/v1/versions/{version}", self._get_version),
+            web.get("/v1/models/{digest}", self._get_model, allow_head=False),
+            web.get("/v1/deltas/{digest}", self._get_delta, allow_head=False),
+            web.put(upload_path, self._put_update),
+            web.get(upload_path, self._get_upload_status),
+        ]
+
+    async def _post_report(self, request: web.Request) -> web.Response:
+        node = self._node
+        identity = await self._authenticate(request, "box")
+        body = await read_small_body(request, REPORT_BYTES_MAX)
+        node.check_ready()
+        try:
+            report = _REPORT_DECODER.decode(body)
+            _check_owner(identity, report.box_id)
+            node.guidance.accept_report(report)
+        except (ValueError, RecursionError) as error:
+            raise RequestError(400, "invalid_report", str(error)) from None
+        if node.guidance.guidance is None:
+            raise UnavailableError("the controller has not started")
+        state = node.get_fleet_state()
+        directive = Directive(
+            round=state.round,
+            remaining_s=state.remaining_s,
+            upload_lead_s=node.guidance.compute_upload_lead_s(
+                report.box_id, node.ingest.mean_upload_bytes
+            ),
+            frozen=state.frozen,
+            model=state.model,
+            guidance=node.guidance.guidance,
+        )
+        return web.Response(body=msgspec.msgpack.encode(directive))
+
+    async def _get_current_model(self, request: web.Request) -> web.Response:
+        await self._authenticate(request, "box", "operator")
+        self._node.check_ready()
+        head, _ = await self._replica.head_store.read_existing_head()
+        return create_json_reply(head.current.pointer)
+
+    async def _get_version(self, request: web.Request) -> web.Response:
+        await self._authenticate(request, "box", "operator")
+        version = parse_parameter("version", request.match_info["version"], PositiveInt)
+        head = self._replica.view.get_head()
+        if version > head.current.version:
+            head, _ = await self._replica.head_store.read_existing_head()
+        stored = (await self._replica.archive.read_catalog(head)).find_version(version)
+        if stored is None:
+            cause = "does not exist" if version > head.current.version else "is no longer stored"
+            raise UnknownVersionError(
+                f"version {version} {cause}; the current version is {head.current.version}"
+            )
+        return create_json_reply(stored.pointer)
+
+    async def _get_model(self, request: web.Request) -> web.StreamResponse:
+        stored = await self._find_version(request, needs_delta=False)
+        return await send_content(request, await self._replica.archive.read_blob(stored.model))
+
+    async def _get_delta(self, request: web.Request) -> web.StreamResponse:
+        stored = await self._find_version(request, needs_delta=True)
+        if stored.delta is None:
+            raise UnknownVersionError(f"version {stored.version} has no delta")
+        return await send_content(request, await self._replica.archive.read_blob(stored.delta))
+
+    async def _find_version(self, request: web.Request, needs_delta: bool) -> StoredVersion:
+        """Return the newest version with the requested digest. A rollback repeats a digest."""
+        await self._authenticate(request, "box", "operator")
+        digest = parse_parameter("digest", request.match_info["digest"], Digest)
+        head = self._replica.view.get_head()
+        for is_confirmed in (False, True):
+            if is_confirmed:
+                head, _ = await self._replica.head_store.read_existing_head()
+            versions: tuple[StoredVersion, ...] = (head.current,)
+            if head.current.model.digest != digest or (needs_delta and not head.current.delta):
+                versions = (await self._replica.archive.read_catalog(head)).versions
+            matches = [item for item in versions if item.model.digest == digest]
+            if matches:
+                return max(
+                    matches, key=lambda item: (needs_delta and bool(item.delta), item.version)
+                )
+        raise UnknownVersionError(f"no stored version has the digest {digest}")
+
+    async def _put_update(self, request: web.Request) -> web.Response:
+        node = self._node
+        try:
+            identity = await self._authenticate(request, "box")
+            claim = _parse_claim(request, node.aggregator.update_bytes_max)
+            _check_owner(identity, claim.box_id)
+            with node.ingest.track_request(claim.box_id):
+                node.check_ready()
+                await self._confirm_identity(identity)
+                await node.ingest.receive_upload(request, claim)
+        except EXPECTED_ERRORS as error:
+            node.monitor.observe_upload(classify_error(error)[1], 0)
+            raise
+        node.monitor.observe_upload("stored", claim.size)
+        return create_json_reply(Receipt(claim.round, claim.box_id, claim.digest))
+
+    async def _get_upload_status(self, request: web.Request) -> web.Response:
+        identity = await self._authenticate(request, "box", "operator")
+        round_number, box_id = _parse_upload_path(request)
+        if identity.role == "box":
+            _check_owner(identity, box_id)
+        self._node.check_ready()
+        status = await self._replica.get_upload_status(round_number, box_id)
+        partial = self._node.ingest.spool.get_partial(round_number, box_id)
+        if status.state == "unknown" and partial is not None:
+            status = UploadStatus("partial", partial.digest, partial.received_bytes)
+        return create_json_reply(status)
+
+    async def _authenticate(self, request: web.Request, *roles: Role) -> Identity:
+        return await self._node.access.authenticate(request.headers.get(hdrs.AUTHORIZATION), *roles)
+
+    async def _confirm_identity(self, identity: Identity) -> None:
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + CONFIRM_TIMEOUT_S
+        while True:
+            try:
+                return await self._node.access.confirm(identity)
+            except MetadataUnavailableError:
+                if loop.time() > deadline:
+                    raise
+
+
+def _check_owner(identity: Identity, box_id: str) -> None:
+    if identity.name != box_id:
+        raise AuthorizationError(f"the credential belongs to {identity.name}, not to {box_id}")
+
+
+def _parse_upload_path(request: web.Request) -> tuple[int, str]:
+    return (
+        parse_parameter("round", request.match_info["round"], PositiveInt),
+        parse_parameter("box_id", request.match_info["box_id"], Identifier),
+    )
+
+
+def _parse_claim(request: web.Request, bytes_max: int) -> UploadClaim:
+    headers = request.headers
+    offset = parse_parameter(OFFSET_HEADER, headers.get(OFFSET_HEADER, "0"), NonNegativeInt)
+    size = offset + get_content_length(request, bytes_max)
+    if not 0 < size <= bytes_max:
+        raise RequestError(
+            413 if size else 400,
+            "wrong_size",
+            f"the update has {size} bytes, expected 1 to {bytes_max}",
+        )
+    return UploadClaim(
+        *_parse_upload_path(request),
+        parse_parameter(DIGEST_HEADER, headers.get(DIGEST_HEADER), Digest),
+        parse_parameter(BASE_VERSION_HEADER, headers.get(BASE_VERSION_HEADER), PositiveInt),
+        offset,
+        size,
+    )

@@ -1,0 +1,169 @@
+"""An upload's path from a box's connection to its receipt.
+
+An upload that arrives quickly goes from the socket into memory, and from there to the log and to
+one peer. One that is slow, or is cut, moves to the spool, where it holds no memory and can resume.
+"""
+
+import asyncio
+import contextlib
+from collections import Counter
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from aiohttp import web
+
+from mirabel.common.files import compute_digest
+from mirabel.coordinator.aggregation import ModelAggregator
+from mirabel.coordinator.api.bodies import STALL_TIMEOUT_S, BodyReader
+from mirabel.coordinator.api.memory_budget import MemoryBudget
+from mirabel.coordinator.api.replies import RequestError
+from mirabel.coordinator.metadata import MetadataUnavailableError
+from mirabel.coordinator.protocol.messages import UnavailableError
+from mirabel.coordinator.protocol.quorum import NoQuorumError
+from mirabel.coordinator.protocol.replica import Replica
+from mirabel.coordinator.storage.buffers import allocate_buffer
+from mirabel.coordinator.storage.segments import UploadEntry
+from mirabel.coordinator.storage.spool import (
+    PartialUpload,
+    UploadSpool,
+    read_partial,
+    write_partial,
+)
+
+MEMORY_BYTES_MAX = 48 << 20
+# An upload that has not arrived this long after it got its memory moves to the spool.
+MEMORY_TIMEOUT_S = 0.5
+REQUESTS_PER_BOX_MAX = 16
+# A box retries a failed attempt within this time, so the attempt counts as in flight until then.
+RETRY_WINDOW_S = 1.0
+# A fenced upload waits this long for the manifest, which may list an earlier attempt.
+DECISION_TIMEOUT_S = 5.0
+
+
+class UploadClaim(NamedTuple):
+    round: int
+    box_id: str
+    digest: str
+    base_version: int
+    offset: int
+    size: int  # of the whole update
+
+
+class Ingest:
+    def __init__(self, replica: Replica, aggregator: ModelAggregator, spool: UploadSpool) -> None:
+        self._replica = replica
+        self._aggregator = aggregator
+        self.spool = spool
+        self._budget = MemoryBudget(MEMORY_BYTES_MAX)
+        self._request_counts: Counter[str] = Counter()
+        self._retries_expected_until = 0.0
+        self.mean_upload_bytes = 0.0
+
+    @property
+    def has_uploads_in_flight(self) -> bool:
+        now = asyncio.get_running_loop().time()
+        return bool(self._request_counts) or now < self._retries_expected_until
+
+    @contextlib.contextmanager
+    def track_request(self, box_id: str) -> Iterator[None]:
+        if self._request_counts[box_id] >= REQUESTS_PER_BOX_MAX:
+            raise RequestError(
+                429, "too_many_requests", f"{box_id} has {REQUESTS_PER_BOX_MAX} uploads in progress"
+            )
+        self._request_counts[box_id] += 1
+        try:
+            yield
+        except (UnavailableError, MetadataUnavailableError, OSError):
+            self._retries_expected_until = asyncio.get_running_loop().time() + RETRY_WINDOW_S
+            raise
+        finally:
+            self._request_counts[box_id] -= 1
+            if not self._request_counts[box_id]:
+                del self._request_counts[box_id]
+
+    async def receive_upload(self, request: web.Request, claim: UploadClaim) -> None:
+        """Return once a receipt is due."""
+        if not await self._check_claim(claim):
+            return
+        head = self._replica.view.get_head()
+        try:
+            await self._receive_body(request, claim)
+        except (NoQuorumError, FileNotFoundError) as error:
+            # The spool loses a file when its round is decided, or when a duplicate completes.
+            if isinstance(error, NoQuorumError) and "fenced" in error.refusal_codes:
+                await self._replica.view.wait_for_change(head, DECISION_TIMEOUT_S)
+            if await self._check_claim(claim):
+                raise
+
+    async def _check_claim(self, claim: UploadClaim) -> bool:
+        return await self._replica.check_upload(
+            claim.round, claim.box_id, claim.digest, claim.base_version
+        )
+
+    async def _receive_body(self, request: web.Request, claim: UploadClaim) -> None:
+        offset = claim.offset
+        if offset == 0:
+            offset = await self._receive_into_memory(request, claim)
+            if offset == claim.size:
+                return
+        partial = self.spool.get_partial(claim.round, claim.box_id)
+        available_bytes = (
+            partial.received_bytes if partial and partial.digest == claim.digest else 0
+        )
+        if partial is None or offset > available_bytes:
+            raise RequestError(
+                416 if claim.offset else 503,
+                "wrong_offset",
+                f"the offset is {offset}, but this replica has {available_bytes} bytes",
+            )
+        await self._receive_into_spool(request, partial, offset, claim.size)
+        async with self._budget.reserve_bytes(claim.size):
+            payload = await read_partial(partial, claim.size)
+            try:
+                await self._store_payload(claim, payload)
+            finally:
+                if self.spool.get_partial(claim.round, claim.box_id) is partial:
+                    self.spool.remove_partial(claim.box_id)
+
+    async def _receive_into_memory(self, request: web.Request, claim: UploadClaim) -> int:
+        """Store the upload if it arrives in time, or spool its prefix. Return the bytes read."""
+        async with self._budget.reserve_bytes(claim.size):
+            buffer = allocate_buffer(claim.size)
+            reader = BodyReader(request.content, buffer)
+            # A lost connection is reported by the next read, once the prefix is in the spool.
+            with contextlib.suppress(TimeoutError, ConnectionError):
+                async with asyncio.timeout(MEMORY_TIMEOUT_S):
+                    await reader.fill_buffer()
+            if reader.received_bytes == claim.size:
+                await self._store_payload(claim, buffer)
+            else:
+                partial = self.spool.open_partial(claim.round, claim.box_id, claim.digest)
+                await write_partial(partial, 0, buffer[: reader.received_bytes])
+            return reader.received_bytes
+
+    async def _receive_into_spool(
+        self, request: web.Request, partial: PartialUpload, offset: int, size: int
+    ) -> None:
+        while offset < size:
+            async with asyncio.timeout(STALL_TIMEOUT_S):
+                chunk = await request.content.readany()
+            if not chunk:
+                raise ConnectionResetError(f"the body ended {size - offset} bytes early")
+            await write_partial(partial, offset, chunk)
+            offset += len(chunk)
+
+    async def _store_payload(self, claim: UploadClaim, payload: memoryview) -> None:
+        summary = await asyncio.to_thread(self._inspect_payload, claim, payload)
+        entry = UploadEntry(claim.round, claim.box_id, claim.digest, claim.size, summary)
+        await self._replica.store_upload(entry, payload)
+        self.mean_upload_bytes += 0.02 * (claim.size - self.mean_upload_bytes)
+
+    def _inspect_payload(self, claim: UploadClaim, payload: memoryview) -> bytes:
+        if (digest := compute_digest(payload)) != claim.digest:
+            # The spooled prefix may be at fault, and 416 makes the box start again.
+            raise RequestError(
+                416 if claim.offset else 400,
+                "wrong_digest",
+                f"the body's digest is {digest}, expected {claim.digest}",
+            )
+        return self._aggregator.summarize_update(payload)

@@ -1,0 +1,130 @@
+"""The endpoints of `mirabel.wire.operator`, and the health check."""
+
+import contextlib
+import logging
+
+import msgspec
+from aiohttp import hdrs, web
+
+from mirabel.common.structs import Identifier, NonNegativeInt, PositiveInt
+from mirabel.coordinator.api.replies import RequestError, create_json_reply, parse_parameter
+from mirabel.coordinator.explanation import explain_decided_round
+from mirabel.coordinator.metadata import MetadataUnavailableError
+from mirabel.coordinator.node import Node
+from mirabel.security.credentials import Identity
+from mirabel.wire.operator import BoxExplanation, Enrollment
+
+logger = logging.getLogger(__name__)
+
+MANIFEST_PAGE_BYTES = 4 << 20  # a page ends with the manifest that reaches this size
+
+
+class OperatorRoutes:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._replica = node.replica
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/v1/health", self._get_health),
+            web.get("/v1/status", self._get_status),
+            web.get("/v1/manifests", self._get_manifests),
+            web.get("/v1/boxes/{box_id}", self._get_explanation),
+            web.post("/v1/admin/{action:freeze|resume}", self._post_freeze_or_resume),
+            web.post("/v1/admin/rollback/{version}", self._post_rollback),
+            web.post("/v1/admin/enroll/{box_id}", self._post_enrollment),
+            web.post("/v1/admin/revoke/{box_id}", self._post_revocation),
+        ]
+
+    async def _get_health(self, _: web.Request) -> web.Response:
+        self._node.check_ready()
+        return create_json_reply({"ready": True})
+
+    async def _get_status(self, request: web.Request) -> web.Response:
+        # The status matters most without a quorum. This error follows the signature check.
+        with contextlib.suppress(MetadataUnavailableError):
+            await self._authenticate(request)
+        box_counts = self._node.monitor.count_boxes_by_version()
+        status = msgspec.structs.replace(self._node.get_status(), box_counts_by_version=box_counts)
+        return create_json_reply(status)
+
+    async def _get_manifests(self, request: web.Request) -> web.Response:
+        await self._authenticate(request)
+        after_round = parse_parameter("after", request.query.get("after", "0"), NonNegativeInt)
+        limit = parse_parameter("limit", request.query.get("limit", "1000"), PositiveInt)
+        self._node.check_ready()
+        head, _ = await self._replica.head_store.read_existing_head()
+        page: list[msgspec.Raw] = []
+        size = 0
+        for key in (await self._replica.archive.read_catalog(head)).manifests:
+            if key.round > after_round and len(page) < limit and size < MANIFEST_PAGE_BYTES:
+                page.append(msgspec.Raw(await self._replica.archive.read_uncached_blob(key)))
+                size += len(page[-1])
+        return create_json_reply(page)
+
+    async def _get_explanation(self, request: web.Request) -> web.Response:
+        await self._authenticate(request)
+        box_id = _parse_box_id(request)
+        self._node.check_ready()
+        head, _ = await self._replica.head_store.read_existing_head()
+        default_round = str(max(head.round - 1, 1))
+        round_number = parse_parameter(
+            "round", request.query.get("round", default_round), PositiveInt
+        )
+        last_report = self._node.monitor.get_last_report(box_id)
+        counted, text = False, "The round is still open."
+        if round_number != head.round:
+            key = (await self._replica.archive.read_catalog(head)).find_manifest(round_number)
+            if key is None:
+                raise RequestError(
+                    404,
+                    "unknown_round",
+                    f"round {round_number} has no stored manifest; the open round is {head.round}",
+                )
+            manifest = await self._replica.archive.read_manifest(key)
+            counted, text = explain_decided_round(box_id, manifest, last_report)
+        explanation = BoxExplanation(
+            box_id=box_id,
+            round=round_number,
+            counted=counted,
+            explanation=text,
+            serving_version=last_report[0].serving_version if last_report else None,
+            last_report_age_s=last_report[1] if last_report else None,
+        )
+        return create_json_reply(explanation)
+
+    async def _post_freeze_or_resume(self, request: web.Request) -> web.Response:
+        await self._authorize_change(request)
+        await self._replica.transitions.set_frozen(request.match_info["action"] == "freeze")
+        return create_json_reply(self._node.get_fleet_state())
+
+    async def _post_rollback(self, request: web.Request) -> web.Response:
+        await self._authorize_change(request)
+        version = parse_parameter("version", request.match_info["version"], PositiveInt)
+        await self._replica.transitions.roll_back(version)
+        return create_json_reply(self._node.get_fleet_state())
+
+    async def _post_enrollment(self, request: web.Request) -> web.Response:
+        await self._authorize_change(request)
+        box_id = _parse_box_id(request)
+        return create_json_reply(Enrollment(box_id, await self._node.access.enroll(box_id)))
+
+    async def _post_revocation(self, request: web.Request) -> web.Response:
+        await self._authorize_change(request)
+        await self._node.access.revoke(_parse_box_id(request))
+        return web.Response(status=204)
+
+    async def _authenticate(self, request: web.Request) -> Identity:
+        header = request.headers.get(hdrs.AUTHORIZATION)
+        return await self._node.access.authenticate(header, "operator")
+
+    async def _authorize_change(self, request: web.Request) -> None:
+        identity = await self._authenticate(request)
+        self._node.check_ready()
+        await self._node.access.confirm(identity)
+        logger.info("operator_request", extra={"operator": identity.name, "path": request.path})
+
+
+def _parse_box_id(request: web.Request) -> str:
+    box_id: str = parse_parameter("box_id", request.match_info["box_id"], Identifier)
+    return box_id

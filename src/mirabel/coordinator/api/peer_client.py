@@ -1,0 +1,143 @@
+"""Calls to the other replicas over HTTP, and the failure detector that bounds them.
+
+A request or reply body is a frame: a 4-byte little-endian length, a message of that length in
+MessagePack, and the payload.
+"""
+
+import asyncio
+import math
+import struct
+from collections.abc import AsyncIterator
+from dataclasses import dataclass, field
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from mirabel.common.files import Bytes
+from mirabel.coordinator.api.bodies import BodyReader
+from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.coordinator.heartbeat import Heartbeat
+from mirabel.coordinator.protocol.messages import RefusalError, Reply, Request, UnavailableError
+from mirabel.coordinator.storage.buffers import allocate_buffer
+from mirabel.security.credentials import Identity, issue_credential
+from mirabel.security.tls import create_client_context
+from mirabel.wire.boxes import ErrorReply
+
+CALL_PATH = "/v1/replica/calls"
+HEARTBEAT_PATH = "/v1/replica/heartbeats"
+FRAME_BYTES_MAX = 1 << 30
+
+# Calls to a peer that misses a heartbeat are aborted, so this bounds a call to a hung peer.
+HEARTBEAT_TIMEOUT_S = 1.5
+# This one applies only if the peer answers heartbeats while its disk hangs.
+CALL_TIMEOUT_S = 60.0
+
+_LENGTH = struct.Struct("<I")
+
+
+def encode_frame_header(message: object) -> bytes:
+    encoded = msgspec.msgpack.encode(message)
+    return _LENGTH.pack(len(encoded)) + encoded
+
+
+async def read_frame(
+    stream: aiohttp.StreamReader, size: int, message_type: Any
+) -> tuple[Any, Bytes]:
+    """Return the message and the payload of a frame of `size` bytes."""
+    if not _LENGTH.size <= size <= FRAME_BYTES_MAX:
+        raise msgspec.DecodeError(f"the frame has {size} bytes, expected 4 to {FRAME_BYTES_MAX}")
+    try:
+        (message_size,) = _LENGTH.unpack(await stream.readexactly(_LENGTH.size))
+        payload_size = size - _LENGTH.size - message_size
+        if payload_size < 0:
+            raise msgspec.DecodeError(f"a message of {message_size} bytes exceeds its frame")
+        message = msgspec.msgpack.decode(await stream.readexactly(message_size), type=message_type)
+    except asyncio.IncompleteReadError:
+        raise ConnectionResetError("the frame ended early") from None
+    payload = allocate_buffer(payload_size)
+    await BodyReader(stream, payload).fill_buffer()
+    return message, payload
+
+
+@dataclass(slots=True)
+class PeerState:
+    url: str
+    heartbeat: Heartbeat | None = None  # its last reply, or `None` if a later exchange failed
+    answered_at: float = -math.inf
+    call_timeouts: set[asyncio.Timeout] = field(default_factory=set)
+
+
+class PeerClient:
+    def __init__(self, config: CoordinatorConfig, secret: bytes) -> None:
+        self.states = {peer.id: PeerState(peer.url.rstrip("/")) for peer in config.peers}
+        credential = issue_credential(secret, Identity("replica", config.id))
+        context = create_client_context(config.tls.ca_file) if config.tls else True
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=240),
+            headers={"Authorization": f"Bearer {credential}"},
+            cookie_jar=aiohttp.DummyCookieJar(),
+            timeout=aiohttp.ClientTimeout(),
+            auto_decompress=False,
+        )
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    def is_responsive(self, replica_id: str) -> bool:
+        heartbeat = self.states[replica_id].heartbeat
+        return heartbeat is not None and heartbeat.is_recovered
+
+    async def call(
+        self, replica_id: str, request: Request, payload: Bytes = b""
+    ) -> tuple[Reply, Bytes]:
+        state = self.states[replica_id]
+        timeout = asyncio.timeout(CALL_TIMEOUT_S)
+        try:
+            async with timeout:
+                state.call_timeouts.add(timeout)
+                return await self._post_frame(replica_id, CALL_PATH, request, payload, Reply)
+        except TimeoutError:
+            raise UnavailableError(f"{replica_id} did not answer in time") from None
+        finally:
+            state.call_timeouts.discard(timeout)
+
+    async def exchange_heartbeats(self, replica_id: str, heartbeat: Heartbeat) -> Heartbeat | None:
+        """Return the peer's heartbeat. If there is none, abort the calls to that peer."""
+        state = self.states[replica_id]
+        loop = asyncio.get_running_loop()
+        try:
+            async with asyncio.timeout(HEARTBEAT_TIMEOUT_S):
+                state.heartbeat, _ = await self._post_frame(
+                    replica_id, HEARTBEAT_PATH, heartbeat, b"", Heartbeat
+                )
+            state.answered_at = loop.time()
+        except (UnavailableError, TimeoutError):
+            state.heartbeat = None
+            for timeout in state.call_timeouts:
+                if not timeout.expired():
+                    timeout.reschedule(loop.time())
+        return state.heartbeat
+
+    async def _post_frame(
+        self, replica_id: str, path: str, message: object, payload: Bytes, reply_type: Any
+    ) -> tuple[Any, Bytes]:
+        header = encode_frame_header(message)
+
+        async def generate_body() -> AsyncIterator[Bytes]:
+            yield header
+            yield payload
+
+        try:
+            async with self._session.post(
+                self.states[replica_id].url + path,
+                data=generate_body() if payload else header,
+                headers={"Content-Length": str(len(header) + len(payload))},
+                allow_redirects=False,
+            ) as response:
+                if response.status != 200:
+                    reply = msgspec.json.decode(await response.read(), type=ErrorReply)
+                    raise RefusalError(reply.code, reply.error)
+                return await read_frame(response.content, response.content_length or 0, reply_type)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise UnavailableError(f"{replica_id} is unreachable: {error}") from None

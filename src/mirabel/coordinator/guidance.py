@@ -1,0 +1,83 @@
+"""What a replica derives from the boxes' reports: task weights and upload pacing."""
+
+import asyncio
+import zlib
+from collections import deque
+from collections.abc import Iterable
+
+from mirabel.coordinator.monitoring.monitor import FleetMonitor
+from mirabel.coordinator.protocol.records import Head
+from mirabel.learning.policies import Policy
+from mirabel.scheduling.controller import TaskWeightController
+from mirabel.scheduling.demand import TaskGuidance
+from mirabel.scheduling.upload_timing import scale_to_period
+from mirabel.wire.boxes import Report
+from mirabel.wire.fleet import FleetSettings
+
+# For each peer. Counters are cumulative, so dropping the oldest reports loses nothing.
+UNSENT_REPORTS_MAX = 8192
+# Pacing spreads a round's uploads so that they arrive at no more than these rates.
+PACED_BYTES_PER_S = 300e6
+PACED_UPLOADS_PER_S = 500
+
+
+class GuidanceService:
+    """Every replica hears every report and runs the controller, so a new leader's is already warm.
+
+    Boxes get the leader's output, whichever replica they ask.
+    """
+
+    def __init__(
+        self, fleet: FleetSettings, policy: Policy, monitor: FleetMonitor, peer_ids: Iterable[str]
+    ) -> None:
+        self._fleet = fleet
+        self._policy = policy
+        self._monitor = monitor
+        self._controller: TaskWeightController | None = None
+        self._unsent = {peer_id: deque[Report](maxlen=UNSENT_REPORTS_MAX) for peer_id in peer_ids}
+        self.guidance: TaskGuidance | None = None
+
+    def start_controller(self, head: Head) -> None:
+        """Start from the leader's weights if they are known, or else from the last recorded."""
+        tasks = self._fleet.model.tasks
+        weights = self.guidance.weights if self.guidance else None
+        if weights is None and head.task_weights:
+            weights = tuple(head.task_weights[task.name] for task in tasks)
+        self._controller = TaskWeightController(
+            [task.importance for task in tasks],
+            self._policy.controller,
+            weights,
+            self._fleet.deadline_ms / 1000,
+        )
+        self.advance_controller(is_leader=self.guidance is None)
+
+    def advance_controller(self, is_leader: bool) -> None:
+        if self._controller is not None:
+            guidance = self._controller.advance(asyncio.get_running_loop().time())
+            if is_leader:
+                self.guidance = guidance
+
+    def accept_report(self, report: Report) -> None:
+        """Take a report from a box. Raise `ValueError` if it has the wrong number of tasks."""
+        self.observe_report(report)
+        for queue in self._unsent.values():
+            queue.append(report)
+
+    def observe_report(self, report: Report) -> None:
+        if self._controller is not None:
+            now_s = asyncio.get_running_loop().time()
+            self._controller.observe_report(report.box_id, report.demand, now_s)
+        self._monitor.observe_report(report)
+
+    def take_unsent_reports(self, peer_id: str) -> tuple[Report, ...]:
+        reports = tuple(self._unsent[peer_id])
+        self._unsent[peer_id].clear()
+        return reports
+
+    def compute_upload_lead_s(self, box_id: str, mean_upload_bytes: float) -> float:
+        """Return how long before the round's end this box's upload should end."""
+        period_s = self._fleet.round_period_s
+        upload_s = max(mean_upload_bytes / PACED_BYTES_PER_S, 1 / PACED_UPLOADS_PER_S)
+        window_s = min(len(self._monitor.telemetry.boxes) * upload_s, period_s / 3)
+        position = zlib.crc32(box_id.encode()) / 2**32
+        return scale_to_period(period_s, 0.02, 0.3, 5.0) + position * window_s

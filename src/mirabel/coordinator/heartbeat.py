@@ -1,0 +1,18 @@
+"""The soft state that every pair of replicas exchanges several times a second."""
+
+from mirabel.common.structs import Message
+from mirabel.coordinator.protocol.records import Head
+from mirabel.scheduling.demand import TaskGuidance
+from mirabel.wire.boxes import Report
+from mirabel.wire.operator import ReplicaStatus
+
+
+class Heartbeat(Message, frozen=True, kw_only=True):
+    status: ReplicaStatus
+    is_recovered: bool
+    head: Head | None
+    remaining_s: float
+    fenced_round: int
+    has_uploads_in_flight: bool
+    guidance: TaskGuidance | None  # only from the leader
+    reports: tuple[Report, ...] = ()  # those that boxes sent since the last heartbeat to this peer

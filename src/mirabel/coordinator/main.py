@@ -1,0 +1,117 @@
+"""The replica process: start-up order, background tasks and shutdown."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import signal
+
+import uvloop
+from aiohttp import hdrs, web
+
+from mirabel.common.errors import InputError, OperationError
+from mirabel.common.files import open_data_directory
+from mirabel.common.processes import raise_open_file_limit
+from mirabel.coordinator.api.box_routes import BoxRoutes
+from mirabel.coordinator.api.operator_routes import OperatorRoutes
+from mirabel.coordinator.api.peer_routes import PeerRoutes
+from mirabel.coordinator.api.replies import convert_errors
+from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.coordinator.monitoring.routes import create_monitoring_routes
+from mirabel.coordinator.node import Node
+from mirabel.coordinator.round_timer import RoundTimer
+from mirabel.security.tls import create_server_context
+
+logger = logging.getLogger(__name__)
+
+DATA_FORMAT = ("mirabel-coordinator", 1)
+KEEPALIVE_TIMEOUT_S = 330.0  # longer than a box keeps an idle connection
+LISTEN_BACKLOG = 8192
+SHUTDOWN_TIMEOUT_S = 0.5
+
+
+def run_coordinator(config: CoordinatorConfig) -> None:
+    """Run one replica until SIGTERM or SIGINT."""
+    raise_open_file_limit()
+    lock_descriptor = open_data_directory(config.data_dir, *DATA_FORMAT)
+    try:
+        uvloop.run(_run_until_signal(config))
+    except* (InputError, OperationError, OSError) as group:
+        raise group.exceptions[0] from None
+    finally:
+        os.close(lock_descriptor)
+
+
+async def _run_until_signal(config: CoordinatorConfig) -> None:
+    task = asyncio.create_task(serve_replica(config))
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(
+            signal_number, lambda: task.cancelling() or task.cancel()
+        )
+    with contextlib.suppress(asyncio.CancelledError):
+        await task
+
+
+async def serve_replica(config: CoordinatorConfig) -> None:
+    """Run one replica until cancelled. The caller has locked the data directory."""
+    async with contextlib.AsyncExitStack() as stack:
+        node = Node(config)
+        stack.push_async_callback(node.peers.close)
+        stack.push_async_callback(node.membership.stop)
+        runner = web.AppRunner(
+            _create_application(node),
+            access_log=None,
+            keepalive_timeout=KEEPALIVE_TIMEOUT_S,
+            shutdown_timeout=SHUTDOWN_TIMEOUT_S,
+            auto_decompress=False,
+        )
+        await runner.setup()
+        stack.push_async_callback(runner.cleanup)
+        tls = config.tls
+        context = create_server_context(tls.certificate_file, tls.key_file) if tls else None
+        # Peers need this replica's answers to recover, so it listens before it has joined.
+        await web.TCPSite(
+            runner, config.host, config.port, ssl_context=context, backlog=LISTEN_BACKLOG
+        ).start()
+        await _run_tasks(node)
+
+
+async def _run_tasks(node: Node) -> None:
+    """An unexpected error in any task stops the process, because its state is then unknown."""
+    replica, membership = node.replica, node.membership
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(replica.uploads.write_groups())
+        tasks.create_task(node.update_soft_state())
+        for peer_id in node.peers.states:
+            tasks.create_task(node.send_heartbeats(peer_id))
+        loading = tasks.create_task(replica.load_files())
+        await membership.start()
+        tasks.create_task(node.access.refresh_periodically())
+        await loading
+        await replica.join_fleet(
+            lambda: membership.is_disk_current, membership.progress.mark_recovered
+        )
+        node.guidance.start_controller(replica.view.get_head())
+        logger.info("replica_ready", extra={"round": replica.view.get_head().round})
+        tasks.create_task(replica.run_upkeep())
+        tasks.create_task(node.follow_leader())
+        tasks.create_task(node.follow_manifests())
+        tasks.create_task(RoundTimer(node).close_rounds())
+
+
+def _create_application(node: Node) -> web.Application:
+    application = web.Application(middlewares=[convert_errors])
+    for routes in (BoxRoutes(node), PeerRoutes(node), OperatorRoutes(node)):
+        application.add_routes(routes.list_routes())
+    application.add_routes(node.membership.routes)
+    application.add_routes(create_monitoring_routes(node.monitor))
+    application.on_response_prepare.append(_remove_optional_headers)
+    return application
+
+
+async def _remove_optional_headers(request: web.Request, response: web.StreamResponse) -> None:
+    """Every box gets a directive every few seconds, over a metered link."""
+    response.headers.pop(hdrs.SERVER, None)
+    if request.path == "/v1/reports":
+        response.headers.pop(hdrs.DATE, None)
+        response.headers.pop(hdrs.CONTENT_TYPE, None)

@@ -1,0 +1,162 @@
+"""A running replica: the protocol, the soft state around it, and its status."""
+
+import asyncio
+import contextlib
+import logging
+
+from mirabel.coordinator.access import AccessControl
+from mirabel.coordinator.aggregation import ModelAggregator
+from mirabel.coordinator.api.ingest import Ingest
+from mirabel.coordinator.api.peer_client import PeerClient
+from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.coordinator.consensus.membership import Membership
+from mirabel.coordinator.guidance import GuidanceService
+from mirabel.coordinator.heartbeat import Heartbeat
+from mirabel.coordinator.metadata import MetadataUnavailableError
+from mirabel.coordinator.monitoring.monitor import ROUND_COUNT_MAX, FleetMonitor
+from mirabel.coordinator.protocol.messages import UnavailableError
+from mirabel.coordinator.protocol.replica import Environment, Replica, ReplicaSettings
+from mirabel.coordinator.storage.disk import DirectoryDisk
+from mirabel.coordinator.storage.spool import UploadSpool
+from mirabel.security.credentials import read_secret
+from mirabel.wire.operator import FleetState, ReplicaStatus
+
+logger = logging.getLogger(__name__)
+
+HEARTBEAT_INTERVAL_S = 0.25
+
+
+class Node:
+    def __init__(self, config: CoordinatorConfig) -> None:
+        self.config = config
+        self.secret = read_secret(config.secret_file)
+        self.aggregator = ModelAggregator(config)
+        self.membership = Membership(config)
+        self.access = AccessControl(self.secret, self.membership.store)
+        self.peers = PeerClient(config, self.secret)
+        self.replica = self._create_replica()
+        self.ingest = Ingest(self.replica, self.aggregator, UploadSpool(config.data_dir / "spool"))
+        self.monitor = FleetMonitor(config.id, config.fleet)
+        self.guidance = GuidanceService(
+            config.fleet, self.aggregator.policy, self.monitor, self.peers.states
+        )
+        self.leader_id: str | None = None
+
+    @property
+    def waiting_reason(self) -> str | None:
+        """Why boxes should use another replica, or `None` if this one is ready."""
+        if reason := self.membership.waiting_reason or self.replica.waiting_reason:
+            return reason
+        replicas = self.replica.replicas
+        silent = [item for item in replicas.peer_ids if not replicas.is_responsive(item)]
+        if len(silent) >= replicas.majority:
+            return f"no majority: {', '.join(silent)} are unreachable or recovering"
+        return None
+
+    def check_ready(self) -> None:
+        if reason := self.waiting_reason:
+            raise UnavailableError(f"{self.config.id} is not ready: {reason}")
+
+    def get_fleet_state(self) -> FleetState:
+        view = self.replica.view
+        head = view.get_head()
+        return FleetState(head.round, view.get_remaining_s(), head.frozen, head.current.pointer)
+
+    def get_status(self) -> ReplicaStatus:
+        reason = self.waiting_reason
+        guidance = self.guidance.guidance
+        task_names = self.aggregator.task_names
+        keys = self.replica.blobs.list_keys() if self.replica.acceptor.loaded else []
+        return ReplicaStatus(
+            id=self.config.id,
+            ready=reason is None,
+            waiting_reason=reason,
+            leader_id=self.leader_id,
+            fleet=self.get_fleet_state() if self.replica.view.head else None,
+            task_weights=dict(zip(task_names, guidance.weights, strict=True)) if guidance else None,
+            stored_models=tuple(key.digest for key in keys if key.kind == "model"),
+        )
+
+    def create_heartbeat(self, report_recipient: str | None = None) -> Heartbeat:
+        return Heartbeat(
+            status=self.get_status(),
+            is_recovered=self.replica.acceptor.ready,
+            head=self.replica.view.head,
+            remaining_s=self.replica.view.get_remaining_s(),
+            fenced_round=self.replica.uploads.fenced_round,
+            has_uploads_in_flight=self.ingest.has_uploads_in_flight,
+            guidance=self.guidance.guidance if self.leader_id == self.config.id else None,
+            reports=self.guidance.take_unsent_reports(report_recipient) if report_recipient else (),
+        )
+
+    def observe_heartbeat(self, heartbeat: Heartbeat) -> None:
+        if heartbeat.head is not None:
+            self.replica.view.observe_head(heartbeat.head, heartbeat.remaining_s)
+        if heartbeat.guidance is not None and self.leader_id != self.config.id:
+            self.guidance.guidance = heartbeat.guidance
+        for report in heartbeat.reports:
+            self.guidance.observe_report(report)
+
+    async def exchange_heartbeats(self, peer_id: str) -> Heartbeat | None:
+        reply = await self.peers.exchange_heartbeats(peer_id, self.create_heartbeat(peer_id))
+        self.monitor.observe_replica(peer_id, reply.status if reply else None)
+        if reply is not None:
+            self.observe_heartbeat(reply)
+        return reply
+
+    async def send_heartbeats(self, peer_id: str) -> None:
+        """Exchange heartbeats with one peer forever, and at once when the head changes."""
+        while True:
+            head = self.replica.view.head
+            await self.exchange_heartbeats(peer_id)
+            await self.replica.view.wait_for_change(head, HEARTBEAT_INTERVAL_S)
+
+    async def follow_leader(self) -> None:
+        """Stand for election forever."""
+        while True:
+            try:
+                leader_id = await self.membership.store.elect_leader(self.config.id)
+            except MetadataUnavailableError:
+                leader_id = None
+            if leader_id != self.leader_id:
+                logger.info("leader_changed", extra={"leader_id": leader_id})
+            self.leader_id = leader_id
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+    async def update_soft_state(self) -> None:
+        """Step the controller and feed the monitor forever."""
+        while True:
+            self.guidance.advance_controller(is_leader=self.leader_id == self.config.id)
+            self.monitor.observe_replica(self.config.id, self.get_status())
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+    async def follow_manifests(self) -> None:
+        """Show each decided round to the monitor, and drop its partial uploads, forever."""
+        archive, view = self.replica.archive, self.replica.view
+        while True:
+            head = view.get_head()
+            await self.ingest.spool.prune_rounds(head.round - 1)
+            with contextlib.suppress(UnavailableError):
+                for key in (await archive.read_catalog(head)).manifests[-ROUND_COUNT_MAX:]:
+                    last = self.monitor.last_manifest
+                    if last is None or key.round > last.round:
+                        self.monitor.observe_manifest(await archive.read_manifest(key))
+            await view.wait_for_change(head, 5.0)
+
+    def _create_replica(self) -> Replica:
+        config, advance_progress = self.config, self.membership.progress.advance
+        settings = ReplicaSettings(
+            own_id=config.id,
+            replica_ids=tuple(replica.id for replica in config.replicas),
+            round_period_s=config.fleet.round_period_s,
+            start_frozen=config.start_frozen,
+            initial_model=self.aggregator.initial_model,
+        )
+        environment = Environment(
+            upload_disk=DirectoryDisk(config.data_dir / "uploads", advance_progress),
+            blob_disk=DirectoryDisk(config.data_dir / "blobs", advance_progress),
+            peers=self.peers,
+            metadata=self.membership.store,
+            aggregator=self.aggregator,
+        )
+        return Replica(settings, environment)

@@ -1,0 +1,1 @@
+"""The replication protocol. Its only I/O is through `Disk`, `Peers` and `MetadataStore`."""

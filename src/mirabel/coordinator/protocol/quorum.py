@@ -1,0 +1,130 @@
+"""Writes to a majority of the replicas.
+
+A replica may acknowledge a write, lose its disk and recover from the others before they have the
+write. Its acknowledgement must then not count. Each boot therefore has an incarnation number,
+recovery announces it to a majority of the others, and every reply carries the incarnations that
+the replier knows. A majority that contains the old incarnation also contains a replica that took
+part in the recovery. That replica either had the write then, so it was recovered, or acknowledged
+it later, so its reply exposes the old acknowledgement as superseded.
+
+These are the crash vectors of Michael, Ports, Sharma and Szekeres, "Recovering Shared Objects
+Without Stable Storage" (DISC 2017).
+"""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+
+from mirabel.common.files import Bytes
+from mirabel.coordinator.protocol.acceptor import Acceptor
+from mirabel.coordinator.protocol.messages import (
+    Peers,
+    RefusalError,
+    Reply,
+    Request,
+    UnavailableError,
+)
+
+# How long a write waits for the fewest replicas that suffice before it is sent to another.
+HEDGE_DELAY_S = 1.0
+
+
+class NoQuorumError(UnavailableError):
+    def __init__(self, failures: Mapping[str, UnavailableError]) -> None:
+        causes = "; ".join(f"{replica_id}: {error}" for replica_id, error in failures.items())
+        super().__init__(f"no majority of the replicas acknowledged ({causes})")
+        self.refusal_codes = [
+            error.code for error in failures.values() if isinstance(error, RefusalError)
+        ]
+
+
+def remove_superseded(replies: Mapping[str, Reply]) -> dict[str, Reply]:
+    """Return the replies whose senders no other reply knows to have restarted since."""
+    return {
+        replica_id: reply
+        for replica_id, reply in replies.items()
+        if all(
+            other.incarnations.get(replica_id, 0) <= reply.incarnations[replica_id]
+            for other in replies.values()
+        )
+    }
+
+
+class ReplicaSet:
+    """Every replica, this one included."""
+
+    def __init__(
+        self, own_id: str, replica_ids: Sequence[str], acceptor: Acceptor, peers: Peers
+    ) -> None:
+        self.own_id = own_id
+        index = replica_ids.index(own_id)
+        # In ring order, so that forwarded copies spread evenly.
+        self.peer_ids = (*replica_ids[index + 1 :], *replica_ids[:index])
+        self.majority = len(replica_ids) // 2 + 1
+        self._acceptor = acceptor
+        self._peers = peers
+
+    def is_responsive(self, replica_id: str) -> bool:
+        return replica_id == self.own_id or self._peers.is_responsive(replica_id)
+
+    def list_by_preference(self) -> list[str]:
+        return sorted((self.own_id, *self.peer_ids), key=lambda item: not self.is_responsive(item))
+
+    async def call(
+        self, replica_id: str, request: Request, payload: Bytes = b""
+    ) -> tuple[Reply, Bytes]:
+        if replica_id == self.own_id:
+            return await self._acceptor.handle_request(request, payload)
+        return await self._peers.call(replica_id, request, payload)
+
+    async def try_call(
+        self, replica_id: str, request: Request, payload: Bytes = b""
+    ) -> Reply | UnavailableError:
+        try:
+            reply, _ = await self.call(replica_id, request, payload)
+        except UnavailableError as error:
+            # The traceback would keep the payload alive until the next garbage collection.
+            return error.with_traceback(None)
+        return reply
+
+    async def write_majority(
+        self, request: Request, payload: Bytes = b"", *, linger_s: float | None = None
+    ) -> dict[str, Reply]:
+        """Return the replies of a majority, or raise `NoQuorumError`.
+
+        By default the request goes to as few replicas as suffice. With `linger_s` it goes to every
+        responsive replica, and those beyond the majority get that much longer to answer.
+        """
+        unsent = self.list_by_preference()
+        calls: dict[asyncio.Task[Reply | UnavailableError], str] = {}
+        replies: dict[str, Reply] = {}
+        failures: dict[str, UnavailableError] = {}
+
+        async def collect_replies(timeout_s: float, return_when: str) -> bool:
+            done, _ = await asyncio.wait(calls, timeout=timeout_s, return_when=return_when)
+            for task in [task for task in calls if task in done]:
+                result, replica_id = task.result(), calls.pop(task)
+                if isinstance(result, Reply):
+                    replies[replica_id] = result
+                else:
+                    failures[replica_id] = result
+            return bool(done)
+
+        target_count = self.majority
+        if linger_s is not None:
+            target_count = max(target_count, sum(map(self.is_responsive, unsent)))
+        try:
+            while len(valid := remove_superseded(replies)) < self.majority:
+                while unsent and len(valid) + len(calls) < target_count:
+                    call = asyncio.create_task(self.try_call(unsent[0], request, payload))
+                    calls[call] = unsent.pop(0)
+                if not calls:
+                    raise NoQuorumError(failures)
+                if not await collect_replies(HEDGE_DELAY_S, asyncio.FIRST_COMPLETED):
+                    target_count += 1
+            if calls and linger_s:
+                await collect_replies(linger_s, asyncio.ALL_COMPLETED)
+            lingered = remove_superseded(replies)
+            return lingered if len(lingered) >= self.majority else valid
+        finally:
+            for task in calls:
+                task.cancel()

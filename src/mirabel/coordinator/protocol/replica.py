@@ -1,0 +1,212 @@
+"""One replica's part in the protocol: boot, receipts and background upkeep."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Literal
+
+from mirabel.common.files import Bytes
+from mirabel.coordinator.metadata import MetadataStore
+from mirabel.coordinator.protocol.acceptor import Acceptor
+from mirabel.coordinator.protocol.aggregator import Aggregator
+from mirabel.coordinator.protocol.archive import Archive
+from mirabel.coordinator.protocol.head import HeadStore, HeadView
+from mirabel.coordinator.protocol.messages import Append, Peers, UnavailableError
+from mirabel.coordinator.protocol.quorum import NoQuorumError, ReplicaSet
+from mirabel.coordinator.protocol.records import Head
+from mirabel.coordinator.protocol.recovery import Recovery, begin_incarnation
+from mirabel.coordinator.protocol.transitions import Transitions
+from mirabel.coordinator.storage.blobs import BlobStore
+from mirabel.coordinator.storage.disk import Disk
+from mirabel.coordinator.storage.segments import UploadEntry
+from mirabel.coordinator.storage.upload_log import UploadLog
+from mirabel.wire.boxes import UploadStatus
+
+logger = logging.getLogger(__name__)
+
+BOOT_RETRY_INTERVAL_S = 0.1
+UPKEEP_INTERVAL_S = 1.0
+
+
+class UploadRefusedError(Exception):
+    """No replica will ever issue a receipt for this upload."""
+
+    def __init__(
+        self,
+        code: Literal["round_closed", "wrong_base_version", "conflicting_update"],
+        message: str,
+    ) -> None:
+        super().__init__(message)
+        self.code = code
+
+
+@dataclass(frozen=True, kw_only=True)
+class ReplicaSettings:
+    own_id: str
+    replica_ids: tuple[str, ...]
+    round_period_s: float
+    start_frozen: bool
+    initial_model: bytes
+
+
+@dataclass(frozen=True, kw_only=True)
+class Environment:
+    """Everything that the protocol does I/O through, besides the event loop's clock and threads."""
+
+    upload_disk: Disk
+    blob_disk: Disk
+    peers: Peers
+    metadata: MetadataStore
+    aggregator: Aggregator
+
+
+class Replica:
+    """With `uploads.write_groups` running, call `load_files`, `join_fleet`, then `run_upkeep`."""
+
+    def __init__(self, settings: ReplicaSettings, environment: Environment) -> None:
+        self._settings = settings
+        self._metadata = environment.metadata
+        aggregator = environment.aggregator
+        self.uploads = UploadLog(environment.upload_disk)
+        self.blobs = BlobStore(environment.blob_disk)
+        self.view = HeadView()
+        self.head_store = HeadStore(environment.metadata, self.view)
+        self.acceptor = Acceptor(self.uploads, self.blobs, self.view, aggregator)
+        self.replicas = ReplicaSet(
+            settings.own_id, settings.replica_ids, self.acceptor, environment.peers
+        )
+        self.archive = Archive(self.blobs, self.replicas)
+        self.transitions = Transitions(
+            self.replicas,
+            self.head_store,
+            self.view,
+            self.archive,
+            aggregator,
+            settings.round_period_s,
+        )
+        self.waiting_reason: str | None = "checking the data directory"
+        self._round_statuses: tuple[int, dict[str, UploadStatus]] = (0, {})
+
+    async def load_files(self) -> None:
+        await asyncio.to_thread(self.uploads.load_files)
+        await asyncio.to_thread(self.blobs.load_files)
+        self.acceptor.loaded = True
+        self.waiting_reason = "joining the metadata store"
+
+    async def join_fleet(
+        self, disk_is_current: Callable[[], bool], on_recovered: Callable[[], None]
+    ) -> None:
+        """Recover, and commit version 1 if nobody has. `waiting_reason` explains any delay."""
+        settings, own_id = self._settings, self._settings.own_id
+        recovery = Recovery(self.replicas, self.uploads, self.blobs, self.view)
+        incarnation = None
+        while self.waiting_reason is not None:
+            try:
+                if incarnation is None:
+                    incarnations = await begin_incarnation(self._metadata, own_id)
+                    self.acceptor.observe_incarnations(incarnations)
+                    incarnation = incarnations[own_id]
+                if not self.acceptor.ready:
+                    await self._read_head()
+                    await recovery.recover_data(incarnation, disk_is_current())
+                    await asyncio.to_thread(on_recovered)
+                    self.acceptor.ready = True
+                if await self._read_head() is None:
+                    await self.transitions.bootstrap_fleet(
+                        settings.initial_model, settings.start_frozen
+                    )
+                self.waiting_reason = None
+            except (UnavailableError, OSError) as error:
+                if self.waiting_reason != str(error):
+                    logger.info("replica_waiting", extra={"reason": str(error)})
+                self.waiting_reason = str(error)
+                await asyncio.sleep(BOOT_RETRY_INTERVAL_S)
+
+    async def run_upkeep(self) -> None:
+        """Follow the head forever: fetch what it names, and remove what it has made obsolete."""
+        last_error = None
+        while True:
+            head = self.view.get_head()
+            try:
+                await self.uploads.prune_rounds(head.round - 1)
+                await self.archive.catch_up(head)
+                last_error = None
+            except (UnavailableError, OSError) as error:
+                if last_error != str(error):
+                    logger.warning("catch_up_failed", extra={"error": str(error)})
+                last_error = str(error)
+            await self.view.wait_for_change(head, UPKEEP_INTERVAL_S)
+            if self.view.head is head:
+                # The replica that changed the head may have crashed before it told anyone.
+                try:
+                    await self.head_store.read_head()
+                except UnavailableError as error:
+                    logger.debug("head_read_failed", extra={"error": str(error)})
+
+    async def check_upload(
+        self, round_number: int, box_id: str, digest: str, base_version: int
+    ) -> bool:
+        """Return whether the upload must still be stored: `False` if a manifest counts it."""
+        head = self.view.get_head()
+        if round_number > head.round:
+            head, _ = await self.head_store.read_existing_head()
+        if round_number > head.round:
+            raise UploadRefusedError(
+                "round_closed", f"round {round_number} is not open; the open round is {head.round}"
+            )
+        if round_number < head.round:
+            status = await self.get_upload_status(round_number, box_id)
+            if status.digest != digest:
+                raise UploadRefusedError("round_closed", f"round {round_number} is closed")
+            return False
+        if base_version != head.current.version:
+            raise UploadRefusedError(
+                "wrong_base_version",
+                f"the base version is {base_version}, expected {head.current.version}",
+            )
+        return True
+
+    async def store_upload(self, entry: UploadEntry, payload: Bytes) -> None:
+        """Return once a receipt is due. Call `check_upload` first, and verify the digest."""
+        try:
+            await self.replicas.write_majority(Append(entry), payload)
+        except NoQuorumError as error:
+            if error.refusal_codes.count("conflict") >= self.replicas.majority:
+                raise UploadRefusedError(
+                    "conflicting_update",
+                    f"{entry.box_id} has already sent a different update in round {entry.round}",
+                ) from None
+            # A fence is not final for the box: a copy from an earlier attempt may be counted.
+            raise
+
+    async def get_upload_status(self, round_number: int, box_id: str) -> UploadStatus:
+        """Return the manifest's verdict, or for an undecided round what this replica holds."""
+        head = self.view.get_head()
+        if round_number >= head.round:
+            stored = self.uploads.get_uploads(round_number, box_id)
+            return UploadStatus("stored", min(stored)) if stored else UploadStatus("unknown")
+        if self._round_statuses[0] != round_number:
+            key = (await self.archive.read_catalog(head)).find_manifest(round_number)
+            if key is None:
+                return UploadStatus("unknown", reason="the round's manifest has been pruned")
+            manifest = await self.archive.read_manifest(key)
+            statuses = {
+                item.box_id: UploadStatus("counted", item.digest) for item in manifest.updates
+            }
+            for item in manifest.rejected:
+                statuses[item.box_id] = UploadStatus("rejected", reason=item.reason)
+            self._round_statuses = (round_number, statuses)
+        return self._round_statuses[1].get(box_id, UploadStatus("absent"))
+
+    async def _read_head(self) -> Head | None:
+        """Read the head, and refuse to go on if this disk proves that the store lost commits."""
+        fenced_round = self.uploads.fenced_round
+        head, _ = await self.head_store.read_head()
+        open_round = head.round if head else 0
+        if fenced_round > open_round:
+            raise UnavailableError(
+                f"the metadata store lost committed writes: its open round is {open_round}, "
+                f"expected at least {fenced_round}; restore from a backup"
+            )
+        return head

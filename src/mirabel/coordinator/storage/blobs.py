@@ -1,0 +1,90 @@
+"""Immutable, content-addressed files: models, deltas, manifests and catalogs."""
+
+import asyncio
+import logging
+import re
+from collections.abc import Collection
+from typing import Literal, Self
+
+import msgspec
+
+from mirabel.common.files import Bytes, compute_digest
+from mirabel.common.structs import Digest, Message, NonNegativeInt
+from mirabel.coordinator.storage.disk import CorruptDataError, Disk
+
+logger = logging.getLogger(__name__)
+
+BlobKind = Literal["model", "delta", "manifest", "catalog"]
+_NAME_PATTERN = re.compile(r"(\d{1,18})-([0-9a-f]{64})\.(model|delta|manifest|catalog)")
+
+
+class BlobKey(Message, frozen=True, array_like=True):
+    # The round that produced the blob. Until it is decided, the blob may yet be committed.
+    round: NonNegativeInt
+    digest: Digest
+    kind: BlobKind
+
+    @classmethod
+    def from_content(cls, round_number: int, kind: BlobKind, content: Bytes) -> Self:
+        return cls(round_number, compute_digest(content), kind)
+
+    @property
+    def file_name(self) -> str:
+        return f"{self.round}-{self.digest}.{self.kind}"
+
+
+class BlobStore:
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
+        self._keys: dict[BlobKey, None] = {}  # an ordered set
+
+    def __contains__(self, key: BlobKey) -> bool:
+        return key in self._keys
+
+    def list_keys(self) -> list[BlobKey]:
+        return list(self._keys)
+
+    def load_files(self) -> None:
+        """Index the blobs that match their digests. It blocks."""
+        self._disk.sync_files()
+        for name in self._disk.list_files():
+            if match := _NAME_PATTERN.fullmatch(name):
+                key = msgspec.convert((int(match[1]), match[2], match[3]), BlobKey)
+                if self._read_verified(key) is None:
+                    self._disk.remove_file(name)
+                else:
+                    self._keys[key] = None
+
+    async def write_blob(self, key: BlobKey, content: Bytes) -> None:
+        """Return once `content`, which the caller has checked against `key`, is durable."""
+        if key not in self._keys:
+            await asyncio.to_thread(self._disk.replace_file, key.file_name, content)
+            self._keys[key] = None
+
+    async def read_blob(self, key: BlobKey) -> bytes:
+        """Return the verified content. A corrupt blob is forgotten, so catch-up replaces it."""
+        if key not in self._keys:
+            raise CorruptDataError(f"{key.file_name} is not stored")
+        content = await asyncio.to_thread(self._read_verified, key)
+        if content is None:
+            self._keys.pop(key, None)
+            raise CorruptDataError(f"{key.file_name} is corrupt")
+        return content
+
+    async def prune_blobs(self, decided_round: int, retained: Collection[BlobKey]) -> None:
+        """Remove the blobs of rounds up to `decided_round` that are not in `retained`."""
+        for key in self.list_keys():
+            if key.round <= decided_round and key not in retained:
+                self._keys.pop(key, None)
+                await asyncio.to_thread(self._disk.remove_file, key.file_name)
+
+    def _read_verified(self, key: BlobKey) -> bytes | None:
+        try:
+            content = self._disk.read_file(key.file_name)
+        except OSError as error:
+            logger.error("blob_unreadable", extra={"file": key.file_name, "error": str(error)})
+            return None
+        if compute_digest(content) != key.digest:
+            logger.error("blob_corrupt", extra={"file": key.file_name})
+            return None
+        return content
