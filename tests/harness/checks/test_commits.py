@@ -1,5 +1,6 @@
 import pytest
 
+from mirabel.harness.history.events import RecoveryFailure
 from tests.support.histories import REPLICA_IDS, create_digest, create_manifest
 
 
@@ -85,6 +86,11 @@ def test_only_rounds_beyond_the_retention_may_be_pruned(history, oldest, expecte
         history.add_manifest(number, create_manifest(number), REPLICA_IDS[:1], number >= oldest)
     history.add_poll(1000, REPLICA_IDS[0], 723, [723])
     assert history.count_violations("P2") == expected
+
+
+def test_node_that_did_not_recover_fails_the_run(history):
+    history.events.append(RecoveryFailure(time_s=90, description="coordinator-1 is not ready"))
+    assert history.count_violations() == {"not_recovered": 1}
 
 
 def test_gap_in_one_final_list_is_caught(history):

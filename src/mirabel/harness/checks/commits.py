@@ -6,7 +6,12 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from mirabel.harness.checks.findings import Case, Finding, collect_violations
-from mirabel.harness.history.events import EventLog, ManifestObservation, ReplicaObservation
+from mirabel.harness.history.events import (
+    EventLog,
+    ManifestObservation,
+    RecoveryFailure,
+    ReplicaObservation,
+)
 from mirabel.harness.history.run import RunInfo
 from mirabel.wire.boxes import ModelPointer
 from mirabel.wire.manifest import Manifest
@@ -39,6 +44,7 @@ def check_commits(run: RunInfo, events: EventLog) -> Finding:
         *_check_agreement(observations, first_observations),
         *_check_chain(manifests),
         *_check_pointers(manifests, polls),
+        *(("not_recovered", event.description) for event in events.get_events(RecoveryFailure)),
     ]
     commit_count = sum(manifest.status == "committed" for manifest in manifests)
     evidence = f"{commit_count:,} commits"

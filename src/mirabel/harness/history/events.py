@@ -82,10 +82,17 @@ class Transfer(Event, frozen=True, kw_only=True):
 class ResourceSample(Event, frozen=True, kw_only=True):
     """The mean resource use of one node in `group`."""
 
-    group: Literal["box", "coordinator"]
+    group: Literal["box", "coordinator", "generator"]
     memory_bytes: float  # proportional set size
     descriptor_count: float
     disk_bytes: float
+    cpu_cores: float = 0.0  # since the previous sample
+
+
+class RecoveryFailure(Event, frozen=True, kw_only=True):
+    """After every fault had ended, a node did not reach the committed version in time."""
+
+    description: str
 
 
 _DECODER = msgspec.json.Decoder(
@@ -97,6 +104,7 @@ _DECODER = msgspec.json.Decoder(
     | ComputeSample
     | Transfer
     | ResourceSample
+    | RecoveryFailure
 )
 E = TypeVar("E", bound=Event)
 

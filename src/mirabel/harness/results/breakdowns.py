@@ -11,7 +11,7 @@ from mirabel.harness.history.events import Injection, ResourceSample
 from mirabel.harness.history.requests import Outcome
 from mirabel.harness.history.timeline import select_seconds_within
 
-RESOURCE_NAMES = ("memory_bytes", "descriptor_count", "disk_bytes")
+RESOURCE_NAMES = ("memory_bytes", "descriptor_count", "disk_bytes", "cpu_cores")
 
 
 class Rates(msgspec.Struct, frozen=True):
@@ -176,10 +176,16 @@ def summarize_rounds(checked: CheckedRun) -> list[RoundResult]:
     return results
 
 
+def group_resource_samples(checked: CheckedRun) -> dict[str, list[ResourceSample]]:
+    groups: dict[str, list[ResourceSample]] = {}
+    for sample in checked.events.get_events(ResourceSample):
+        groups.setdefault(sample.group, []).append(sample)
+    return groups
+
+
 def summarize_resources(checked: CheckedRun) -> dict[str, dict[str, Trend]]:
     trends = {}
-    for group in ("box", "coordinator"):
-        samples = [s for s in checked.events.get_events(ResourceSample) if s.group == group]
+    for group, samples in group_resource_samples(checked).items():
         if quarter := len(samples) // 4:
             series = {name: [getattr(s, name) for s in samples] for name in RESOURCE_NAMES}
             trends[group] = {

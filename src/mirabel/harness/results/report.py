@@ -12,9 +12,9 @@ from numpy.typing import NDArray
 from mirabel.coordinator.monitoring.assets import encode_series, read_asset
 from mirabel.harness.checks.findings import CHECK_TITLES
 from mirabel.harness.checks.run_check import CheckedRun
-from mirabel.harness.history.events import ComputeSample, Injection, ResourceSample
+from mirabel.harness.history.events import ComputeSample, Injection
 from mirabel.harness.history.requests import OUTCOME_NAMES, Outcome
-from mirabel.harness.results.breakdowns import RESOURCE_NAMES, find_groups
+from mirabel.harness.results.breakdowns import RESOURCE_NAMES, find_groups, group_resource_samples
 from mirabel.harness.results.summary import Summary
 from mirabel.harness.results.tables import resample_task_weights
 from mirabel.harness.results.verdict import describe_run, format_percent, get_status
@@ -91,6 +91,7 @@ def _build_chart_data(checked: CheckedRun, summary: Summary) -> dict[str, Any]:
                 "label": _describe_injection(item),
             }
             for item in checked.events.get_events(Injection)
+            if item.kind != "disk_snapshot"  # the harness prepares an old disk; not a fault
         ],
         "resources": _resample_resources(checked, edges_s[1:]),
     }
@@ -115,12 +116,11 @@ def _resample_device_times(checked: CheckedRun, edges_s: NDArray[Any]) -> NDArra
 
 def _resample_resources(checked: CheckedRun, times_s: NDArray[Any]) -> dict[str, Any]:
     resources: dict[str, Any] = defaultdict(dict)
-    for group in ("box", "coordinator"):
-        samples = [s for s in checked.events.get_events(ResourceSample) if s.group == group]
+    for group, samples in group_resource_samples(checked).items():
         for name in RESOURCE_NAMES if len(samples) > 1 else ():
             values = [getattr(sample, name) for sample in samples]
             resampled = np.interp(times_s, [sample.time_s for sample in samples], values)
-            resources[name][group] = encode_series(resampled.round())
+            resources[name][group] = encode_series(resampled)
     return resources
 
 

@@ -15,6 +15,7 @@ const RESOURCE_TITLES = {
   memory_bytes: "Memory per node, MB",
   descriptor_count: "File descriptors per node",
   disk_bytes: "Disk per node, MB",
+  cpu_cores: "CPU per node, cores",
 };
 const LANE_COUNT_MAX = 10;
 
@@ -75,7 +76,7 @@ function drawReport() {
   }
   for (const [name, columns] of Object.entries(data.resources)) {
     const unit = name.endsWith("_bytes") ? 1e6 : 1;
-    const series = createNamedSeries(columns, { box: "series-0", coordinator: "series-1" });
+    const series = createNamedSeries(columns, { box: "series-0", coordinator: "series-1", generator: "neutral" });
     drawChart(RESOURCE_TITLES[name], series, { format: (value) => formatCompact(value / unit), height: 100 });
   }
 }
