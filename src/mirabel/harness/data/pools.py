@@ -130,7 +130,11 @@ def _create_pools(directory: Path, source: Source, plan: dict[PoolKey, int], see
 
 
 def drift_images(
-    images: Array, source: Source, distribution: Distribution, seed: int, generator: np.random.Generator
+    images: Array,
+    source: Source,
+    distribution: Distribution,
+    seed: int,
+    generator: np.random.Generator,
 ) -> Array:
     """Apply the drift that `distribution.name` and `seed` select. `generator` varies each image."""
     drift_generator = np.random.default_rng([seed, *distribution.name.encode()])

@@ -1,0 +1,1 @@
+"""The fleet in virtual time, driven by the scheduling and learning code of the product."""

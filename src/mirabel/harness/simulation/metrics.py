@@ -1,0 +1,103 @@
+"""The figures by which policies are compared, computed without a history."""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from mirabel.cluster.plan import format_box_id
+from mirabel.harness.events import Surge, TaskEvent
+from mirabel.harness.history.requests import Outcome
+from mirabel.harness.scenario import Scenario
+from mirabel.wire.manifest import Manifest
+
+Counts = NDArray[np.int64]  # [round, box, task, outcome]
+
+
+class GroupRates(msgspec.Struct, frozen=True):
+    """Shares of offered requests. A round without requests has the rate 0."""
+
+    bad_answer_rate: float
+    refusal_rate: float
+    round_rates: list[float]  # the bad-answer rate while each round was open
+
+
+class RoundMetrics(msgspec.Struct, frozen=True):
+    status: str
+    reason: str | None
+    update_count: int
+    # Of the boxes that surged for at least a tenth of the round; 0 if there were none.
+    surging_weight_share: float
+    surging_request_share: float
+
+
+class Metrics(msgspec.Struct, frozen=True):
+    """`groups` divides the requests:
+
+    fleet           all of them
+    hot             a task on the boxes where it ever surges or drifts
+    quiet:<task>    such a task on the other boxes
+    cold:<task>     a task that neither surges nor drifts
+    """
+
+    groups: dict[str, GroupRates]
+    rounds: list[RoundMetrics]
+    missed_count: int  # late and lost requests
+    box_refusal_rates: list[float]
+    bytes_per_box_per_round: float
+    task_weights: list[tuple[float, ...]]  # the time, then each task's weight
+
+    @property
+    def bad_answer_rate(self) -> float:
+        return self.groups["fleet"].bad_answer_rate
+
+
+def compute_group_rates(
+    scenario: Scenario, task_names: Sequence[str], counts: Counts
+) -> dict[str, GroupRates]:
+    is_hot = np.zeros(counts.shape[1:3], np.bool_)
+    for event in scenario.select_events(TaskEvent):
+        is_hot[event.select_boxes(scenario.box_count), task_names.index(event.task)] = True
+    masks = {"fleet": np.ones_like(is_hot), "hot": is_hot}
+    for index, name in enumerate(task_names):
+        kind = "quiet" if is_hot[:, index].any() else "cold"
+        masks[f"{kind}:{name}"] = ~is_hot & (np.arange(len(task_names)) == index)
+    groups = {}
+    for name, mask in masks.items():
+        by_round = counts[:, mask].sum(axis=1)
+        offered = by_round.sum(axis=1)
+        bad = offered - by_round[:, Outcome.CORRECT]
+        if total := int(offered.sum()):
+            groups[name] = GroupRates(
+                int(bad.sum()) / total,
+                int(by_round[:, Outcome.REFUSED].sum()) / total,
+                (bad / np.maximum(offered, 1)).tolist(),
+            )
+    groups.setdefault("fleet", GroupRates(0.0, 0.0, [0.0] * len(counts)))
+    return groups
+
+
+def compute_round_metrics(scenario: Scenario, manifest: Manifest, counts: Counts) -> RoundMetrics:
+    period_s = scenario.round_period_s
+    start_s, end_s = (manifest.round - 1) * period_s, manifest.round * period_s
+    surging = {
+        index
+        for surge in scenario.select_events(Surge)
+        if min(surge.end_s, end_s) - max(surge.start_s, start_s) >= period_s / 10
+        for index in surge.select_boxes(scenario.box_count)
+    }
+    surging_ids = set(map(format_box_id, surging))
+    offered = counts[manifest.round - 1].sum(axis=(1, 2))
+    return RoundMetrics(
+        manifest.status,
+        manifest.reason,
+        len(manifest.updates),
+        sum(update.weight for update in manifest.updates if update.box_id in surging_ids),
+        int(offered[list(surging)].sum()) / max(int(offered.sum()), 1),
+    )
+
+
+def compute_box_refusal_rates(counts: Counts) -> list[float]:
+    by_box = counts.sum(axis=(0, 2))
+    return list((by_box[:, Outcome.REFUSED] / np.maximum(by_box.sum(axis=1), 1)).tolist())

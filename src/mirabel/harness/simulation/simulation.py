@@ -1,0 +1,166 @@
+"""Runs a scenario under one policy in virtual time.
+
+A round has three steps, each parallel over the boxes: serve and report, train and upload, and sum
+the updates. Serving never depends on the open round's training, so the controller can consume all
+of a round's reports between the first two steps without any box seeing the future.
+"""
+
+import contextlib
+import functools
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+import numpy as np
+
+from mirabel.cluster.plan import format_box_id, format_coordinator_id
+from mirabel.harness.events import NodeEvent, Surge, TaskEvent
+from mirabel.harness.history.events import Injection, ManifestObservation
+from mirabel.harness.history.requests import Outcome
+from mirabel.harness.history.run import RunInfo, create_history
+from mirabel.harness.scenario import Scenario
+from mirabel.harness.simulation import metrics
+from mirabel.harness.simulation.context import SimulationContext, create_context
+from mirabel.harness.simulation.coordinator import SimulatedCoordinator
+from mirabel.harness.simulation.faults import find_leader_changes
+from mirabel.harness.simulation.messages import BoxServing, BoxTraining, PartialSum
+from mirabel.harness.simulation.processes import Channel, count_available_cores, start_worker
+from mirabel.harness.simulation.recording import EventRecorder
+from mirabel.harness.simulation.worker import run_worker
+from mirabel.learning.aggregation import plan_round
+from mirabel.learning.policies import Policy
+from mirabel.wire.manifest import Manifest
+
+T = TypeVar("T")
+
+
+def simulate_scenario(
+    scenario: Scenario,
+    policy: Policy,
+    output_directory: Path | None = None,
+    worker_count: int | None = None,
+    on_progress: Callable[[float], None] = lambda time_s: None,
+) -> metrics.Metrics:
+    """Simulate, and record a history for `write_results` if `output_directory` is given.
+
+    The outcome does not depend on `worker_count`, which defaults to the number of cores.
+    """
+    find_leader_changes(scenario)  # rejects a scenario that cannot be simulated before any work
+    worker_count = worker_count or count_available_cores()
+    context = create_context(scenario, policy, output_directory, worker_count)
+    if output_directory is not None:
+        create_history(output_directory, _describe_run(context))
+    worker_count = min(worker_count, context.shard_count)
+    with contextlib.ExitStack() as stack:
+        channels = []
+        for first in range(worker_count):
+            shard_indices = range(first, context.shard_count, worker_count)
+            target = functools.partial(run_worker, context, shard_indices)
+            channels.append(stack.enter_context(start_worker(target)))
+        simulation = _Simulation(context, channels)
+        while (time_s := simulation.coordinator.open_round.end_s) < scenario.duration_s:
+            simulation.run_round()
+            on_progress(time_s)
+        simulation.run_round()
+    simulation.record_events()
+    return simulation.compute_metrics()
+
+
+class _Simulation:
+    def __init__(self, context: SimulationContext, channels: list[Channel]) -> None:
+        self._context = context
+        self._channels = channels
+        self.coordinator = SimulatedCoordinator(context)
+        self._manifests: list[Manifest] = []
+        self._outcome_counts: list[metrics.Counts] = []
+        self._byte_count = 0
+
+    def run_round(self) -> None:
+        context, coordinator = self._context, self.coordinator
+        boxes = self._exchange(coordinator.open_round, list[BoxServing])
+        boxes.sort(key=lambda box: box.box_index)
+        self._outcome_counts.append(np.array([box.outcome_counts for box in boxes]))
+        timeline = coordinator.run_controller(report for box in boxes for report in box.reports)
+        results = self._exchange(timeline, list[BoxTraining])
+        results.sort(key=lambda box: box.box_index)
+        self._byte_count += sum(box.up_bytes + box.down_bytes for box in results)
+        updates = {format_box_id(box.box_index): box.update for box in results if box.update}
+        summaries = {box_id: update.summary for box_id, update in updates.items()}
+        plan = plan_round(context.model, context.policy, summaries)
+        sums = self._exchange(plan, list[PartialSum])
+        if coordinator.open_round.end_s <= context.scenario.duration_s:
+            self._manifests.append(coordinator.close_round(boxes, updates, plan, sums))
+
+    def record_events(self) -> None:
+        scenario = self._context.scenario
+        observations = [
+            ManifestObservation(
+                time_s=manifest.round * scenario.round_period_s + manifest.commit_delay_s,
+                replica_id=format_coordinator_id(0),
+                manifest=manifest,
+            )
+            for manifest in self._manifests
+        ]
+        with contextlib.closing(EventRecorder(self._context.output_directory, "fleet")) as recorder:
+            for event in (
+                *_list_injections(scenario),
+                *observations,
+                *self.coordinator.weight_samples,
+            ):
+                recorder.record_event(event)
+
+    def compute_metrics(self) -> metrics.Metrics:
+        scenario, counts = self._context.scenario, np.array(self._outcome_counts)
+        return metrics.Metrics(
+            metrics.compute_group_rates(scenario, self._context.model.spec.task_names, counts),
+            [metrics.compute_round_metrics(scenario, item, counts) for item in self._manifests],
+            int(counts[..., [Outcome.LATE, Outcome.LOST]].sum()),
+            metrics.compute_box_refusal_rates(counts),
+            self._byte_count / (scenario.box_count * max(len(self._manifests), 1)),
+            [(sample.time_s, *sample.weights) for sample in self.coordinator.weight_samples],
+        )
+
+    def _exchange(self, message: object, reply_type: type[list[T]]) -> list[T]:
+        for channel in self._channels:
+            channel.send(message)
+        return [item for channel in self._channels for item in channel.receive(reply_type)]
+
+
+def _describe_run(context: SimulationContext) -> RunInfo:
+    scenario = context.scenario
+    return RunInfo(
+        scenario=scenario.name,
+        policy=context.policy.name,
+        seed=scenario.seed,
+        mode="simulated",
+        duration_s=scenario.duration_s,
+        box_ids=tuple(map(format_box_id, range(scenario.box_count))),
+        coordinator_count=scenario.coordinator_count,
+        task_names=context.model.spec.task_names,
+        deadline_ms=scenario.deadline_ms,
+        round_period_s=scenario.round_period_s,
+        shard_count=context.shard_count,
+    )
+
+
+def _list_injections(scenario: Scenario) -> list[Injection]:
+    injections = []
+    for event in scenario.events:
+        target = event.target if isinstance(event, NodeEvent) else "box"
+        injections.append(
+            Injection(
+                time_s=event.start_s,
+                end_s=event.end_s,
+                kind=event.kind,
+                target="box"
+                if target == "box"
+                else "trainer"
+                if target == "trainer"
+                else "coordinator",
+                box_indices=tuple(event.select_boxes(scenario.box_count)),
+                task=event.task if isinstance(event, TaskEvent) else None,
+                disk=getattr(event, "disk", "kept"),
+                rate_per_s=event.rate_per_s if isinstance(event, Surge) else None,
+            )
+        )
+    return injections
