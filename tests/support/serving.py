@@ -6,6 +6,7 @@ import mmap
 import os
 import signal
 import socket
+import sys
 import time
 from dataclasses import dataclass
 
@@ -18,6 +19,7 @@ from mirabel.box.hooks import BoxHooks
 from mirabel.box.serving.server import create_listener, run_server
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.shared_state import SharedState
+from mirabel.common.logs import configure_logging
 from mirabel.common.processes import fork_process
 from mirabel.learning.model import load_model
 from mirabel.learning.spec import ModelSpec, TaskSpec
@@ -124,11 +126,12 @@ def encode_inference(images, path=INFER_PATH, **fields):
     return encode_request(path, text + images.tobytes(), [header])
 
 
-def create_config(directory, device="native", spec=SPEC, policy="dpp", deadline_ms=None, **server):
+def create_config(directory, host='127.0.0.1', device="native", spec=SPEC, policy="dpp", deadline_ms=None, **server):
     """The native device gets a long deadline by default, so that its tests ignore timing."""
     return BoxConfig(
         id="box-0000",
         data_dir=directory,
+        host=host,
         port=0,
         coordinator_urls=("http://127.0.0.1:1",),
         credential_file=directory / "credential",
@@ -153,9 +156,15 @@ class ServerProcess:
         self.exit_status = None
         with create_listener(config) as listener:
             self.port = listener.getsockname()[1]
-            self.pid = fork_process(
-                lambda: run_server(config, self.model, self.shared_state, self.hooks, listener)
-            )
+            self.pid = fork_process(lambda: self._run_server(config, listener))
+
+    def _run_server(self, config, listener):
+        sys.stderr = (self.directory / "server.log").open("w")
+        configure_logging(config.id)
+        run_server(config, self.model, self.shared_state, self.hooks, listener)
+
+    def read_log(self):
+        return (self.directory / "server.log").read_text()
 
     def announce_model(self, version):
         """Announce weights that are a function of `version`."""

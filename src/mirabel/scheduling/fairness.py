@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 _INTERVAL_S = 0.25
 _TIME_CONSTANT_S = 1.0
+_REFUSAL_TIME_CONSTANT_S = 30.0
 # Priority traffic bypasses batch-size protection, so it must stay well below capacity.
 _PRIORITY_UTILIZATION = 0.75
 # Thinning leaves a task this multiple of its fair rate, so that noise never idles the device.
@@ -26,6 +27,8 @@ class TaskLoad:
 
     def __init__(self, task_count: int) -> None:
         self.row_counts = [0] * task_count
+        self.refused_row_count = 0  # of those, the rows that found no room
+        self.refused_fraction = 0.0
         self.update_at_s = -math.inf
         self.rows_per_s = 0.0
         self.has_priority = [False] * task_count
@@ -43,6 +46,14 @@ class TaskLoad:
         ]
         self.row_counts = [0] * len(rates)
         self.rows_per_s = sum(rates)
+
+        # Above capacity, refusals say nothing about the burstiness of arrivals.
+        if 0 < self.rows_per_s <= capacity_rows_per_s:
+            self.refused_fraction += self.refused_row_count / (
+                self.rows_per_s * _REFUSAL_TIME_CONSTANT_S
+            )
+        self.refused_fraction *= math.exp(-elapsed_s / _REFUSAL_TIME_CONSTANT_S)
+        self.refused_row_count = 0
 
         priority_rate = compute_fair_rate(rates, _PRIORITY_UTILIZATION * capacity_rows_per_s)
         priority_rate = min(priority_rate, max(rates))

@@ -27,10 +27,9 @@ Refusal = Literal["deadline", "overload", "fair_share"]
 _BUSY_UTILIZATION = 0.5
 # With less overhead per batch, waiting saves too little to justify the added latency.
 _LAZY_OVERHEAD_MIN_S = 0.0005
-# A new batch must have room for this multiple of the smallest size that sustains the offered rate,
-_PROTECTION_FACTOR = 1.5
-# but never for more than this fraction of the admission window.
-_PROTECTION_FRACTION_MAX = 0.4
+# A new batch needs room for the smallest size that sustains the offered rate, up to this fraction
+# of the admission window.
+_PROTECTION_FRACTION_MAX = 0.5
 # Under overload, tasks without priority leave this fraction of the window to those with it.
 _PRIORITY_RESERVE_FRACTION = 0.05
 _LATENESS_HALF_LIFE_S = 20.0
@@ -137,11 +136,14 @@ class BatchScheduler(Generic[R]):
             # Without batches there are no measurements, so a pessimistic estimate would persist.
             if is_idle and now_s > self.latency.measured_at_s + _PROBE_INTERVAL_S:
                 self._needs_probe = self.latency.slowdown > 1.01
+            if plan and deadline_s == arrival_s + self._deadline_s:
+                load.refused_row_count += row_count
             return "deadline"
         # A batch that opens with little room stays small, and its overhead leaves even less room
         # for the next. Refusing now keeps batches large enough to sustain the offered rate.
         room_s = arrival_s + self._deadline_s - self.margin_s - plan_end_s
         if room_s < self._protected_s and not has_priority and not is_idle:
+            load.refused_row_count += row_count
             return "overload"
         plan.append(_PlannedBatch(entry))
         self._queued_row_count += row_count
@@ -209,7 +211,6 @@ class BatchScheduler(Generic[R]):
         lateness_s = self._get_peak_lateness(now_s)
         margin_s = max(settings.safety_margin_ms / 1000, 1.5 * lateness_s)
         self.margin_s = min(margin_s, self._deadline_s / 3)
-        self._headroom_s = settings.headroom_ms / 1000 + lateness_s
         window_s = self._deadline_s - self.margin_s
 
         # At capacity, one batch fills while the previous one runs, so each takes half the window.
@@ -217,6 +218,9 @@ class BatchScheduler(Generic[R]):
         capacity_rows_per_s = rows_at_capacity / (overhead_s + rows_at_capacity * row_s)
         self._load.update(capacity_rows_per_s, now_s)
         rate = self._load.rows_per_s
+        # Waiting uses up room that a burst might need, so refusals make batches start earlier.
+        burst_fraction = min(1.0, self._load.refused_fraction / settings.lazy_refusal_fraction_max)
+        self._headroom_s = settings.headroom_ms / 1000 + lateness_s + burst_fraction * window_s
 
         # A client that waits for each reply never overlaps requests, and gains nothing by a delay.
         self.is_lazy = (
@@ -229,7 +233,7 @@ class BatchScheduler(Generic[R]):
         spare_fraction = 1.0 - rate * row_s
         sustaining_rows = rate * overhead_s / spare_fraction if spare_fraction > 0 else math.inf
         self._protected_s = min(
-            overhead_s + _PROTECTION_FACTOR * sustaining_rows * row_s,
+            overhead_s + sustaining_rows * row_s,
             _PROTECTION_FRACTION_MAX * window_s,
         )
         is_overloaded = rate > capacity_rows_per_s

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from mirabel.common.structs import NonNegativeFloat, Settings
+from mirabel.common.structs import NonNegativeFloat, PositiveFloat, Settings
 
 
 class ServingSettings(Settings, frozen=True):
@@ -17,4 +17,7 @@ class ServingSettings(Settings, frozen=True):
     safety_margin_ms: NonNegativeFloat = 20.0
     # A lazy batch is planned to finish this much earlier still, which absorbs bursts of arrivals.
     headroom_ms: NonNegativeFloat = 10.0
+    # The headroom grows with the fraction of rows recently refused, and batching is greedy at this
+    # fraction. A higher value trades refusals for training: journal/serving-scheduler.md.
+    lazy_refusal_fraction_max: PositiveFloat = 0.003
     batch_rows_max: Annotated[int, msgspec.Meta(ge=1, le=4096)] = 256

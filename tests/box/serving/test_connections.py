@@ -1,0 +1,184 @@
+"""HTTP behaviour and limits of a real server."""
+
+import select
+import socket
+import time
+
+import numpy as np
+import pytest
+
+from mirabel.box.serving.server import create_listener
+from mirabel.common.errors import InputError
+from tests.support.clusters import wait_until
+from tests.support.serving import (
+    INFER_PATH,
+    create_config,
+    create_images,
+    create_json_body,
+    encode_inference,
+    encode_request,
+    run_server_process,
+)
+
+IMAGE = create_images(1)
+LIVE = encode_request("/v2/health/live")
+
+
+@pytest.fixture(scope="module")
+def server(tmp_path_factory):
+    with run_server_process(tmp_path_factory.mktemp("box")) as server:
+        yield server
+
+
+def test_pipelined_replies_are_in_order_and_only_malformed_requests_fail(server):
+    requests = [
+        encode_request(INFER_PATH, b"{")
+        if index % 3 == 1
+        else encode_inference(create_images(1 + index % 4, index), id=str(index))
+        for index in range(300)
+    ]
+    client = server.connect()
+    client.socket.sendall(b"".join(requests))
+    client.socket.shutdown(socket.SHUT_WR)
+    for index in range(300):
+        reply = client.read_reply()
+        assert reply.status == (400 if index % 3 == 1 else 200)
+        if reply.status == 200:
+            assert reply.document["id"] == str(index)
+            expected = server.predict_probabilities(1, create_images(1 + index % 4, index))
+            assert reply.document["outputs"][1]["data"] == pytest.approx(expected.ravel(), abs=1e-5)
+    assert client.read_reply() is None
+
+
+def test_raw_binary_request(server):
+    request = encode_request(INFER_PATH, IMAGE.tobytes(), ["Inference-Header-Content-Length: 0"])
+    reply = server.send_request(request)
+    expected = server.predict_probabilities(1, IMAGE)[0]
+    assert [o["parameters"]["binary_data_size"] for o in reply.document["outputs"]] == [8, 20]
+    assert np.frombuffer(reply.body[-28:-20], "<i8") == expected.argmax()
+    assert np.frombuffer(reply.body[-20:], "<f4") == pytest.approx(expected, abs=1e-5)
+
+
+def test_expect_continue(server):
+    request = encode_request(INFER_PATH, create_json_body(IMAGE), ["Expect: 100-continue"])
+    head, separator, body = request.partition(b"\r\n\r\n")
+    client = server.connect()
+    assert client.send_request(head + separator).status == 100
+    assert client.send_request(body).status == 200
+
+
+def test_offer_to_upgrade_is_ignored(server):
+    headers = ["Connection: Upgrade, HTTP2-Settings", "Upgrade: h2c"]
+    client = server.connect()
+    for _ in range(2):
+        reply = client.send_request(encode_request(INFER_PATH, create_json_body(IMAGE), headers))
+        assert reply.status == 200
+
+
+def test_connection_close_is_honoured(server):
+    client = server.connect()
+    request = encode_request(INFER_PATH, create_json_body(IMAGE), ["Connection: close"])
+    reply = client.send_request(request + LIVE)
+    assert (reply.status, reply.headers["connection"]) == (200, "close")
+    assert client.read_reply() is None
+
+
+def test_routing_errors_keep_the_connection(server):
+    client = server.connect()
+    assert client.send_request(encode_request("/v3")).status == 404
+    assert client.send_request(encode_request(INFER_PATH)).headers["allow"] == "POST"
+    bad_length = ["Inference-Header-Content-Length: -1"]
+    assert client.send_request(encode_request(INFER_PATH, b"{}", bad_length)).status == 400
+    client.socket.sendall(encode_request("/v2/", method="HEAD"))
+    assert client.read_reply(has_body=False).status == 200
+    assert client.send_request(LIVE).document == {"live": True}
+
+
+def test_client_that_resets_does_not_affect_others(server):
+    client = server.connect()
+    client.socket.sendall(encode_inference(IMAGE) * 50 + b"POST /")
+    client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, b"\1\0\0\0\0\0\0\0")
+    client.close()
+    assert server.send_request(encode_inference(IMAGE)).status == 200
+    wait_until(lambda: sum(server.shared_state.backlog) == 0)
+
+
+def send_until_blocked(client, request):
+    """Pipeline `request` without reading, and return how many were sent whole."""
+    pending, sent_bytes = b"", 0
+    while select.select([], [client.socket], [], 0.3)[1]:
+        pending = pending or request * 100
+        count = client.socket.send(pending)
+        pending, sent_bytes = pending[count:], sent_bytes + count
+    return sent_bytes // len(request)
+
+
+def test_client_that_does_not_read_is_not_read_either_and_loses_nothing(server):
+    client = server.connect()
+    client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
+    count = send_until_blocked(client, encode_inference(IMAGE, id="x" * 1000))
+    assert server.send_request(LIVE).status == 200
+    assert {client.read_reply().status for _ in range(count)} == {200}
+
+
+def test_swap_disconnects_a_client_that_holds_replies_of_the_old_version(tmp_path):
+    with run_server_process(tmp_path) as server:
+        client = server.connect()
+        send_until_blocked(client, encode_inference(IMAGE, id="x" * 1000))
+        server.serve_model(2)
+        with pytest.raises(ConnectionError):
+            client.socket.send(b"x")
+
+
+def test_slow_and_idle_clients_are_disconnected(tmp_path):
+    with run_server_process(tmp_path, transfer_timeout_s=0.2, idle_timeout_s=0.6) as server:
+        idle, slow = server.connect(), server.connect()
+        for byte in LIVE[:-1]:
+            slow.socket.send(bytes([byte]))
+            if select.select([slow.socket], [], [], 0.05)[0]:
+                break
+        assert slow.read_reply().status == 408
+        assert idle.read_reply() is None
+
+
+def test_connection_limit(tmp_path):
+    with run_server_process(tmp_path, connection_count_max=2) as server:
+        clients = [server.connect() for _ in range(3)]
+        assert [client.send_request(LIVE).status for client in clients] == [200, 200, 503]
+        for client in clients:
+            client.close()
+        wait_until(lambda: server.send_request(LIVE).status == 200)
+
+
+def test_buffer_limit_refuses_and_releases_its_memory(tmp_path):
+    request = encode_inference(create_images(200))
+    with run_server_process(tmp_path, buffered_bytes_max=200_000) as server:
+        holder = server.connect()
+        holder.socket.sendall(request[:-1])
+        time.sleep(0.2)
+        assert "refused: memory" in server.send_request(request[:-1]).document["error"]
+        assert holder.send_request(request[-1:]).status == 200
+        assert server.send_request(request).status == 200
+
+
+def test_plaintext_off_loopback_needs_consent(tmp_path):
+    config = create_config(tmp_path, host="192.0.2.1")
+    with pytest.raises(InputError, match="allow_plaintext"):
+        create_listener(config)
+
+
+def test_tls(tmp_path):
+    authority = create_authority("test")
+    authority_file = tmp_path / "ca.pem"
+    authority_file.write_bytes(authority.certificate)
+    pair = issue_certificate(authority, "box", ["127.0.0.1"])
+    files = {"certificate_file": tmp_path / "box.pem", "key_file": tmp_path / "box.key"}
+    files["certificate_file"].write_bytes(pair.certificate)
+    files["key_file"].write_bytes(pair.key)
+    with run_server_process(tmp_path, **files) as server:
+        assert server.send_request(LIVE[:5] + bytes(100)) is None
+        client = server.connect(create_client_context(authority_file))
+        client.socket.sendall(encode_inference(create_images(256)) * 3)
+        assert [client.read_reply().status for _ in range(3)] == [200] * 3
+        assert client.send_request(encode_request("/v2", headers=["Connection: close"])).status == 200
+        assert client.read_reply() is None

@@ -1,0 +1,69 @@
+import time
+
+import numpy as np
+import pytest
+
+from tests.support.serving import (
+    create_images,
+    encode_inference,
+    encode_request,
+    run_server_process,
+)
+
+
+def post_labels(server, *pairs):
+    labels = [{"id": request_id, "label": label} for request_id, label in pairs]
+    return server.send_request(encode_request("/v1/labels", {"labels": labels}))
+
+
+def test_label_becomes_an_example_once(tmp_path):
+    images = create_images(2)
+    with run_server_process(tmp_path, version=4) as server:
+        server.send_request(encode_inference(images, "/v2/models/doors/infer", id="a"))
+        probabilities = server.predict_probabilities(4, images, task_index=1)
+        first, second = probabilities.argmax(1).tolist()
+        labels = [first, (second + 1) % 4]
+
+        reply = post_labels(server, ("a", labels), ("a", labels), ("b", 0))
+
+        assert reply.document == {"accepted": 1, "unknown": 2}
+        examples = server.shared_state.read_examples()
+        np.testing.assert_array_equal(examples.inputs, images)
+        np.testing.assert_allclose(examples.probabilities[:, :4], probabilities, atol=1e-5)
+        assert examples.labels.tolist() == labels
+        assert (examples.task_indices.tolist(), examples.versions.tolist()) == ([1, 1], [4, 4])
+        demand = server.shared_state.read_demand(0)
+        assert (demand.offered, demand.labelled, demand.wrong) == ((0, 2, 0), (0, 2, 0), (0, 1, 0))
+        assert server.read_metrics()["wrong_rows_total", "doors"] == 1
+
+
+@pytest.mark.parametrize("label", [5, -1, [1, 2], [], "1"])
+def test_one_invalid_label_applies_none(tmp_path, label):
+    with run_server_process(tmp_path) as server:
+        for request_id in "ab":
+            server.send_request(encode_inference(create_images(1), id=request_id))
+        assert post_labels(server, ("a", 0), ("b", label)).status == 400
+        assert post_labels(server, ("a", 0), ("b", [4])).document == {"accepted": 2, "unknown": 0}
+
+
+def test_store_keeps_the_newest_requests_within_its_limit(tmp_path):
+    count = 3000
+    with run_server_process(tmp_path, label_store_bytes_max=2_000_000) as server:
+        client = server.connect()
+        for start in range(0, count, 100):
+            ids = map(str, range(start, start + 100))
+            client.socket.sendall(b"".join(encode_inference(create_images(1), id=i) for i in ids))
+            assert all(client.read_reply().status == 200 for _ in range(100))
+        assert server.read_metrics()[("label_store_bytes",)] <= 2_000_000
+        assert post_labels(server, ("0", 1)).document["unknown"] == 1
+        assert post_labels(server, (str(count - 1), 1)).document["accepted"] == 1
+        accepted = post_labels(server, *((str(i), 1) for i in range(count))).document["accepted"]
+        assert 500 < accepted < 2_000_000 / 784
+        assert len(server.shared_state.read_examples()) == accepted + 1
+
+
+def test_unlabelled_request_expires(tmp_path):
+    with run_server_process(tmp_path, label_timeout_s=0.05, idle_timeout_s=0.2) as server:
+        server.send_request(encode_inference(create_images(1), id="a"))
+        time.sleep(0.4)
+        assert post_labels(server, ("a", 1)).document == {"accepted": 0, "unknown": 1}

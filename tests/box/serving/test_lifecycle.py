@@ -1,0 +1,195 @@
+"""Start-up, model swaps, deadlines and shutdown of a real server."""
+
+import os
+import signal
+import threading
+import time
+from typing import NamedTuple
+
+import numpy as np
+import pytest
+
+from mirabel.learning.reference import Perceptron
+from mirabel.learning.spec import ModelSpec
+from tests.support.clusters import wait_until
+from tests.support.scheduling import DEADLINE_S, draw_arrivals
+from tests.support.serving import (
+    SPEC,
+    Reply,
+    create_images,
+    encode_inference,
+    encode_request,
+    run_server_process,
+)
+
+IMAGE = create_images(1)
+READY = encode_request("/v2/health/ready")
+
+
+class Exchange(NamedTuple):
+    scheduled_s: float
+    latency_s: float
+    reply: Reply
+
+
+def play_load(server, rate_per_s, duration_s, on_request=lambda index, time_s: None):
+    """Pipeline Poisson arrivals on one connection, whose order is then the server's order."""
+    times_s, _ = draw_arrivals([rate_per_s], duration_s)
+    client, started_at_s = server.connect(), time.monotonic()
+
+    def send_requests():
+        for index, time_s in enumerate(times_s):
+            on_request(index, time_s)
+            time.sleep(max(0.0, started_at_s + time_s - time.monotonic()))
+            client.socket.sendall(encode_inference(IMAGE))
+
+    sender = threading.Thread(target=send_requests)
+    sender.start()
+    exchanges = []
+    for time_s in times_s:
+        reply = client.read_reply()
+        exchanges.append(Exchange(time_s, time.monotonic() - started_at_s - time_s, reply))
+    sender.join()
+    return exchanges
+
+
+def get_statuses(exchanges, start_s=0.0, end_s=np.inf):
+    return np.array([e.reply.status for e in exchanges if start_s <= e.scheduled_s < end_s])
+
+
+def test_box_refuses_until_it_has_a_model_and_never_goes_back(tmp_path):
+    with run_server_process(tmp_path, version=None) as server:
+        assert server.send_request(READY).status == 503
+        reply = server.send_request(encode_inference(IMAGE))
+        assert reply.status == 503
+        assert reply.document["error"].startswith("refused: no_model")
+        server.serve_model(5)
+        assert server.send_request(READY).status == 200
+
+        (tmp_path / "corrupt").write_bytes(b"not a model")
+        server.announce_model(3)
+        for path in (tmp_path / "pruned", tmp_path / "corrupt"):
+            time.sleep(0.05)
+            assert server.send_request(encode_inference(IMAGE)).document["model_version"] == "5"
+            server.shared_state.announce_model(6, path)
+        server.serve_model(6)
+
+
+def test_model_too_slow_for_the_deadline_is_reported(tmp_path):
+    with run_server_process(tmp_path, version=None, device="metered", deadline_ms=10) as server:
+        server.announce_model(1)
+        assert server.wait_for_exit() == 1
+        assert "one row takes 9 ms, but deadline_ms is 10" in server.read_log()
+
+
+class SlowBackbone(Perceptron):
+    """Takes 20 ms a row, and fails on a white image."""
+
+    def compute_features(self, weights, inputs):
+        if inputs.min() == 255:
+            raise ArithmeticError
+        time.sleep(0.02 * len(inputs))
+        return super().compute_features(weights, inputs)
+
+
+def create_slow_backbone(spec):
+    return SlowBackbone(spec, (8,))
+
+
+SLOW_SPEC = ModelSpec(SPEC.tasks, f"{__name__}:create_slow_backbone")
+
+
+@pytest.mark.cluster
+def test_refusal_does_not_wait_for_a_long_native_batch(tmp_path):
+    with run_server_process(tmp_path, spec=SLOW_SPEC, deadline_ms=700) as server:
+        first = server.connect()
+        first.socket.sendall(encode_inference(create_images(25)))
+        wait_until(lambda: server.shared_state.backlog[0])
+        assert server.send_request(encode_inference(create_images(25))).status == 503
+        assert server.shared_state.backlog[0] == 25
+        assert first.read_reply().status == 200
+
+        assert server.send_request(encode_inference(np.full_like(IMAGE, 255))).status == 500
+        assert server.send_request(encode_inference(IMAGE)).status == 200
+
+
+@pytest.mark.cluster
+def test_swap_waits_for_a_queued_request_with_a_pinned_version(tmp_path):
+    with run_server_process(tmp_path, device="metered", deadline_ms=3000) as server:
+        first, pinned = server.connect(), server.connect()
+        first.socket.sendall(encode_inference(create_images(150)))
+        wait_until(lambda: server.shared_state.backlog[0])
+        pinned.socket.sendall(encode_inference(IMAGE, "/v2/models/doors/versions/1/infer"))
+        wait_until(lambda: server.shared_state.backlog[1])
+        server.serve_model(2)
+        assert pinned.read_reply().document["model_version"] == "1"
+
+
+@pytest.mark.cluster
+def test_hundred_swaps_at_250_requests_per_second(tmp_path):
+    with run_server_process(tmp_path, device="metered") as server:
+        exchanges = play_load(
+            server, 250, 6, lambda index, _: index % 14 or server.announce_model(1 + index // 14)
+        )
+        answers = [e.reply.document for e in exchanges if e.reply.status == 200]
+        versions = [int(answer["model_version"]) for answer in answers]
+        assert versions == sorted(versions)
+        assert versions[-1] > 100
+        assert len(answers) > 0.97 * len(exchanges)
+        assert max(e.latency_s for e in exchanges) < DEADLINE_S
+        expected = {v: server.predict_probabilities(v, IMAGE)[0] for v in set(versions)}
+        for answer, version in zip(answers, versions, strict=True):
+            assert answer["outputs"][1]["data"] == pytest.approx(expected[version], abs=1e-5)
+
+
+@pytest.mark.cluster
+def test_twice_the_capacity_through_clock_steps(tmp_path):
+    with run_server_process(tmp_path, device="metered") as server:
+        exchanges = play_load(
+            server, 640, 2.5, lambda _, time_s: server.hooks.set_wall_clock_offset(time_s // 1 % 2 * 60)
+        )
+        assert set(get_statuses(exchanges)) == {200, 503}
+        assert np.mean(get_statuses(exchanges, 1.0) == 200) > 0.4
+        assert max(e.latency_s for e in exchanges) < DEADLINE_S
+
+
+@pytest.mark.cluster
+def test_admission_adapts_to_half_the_service_rate_and_recovers(tmp_path):
+    with run_server_process(tmp_path, device="metered") as server:
+        exchanges = play_load(
+            server, 200, 6, lambda _, t: server.hooks.set_budget_factor(0.5 if 1 <= t < 3 else 1)
+        )
+        assert all(1 - DEADLINE_S < e.scheduled_s < 2 for e in exchanges if e.latency_s > DEADLINE_S)
+        assert set(get_statuses(exchanges, 2, 3)) == {200, 503}
+        assert np.mean(get_statuses(exchanges, 5) == 200) > 0.98
+        late_count = np.sum(get_statuses(exchanges) == 504)
+        assert server.read_metrics()["late_requests_total", "slowdown"] == late_count
+
+
+@pytest.mark.cluster
+def test_pause_expires_admitted_requests_and_refuses_those_in_the_socket_buffer(tmp_path):
+    with run_server_process(tmp_path, device="metered", deadline_ms=500) as server:
+        admitted = server.connect()
+        admitted.socket.sendall(encode_inference(create_images(100)))
+        wait_until(lambda: server.shared_state.backlog[0])
+        with server.pause(0.6):
+            unread = server.connect()
+            unread.socket.sendall(encode_inference(IMAGE))
+        assert admitted.read_reply().document["error"].startswith("late: stalled")
+        assert unread.read_reply().status == 503
+        assert server.send_request(encode_inference(IMAGE)).status == 200
+
+
+@pytest.mark.cluster
+def test_sigterm_answers_admitted_requests_and_refuses_new_ones(tmp_path):
+    with run_server_process(tmp_path, device="metered", deadline_ms=2000) as server:
+        admitted, other = server.connect(), server.connect()
+        admitted.socket.sendall(encode_inference(create_images(40)) * 5)
+        wait_until(lambda: server.shared_state.offered[0] == 200)
+        os.kill(server.pid, signal.SIGTERM)
+        wait_until(lambda: other.send_request(READY).status == 503)
+        assert "refused: draining" in other.send_request(encode_inference(IMAGE)).document["error"]
+        with pytest.raises(ConnectionRefusedError):
+            server.connect()
+        assert [admitted.read_reply().status for _ in range(5)] == [200] * 5
+        assert server.wait_for_exit() == 0

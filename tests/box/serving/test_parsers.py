@@ -1,0 +1,157 @@
+"""The HTTP framing and the inference decoder, without sockets."""
+
+import contextlib
+import json
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from mirabel.box.serving.http import HeadCache, HttpError, RequestReader
+from mirabel.box.serving.protocol import RequestDecoder
+from mirabel.learning.model import load_model
+from mirabel.learning.spec import ModelSpec
+from tests.support.serving import SPEC, create_json_body, encode_request
+
+FUZZ = settings(max_examples=250, deadline=None)
+
+bodies = st.lists(st.sampled_from([b"\r\n", b"\r", b"\n", b"0", b"x"]), max_size=12).map(b"".join)
+json_values = st.recursive(
+    st.none() | st.booleans() | st.integers() | st.floats() | st.text(max_size=4),
+    lambda values: st.lists(values, max_size=4) | st.dictionaries(st.text(max_size=4), values),
+    max_leaves=8,
+)
+
+
+def create_decoder(datatype="UINT8"):
+    spec = ModelSpec(SPEC.tasks, SPEC.factory, input_shape=(2, 2), input_datatype=datatype)
+    return RequestDecoder(load_model(spec), 0, row_count_max=4)
+
+
+def create_body(tensor=None, **fields):
+    return create_json_body(np.arange(4).reshape(1, 2, 2), tensor, **fields)
+
+
+def encode_chunked(body, trailer=b""):
+    chunks = [body[start : start + 5] for start in range(0, len(body), 5)]
+    head = encode_request("/", headers=["Transfer-Encoding: chunked"], method="POST")
+    return head + b"".join(b"%x\r\n%b\r\n" % (len(c), c) for c in chunks) + b"0\r\n%b\r\n" % trailer
+
+
+def read_bodies(stream, piece_bytes):
+    reader = RequestReader(HeadCache(lambda head: None, 200, 300))
+    results = []
+    for start in range(0, len(stream), piece_bytes):
+        reader.feed_bytes(stream[start : start + piece_bytes])
+        while request := reader.read_request():
+            results.append(request[2])
+    return results, reader.is_incomplete
+
+
+@FUZZ
+@given(st.lists(st.tuples(bodies, st.integers(0, 3)), min_size=1, max_size=5), st.integers(1, 200))
+def test_any_split_of_a_pipeline_gives_the_same_requests(requests, piece_bytes):
+    encoders = [
+        lambda body: encode_request("/", body),
+        lambda body: b"\r\n" + encode_request("/", body),
+        encode_chunked,
+        lambda body: encode_chunked(body, b"Trailer: 1\r\n"),
+    ]
+    stream = b"".join(encoders[kind](body) for body, kind in requests)
+    assert read_bodies(stream, piece_bytes) == ([body for body, _ in requests], False)
+
+
+@FUZZ
+@given(st.lists(st.tuples(st.integers(0, 150), st.binary(max_size=3))), st.integers(1, 200))
+def test_corrupt_http_raises_only_http_errors(edits, piece_bytes):
+    stream = bytearray(encode_request("/a%20b?c", b"body") + encode_chunked(b"chunked body"))
+    for offset, replacement in edits:
+        stream[offset : offset + 1] = replacement
+    with contextlib.suppress(HttpError):
+        results, _ = read_bodies(bytes(stream), piece_bytes)
+        assert sum(map(len, results)) < len(stream)
+
+
+@pytest.mark.parametrize(
+    ("stream", "status"),
+    [
+        (encode_request("/", b"x", ["Content-Length: 2"]), 400),
+        (encode_request("/", b"x", ["Transfer-Encoding: chunked"]), 400),
+        (encode_request("/", headers=["Content-Length: -1"]), 400),
+        (encode_request("/", headers=["Transfer-Encoding: gzip, chunked"]), 501),
+        (encode_request("/", b"x", ["Content-Encoding: br"]), 415),
+        (encode_request("/", b"x", ["Content-Encoding: gzip"]), 400),
+        (encode_request("/", headers=["Content-Length: 301"]), 413),
+        (encode_chunked(bytes(301)), 413),
+        (encode_request("/", headers=["Cookie: " + "x" * 200])[:-4], 431),
+        (b"\x16\x03\x01\x02\x00\x01", 400),
+        (b"GET / HTTP/1.1\nHost: box\n\n", 400),
+    ],
+)
+def test_invalid_framing(stream, status):
+    with pytest.raises(HttpError) as error:
+        read_bodies(stream, 1000)
+    assert error.value.status == status
+
+
+@pytest.mark.parametrize("datatype", ["UINT8", "FP32"])
+@pytest.mark.parametrize(
+    "data", [[0, 1, 2, 3], [[[0, 1], [2, 3]]], [[0, 1, 2, 3]], [0.0, 1.0, 2.0, 3.0]]
+)
+def test_flat_and_nested_data_are_equal(datatype, data):
+    body = create_body({"data": data, "datatype": datatype}, id=None, parameters={"camera": "rear"})
+    inputs = create_decoder(datatype).decode_request(json.dumps(body).encode(), None)[2]
+    assert inputs == np.arange(4, dtype=np.uint8 if datatype == "UINT8" else np.float32).tobytes()
+
+
+@pytest.mark.parametrize(
+    ("body", "message"),
+    [
+        (create_body({"name": "other"}), "input name is 'other', expected 'image'"),
+        (create_body({"datatype": "FP64"}), "expected 'UINT8'"),
+        (create_body({"shape": [2, 2]}), r"expected \[-1, 2, 2\]"),
+        (create_body({"shape": [0, 2, 2], "data": []}), "at least one row"),
+        (create_body({"shape": [-1, 2, 2]}), "shape"),
+        (create_body({"data": [1, 2, 3]}), "holds 3 elements"),
+        (create_body({"data": [1, 2, 3, 256]}), "0 to 255"),
+        (create_body({"data": [1, 2, 3, 0.5]}), "0 to 255"),
+        (create_body({"data": [1, 2, 3, "4"]}), "only numbers"),
+        (create_body({"data": [[1, 2, 3], [4]]}), "nested unevenly"),
+        (create_body({"data": None}), "either data or"),
+        (create_body({"data": None, "parameters": {"binary_data_size": 4}}), "0 bytes follow"),
+        (create_body(outputs=[{"name": "logits"}]), "unknown output 'logits'"),
+        (create_body(outputs=[{"name": "label"}] * 2), "requested twice"),
+        (create_body(parameters={"timeout": -1}), "timeout"),
+        (create_body(id="x" * 1025), "id"),
+        ({"inputs": []}, "inputs"),
+    ],
+)
+def test_invalid_request_names_the_cause(body, message):
+    with pytest.raises(HttpError, match=message) as error:
+        create_decoder().decode_request(json.dumps(body).encode(), None)
+    assert error.value.status == 400
+
+
+def test_non_finite_input_and_deep_nesting_are_refused():
+    with pytest.raises(HttpError, match="finite"):
+        create_decoder("FP32").decode_request(np.full(4, np.nan, np.float32).tobytes(), 0)
+    with pytest.raises(HttpError):
+        create_decoder().decode_request(b'{"inputs":[{"data":' + b"[" * 100_000, None)
+
+
+@FUZZ
+@given(
+    st.sampled_from(["UINT8", "FP32"]),
+    st.dictionaries(st.sampled_from(["name", "shape", "parameters", "data"]), json_values, max_size=1),
+    st.dictionaries(st.sampled_from(["id", "parameters", "outputs"]), json_values, max_size=1),
+    st.binary(max_size=4),
+    st.sampled_from([None, 0, -1, 1000]),
+)
+def test_decoder_returns_whole_rows_or_an_http_error(datatype, tensor, fields, tail, json_bytes):
+    text = json.dumps(create_body({"datatype": datatype} | tensor, **fields)).encode()
+    with contextlib.suppress(HttpError):
+        _, layout, inputs, _ = create_decoder(datatype).decode_request(
+            text + tail, len(text) if json_bytes == -1 else json_bytes
+        )
+        assert len(inputs) == layout.row_count * (4 if datatype == "UINT8" else 16)
