@@ -126,7 +126,15 @@ def encode_inference(images, path=INFER_PATH, **fields):
     return encode_request(path, text + images.tobytes(), [header])
 
 
-def create_config(directory, host='127.0.0.1', device="native", spec=SPEC, policy="dpp", deadline_ms=None, **server):
+def create_config(
+    directory,
+    host="127.0.0.1",
+    device="native",
+    spec=SPEC,
+    policy="dpp",
+    deadline_ms=None,
+    **server,
+):
     """The native device gets a long deadline by default, so that its tests ignore timing."""
     return BoxConfig(
         id="box-0000",

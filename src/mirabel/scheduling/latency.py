@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Callable
 
 _CALIBRATION_REPEAT_COUNT = 3
+_CALIBRATION_BATCH_S = 0.015  # batch sizes grow until one takes this long
 _SAMPLE_COUNT_MAX = 16  # the second largest of 16 samples is about the 90th percentile
 _SAMPLE_AGE_MAX_S = 2.0
 # One preemption can multiply the duration of a shorter batch without any change in speed.
@@ -59,7 +60,7 @@ def calibrate_latency(
         durations_s.append(min(measure_batch(row_count) for _ in range(_CALIBRATION_REPEAT_COUNT)))
         if row_count == batch_rows_max or durations_s[-1] > deadline_s:
             break
-        if row_count > 1 and durations_s[-1] > deadline_s / 10:
+        if row_count > 1 and durations_s[-1] > _CALIBRATION_BATCH_S:
             break
         row_count = min(4 * row_count, batch_rows_max)
     if len(row_counts) == 1:

@@ -9,6 +9,8 @@ import pytest
 
 from mirabel.box.serving.server import create_listener
 from mirabel.common.errors import InputError
+from mirabel.security.certificates import create_authority, issue_certificate
+from mirabel.security.tls import create_client_context
 from tests.support.clusters import wait_until
 from tests.support.serving import (
     INFER_PATH,
@@ -22,6 +24,7 @@ from tests.support.serving import (
 
 IMAGE = create_images(1)
 LIVE = encode_request("/v2/health/live")
+LARGE_REPLY_REQUEST = encode_inference(IMAGE, id="é" * 1000)
 
 
 @pytest.fixture(scope="module")
@@ -115,8 +118,7 @@ def send_until_blocked(client, request):
 
 def test_client_that_does_not_read_is_not_read_either_and_loses_nothing(server):
     client = server.connect()
-    client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
-    count = send_until_blocked(client, encode_inference(IMAGE, id="x" * 1000))
+    count = send_until_blocked(client, LARGE_REPLY_REQUEST)
     assert server.send_request(LIVE).status == 200
     assert {client.read_reply().status for _ in range(count)} == {200}
 
@@ -124,7 +126,7 @@ def test_client_that_does_not_read_is_not_read_either_and_loses_nothing(server):
 def test_swap_disconnects_a_client_that_holds_replies_of_the_old_version(tmp_path):
     with run_server_process(tmp_path) as server:
         client = server.connect()
-        send_until_blocked(client, encode_inference(IMAGE, id="x" * 1000))
+        send_until_blocked(client, LARGE_REPLY_REQUEST)
         server.serve_model(2)
         with pytest.raises(ConnectionError):
             client.socket.send(b"x")
@@ -170,15 +172,17 @@ def test_plaintext_off_loopback_needs_consent(tmp_path):
 def test_tls(tmp_path):
     authority = create_authority("test")
     authority_file = tmp_path / "ca.pem"
-    authority_file.write_bytes(authority.certificate)
+    authority_file.write_bytes(authority.certificate_pem)
     pair = issue_certificate(authority, "box", ["127.0.0.1"])
     files = {"certificate_file": tmp_path / "box.pem", "key_file": tmp_path / "box.key"}
-    files["certificate_file"].write_bytes(pair.certificate)
-    files["key_file"].write_bytes(pair.key)
+    files["certificate_file"].write_bytes(pair.certificate_pem)
+    files["key_file"].write_bytes(pair.key_pem)
     with run_server_process(tmp_path, **files) as server:
         assert server.send_request(LIVE[:5] + bytes(100)) is None
         client = server.connect(create_client_context(authority_file))
         client.socket.sendall(encode_inference(create_images(256)) * 3)
         assert [client.read_reply().status for _ in range(3)] == [200] * 3
-        assert client.send_request(encode_request("/v2", headers=["Connection: close"])).status == 200
+        assert (
+            client.send_request(encode_request("/v2", headers=["Connection: close"])).status == 200
+        )
         assert client.read_reply() is None

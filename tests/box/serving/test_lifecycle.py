@@ -146,7 +146,10 @@ def test_hundred_swaps_at_250_requests_per_second(tmp_path):
 def test_twice_the_capacity_through_clock_steps(tmp_path):
     with run_server_process(tmp_path, device="metered") as server:
         exchanges = play_load(
-            server, 640, 2.5, lambda _, time_s: server.hooks.set_wall_clock_offset(time_s // 1 % 2 * 60)
+            server,
+            640,
+            2.5,
+            lambda _, time_s: server.hooks.set_wall_clock_offset(time_s // 1 % 2 * 60),
         )
         assert set(get_statuses(exchanges)) == {200, 503}
         assert np.mean(get_statuses(exchanges, 1.0) == 200) > 0.4
@@ -159,7 +162,9 @@ def test_admission_adapts_to_half_the_service_rate_and_recovers(tmp_path):
         exchanges = play_load(
             server, 200, 6, lambda _, t: server.hooks.set_budget_factor(0.5 if 1 <= t < 3 else 1)
         )
-        assert all(1 - DEADLINE_S < e.scheduled_s < 2 for e in exchanges if e.latency_s > DEADLINE_S)
+        assert all(
+            1 - DEADLINE_S < e.scheduled_s < 2 for e in exchanges if e.latency_s > DEADLINE_S
+        )
         assert set(get_statuses(exchanges, 2, 3)) == {200, 503}
         assert np.mean(get_statuses(exchanges, 5) == 200) > 0.98
         late_count = np.sum(get_statuses(exchanges) == 504)

@@ -143,7 +143,9 @@ def test_non_finite_input_and_deep_nesting_are_refused():
 @FUZZ
 @given(
     st.sampled_from(["UINT8", "FP32"]),
-    st.dictionaries(st.sampled_from(["name", "shape", "parameters", "data"]), json_values, max_size=1),
+    st.dictionaries(
+        st.sampled_from(["name", "shape", "parameters", "data"]), json_values, max_size=1
+    ),
     st.dictionaries(st.sampled_from(["id", "parameters", "outputs"]), json_values, max_size=1),
     st.binary(max_size=4),
     st.sampled_from([None, 0, -1, 1000]),
