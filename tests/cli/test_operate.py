@@ -1,0 +1,82 @@
+import pytest
+import safetensors.numpy
+
+from mirabel.box.config import BoxConfig
+from mirabel.common.toml_files import read_toml
+from mirabel.security.credentials import read_credential
+from tests.support.clusters import kill_node, run_cluster, wait_until
+from tests.support.commands import run_command, run_json_command
+
+pytestmark = pytest.mark.cluster
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("fleet")
+    with run_cluster(directory, coordinator_count=3, round_period_s=1.0, tls=True) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def target(cluster):
+    return ("--data-dir", cluster.layout.directory)
+
+
+def test_status_names_one_leader(cluster):
+    status = run_json_command("status", "--config", cluster.layout.operator_config_file)
+    states = sorted(replica["state"] for replica in status["replicas"])
+    assert states == ["follower", "follower", "leader"]
+    assert sum(status["task_weights"].values()) == pytest.approx(1)
+
+
+def test_rollback_commits_old_weights_under_a_higher_version(cluster, target, tmp_path):
+    state = run_json_command("rollback", 1, *target)
+    version = state["model"]["version"]
+    assert version > 1
+    run_command("export", version, *target, cwd=tmp_path)
+    exported_file = tmp_path / f"version-{version}.safetensors"
+    initial_file = cluster.layout.directory / "untrained.safetensors"
+    assert exported_file.read_bytes() == initial_file.read_bytes()
+    assert safetensors.numpy.load_file(exported_file)
+    assert version in [manifest["version"] for manifest in run_json_command("versions", *target)]
+    assert "rollback" in run_command("versions", *target).stdout
+
+
+def test_unknown_version_is_an_error(target):
+    assert "999" in run_command("rollback", 999, *target, expected_status=1).stderr
+
+
+def test_freeze_and_resume(cluster, target):
+    frozen_round = run_json_command("freeze", *target)["round"]
+    assert "frozen" in run_command("status", *target).stdout
+    assert run_json_command("resume", *target)["round"] == frozen_round
+    wait_until(lambda: cluster.create_operator_client().list_manifests(frozen_round - 1))
+
+
+def test_explain_reports_a_box_without_labels(cluster, target):
+    wait_until(cluster.create_operator_client().list_manifests)
+    explanation = run_json_command("explain", "box-0000", *target)
+    assert explanation["counted"] is False
+    assert explanation["explanation"]
+
+
+def test_enroll_writes_a_complete_box_directory(target, tmp_path):
+    run_command("enroll", "bus-17", "--output-dir", tmp_path, *target)
+    config = read_toml(tmp_path / "config.toml", BoxConfig)
+    first_credential = read_credential(config.credential_file)
+    assert (config.id, config.data_dir.name) == ("bus-17", "bus-17")
+    assert config.ca_file.exists()
+    run_command("revoke", "bus-17", *target)
+    run_command("enroll", "bus-17", "--output-dir", tmp_path, *target)
+    assert read_credential(config.credential_file) != first_credential
+
+
+def test_box_id_with_a_path_is_refused(target):
+    assert "../x" in run_command("enroll", "../x", *target, expected_status=2).stderr
+
+
+def test_status_fails_without_a_majority(tmp_path):
+    with run_cluster(tmp_path, box_count=0) as cluster:
+        kill_node(cluster, "coordinator-0")
+        result = run_command("status", "--data-dir", tmp_path, expected_status=1)
+    assert "unreachable" in result.stdout

@@ -1,0 +1,84 @@
+import contextlib
+import os
+import signal
+import subprocess
+
+import numpy as np
+import psutil
+import pytest
+
+from mirabel.cluster.layout import FleetLayout
+from tests.support.clusters import kill_node, wait_until
+from tests.support.commands import COMMAND, run_command, run_json_command
+
+pytestmark = pytest.mark.cluster
+
+
+@pytest.fixture(scope="module")
+def model_options(tmp_path_factory):
+    """Options for a dataset and a model that are small enough to train version 1 at once."""
+    dataset_file = tmp_path_factory.mktemp("dataset") / "scenes.npz"
+    images = np.random.default_rng(1).integers(256, size=(400, 28, 28), dtype=np.uint8)
+    np.savez(dataset_file, images=images, labels_bright=images[:, 0, 0] // 128)
+    return [
+        "--dataset",
+        dataset_file,
+        "--model",
+        "mirabel.learning.reference:create_small_backbone",
+    ]
+
+
+@contextlib.contextmanager
+def start_up_command(directory, *options):
+    command = [*COMMAND, "up", "--data-dir", directory, *options]
+    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout.readline().startswith("Ready")
+            yield process
+        finally:
+            process.terminate()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_no_process_outlives_up(tmp_path, model_options, signal_number):
+    with start_up_command(tmp_path, "--boxes", 2, "--coordinators", 3, *model_options) as process:
+        descendants = psutil.Process(process.pid).children(recursive=True)
+        nodes = FleetLayout(tmp_path).read_nodes()
+        listed_pids = {pid for node in nodes.coordinators + nodes.boxes for pid in node.pids}
+        # Only the launcher belongs to no node.
+        assert len({child.pid for child in descendants} ^ listed_pids) == 1
+        os.kill(nodes.boxes[0].server_pid, signal.SIGSTOP)
+        process.send_signal(signal_number)
+        assert process.wait(30) == (0 if signal_number == signal.SIGINT else -signal.SIGKILL)
+        wait_until(lambda: not any(map(is_running, descendants)))
+
+
+def is_running(process):
+    try:
+        return process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+def test_restart_and_resume_keep_addresses_and_versions(tmp_path, model_options):
+    layout, target = FleetLayout(tmp_path), ("--data-dir", tmp_path)
+    with start_up_command(tmp_path, "--boxes", 1, "--coordinators", 1, *model_options):
+        box = layout.read_nodes().boxes[0]
+        run_command("rollback", 1, *target)
+        os.kill(box.trainer_pid, signal.SIGKILL)
+        wait_until(lambda: layout.read_nodes().boxes[0].trainer_pid not in (0, box.trainer_pid))
+        assert layout.read_nodes().boxes[0].server_pid == box.server_pid
+        kill_node(layout, box.id)
+        assert box.url in run_command("restart", box.id, *target).stdout
+        assert "box-9" in run_command("restart", "box-9", *target, expected_status=2).stderr
+        assert "in use" in run_command("up", *target, expected_status=1).stderr
+    assert "--boxes is 5" in run_command("up", *target, "--boxes", 5, expected_status=2).stderr
+    with start_up_command(tmp_path):
+        assert layout.read_nodes().boxes[0].url == box.url
+        assert run_json_command("status", *target)["fleet"]["model"]["version"] == 2
+
+
+def test_replicas_without_etcd_are_an_error(tmp_path):
+    arguments = ("up", "--data-dir", tmp_path, "--coordinators", 3)
+    result = run_command(*arguments, expected_status=2, env=os.environ | {"PATH": str(tmp_path)})
+    assert "etcd" in result.stderr
