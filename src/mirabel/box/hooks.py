@@ -10,6 +10,9 @@ class BoxHooks:
     changes is private to the calling process. No method may block.
     """
 
+    def on_process_started(self, name: str) -> None:
+        """Observe the start of the calling process: "server", "agent" or "trainer"."""
+
     # Called in the server. The trainer also reads the budget, and the agent the wall clock.
 
     def get_budget_factor(self) -> float:

@@ -43,6 +43,7 @@ ProcessObserver = Callable[[int, int, int], None]
 @dataclass(slots=True)
 class _Child:
     name: str
+    hooks: BoxHooks
     target: Callable[[], object]
     pid: int = 0  # 0 while it is not running
     start_time_s: float = 0.0  # of the latest start, or of the next one while it is not running
@@ -85,6 +86,7 @@ class _Child:
         # Ctrl-C reaches the whole process group, but the supervisor decides the order of exits.
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, _SIGNALS)
+        self.hooks.on_process_started(self.name)
         self.target()
 
 
@@ -116,9 +118,13 @@ def run_box(
             os.close(lock_descriptor)
             run_trainer(config, model, shared_state, hooks, channel)
 
-        server = _Child("server", lambda: run_server(config, model, shared_state, hooks, listener))
-        agent = _Child("agent", lambda: run_agent(config, model, shared_state, hooks, channel))
-        trainer = _Child("trainer", start_trainer)
+        server = _Child(
+            "server", hooks, lambda: run_server(config, model, shared_state, hooks, listener)
+        )
+        agent = _Child(
+            "agent", hooks, lambda: run_agent(config, model, shared_state, hooks, channel)
+        )
+        trainer = _Child("trainer", hooks, start_trainer)
         previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS)
         stack.callback(signal.pthread_sigmask, signal.SIG_SETMASK, previous_mask)
         # These run in reverse: the server drains, and then the agent saves its last labels.

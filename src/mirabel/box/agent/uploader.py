@@ -62,7 +62,7 @@ class Uploader:
         with contextlib.suppress(UnavailableError, RefusedError):
             status = await self.context.client.read_upload_status(upload)
             if status.state == "counted" and status.digest == upload.digest:
-                self.record_result(upload.round, "uploaded")
+                self.record_result(upload.round, "uploaded", digest=upload.digest)
             elif self.result[0] != upload.round:
                 self.record_result(upload.round, "round_closed", state=status.state)
 
@@ -196,7 +196,9 @@ class RoundUpload:
         duration_s = time.monotonic() - start_time_s
         uploader.planner.record_upload(byte_count, duration_s, completed=True)
         uploader.unsettled, uploader.sent_digest = None, upload.digest
-        uploader.record_result(upload.round, "uploaded", bytes=byte_count, duration_s=duration_s)
+        uploader.record_result(
+            upload.round, "uploaded", digest=receipt.digest, bytes=byte_count, duration_s=duration_s
+        )
         self._context.hooks.on_receipt(receipt)
 
     def _record_unfinished_upload(self, byte_count: int, start_time_s: float) -> None:
