@@ -1,0 +1,1 @@
+"""Fault injection on a real cluster, with signals, disks, proxies and hooks."""

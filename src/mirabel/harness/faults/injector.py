@@ -1,0 +1,162 @@
+"""Applies a scenario's events to a local cluster and records when each took effect."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import msgspec
+
+from mirabel.cluster.local import LocalCluster
+from mirabel.cluster.plan import format_box_id, format_coordinator_id
+from mirabel.harness.events import ClockSkew, Crash, Event, NodeEvent, Partition, Pause
+from mirabel.harness.faults.disks import Snapshot, empty_disk
+from mirabel.harness.faults.hooks import RunFiles
+from mirabel.harness.faults.partitions import Partitions
+from mirabel.harness.faults.processes import ProcessController, Scope
+from mirabel.harness.history.events import EventWriter, Injection
+from mirabel.harness.injections import describe_event
+from mirabel.harness.scenario import Scenario
+
+_OLD_DISK_AGE_ROUNDS = 2
+
+
+class FaultInjector:
+    """Signals, disks, partitions and coordinators' clocks are applied here.
+
+    The load generator, the link proxies and the boxes' hooks apply the other events from the same
+    clock, so those are only recorded. Every event ends with the traffic at the latest.
+    """
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        cluster: LocalCluster,
+        partitions: Partitions,
+        writer: EventWriter,
+        get_leader_id: Callable[[], str],
+    ) -> None:
+        files = RunFiles(cluster.layout.directory)
+        self._scenario = scenario
+        self._clock = files.open_clock()
+        self._clock_offsets_s = files.open_clock_offsets(scenario.coordinator_count)
+        self._snapshot_directory = cluster.layout.directory / "snapshots"
+        self._processes = ProcessController(cluster)
+        self._partitions = partitions
+        self._writer = writer
+        self._get_leader_id = get_leader_id
+        self._coordinator_ids = list(map(format_coordinator_id, range(scenario.coordinator_count)))
+        self._disk_lock = asyncio.Lock()  # keeps a snapshot and a disk's replacement apart
+        self._skews: dict[int, tuple[float, Sequence[str]]] = {}  # by event index, oldest first
+        self.active_injections: dict[int, Injection] = {}  # by event index
+
+    async def play_events(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for index, event in enumerate(self._scenario.events):
+                tasks.create_task(self._play_event(index, event))
+
+    async def _play_event(self, index: int, event: Event) -> None:
+        snapshots: dict[str, Snapshot] = {}
+        if isinstance(event, Crash) and event.disk == "old":
+            snapshots = await self._take_snapshots(index, event)
+        await self._clock.sleep_until(event.start_s)
+        replica_ids = self._resolve_coordinators(event) if isinstance(event, NodeEvent) else ()
+        injection = describe_event(self._scenario, event, replica_ids)
+        self.active_injections[index] = injection
+        if isinstance(event, Crash | Pause):
+            injection = await self._play_signals(event, injection, snapshots)
+        elif isinstance(event, Partition):
+            indices = [self._coordinator_ids.index(replica_id) for replica_id in replica_ids]
+            self._partitions.event_counts[indices] += 1
+            await self._clock.sleep_until(injection.end_s)
+            self._partitions.event_counts[indices] -= 1
+        elif isinstance(event, ClockSkew):
+            self._skews[index] = (event.offset_s, replica_ids)
+            self._apply_skews()
+            await self._clock.sleep_until(injection.end_s)
+            del self._skews[index]
+            self._apply_skews()
+        else:
+            await self._clock.sleep_until(injection.end_s)
+        self._writer.append_event(injection)
+        del self.active_injections[index]
+
+    def _resolve_coordinators(self, event: NodeEvent) -> tuple[str, ...]:
+        match event.coordinator:
+            case None:
+                return ()
+            case "all":
+                return tuple(self._coordinator_ids)
+            case "leader":
+                return (self._get_leader_id(),)
+            case number:
+                return (self._coordinator_ids[int(number)],)
+
+    def _apply_skews(self) -> None:
+        offsets_s = {name: offset_s for offset_s, names in self._skews.values() for name in names}
+        self._clock_offsets_s[:] = [offsets_s.get(name, 0.0) for name in self._coordinator_ids]
+
+    async def _play_signals(
+        self, event: Crash | Pause, planned: Injection, snapshots: dict[str, Snapshot]
+    ) -> Injection:
+        """Return the injection with the times at which it really began and ended."""
+        processes = self._processes
+        node_ids = planned.replica_ids or tuple(map(format_box_id, planned.box_indices))
+        scope: Scope = "trainer" if event.target == "trainer" else "node"
+        await processes.wait_for_restarts(node_ids)
+        start_s = self._clock.get_time_s()
+        if isinstance(event, Pause):
+            processes.pause(node_ids, scope)
+            applied_s = self._clock.get_time_s()
+            await self._clock.sleep_until(planned.end_s)
+            processes.resume(node_ids, scope)
+        elif scope == "trainer":
+            processes.kill_trainers(node_ids)
+            applied_s = self._clock.get_time_s()
+            await self._clock.sleep_until(planned.end_s)
+            processes.restart_trainers(node_ids)
+        else:
+            pids = processes.kill_nodes(node_ids)
+            applied_s = self._clock.get_time_s()
+            await processes.wait_for_exit(pids)
+            if event.disk != "kept":
+                await self._replace_disks(node_ids, snapshots)
+            await self._clock.sleep_until(planned.end_s)
+            await processes.restart_nodes(node_ids)
+        return msgspec.structs.replace(
+            planned, time_s=start_s, applied_s=applied_s, end_s=self._clock.get_time_s()
+        )
+
+    async def _replace_disks(self, node_ids: Sequence[str], snapshots: dict[str, Snapshot]) -> None:
+        for node in self._processes.read_nodes(node_ids):
+            async with self._disk_lock:
+                if node.id in snapshots:
+                    await asyncio.to_thread(snapshots[node.id].restore)
+                else:
+                    await asyncio.to_thread(empty_disk, Path(node.data_dir))
+
+    async def _take_snapshots(self, index: int, event: Crash) -> dict[str, Snapshot]:
+        """Copy the disk of each node that `event` may hit. A box's server keeps running."""
+        scenario = self._scenario
+        await self._clock.sleep_until(
+            max(event.start_s - _OLD_DISK_AGE_ROUNDS * scenario.round_period_s, 0.0)
+        )
+        node_ids = [
+            *map(format_box_id, event.select_boxes(scenario.box_count)),
+            *(
+                self._coordinator_ids
+                if event.coordinator == "leader"
+                else self._resolve_coordinators(event)
+            ),
+        ]
+        snapshots = {}
+        for node in self._processes.read_nodes(node_ids):
+            snapshot = Snapshot(
+                Path(node.data_dir), self._snapshot_directory / f"{index}-{node.id}"
+            )
+            scope: Scope = "trainer" if event.target == "box" else "node"
+            async with self._disk_lock:
+                await asyncio.to_thread(snapshot.copy_running)
+                async with self._processes.hold_still(node.id, scope):
+                    await asyncio.to_thread(snapshot.copy_stopped)
+            snapshots[node.id] = snapshot
+        return snapshots

@@ -1,0 +1,169 @@
+"""Kills, pauses and restarts the nodes of a local cluster. Faults may overlap on one node."""
+
+import asyncio
+import contextlib
+import functools
+import os
+import signal
+import time
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from typing import Literal
+from urllib.parse import urlsplit
+
+import psutil
+
+from mirabel.cluster.layout import BoxNode, Node
+from mirabel.cluster.local import LocalCluster
+from mirabel.common.errors import OperationError
+from mirabel.common.processes import list_child_pids
+
+# "trainer" is a box's training side: its agent and its trainer.
+Scope = Literal["node", "trainer", "supervisor"]
+
+_POLL_INTERVAL_S = 0.02
+_TIMEOUT_S = 60.0
+
+
+class ProcessController:
+    """Every method runs on one event loop."""
+
+    def __init__(self, cluster: LocalCluster) -> None:
+        self._cluster = cluster
+        self._crash_counts: Counter[str] = Counter()
+        self._pause_counts: Counter[tuple[str, Scope]] = Counter()
+        self._starting_ids: set[str] = set()
+
+    def read_nodes(self, node_ids: Iterable[str]) -> list[Node]:
+        cluster = self._cluster.read_nodes()
+        nodes = {node.id: node for node in cluster.coordinators + cluster.boxes}
+        return [nodes[node_id] for node_id in node_ids]
+
+    async def wait_for_restarts(self, node_ids: Sequence[str]) -> None:
+        """Wait until no node is part-way through a restart, when its pids are not all known."""
+        await _wait_until(lambda: self._starting_ids.isdisjoint(node_ids), "a restart")
+
+    def pause(self, node_ids: Sequence[str], scope: Scope) -> None:
+        self._pause_counts.update((node_id, scope) for node_id in node_ids)
+        self._apply_pauses(node_ids)
+
+    def resume(self, node_ids: Sequence[str], scope: Scope) -> None:
+        self._pause_counts.subtract((node_id, scope) for node_id in node_ids)
+        self._apply_pauses(node_ids)
+
+    @contextlib.asynccontextmanager
+    async def hold_still(self, node_id: str, scope: Scope) -> AsyncIterator[None]:
+        """Pause a node, and enter once the signal has taken effect."""
+        await self.wait_for_restarts([node_id])
+        self.pause([node_id], scope)
+        try:
+            pids = _list_pids(self.read_nodes([node_id])[0], scope)
+            await _wait_for_status(pids, {psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE})
+            yield
+        finally:
+            self.resume([node_id], scope)
+
+    def kill_trainers(self, node_ids: Sequence[str]) -> None:
+        """The supervisors stay paused until `restart_trainers`, or they would restart at once."""
+        self.pause(node_ids, "supervisor")
+        for node in self.read_nodes(node_ids):
+            _send_signal(_list_pids(node, "trainer"), signal.SIGKILL)
+
+    def restart_trainers(self, node_ids: Sequence[str]) -> None:
+        self.resume(node_ids, "supervisor")
+
+    def kill_nodes(self, node_ids: Sequence[str]) -> list[int]:
+        self._crash_counts.update(node_ids)
+        pids = [pid for node in self.read_nodes(node_ids) for pid in _list_pids(node, "node")]
+        _send_signal(pids, signal.SIGKILL)
+        return pids
+
+    async def wait_for_exit(self, pids: Sequence[int]) -> None:
+        await _wait_for_status(pids, {psutil.STATUS_ZOMBIE})
+
+    async def restart_nodes(self, node_ids: Sequence[str]) -> None:
+        """Restart the nodes that no other crash keeps dead. Return once they accept connections."""
+        self._crash_counts.subtract(node_ids)
+        node_ids = [node_id for node_id in node_ids if not self._crash_counts[node_id]]
+        self._starting_ids.update(node_ids)
+        for node_id in node_ids:
+            await asyncio.to_thread(self._cluster.restart_node, node_id)
+        for node in self.read_nodes(node_ids):
+            await self._wait_for_listener(node)
+        await _wait_until(
+            lambda: all(map(_has_all_pids, self.read_nodes(node_ids))), "the restarted processes"
+        )
+        self._starting_ids.difference_update(node_ids)
+        self._apply_pauses(node_ids)
+
+    def _apply_pauses(self, node_ids: Sequence[str]) -> None:
+        scopes: tuple[Scope, ...] = ("node", "trainer", "supervisor")
+        for node in self.read_nodes(set(node_ids) - self._starting_ids):
+            paused_pids = [
+                pid
+                for scope in scopes
+                if self._pause_counts[node.id, scope]
+                for pid in _list_pids(node, scope)
+            ]
+            _send_signal(paused_pids, signal.SIGSTOP)
+            _send_signal(set(_list_pids(node, "node")) - set(paused_pids), signal.SIGCONT)
+
+    async def _wait_for_listener(self, node: Node) -> None:
+        address = urlsplit(node.url)
+        deadline_s = time.monotonic() + _TIMEOUT_S
+        while time.monotonic() < deadline_s:
+            with contextlib.suppress(OSError):
+                reader, writer = await asyncio.open_connection(address.hostname, address.port)
+                with contextlib.closing(writer):
+                    if not isinstance(node, BoxNode):
+                        return
+                    # A box's socket listens before its server runs.
+                    writer.write(b"GET /v2/health/live HTTP/1.1\r\nHost: box\r\n\r\n")
+                    if await asyncio.wait_for(reader.read(1), _TIMEOUT_S):
+                        return
+            await asyncio.sleep(_POLL_INTERVAL_S)
+        log_file = self._cluster.layout.get_log_file(node.id)
+        raise OperationError(f"{node.id} did not restart within {_TIMEOUT_S:g} s; see {log_file}")
+
+
+def _list_pids(node: Node, scope: Scope) -> list[int]:
+    if scope == "supervisor" or not node.pids:
+        return node.pids[:1]
+    # cluster.json may not yet list a child that has just started.
+    children: list[int] = []
+    with contextlib.suppress(OSError):
+        children = list_child_pids(node.pids[0])
+    if scope == "trainer" and isinstance(node, BoxNode):
+        return [pid for pid in children if pid != node.server_pid]
+    return [node.pids[0], *children]
+
+
+def _has_all_pids(node: Node) -> bool:
+    return len(node.pids) > 1 or not isinstance(node, BoxNode)
+
+
+def _send_signal(pids: Iterable[int], signal_number: int) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal_number)
+
+
+async def _wait_for_status(pids: Sequence[int], statuses: set[str]) -> None:
+    """A process that no longer exists counts as having the status."""
+
+    def has_status(pid: int) -> bool:
+        try:
+            return psutil.Process(pid).status() in statuses
+        except psutil.NoSuchProcess:
+            return True
+
+    for pid in pids:
+        await _wait_until(functools.partial(has_status, pid), f"a signal to reach pid {pid}")
+
+
+async def _wait_until(condition: Callable[[], bool], subject: str) -> None:
+    deadline_s = time.monotonic() + _TIMEOUT_S
+    while not condition():
+        if time.monotonic() > deadline_s:
+            raise OperationError(f"timed out after {_TIMEOUT_S:g} s waiting for {subject}")
+        await asyncio.sleep(_POLL_INTERVAL_S)

@@ -1,0 +1,170 @@
+"""A minimal HTTP/1.1 client for thousands of servers, on non-blocking sockets and epoll.
+
+It is hand-written because stock clients cost several times more than the server does per request
+(journal/load-generator.md). A connection carries one request at a time, so no reply waits behind
+another. Replies are timed by the kernel, so the caller may poll for them late.
+"""
+
+import errno
+import re
+import select
+import socket
+import struct
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any
+
+from mirabel.harness.history.requests import STATUS_NO_CONNECTION, STATUS_NO_REPLY
+
+STATUS_INVALID_REPLY = 502
+
+# Called exactly once per request, with its context, the status, the body and the monotonic time.
+Handler = Callable[[Any, int, bytes, int], None]
+
+_SO_TIMESTAMPNS = 35
+_TIMESPEC = struct.Struct("ll")
+_ANCILLARY_BYTES = socket.CMSG_SPACE(_TIMESPEC.size)
+_RECEIVE_BYTES = 16_384
+_HEAD_CACHE_SIZE = 4096
+_HEAD_PATTERN = re.compile(rb"HTTP/1\.1 (\d{3}).*?\r\ncontent-length: *(\d+)", re.I | re.DOTALL)
+
+
+@dataclass(slots=True, eq=False)
+class Endpoint:
+    family: socket.AddressFamily
+    address: tuple[Any, ...]
+    idle_connections: list["_Connection"] = field(default_factory=list)
+
+
+@dataclass(slots=True, eq=False)
+class _Connection:
+    socket: socket.socket
+    descriptor: int
+    endpoint: Endpoint
+    is_established: bool = False
+    unsent: bytes = b""
+    received: bytes = b""
+
+
+class HttpClient:
+    def __init__(self) -> None:
+        self._epoll = select.epoll()
+        self._connections: dict[int, _Connection] = {}
+        # By descriptor, oldest first: the handler, its context and the time of the send.
+        self._requests: dict[int, tuple[Handler, Any, int]] = {}
+        self._heads: dict[bytes, tuple[int, int, bool]] = {}
+        self._wall_offset_ns = 0
+
+    @property
+    def pending_count(self) -> int:
+        return len(self._requests)
+
+    def open_connections(self, endpoint: Endpoint, count: int) -> None:
+        endpoint.idle_connections += [self._connect(endpoint) for _ in range(count)]
+
+    def send_request(
+        self, endpoint: Endpoint, message: bytes, handler: Handler, context: Any, now_ns: int
+    ) -> None:
+        idle = endpoint.idle_connections
+        connection = idle.pop() if idle else self._connect(endpoint)
+        self._requests[connection.descriptor] = (handler, context, now_ns)
+        self._write(connection, message)
+
+    def poll_replies(self) -> None:
+        """Handle what has arrived, without waiting."""
+        before_ns, wall_ns = time.monotonic_ns(), time.time_ns()
+        if time.monotonic_ns() - before_ns < 100_000:  # not preempted between the readings
+            self._wall_offset_ns = wall_ns - before_ns
+        for descriptor, events in self._epoll.poll(0):
+            connection = self._connections[descriptor]
+            if connection.unsent and events == select.EPOLLOUT:
+                self._write(connection, connection.unsent)
+            else:
+                self._read(connection)
+
+    def expire_requests(self, sent_before_ns: int) -> None:
+        """Abandon the requests sent before `sent_before_ns`, unless their reply has arrived."""
+        while self._requests:
+            descriptor, (_, _, sent_ns) = next(iter(self._requests.items()))
+            if sent_ns >= sent_before_ns:
+                return
+            self._read(self._connections[descriptor])
+            if descriptor in self._requests:
+                self._close(self._connections[descriptor])
+
+    def _connect(self, endpoint: Endpoint) -> _Connection:
+        stream = socket.socket(endpoint.family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        stream.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
+        # Other failures appear on the first send. This one is the generator's, not the box's.
+        if stream.connect_ex(endpoint.address) == errno.EADDRNOTAVAIL:
+            raise OSError(errno.EADDRNOTAVAIL, f"no local port is free for {endpoint.address}")
+        connection = _Connection(stream, stream.fileno(), endpoint)
+        self._connections[connection.descriptor] = connection
+        self._epoll.register(connection.descriptor, select.EPOLLIN)
+        return connection
+
+    def _write(self, connection: _Connection, message: bytes) -> None:
+        try:
+            sent_count = connection.socket.send(message)
+            connection.is_established = True
+        except BlockingIOError:
+            sent_count = 0
+        except OSError:
+            self._close(connection)
+            return
+        if sent_count < len(message) or connection.unsent:
+            connection.unsent = message[sent_count:]
+            events = select.EPOLLIN | (select.EPOLLOUT if connection.unsent else 0)
+            self._epoll.modify(connection.descriptor, events)
+
+    def _read(self, connection: _Connection) -> None:
+        try:
+            data, ancillary, _, _ = connection.socket.recvmsg(_RECEIVE_BYTES, _ANCILLARY_BYTES)
+        except BlockingIOError:
+            return
+        except OSError:
+            data = b""
+        if not data or connection.descriptor not in self._requests:
+            self._close(connection)
+            return
+        data = connection.received + data
+        head, separator, body = data.partition(b"\r\n\r\n")
+        if separator:
+            status, length, keeps_alive = self._heads.get(head) or self._parse_head(head)
+        if not separator or len(body) < length:
+            connection.received = data
+            return
+        connection.received = b""
+        handler, context, sent_ns = self._requests.pop(connection.descriptor)
+        connection.endpoint.idle_connections.append(connection)
+        if not keeps_alive or len(body) > length or connection.unsent:
+            self._close(connection)
+        arrival_ns = time.monotonic_ns()
+        if ancillary:
+            seconds, nanoseconds = _TIMESPEC.unpack(ancillary[0][2])
+            stamp_ns = seconds * 1_000_000_000 + nanoseconds - self._wall_offset_ns
+            if sent_ns < stamp_ns < arrival_ns:  # false after a step of the wall clock
+                arrival_ns = stamp_ns
+        handler(context, status, body, arrival_ns)
+
+    def _parse_head(self, head: bytes) -> tuple[int, int, bool]:
+        """Return the status, the body's length and whether the connection stays open."""
+        match = _HEAD_PATTERN.match(head)
+        if match is None:
+            return STATUS_INVALID_REPLY, 0, False
+        if len(self._heads) >= _HEAD_CACHE_SIZE:
+            self._heads.clear()
+        self._heads[head] = int(match[1]), int(match[2]), b"connection: close" not in head.lower()
+        return self._heads[head]
+
+    def _close(self, connection: _Connection) -> None:
+        del self._connections[connection.descriptor]
+        connection.socket.close()
+        request = self._requests.pop(connection.descriptor, None)
+        if request is None:
+            connection.endpoint.idle_connections.remove(connection)
+        else:
+            status = STATUS_NO_REPLY if connection.is_established else STATUS_NO_CONNECTION
+            request[0](request[1], status, b"", time.monotonic_ns())

@@ -1,0 +1,61 @@
+"""Divides the boxes among shard processes."""
+
+import functools
+import math
+import os
+import resource
+import socket
+from collections.abc import Callable, Sequence
+from urllib.parse import urlsplit
+
+from mirabel.common.errors import InputError
+from mirabel.harness.load.client import Endpoint
+from mirabel.harness.load.shard import Shard, Workload, estimate_connection_count
+from mirabel.harness.workers import Workers
+
+# About half of what one core sends, so that a shard catches up quickly after a delay.
+_SHARD_RATE_PER_S = 14_000
+
+
+def count_shards(workload: Workload, box_indices: Sequence[int]) -> int:
+    """Return enough shards for the peak rate and for the limit on open files."""
+    peak_rate = sum(workload.traffic.get_peak_rate(index) for index in box_indices)
+    connection_count = sum(estimate_connection_count(workload, index) for index in box_indices)
+    descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    count_for_rate = min(math.ceil(peak_rate / _SHARD_RATE_PER_S), len(os.sched_getaffinity(0)))
+    # Requests to a paused box hold their connections until they time out.
+    count_for_descriptors = math.ceil(4 * connection_count / descriptor_limit)
+    return min(max(count_for_rate, count_for_descriptors, 1), len(box_indices))
+
+
+def start_shards(
+    workers: Workers, workload: Workload, box_urls: dict[int, str], shard_count: int
+) -> None:
+    """Return once every shard has opened its connections and waits for the clock to start."""
+    endpoints = [(index, _resolve_endpoint(url)) for index, url in box_urls.items()]
+    for shard_index in range(shard_count):
+        shard_endpoints = dict(endpoints[shard_index::shard_count])
+        name = f"load-{min(shard_endpoints):05d}"  # unique across machines
+        workers.fork_worker(
+            name, functools.partial(_prepare_shard, workload, name, shard_endpoints)
+        )
+    workers.wait_until_ready()
+
+
+def _prepare_shard(
+    workload: Workload, name: str, endpoints: dict[int, Endpoint]
+) -> Callable[[], None]:
+    return Shard(workload, name, endpoints).run
+
+
+def _resolve_endpoint(url: str) -> Endpoint:
+    try:
+        parts = urlsplit(url)
+        if parts.scheme != "http" or not parts.hostname or parts.port is None:
+            raise ValueError("expected http://HOST:PORT")
+        family, *_, address = socket.getaddrinfo(
+            parts.hostname, parts.port, type=socket.SOCK_STREAM
+        )[0]
+    except (OSError, ValueError) as error:
+        raise InputError(f"box URL {url!r}: {error}") from None
+    return Endpoint(family, address)

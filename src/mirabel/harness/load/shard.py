@@ -1,0 +1,200 @@
+"""One process of the load generator. It sends on schedule, whatever the boxes do."""
+
+import contextlib
+import gc
+import itertools
+import math
+import os
+import time
+from collections import deque
+from dataclasses import dataclass
+from pathlib import Path
+
+from mirabel.harness.clock import RunClock
+from mirabel.harness.data.pools import ScenePools
+from mirabel.harness.history.events import ComputeSample, EventWriter
+from mirabel.harness.load import messages
+from mirabel.harness.load.client import Endpoint, HttpClient
+from mirabel.harness.load.recorder import LiveCounters, Recorder
+from mirabel.harness.load.schedule import Arrival, Schedule
+from mirabel.harness.scenario import Scenario
+from mirabel.harness.traffic import NO_LABEL, Traffic
+
+# Sleeping at least this long shares one wake-up and one epoll call among several requests.
+_SLEEP_NS_MIN = 500_000
+_MAINTENANCE_INTERVAL_NS = 20_000_000
+_SEND_COUNT_MAX = 256  # between polls, so that a late shard reuses its connections
+_REPLY_GRACE_NS = 1_000_000_000  # after the deadline; a request is then lost
+_LABEL_BATCH_NS = 500_000_000  # the most that batching adds to label_delay_s
+_NICENESS = -10
+
+
+@dataclass(frozen=True, kw_only=True)
+class Workload:
+    """What all shards share."""
+
+    scenario: Scenario
+    pools: ScenePools
+    traffic: Traffic
+    directory: Path
+    clock: RunClock
+    counters: LiveCounters
+
+
+def estimate_connection_count(workload: Workload, box_index: int) -> int:
+    """Return the requests in flight at the box's peak rate, plus three standard deviations."""
+    scenario = workload.scenario
+    mean = workload.traffic.get_peak_rate(box_index) * scenario.deadline_ms / 1000
+    return min(math.ceil(mean + 3 * math.sqrt(mean * scenario.traffic.clump_size)) + 1, 128)
+
+
+class Shard:
+    """Times are monotonic nanoseconds, except that the schedule counts from `_origin_ns`."""
+
+    def __init__(self, workload: Workload, name: str, endpoints: dict[int, Endpoint]) -> None:
+        scenario = self._scenario = workload.scenario
+        self._clock = workload.clock
+        self._endpoints = endpoints
+        self._schedule = Schedule(workload.traffic, list(endpoints), scenario.duration_s)
+        self._encoder = messages.InferenceEncoder(workload.pools)
+        self._recorder = Recorder(workload.directory, name, workload.counters, scenario.deadline_ms)
+        self._event_writer = EventWriter(workload.directory, name)
+        self._request_ids = itertools.count(messages.create_first_request_id())
+        self._origin_ns = 0
+        # A batch is its opening time, its box and its pairs of request id and label.
+        self._label_batches: deque[tuple[int, int, list[tuple[int, int]]]] = deque()
+        self._last_label_batches: dict[int, tuple[int, int, list[tuple[int, int]]]] = {}
+        self._compute_samples: list[ComputeSample] = []
+        self._scrape_order = itertools.cycle(endpoints)
+        self._scrape_count = 0
+        self._client = HttpClient()
+        for box_index, endpoint in endpoints.items():
+            self._client.open_connections(endpoint, estimate_connection_count(workload, box_index))
+
+    def run(self) -> None:
+        """Wait for the clock to start, play the schedule and finish the history files."""
+        gc.disable()  # a collection would delay requests, and requests create no cycles
+        # Real clients have their own processors, so the boxes should not delay this one.
+        with contextlib.suppress(PermissionError):
+            os.nice(_NICENESS)
+        while math.isinf(self._clock.get_origin_s()):
+            time.sleep(0.005)
+        self._origin_ns = round(self._clock.get_origin_s() * 1e9)
+        self._play_schedule()
+        self._recorder.close(self._schedule.scheduled_count)
+        # Written only now, because a write can block while the disk is busy.
+        for sample in self._compute_samples:
+            self._event_writer.append_event(sample)
+
+    def _play_schedule(self) -> None:
+        end_ns = self._origin_ns + round(self._scenario.duration_s * 1e9)
+        maintenance_ns = 0
+        while True:
+            self._client.poll_replies()
+            now_ns = time.monotonic_ns()
+            self._schedule.generate_ahead(now_ns - self._origin_ns)
+            arrivals = self._schedule.get_arrivals()
+            if now_ns >= end_ns and not arrivals and not self._client.pending_count:
+                return
+            self._send_due_requests(arrivals)
+            if now_ns >= maintenance_ns:
+                maintenance_ns = now_ns + _MAINTENANCE_INTERVAL_NS
+                self._run_maintenance(now_ns, now_ns < end_ns)
+            arrivals = self._schedule.get_arrivals()
+            wake_ns = maintenance_ns
+            if arrivals:
+                wake_ns = min(wake_ns, self._origin_ns + arrivals[0][0])
+            delay_ns = wake_ns - time.monotonic_ns()
+            if delay_ns > -_SLEEP_NS_MIN:
+                time.sleep(max(delay_ns, _SLEEP_NS_MIN) / 1e9)
+
+    def _send_due_requests(self, arrivals: deque[Arrival]) -> None:
+        for _ in range(_SEND_COUNT_MAX):
+            now_ns = time.monotonic_ns()
+            if not arrivals or self._origin_ns + arrivals[0][0] > now_ns:
+                return
+            arrival = arrivals.popleft()
+            request_id = next(self._request_ids)
+            self._client.send_request(
+                self._endpoints[arrival[1]],
+                self._encoder.encode_request(arrival[2], arrival[3], request_id),
+                self._record_reply,
+                (arrival, request_id, now_ns),
+                now_ns,
+            )
+
+    def _record_reply(
+        self, context: tuple[Arrival, int, int], status: int, body: bytes, received_ns: int
+    ) -> None:
+        (offset_ns, box_index, task_index, _, label, sent_label), request_id, sent_ns = context
+        status, version, predicted_label = messages.parse_reply(status, body, request_id)
+        scheduled_ns = self._origin_ns + offset_ns
+        self._recorder.records.append(
+            (
+                offset_ns // 1000,
+                (sent_ns - scheduled_ns) // 1000,
+                (received_ns - scheduled_ns) // 1000 + 1,
+                box_index,
+                version,
+                status,
+                task_index,
+                predicted_label == label,
+            )
+        )
+        if sent_label != NO_LABEL and predicted_label is not None:
+            self._queue_label(box_index, request_id, sent_label)
+
+    def _queue_label(self, box_index: int, request_id: int, label: int) -> None:
+        now_ns = time.monotonic_ns()
+        batch = self._last_label_batches.get(box_index)
+        if batch is None or now_ns >= batch[0] + _LABEL_BATCH_NS:
+            batch = self._last_label_batches[box_index] = (now_ns, box_index, [])
+            self._label_batches.append(batch)
+        batch[2].append((request_id, label))
+
+    def _run_maintenance(self, now_ns: int, is_running: bool) -> None:
+        deadline_ns = round(self._scenario.deadline_ms * 1e6)
+        self._client.expire_requests(now_ns - deadline_ns - _REPLY_GRACE_NS)
+        self._recorder.flush_records()
+        if is_running:
+            self._send_due_labels(now_ns)
+            self._scrape_metrics(now_ns)
+
+    def _send_due_labels(self, now_ns: int) -> None:
+        delay_ns = round(self._scenario.traffic.label_delay_s * 1e9) + _LABEL_BATCH_NS
+        while self._label_batches and self._label_batches[0][0] + delay_ns <= now_ns:
+            _, box_index, labels = self._label_batches.popleft()
+            message = messages.encode_labels(labels)
+            self._client.send_request(
+                self._endpoints[box_index], message, _ignore_reply, None, now_ns
+            )
+
+    def _scrape_metrics(self, now_ns: int) -> None:
+        """Read each box's compute split in turn, at an even pace."""
+        interval_s = min(max(self._scenario.duration_s / 40, 1.0), 10.0)
+        elapsed_s = (now_ns - self._origin_ns) / 1e9
+        while self._scrape_count < elapsed_s / interval_s * len(self._endpoints):
+            self._scrape_count += 1
+            box_index = next(self._scrape_order)
+            self._client.send_request(
+                self._endpoints[box_index],
+                messages.METRICS_REQUEST,
+                self._record_metrics,
+                box_index,
+                now_ns,
+            )
+
+    def _record_metrics(self, box_index: int, _status: int, body: bytes, received_ns: int) -> None:
+        if times_s := messages.parse_device_times(body):
+            self._compute_samples.append(
+                ComputeSample(
+                    time_s=(received_ns - self._origin_ns) / 1e9,
+                    box_index=box_index,
+                    serving_s=times_s[0],
+                    training_s=times_s[1],
+                )
+            )
+
+
+def _ignore_reply(*_: object) -> None:
+    """A label that a box misses is not sent again."""

@@ -1,0 +1,1 @@
+"""Plays a scenario against a real cluster and records its history."""

@@ -1,0 +1,94 @@
+"""Turns a scenario into the plan of a local fleet and the routes of its proxies."""
+
+import dataclasses
+import functools
+import secrets
+
+from mirabel.box.config import DeviceSettings
+from mirabel.cluster.local import plan_local_coordinator
+from mirabel.cluster.plan import BoxPlan, CoordinatorPlan, FleetPlan
+from mirabel.cluster.ports import PortReservation
+from mirabel.harness.clock import RunClock
+from mirabel.harness.conditions import BoxConditions
+from mirabel.harness.data.assets import Assets
+from mirabel.harness.events import Partition
+from mirabel.harness.faults.links import BoxLink
+from mirabel.harness.faults.partitions import Partitions
+from mirabel.harness.faults.proxy import Route
+from mirabel.harness.scenario import Scenario
+from mirabel.wire.fleet import FleetSettings
+
+_BOXES_PER_PROXY = 250
+
+
+def plan_fleet(
+    scenario: Scenario, assets: Assets, policy: str, tls: bool, ports: PortReservation
+) -> FleetPlan:
+    """Only the connections that an event or `[network]` affects go through a proxy."""
+    return FleetPlan(
+        fleet=FleetSettings(
+            fleet_id=f"run-{secrets.token_hex(4)}",
+            model=assets.spec,
+            policy=policy,
+            deadline_ms=scenario.deadline_ms,
+            round_period_s=scenario.round_period_s,
+        ),
+        initial_model_file=assets.initial_model_file,
+        validation_file=assets.validation_file,
+        coordinators=tuple(
+            _plan_coordinator(scenario, ports) for _ in range(scenario.coordinator_count)
+        ),
+        boxes=tuple(_plan_box(scenario, index, ports) for index in range(scenario.box_count)),
+        tls=tls,
+        start_frozen=True,
+    )
+
+
+def plan_proxies(
+    scenario: Scenario, plan: FleetPlan, clock: RunClock, partitions: Partitions
+) -> list[list[Route]]:
+    """Return the routes of each proxy process."""
+    peer_routes = [
+        Route(proxy_port, port, functools.partial(partitions.create_channel, index))
+        for index, coordinator in enumerate(plan.coordinators)
+        for proxy_port, port in (
+            (coordinator.replica_proxy_port, coordinator.port),
+            (coordinator.etcd_proxy_port, coordinator.etcd_peer_port),
+        )
+        if proxy_port is not None
+    ]
+    box_routes = []
+    for index, box in enumerate(plan.boxes):
+        if box.coordinator_proxy_ports is not None:
+            link = BoxLink(scenario, index, clock)
+            box_routes += [
+                Route(port, coordinator.port, link.create_channel)
+                for port, coordinator in zip(
+                    box.coordinator_proxy_ports, plan.coordinators, strict=True
+                )
+            ]
+    step = _BOXES_PER_PROXY * scenario.coordinator_count
+    groups = [box_routes[start : start + step] for start in range(0, len(box_routes), step)]
+    return [peer_routes, *groups] if peer_routes else groups
+
+
+def _plan_coordinator(scenario: Scenario, ports: PortReservation) -> CoordinatorPlan:
+    plan = plan_local_coordinator(ports)
+    if not scenario.select_events(Partition):
+        return plan
+    return dataclasses.replace(
+        plan, replica_proxy_port=ports.reserve_port(), etcd_proxy_port=ports.reserve_port()
+    )
+
+
+def _plan_box(scenario: Scenario, box_index: int, ports: PortReservation) -> BoxPlan:
+    conditions = BoxConditions(scenario, box_index)
+    proxy_ports = None
+    if conditions.has_limited_link():
+        proxy_ports = tuple(ports.reserve_port() for _ in range(scenario.coordinator_count))
+    return BoxPlan(
+        port=ports.reserve_port(),
+        device=DeviceSettings("metered", conditions.budget_units_per_s, scenario.compute.costs),
+        seed=box_index,
+        coordinator_proxy_ports=proxy_ports,
+    )

@@ -1,0 +1,91 @@
+"""The end of a run: with every fault healed, the whole fleet must converge on one version."""
+
+import asyncio
+import time
+import urllib.request
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
+from mirabel.cluster.layout import BoxNode
+from mirabel.cluster.operator_client import OperatorClient
+from mirabel.common.errors import OperationError
+from mirabel.harness.runner.observer import ReplicaObserver
+from mirabel.wire.operator import FleetState
+
+_TIMEOUT_S = 60.0
+_POLL_INTERVAL_S = 0.2
+# A round that ends this soon is allowed to close, so that its receipts can be checked.
+_ROUND_WAIT_S_MAX = 10.0
+
+
+class _ModelMetadata(msgspec.Struct):
+    versions: tuple[str, ...] = ()
+
+
+async def settle_coordinators(
+    client: OperatorClient, observer: ReplicaObserver, round_period_s: float
+) -> int:
+    """Close the last round, freeze the fleet and return its version."""
+    state = await _wait_for_replicas(observer, lambda _state: True, "agree on a round")
+    if state.remaining_s < min(_ROUND_WAIT_S_MAX, round_period_s / 2):
+        open_round = state.round
+        await _wait_for_replicas(
+            observer, lambda state: state.round > open_round, f"close round {open_round}"
+        )
+    await asyncio.to_thread(client.freeze_fleet)
+    state = await _wait_for_replicas(observer, lambda state: state.frozen, "freeze")
+    return state.model.version
+
+
+async def _wait_for_replicas(
+    observer: ReplicaObserver, is_expected: Callable[[FleetState], bool], goal: str
+) -> FleetState:
+    """Wait until all replicas are ready, store the current model and report an expected state."""
+    states: list[FleetState] = []
+
+    async def find_problem() -> str | None:
+        states.clear()
+        for replica_id, status in observer.get_statuses().items():
+            if status is None:
+                return f"{replica_id} does not answer"
+            if not status.ready or status.fleet is None:
+                return f"{replica_id} is not ready: {status.waiting_reason}"
+            if status.fleet.model.digest not in status.stored_models:
+                return f"{replica_id} does not store version {status.fleet.model.version}"
+            states.append(status.fleet)
+            if status.fleet.round != states[0].round or not is_expected(status.fleet):
+                return f"the replicas did not {goal}: {replica_id} is in round {status.fleet.round}"
+        return None
+
+    await _wait_for_no_problem(find_problem)
+    return states[0]
+
+
+async def wait_for_boxes(nodes: list[BoxNode], task_name: str, version: int) -> None:
+    """Wait until every box serves `version`."""
+    boxes = list(nodes)
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+    def find_problem() -> str | None:
+        while boxes:
+            box = boxes[-1]
+            try:
+                with opener.open(f"{box.url}/v2/models/{task_name}", timeout=5) as response:
+                    versions = msgspec.json.decode(response.read(), type=_ModelMetadata).versions
+            except OSError as error:
+                return f"{box.id} does not answer: {error}"
+            if versions != (str(version),):
+                return f"{box.id} serves versions {list(versions)}, expected {version}"
+            boxes.pop()
+        return None
+
+    await _wait_for_no_problem(lambda: asyncio.to_thread(find_problem))
+
+
+async def _wait_for_no_problem(find_problem: Callable[[], Awaitable[str | None]]) -> None:
+    deadline_s = time.monotonic() + _TIMEOUT_S
+    while problem := await find_problem():
+        if time.monotonic() > deadline_s:
+            raise OperationError(f"{_TIMEOUT_S:g} s after every fault was healed, {problem}")
+        await asyncio.sleep(_POLL_INTERVAL_S)
