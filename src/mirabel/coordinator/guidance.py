@@ -76,8 +76,16 @@ class GuidanceService:
 
     def compute_upload_lead_s(self, box_id: str, mean_upload_bytes: float) -> float:
         """Return how long before the round's end this box's upload should end."""
-        period_s = self._fleet.round_period_s
-        upload_s = max(mean_upload_bytes / PACED_BYTES_PER_S, 1 / PACED_UPLOADS_PER_S)
-        window_s = min(len(self._monitor.telemetry.boxes) * upload_s, period_s / 3)
-        position = zlib.crc32(box_id.encode()) / 2**32
-        return scale_to_period(period_s, 0.02, 0.3, 5.0) + position * window_s
+        box_count = len(self._monitor.telemetry.boxes)
+        return compute_pacing_lead_s(
+            self._fleet.round_period_s, box_id, box_count, mean_upload_bytes
+        )
+
+
+def compute_pacing_lead_s(
+    round_period_s: float, box_id: str, box_count: int, mean_upload_bytes: float
+) -> float:
+    upload_s = max(mean_upload_bytes / PACED_BYTES_PER_S, 1 / PACED_UPLOADS_PER_S)
+    window_s = min(box_count * upload_s, round_period_s / 3)
+    position = zlib.crc32(box_id.encode()) / 2**32
+    return scale_to_period(round_period_s, 0.02, 0.3, 5.0) + position * window_s

@@ -9,6 +9,7 @@ from mirabel.box.agent.downloader import DELTA_COUNT_MAX
 from mirabel.box.agent.reporter import REPORT_BYTES
 from mirabel.cluster.plan import format_box_id
 from mirabel.common.files import compute_digest
+from mirabel.coordinator.guidance import compute_pacing_lead_s
 from mirabel.harness.conditions import BoxConditions
 from mirabel.harness.events import Crash
 from mirabel.harness.history.events import ComputeSample
@@ -85,10 +86,10 @@ class SimulatedBox:
         self._ready_s = self._download_model(start, end_s)
         window = self.server.serve_window(start.start_s, end_s, self._ready_s, start.version)
         self._recorder.record_requests(window.requests)
-        counts = np.zeros((self._context.model.task_count, len(Outcome)), np.int64)
         outcomes = classify_outcomes(window.requests, scenario.deadline_ms)
         cells = window.requests["task_index"].astype(np.intp) * len(Outcome) + outcomes
-        counts.flat = np.bincount(cells, minlength=counts.size)
+        cell_count = self._context.model.task_count * len(Outcome)
+        counts = np.bincount(cells, minlength=cell_count).reshape(-1, len(Outcome))
         labels = []
         if self._context.policy.central is not None:
             columns = (window.labels.rows, window.labels.task_indices, window.labels.labels)
@@ -150,9 +151,14 @@ class SimulatedBox:
         return reports
 
     def _plan_upload(self, flood_lead_s: float | None) -> UploadSchedule:
+        scenario = self._context.scenario
+        byte_count = self._update_byte_count
         if flood_lead_s is not None:
-            return self._upload_planner.plan_upload(flood_lead_s, self._context.model.file_bytes)
-        return self._upload_planner.plan_upload(0.0, self._update_byte_count)
+            byte_count = self._context.model.file_bytes
+        lead_s = compute_pacing_lead_s(
+            scenario.round_period_s, self.id, scenario.box_count, byte_count
+        )
+        return self._upload_planner.plan_upload(max(lead_s, flood_lead_s or 0.0), byte_count)
 
     def _train_until_end(
         self, start: RoundStart, window: ServedWindow, timeline: GuidanceTimeline, stop_s: float
