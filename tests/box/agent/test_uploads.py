@@ -39,6 +39,19 @@ async def test_restart_sends_the_stored_bytes_and_assigns_no_more_training(box, 
     assert box.channel.receive_assignment() is None
 
 
+async def test_stale_directive_after_a_restart_does_not_discard_the_stored_update(box, fleet):
+    fleet.commit_version()
+    await box.boot()
+    await box.send_checkpoint(b"first")
+    await wait_for_condition(lambda: box.receipts)
+    fleet.stale_pointer = fleet.pointers[0]
+    await box.boot()
+    await box.wait_for_requests("/v1/reports", 2)
+    fleet.stale_pointer = None
+    await wait_for_condition(lambda: len(box.receipts) == 2)
+    assert set(fleet.uploads) == {(2, b"first")}
+
+
 async def test_box_learns_that_an_update_without_a_receipt_was_counted(box, fleet):
     fleet.set_mode("drop_receipt")
     await box.boot()

@@ -43,7 +43,9 @@ class Agent:
         self._tasks = tasks
         self._installer = ModelInstaller(context, self._send_assignment)
         self._uploader = Uploader(context)
-        self._reporter = Reporter(context, self._create_report, self._accept_directive)
+        self._reporter = Reporter(
+            context, self._create_report, self._accept_directive, self._uploader.unsettled
+        )
         self._round: RoundUpload | None = None
         self._round_task: asyncio.Task[None] | None = None
         self._label_log = LabelLogWriter(config.data_dir, config.label_log_bytes_max)

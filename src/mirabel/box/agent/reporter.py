@@ -19,7 +19,7 @@ from mirabel.scheduling.report_timing import (
 )
 from mirabel.security.credentials import read_credential
 from mirabel.wire.boxes import Directive, Report
-from mirabel.wire.client import RefusedError, UnavailableError, generate_backoffs
+from mirabel.wire.client import RefusedError, UnavailableError, Upload, generate_backoffs
 
 REPORT_BYTES = 1000
 # A refused credential stays refused until an operator acts.
@@ -32,6 +32,7 @@ class Reporter:
         context: AgentContext,
         create_report: Callable[[DemandReport], Report],
         on_directive: Callable[[Directive], None],
+        stored_upload: Upload | None,
     ) -> None:
         self._context = context
         self._create_report = create_report
@@ -43,7 +44,11 @@ class Reporter:
         self._failures = FailureLog("report")
         self._demand = self._read_demand()  # the counters that the next report carries
         self._planner.record_report(self._demand)
-        self._newest = (0, 0)  # the version and round of the newest directive
+        # The newest version and round that the box knows of. A stale directive after a restart
+        # must not replace the stored update, or its round would get a second, different one.
+        self._newest = (
+            (stored_upload.base_version, stored_upload.round) if stored_upload else (0, 0)
+        )
         self._poll_time_s = math.inf
         self._reset_backoff()
 
