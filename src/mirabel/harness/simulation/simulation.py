@@ -14,10 +14,10 @@ from typing import TypeVar
 import numpy as np
 
 from mirabel.cluster.plan import format_box_id, format_coordinator_id
-from mirabel.harness.events import NodeEvent, Surge, TaskEvent
-from mirabel.harness.history.events import Injection, ManifestObservation
+from mirabel.harness.history.events import ManifestObservation
 from mirabel.harness.history.requests import Outcome
 from mirabel.harness.history.run import RunInfo, create_history
+from mirabel.harness.injections import describe_event
 from mirabel.harness.scenario import Scenario
 from mirabel.harness.simulation import metrics
 from mirabel.harness.simulation.context import SimulationContext, create_context
@@ -103,7 +103,7 @@ class _Simulation:
         ]
         with contextlib.closing(EventRecorder(self._context.output_directory, "fleet")) as recorder:
             for event in (
-                *_list_injections(scenario),
+                *(describe_event(scenario, event) for event in scenario.events),
                 *observations,
                 *self.coordinator.weight_samples,
             ):
@@ -141,26 +141,3 @@ def _describe_run(context: SimulationContext) -> RunInfo:
         round_period_s=scenario.round_period_s,
         shard_count=context.shard_count,
     )
-
-
-def _list_injections(scenario: Scenario) -> list[Injection]:
-    injections = []
-    for event in scenario.events:
-        target = event.target if isinstance(event, NodeEvent) else "box"
-        injections.append(
-            Injection(
-                time_s=event.start_s,
-                end_s=event.end_s,
-                kind=event.kind,
-                target="box"
-                if target == "box"
-                else "trainer"
-                if target == "trainer"
-                else "coordinator",
-                box_indices=tuple(event.select_boxes(scenario.box_count)),
-                task=event.task if isinstance(event, TaskEvent) else None,
-                disk=getattr(event, "disk", "kept"),
-                rate_per_s=event.rate_per_s if isinstance(event, Surge) else None,
-            )
-        )
-    return injections

@@ -1,0 +1,128 @@
+"""The commands that work in virtual time, and the converter for their second data set."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from mirabel.cli.commands.run import BoxCountOption, OutputOption, ScenarioArgument, SeedOption
+from mirabel.cli.options import DatasetOption, ModelOption
+
+if TYPE_CHECKING:
+    from rich.progress import Progress
+
+application = typer.Typer()
+
+_POLICY_HELP = "A name with optional overrides, such as dpp,training.batch_size=32."
+_DEFAULT_SEED_COUNT = 3
+
+WorkerCountOption = Annotated[
+    int | None, typer.Option("--workers", min=1, max=1024, help="Default: one per core.")
+]
+
+
+@application.command("simulate")
+def simulate_policy(
+    scenario_name: ScenarioArgument,
+    output_directory: OutputOption,
+    policy_text: Annotated[str, typer.Option("--policy", help=_POLICY_HELP)] = "dpp",
+    seed: SeedOption = None,
+    box_count: BoxCountOption = None,
+    dataset_file: DatasetOption = None,
+    model_factory: ModelOption = None,
+    worker_count: WorkerCountOption = None,
+) -> None:
+    """Play a scenario in virtual time. The results are deterministic for a seed."""
+    from mirabel.harness.comparison.experiments import parse_policy
+    from mirabel.harness.results.verdict import print_verdict
+    from mirabel.harness.results.writer import write_results
+    from mirabel.harness.scenario import load_scenario
+    from mirabel.harness.simulation.simulation import simulate_scenario
+
+    scenario = load_scenario(scenario_name, seed, box_count, dataset_file, model_factory)
+    policy = parse_policy(policy_text)
+    output_directory.mkdir(parents=True, exist_ok=True)
+    with _create_progress() as progress:
+        task = progress.add_task("Simulating", total=scenario.duration_s)
+        simulate_scenario(
+            scenario,
+            policy,
+            output_directory,
+            worker_count,
+            lambda time_s: progress.update(task, completed=time_s, refresh=True),
+        )
+        progress.update(task, description="Checking", completed=scenario.duration_s, refresh=True)
+        summary = write_results(output_directory)
+    print_verdict(summary, output_directory.absolute())
+    raise typer.Exit(0 if summary.passed else 1)
+
+
+@application.command("compare")
+def compare_policies(
+    scenario_name: ScenarioArgument,
+    output_directory: OutputOption,
+    policy_texts: Annotated[
+        list[str] | None, typer.Option("--policy", help=f"{_POLICY_HELP} Repeatable. Default: all.")
+    ] = None,
+    seeds: Annotated[
+        list[int] | None,
+        typer.Option("--seed", help="Repeatable. Default: the scenario's and the next two."),
+    ] = None,
+    box_count: BoxCountOption = None,
+    dataset_file: DatasetOption = None,
+    model_factory: ModelOption = None,
+    worker_count: WorkerCountOption = None,
+) -> None:
+    """Simulate several policies on several seeds, and write a table and plots."""
+    from mirabel.harness.comparison.experiments import Experiment, run_experiments
+    from mirabel.harness.comparison.plots import plot_comparison
+    from mirabel.harness.comparison.table import print_table, summarize_policies, write_table
+    from mirabel.harness.scenario import load_scenario
+    from mirabel.harness.simulation.processes import count_available_cores
+    from mirabel.learning.policies import POLICY_NAMES
+
+    first_seed = load_scenario(scenario_name, dataset=dataset_file).seed
+    experiments = [
+        Experiment(load_scenario(scenario_name, seed, box_count, dataset_file, model_factory), text)
+        for text in dict.fromkeys(policy_texts or POLICY_NAMES)
+        for seed in dict.fromkeys(seeds or range(first_seed, first_seed + _DEFAULT_SEED_COUNT))
+    ]
+    with _create_progress() as progress:
+        task = progress.add_task(f"{len(experiments)} simulations", total=len(experiments))
+        results = run_experiments(
+            experiments,
+            output_directory / "runs",
+            worker_count or count_available_cores(),
+            lambda _: progress.update(task, advance=1, refresh=True),
+        )
+    rows = summarize_policies(results)
+    write_table(output_directory / "comparison.csv", rows)
+    plot_comparison(output_directory / "comparison.png", experiments[0].scenario, rows)
+    print_table(rows)
+    typer.echo(f"Plots: {output_directory.absolute() / 'comparison.png'}")
+
+
+@application.command("convert-fashion-mnist")
+def convert_fashion_mnist(
+    output_file: Annotated[Path, typer.Argument(metavar="FILE", help="The .npz file to write.")],
+    source_directory: Annotated[
+        Path | None,
+        typer.Option("--source-dir", help="The four .gz files. Default: Debian's package."),
+    ] = None,
+) -> None:
+    """Write Zalando's Fashion-MNIST as a dataset file with three tasks."""
+    from mirabel.harness.data.fashion_mnist import DEBIAN_DIRECTORY, read_fashion_mnist
+    from mirabel.learning.datasets import write_dataset
+
+    spec, data = read_fashion_mnist(source_directory or DEBIAN_DIRECTORY)
+    output_file.parent.mkdir(parents=True, exist_ok=True)
+    write_dataset(output_file, spec, data)
+    typer.echo(f"Wrote {len(data):,} images to {output_file}")
+
+
+def _create_progress() -> "Progress":
+    from rich.console import Console
+    from rich.progress import Progress
+
+    # The simulator forks, so there must be no refresh thread.
+    return Progress(console=Console(stderr=True), auto_refresh=False, transient=True)

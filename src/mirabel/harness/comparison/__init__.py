@@ -1,0 +1,1 @@
+"""Several policies on the same workloads: experiments, a table and plots."""
