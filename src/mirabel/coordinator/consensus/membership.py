@@ -6,6 +6,7 @@ from mirabel.common.errors import OperationError
 from mirabel.common.files import create_directory, write_atomically
 from mirabel.coordinator.config import CoordinatorConfig, check_config
 from mirabel.coordinator.consensus.etcd_membership import EtcdMembership
+from mirabel.coordinator.consensus.peers import PeerClient, PeerError
 from mirabel.coordinator.consensus.progress import ProgressCounter
 from mirabel.coordinator.consensus.rejoin import BOOTSTRAP_FILE_NAME, may_bootstrap
 from mirabel.coordinator.consensus.sqlite_store import SqliteStore
@@ -22,6 +23,18 @@ def bootstrap_replica(config: CoordinatorConfig) -> None:
     if any(path.name != "lost+found" for path in config.data_dir.iterdir()):
         raise OperationError(f"cannot bootstrap {config.data_dir}: the directory is not empty")
     write_atomically(config.data_dir / BOOTSTRAP_FILE_NAME, b"1\n")
+
+
+async def trust_disk(config: CoordinatorConfig) -> None:
+    """Tell the running replica that its disk is current. This lasts until it restarts."""
+    check_config(config)
+    client = PeerClient(config, read_secret(config.secret_file))
+    try:
+        await client.trust_disk(config.address)
+    except PeerError as error:
+        raise OperationError(f"{config.address.url}: {error}") from None
+    finally:
+        await client.close()
 
 
 class _SqliteMembership:

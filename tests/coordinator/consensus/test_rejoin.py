@@ -1,0 +1,203 @@
+"""Replicas with real etcd members return with old or empty disks."""
+
+import asyncio
+import contextlib
+import signal
+import time
+
+import msgspec
+import pytest
+
+from mirabel.cluster.ports import PortReservation
+from mirabel.coordinator.config import EtcdSettings, ReplicaAddress
+from mirabel.coordinator.consensus.etcd_client import EtcdGateway, EtcdStore
+from mirabel.coordinator.consensus.etcd_process import EtcdProcess
+from mirabel.coordinator.consensus.etcd_storage import MemberStorage
+from mirabel.coordinator.consensus.membership import trust_disk
+from mirabel.coordinator.consensus.rejoin import get_restart_cluster
+from mirabel.security.credentials import read_secret
+from tests.support.clusters import wait_until
+from tests.support.replicas import (
+    UnavailableError,
+    create_replicas,
+    start_replicas,
+    wait_until_joined,
+)
+
+pytestmark = pytest.mark.cluster
+
+
+def leave_last_write_on_one_disk(replicas):
+    """Acknowledge version 20 on a majority, stop everything, and roll back all its other disks.
+
+    Return the replica that still has the write, the rolled-back ones and the lagging ones.
+    """
+    minority_count = len(replicas) // 2
+    holder, *others = replicas
+    rolled_back, lagging = others[:minority_count], others[minority_count:]
+    start_replicas(replicas)
+    holder.write_value("1")
+    for replica in others:
+        assert replica.read_value() == "1"
+        replica.save_disk()
+    for replica in lagging:
+        replica.kill()
+    holder.write_value("20")
+    for replica in replicas:
+        replica.kill()
+    for replica in rolled_back:
+        replica.restore_disk()
+    return holder, rolled_back, lagging
+
+
+def wait_for_reason(replica, text):
+    wait_until(lambda: text in (replica.get_waiting_reason() or ""))
+
+
+def assert_waits_without_member(replica, missing_replica):
+    wait_for_reason(replica, f"without a reply from {missing_replica.config.id}")
+    assert replica.list_members() == []
+    with pytest.raises(UnavailableError):
+        replica.call("write_value", "version", 0, "2")
+
+
+async def read_from_stock_etcd(replicas):
+    """Start etcd on the replicas' disks with no rejoin procedure, and read the version."""
+    async with contextlib.AsyncExitStack() as stack:
+        for config in (replica.config for replica in replicas):
+            process = EtcdProcess(config, config.etcd, read_secret(config.secret_file))
+            stack.push_async_callback(process.close)
+            await process.start(MemberStorage(config.data_dir, None), get_restart_cluster(config))
+        gateway = EtcdGateway(process.client_url, process.create_client_context())
+        stack.push_async_callback(gateway.close)
+        assert await gateway.has_quorum(timeout_s=30)
+        return (await EtcdStore(gateway).read_key("version")).value.decode()
+
+
+def test_stock_etcd_loses_an_acknowledged_write(tmp_path):
+    with create_replicas(tmp_path) as replicas:
+        _, rolled_back, lagging = leave_last_write_on_one_disk(replicas)
+        assert asyncio.run(read_from_stock_etcd(rolled_back + lagging)) == "1"
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_old_disks_wait_for_the_last_copy_of_a_write(tmp_path, replica_count):
+    with create_replicas(tmp_path, replica_count) as replicas:
+        holder, rolled_back, lagging = leave_last_write_on_one_disk(replicas)
+        for replica in rolled_back[1:]:
+            replica.wipe_disk()
+        for replica in rolled_back + lagging:
+            replica.start()
+        wait_until(
+            lambda: all(
+                (item.get_waiting_reason() or "").count("replica-") == 1
+                for item in rolled_back + lagging
+            )
+        )
+        time.sleep(0.5)
+        for replica in rolled_back + lagging:
+            assert_waits_without_member(replica, holder)
+        holder.start()
+        wait_until_joined(replicas)
+        assert [replica.read_value() for replica in replicas] == ["20"] * replica_count
+
+
+def test_running_lagging_member_cannot_win_with_an_empty_disks_vote(tmp_path):
+    with create_replicas(tmp_path) as replicas:
+        holder, wiped, lagging = replicas
+        start_replicas(replicas)
+        lagging.send_signal(signal.SIGSTOP)
+        holder.write_value("20")
+        holder.kill()
+        wiped.kill()
+        wiped.wipe_disk()
+        # Killing the member discards the entries that are waiting in its socket buffers.
+        lagging.list_members()[0].kill()
+        lagging.send_signal(signal.SIGCONT)
+        wiped.start()
+        assert_waits_without_member(wiped, holder)
+        holder.start()
+        wait_until_joined(replicas)
+        assert [replica.read_value() for replica in replicas] == ["20"] * 3
+
+
+def test_rejoin_resumes_after_a_crash_at_every_step(tmp_path):
+    with create_replicas(tmp_path) as replicas:
+        start_replicas(replicas)
+        rejoining = replicas[0]
+        rejoining.kill()
+        for step in ("remove", "add", "clear", "promote"):
+            rejoining.start(crash_step=step)
+            assert rejoining.process.wait(30) == -signal.SIGKILL
+            replicas[1].write_value(step)
+        start_replicas([rejoining])
+        replicas[1].kill()
+        assert rejoining.read_value() == "promote"
+
+
+def test_old_copy_with_the_bootstrap_mark_never_starts_a_new_cluster(tmp_path):
+    with create_replicas(tmp_path) as replicas:
+        restored, *others = replicas
+        restored.save_disk()
+        start_replicas(replicas)
+        restored.write_value("20")
+        for replica in replicas:
+            replica.kill()
+        restored.restore_disk()
+        start_replicas(replicas)
+        assert restored.read_value() == "20"
+
+        for replica in replicas:
+            replica.kill()
+            replica.wipe_disk()
+        restored.restore_disk()
+        for replica in (restored, *others):
+            replica.start()
+        wait_for_reason(restored, "only a minority of the replicas was bootstrapped")
+        assert restored.count_events("etcd_bootstrapping") <= 1
+
+
+def test_progress_counter_vouches_for_a_current_disk_only(tmp_path):
+    with create_replicas(tmp_path, has_progress_dir=True) as replicas:
+        dead, restarted, _ = replicas
+        start_replicas(replicas)
+        wait_until(lambda: (restarted.config.progress_dir / "progress").exists())
+        restarted.save_disk()
+        dead.kill()
+        restarted.write_value("20")
+        restarted.kill()
+        start_replicas([restarted])
+        assert restarted.read_value() == "20"
+
+        restarted.kill()
+        restarted.restore_disk()
+        restarted.start()
+        assert_waits_without_member(restarted, dead)
+
+
+def test_operator_lifts_the_wait_and_replaces_the_dead_replica_at_a_new_address(tmp_path):
+    with create_replicas(tmp_path) as replicas, PortReservation() as ports:
+        dead, restarted, running = replicas
+        start_replicas(replicas)
+        dead.kill()
+        running.write_value("20")
+        restarted.kill()
+        restarted.start()
+        assert_waits_without_member(restarted, dead)
+        asyncio.run(trust_disk(restarted.config))
+        assert restarted.read_value() == "20"
+
+        dead.wipe_disk()
+        port, client_port, peer_port = (ports.reserve_port() for _ in range(3))
+        address = ReplicaAddress(
+            dead.config.id, f"http://127.0.0.1:{port}", f"https://127.0.0.1:{peer_port}"
+        )
+        dead.config = msgspec.structs.replace(
+            dead.config,
+            port=port,
+            replicas=(address, *dead.config.peers),
+            etcd=EtcdSettings(client_port, peer_port, election_timeout_ms=200),
+        )
+        start_replicas([dead])
+        running.kill()
+        assert dead.read_value() == "20"

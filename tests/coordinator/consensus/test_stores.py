@@ -1,0 +1,152 @@
+"""Both metadata stores keep the same contract, and etcd's ports refuse strangers."""
+
+import http.client
+import signal
+import ssl
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+import pytest
+
+from mirabel.security.certificates import create_authority, derive_authority, issue_certificate
+from mirabel.security.credentials import Identity, generate_secret, issue_credential, read_secret
+from tests.support.clusters import wait_until
+from tests.support.replicas import create_replicas, start_replicas, wait_until_joined
+
+pytestmark = pytest.mark.cluster
+
+
+@pytest.fixture(scope="module")
+def etcd_replicas(tmp_path_factory):
+    with create_replicas(tmp_path_factory.mktemp("etcd"), election_timeout_ms=500) as replicas:
+        start_replicas(replicas)
+        yield replicas
+
+
+@pytest.fixture(scope="module")
+def sqlite_replicas(tmp_path_factory):
+    with create_replicas(tmp_path_factory.mktemp("sqlite"), 1) as replicas:
+        replicas[0].config = msgspec.structs.replace(replicas[0].config, etcd=None)
+        start_replicas(replicas)
+        yield replicas
+
+
+@pytest.fixture(params=["etcd_replicas", "sqlite_replicas"])
+def replicas(request):
+    return request.getfixturevalue(request.param)
+
+
+def test_compare_and_swap_requires_the_current_revision(replicas):
+    writer, reader, key = replicas[0], replicas[-1], uuid.uuid4().hex
+    assert writer.call("write_value", key, 7, "absent keys have revision 0") is None
+    first = writer.call("write_value", key, 0, "")
+    assert reader.call("read_value", key) == ["", first]
+    second = writer.call("write_value", key, first, "b")
+    assert second > first
+    assert writer.call("write_value", key, first, "stale") is None
+    assert writer.call("write_value", key, 0, "stale") is None
+    assert reader.call("read_value", key) == ["b", second]
+
+
+def test_one_of_many_concurrent_writers_wins(replicas):
+    def write_value(index):
+        return replicas[index % len(replicas)].call("write_value", "contended", 0, str(index))
+
+    with ThreadPoolExecutor(9) as executor:
+        revisions = list(executor.map(write_value, range(9)))
+    [winner] = [index for index, revision in enumerate(revisions) if revision]
+    assert replicas[0].read_value("contended") == str(winner)
+
+
+def test_prefix_read_filters_by_key_and_revision(replicas):
+    keys = ["p_/a", "p_/é", "p_0", "px/a"]
+    revisions = [replicas[0].call("write_value", key, 0, "x") for key in keys]
+    assert replicas[-1].call("list_keys", "p_/") == keys[:2]
+    assert replicas[-1].call("list_keys", "p_/", revisions[0]) == keys[1:2]
+    assert set(replicas[-1].call("list_keys", "")) >= set(keys)
+
+
+def wait_for_leader(candidates):
+    """Return the candidate that all of `candidates` name as the leader."""
+
+    def find_leader():
+        ids = {item.call_until_available("elect_leader", item.config.id) for item in candidates}
+        return next((item for item in candidates if {item.config.id} == ids), None)
+
+    return wait_until(find_leader)
+
+
+def test_leadership_leaves_a_replica_that_stops_calling(etcd_replicas):
+    leader = wait_for_leader(etcd_replicas)
+    assert wait_for_leader([item for item in etcd_replicas if item is not leader]) is not leader
+
+
+def test_leadership_leaves_a_paused_replica(etcd_replicas):
+    leader = wait_for_leader(etcd_replicas)
+    leader.send_signal(signal.SIGSTOP)
+    try:
+        successor = wait_for_leader([item for item in etcd_replicas if item is not leader])
+        successor.write_value("written during the pause")
+    finally:
+        leader.send_signal(signal.SIGCONT)
+    assert leader.read_value() == "written during the pause"
+
+
+def test_killed_member_is_started_again(etcd_replicas):
+    replica = etcd_replicas[0]
+    [member] = replica.list_members()
+    member.kill()
+    wait_until(lambda: replica.list_members() not in ([], [member]))
+    wait_until_joined(etcd_replicas)
+    replica.write_value("after the restart")
+    assert etcd_replicas[1].read_value() == "after the restart"
+
+
+def send_request(connection, method, path, credential=None):
+    try:
+        headers = {"Authorization": f"Bearer {credential}"} if credential else {}
+        connection.request(method, path, b"{}", headers)
+        return connection.getresponse().status
+    except (OSError, http.client.HTTPException):
+        return None
+    finally:
+        connection.close()
+
+
+@pytest.mark.parametrize("port_name", ["client_port", "peer_port"])
+def test_etcd_ports_require_a_certificate_from_the_fleets_secret(
+    etcd_replicas, tmp_path, port_name
+):
+    config = etcd_replicas[0].config
+    port = getattr(config.etcd, port_name)
+
+    def request_version(authority):
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        if authority:
+            pair = issue_certificate(authority, "client", ["127.0.0.1"])
+            (tmp_path / "client.pem").write_bytes(pair.certificate_pem + pair.key_pem)
+            context.load_cert_chain(tmp_path / "client.pem")
+        connection = http.client.HTTPSConnection("127.0.0.1", port, timeout=5, context=context)
+        return send_request(connection, "GET", "/version")
+
+    plaintext = http.client.HTTPConnection("127.0.0.1", port, timeout=5)
+    assert send_request(plaintext, "GET", "/version") != 200
+    assert request_version(None) is None
+    assert request_version(create_authority("another fleet")) is None
+    assert request_version(derive_authority(read_secret(config.secret_file), "mirabel etcd")) == 200
+
+
+@pytest.mark.parametrize("path", ["status", "archive", "member/remove", "trust"])
+def test_membership_routes_require_a_replicas_credential(etcd_replicas, path):
+    config = etcd_replicas[0].config
+    secret = read_secret(config.secret_file)
+    for credential, expected_status in (
+        (None, 401),
+        (issue_credential(generate_secret(), Identity("replica", "replica-1")), 401),
+        (issue_credential(secret, Identity("box", "replica-1")), 403),
+    ):
+        connection = http.client.HTTPConnection("127.0.0.1", config.port, timeout=5)
+        status = send_request(connection, "POST", f"/v1/membership/{path}", credential)
+        assert status == expected_status

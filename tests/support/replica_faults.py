@@ -1,0 +1,175 @@
+"""Random faults on a group of replicas, while clients increment one counter in their store."""
+
+import collections
+import contextlib
+import random
+import signal
+import threading
+import time
+
+import psutil
+
+from tests.support.replicas import UnavailableError, start_replicas, wait_until_joined
+
+FAULTS_PER_PHASE = 8
+
+
+class CounterClients:
+    """One client per replica. A lost write shows as a stale read or a value acknowledged twice."""
+
+    def __init__(self, replicas):
+        self.acknowledged = {0}
+        self.highest_observed = 0
+        self.violations = []
+        self._lock = threading.Lock()
+        self._stopped = threading.Event()
+        self._threads = [threading.Thread(target=self._run, args=[item]) for item in replicas]
+
+    def __enter__(self):
+        for thread in self._threads:
+            thread.start()
+        return self
+
+    def __exit__(self, *_):
+        self._stopped.set()
+        for thread in self._threads:
+            thread.join()
+
+    def read_counter(self, replica):
+        value_min = self.highest_observed
+        value, revision = replica.call("read_value", "counter")
+        value = int(value or 0)
+        with self._lock:
+            if value < value_min:
+                self.violations.append(f"{replica.config.id} read {value} after {value_min}")
+            self.highest_observed = max(self.highest_observed, value)
+        return value, revision
+
+    def _run(self, replica):
+        while not self._stopped.wait(0.03):
+            with contextlib.suppress(UnavailableError):
+                value, revision = self.read_counter(replica)
+                if replica.call("write_value", "counter", revision, str(value + 1)):
+                    with self._lock:
+                        if value + 1 in self.acknowledged:
+                            self.violations.append(f"{value + 1} was acknowledged twice")
+                        self.acknowledged.add(value + 1)
+                        self.highest_observed = max(self.highest_observed, value + 1)
+
+
+class FaultInjector:
+    """Any number of replicas may be dead or paused, but at most a minority has lost its disk."""
+
+    def __init__(self, replicas, seed):
+        self.counts = collections.Counter()
+        self._replicas = replicas
+        self._random = random.Random(seed)
+        self._dead = set()
+        self._damaged = set()
+
+    def inject_fault(self):
+        faults = {
+            self.kill_replica: 2,
+            self.restart_replica: 3,
+            self.lose_disk: 4,
+            self.pause_replica: 2,
+            self.resume_replica: 1,
+            self.kill_member: 1,
+            self.pause_member: 1,
+            self.restart_cluster: 2,
+        }
+        [fault] = self._random.choices(list(faults), list(faults.values()))
+        fault(self._random.choice(self._replicas))
+        time.sleep(self._random.choice([0.0, 0.1, 0.5, 1.0, 2.0]) * self._random.random())
+
+    def heal_replicas(self):
+        for replica in self._replicas:
+            if replica in self._dead:
+                replica.start()
+            replica.send_signal(signal.SIGCONT)
+        self._dead.clear()
+        wait_until_joined(self._replicas)
+        self._damaged.clear()
+
+    def kill_replica(self, replica):
+        if replica not in self._dead:
+            self.counts["kill"] += 1
+            replica.kill()
+            self._dead.add(replica)
+            if replica not in self._damaged and self._random.random() < 0.3:
+                replica.save_disk()
+
+    def restart_replica(self, replica):
+        self.kill_replica(replica)
+        replica.start()
+        self._dead.remove(replica)
+
+    def lose_disk(self, replica):
+        self.kill_replica(replica)
+        self._damage_disk(replica)
+        self.restart_replica(replica)
+
+    def restart_cluster(self, _):
+        self.counts["cluster_restart"] += 1
+        order = self._random.sample(self._replicas, len(self._replicas))
+        for replica in order:
+            self.kill_replica(replica)
+            time.sleep(0.2 * self._random.random())
+        # The replicas that were killed last have the longest logs.
+        for replica in reversed(order):
+            self._damage_disk(replica)
+        for replica in order:
+            self.restart_replica(replica)
+
+    def pause_replica(self, replica):
+        if replica not in self._dead:
+            self.counts["pause"] += 1
+            replica.send_signal(signal.SIGSTOP)
+
+    def resume_replica(self, replica):
+        if replica not in self._dead:
+            replica.send_signal(signal.SIGCONT)
+
+    def kill_member(self, replica):
+        self._signal_member(replica, signal.SIGKILL, "member_kill")
+
+    def pause_member(self, replica):
+        self._signal_member(replica, signal.SIGSTOP, "member_pause")
+
+    def _signal_member(self, replica, signal_number, name):
+        for member in [] if replica in self._dead else replica.list_members():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                member.send_signal(signal_number)
+                self.counts[name] += 1
+
+    def _damage_disk(self, replica):
+        if len(self._damaged | {replica}) > len(self._replicas) // 2:
+            return
+        self._damaged.add(replica)
+        if self._random.random() < 0.5:
+            self.counts["wipe"] += 1
+            replica.wipe_disk()
+        else:
+            self.counts["old_disk"] += 1
+            replica.restore_disk()
+
+
+def run_random_faults(replicas, seed, phase_count):
+    """Return the counts of faults and recoveries, and the violations of linearizability."""
+    for replica in replicas:
+        replica.save_disk()  # a copy that still has the bootstrap mark
+    start_replicas(replicas)
+    injector = FaultInjector(replicas, seed)
+    with CounterClients(replicas) as clients:
+        for _ in range(phase_count):
+            for _ in range(FAULTS_PER_PHASE):
+                injector.inject_fault()
+            injector.heal_replicas()
+            time.sleep(0.5)
+    for replica in replicas:
+        if int(replica.read_value("counter") or 0) < clients.highest_observed:
+            clients.violations.append(f"{replica.config.id} ends below {clients.highest_observed}")
+    counts = injector.counts + collections.Counter(writes=len(clients.acknowledged) - 1)
+    for event in ("etcd_learner_added", "etcd_log_copied", "etcd_restarting"):
+        counts[event] = sum(replica.count_events(event) for replica in replicas)
+    return counts, clients.violations
