@@ -21,12 +21,12 @@ from mirabel.harness.scenario import Scenario
 from mirabel.harness.traffic import NO_LABEL, Traffic
 
 # Sleeping at least this long shares one wake-up and one epoll call among several requests.
-_SLEEP_NS_MIN = 500_000
+_SLEEP_NS_MIN = 1_000_000
 _MAINTENANCE_INTERVAL_NS = 20_000_000
 _SEND_COUNT_MAX = 256  # between polls, so that a late shard reuses its connections
 _REPLY_GRACE_NS = 1_000_000_000  # after the deadline; a request is then lost
 _LABEL_BATCH_NS = 500_000_000  # the most that batching adds to label_delay_s
-_NICENESS = -10
+_NICENESS = -20
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,0 +1,133 @@
+"""Run many seeded chaos runs side by side, and report the faults injected and the violations.
+
+    python benchmarks/chaos.py --output-dir results/chaos --first-seed 0 --seed-count 200
+
+Each run has its own cores. Odd seeds use TLS, and every fifth seed has five coordinators. Only the
+directories of failed runs are kept. `runs.jsonl` has one line per seed; to combine several
+machines, concatenate those files and pass the result to `--report`.
+"""
+
+import argparse
+import json
+import os
+import queue
+import shutil
+import subprocess
+import sys
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from pathlib import Path
+
+import msgspec
+
+from mirabel.common.toml_files import encode_toml
+from mirabel.harness.history.events import Injection, read_events
+from mirabel.harness.scenario import load_scenario
+
+
+def build_command(seed, directory, scenario_name):
+    scenario = load_scenario(scenario_name)
+    if seed % 5 == 4:
+        scenario = msgspec.structs.replace(scenario, coordinator_count=5)
+    scenario_file = directory / "scenario.toml"
+    scenario_file.write_bytes(encode_toml(scenario))
+    command = [sys.executable, "-m", "mirabel", "run", str(scenario_file), "--chaos", str(seed)]
+    return [*command, "--output-dir", str(directory), *["--tls"] * (seed % 2)]
+
+
+def name_fault(injection):
+    target = injection.target if injection.kind in ("crash", "pause", "clock_skew") else ""
+    disk = "" if injection.disk == "kept" else f"({injection.disk} disk)"
+    return " ".join(filter(None, [injection.kind, target, disk]))
+
+
+def read_result(directory):
+    """A traceback in a node's log fails the run even if every promise held."""
+    problems = [
+        f"traceback in {path.name}"
+        for path in sorted(directory.glob("cluster/logs/*.log"))
+        if b"Traceback (most recent call last)" in path.read_bytes()
+    ]
+    if not (directory / "summary.json").exists():
+        last_line = (directory / "output.log").read_text().strip().rpartition("\n")[2]
+        return {"problems": [f"unfinished: {last_line}", *problems], "faults": {}, "totals": {}}
+    summary = json.loads((directory / "summary.json").read_text())
+    problems += [
+        f"{item['promise']} {item['rule']} x{item['count']}: {item['example']}"
+        for item in summary["violations"]
+    ]
+    return {
+        "problems": problems,
+        "faults": Counter(map(name_fault, read_events(directory).get_events(Injection))),
+        "totals": {key: summary[key] for key in ("offered", "rounds_committed", "rounds_skipped")},
+    }
+
+
+def run_seed(seed, arguments, free_core_sets):
+    directory = arguments.output_dir / f"seed-{seed}"
+    directory.mkdir(parents=True, exist_ok=True)
+    (directory / "summary.json").unlink(missing_ok=True)
+    command = build_command(seed, directory, arguments.scenario)
+    cores = free_core_sets.get()
+    try:
+        os.sched_setaffinity(0, cores)  # applies to this thread, and the child inherits it
+        with (directory / "output.log").open("wb") as log:
+            subprocess.run(command, stdout=log, stderr=subprocess.STDOUT, check=False)
+    finally:
+        free_core_sets.put(cores)
+    result = {"seed": seed} | read_result(directory)
+    if not result["problems"]:
+        shutil.rmtree(directory)
+    return result
+
+
+def run_seeds(arguments):
+    cores, step = sorted(os.sched_getaffinity(0)), arguments.cores_per_run
+    job_count = max(len(cores) // step, 1)
+    free_core_sets = queue.SimpleQueue()
+    for index in range(job_count):
+        free_core_sets.put(cores[index * step : (index + 1) * step])
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
+    arguments.output_dir.mkdir(parents=True, exist_ok=True)
+    result_file = arguments.output_dir / "runs.jsonl"
+    executor = ThreadPoolExecutor(job_count)
+    try:
+        futures = [executor.submit(run_seed, seed, arguments, free_core_sets) for seed in seeds]
+        with result_file.open("w") as file:
+            for future in as_completed(futures):
+                result = future.result()
+                print(json.dumps(result), file=file, flush=True)
+                verdict = "; ".join(result["problems"]) or "passed"
+                print(f"seed {result['seed']}: {verdict}", flush=True)
+    finally:
+        executor.shutdown(cancel_futures=True)
+    return result_file
+
+
+def print_report(result_file):
+    """Return whether there were runs and all of them passed."""
+    results = [json.loads(line) for line in result_file.read_text().splitlines()]
+    for key in ("faults", "totals"):
+        counts = sum((Counter(result[key]) for result in results), Counter())
+        print()
+        for name, count in sorted(counts.items()):
+            print(f"{count:12,}  {name}")
+    failed_seeds = sorted(result["seed"] for result in results if result["problems"])
+    print(f"\n{len(results)} runs, {len(failed_seeds)} failed", *failed_seeds)
+    return bool(results) and not failed_seeds
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
+    parser.add_argument("--output-dir", type=Path, default=Path("results/chaos"))
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--seed-count", type=int, default=20)
+    parser.add_argument("--cores-per-run", type=int, default=2)
+    parser.add_argument("--scenario", default="chaos")
+    parser.add_argument("--report", type=Path, help="only summarize this runs.jsonl")
+    arguments = parser.parse_args()
+    sys.exit(0 if print_report(arguments.report or run_seeds(arguments)) else 1)
+
+
+if __name__ == "__main__":
+    main()
