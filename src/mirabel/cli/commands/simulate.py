@@ -49,7 +49,7 @@ def simulate_policy(
             policy,
             output_directory,
             worker_count,
-            lambda time_s: progress.update(task, completed=time_s, refresh=True),
+            lambda _: progress.update(task, advance=scenario.round_period_s, refresh=True),
         )
         progress.update(task, description="Checking", completed=scenario.duration_s, refresh=True)
         summary = write_results(output_directory)

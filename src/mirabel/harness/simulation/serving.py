@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from mirabel.common.files import compute_digest
 from mirabel.harness.conditions import BoxConditions
 from mirabel.harness.data.cache import get_cached_directory
-from mirabel.harness.events import Crash, Throttle
+from mirabel.harness.events import Crash, TaskEvent, Throttle
 from mirabel.harness.history.requests import (
     STATUS_ANSWERED,
     STATUS_EXPIRED,
@@ -25,7 +25,7 @@ from mirabel.harness.history.requests import (
     STATUS_NO_REPLY,
     STATUS_REFUSED,
 )
-from mirabel.harness.scenario import Scenario
+from mirabel.harness.scenario import DataSettings, Scenario
 from mirabel.harness.simulation.faults import select_outages
 from mirabel.harness.simulation.processes import run_in_processes
 from mirabel.harness.traffic import Traffic
@@ -197,7 +197,13 @@ def prepare_traces(
         jobs = [functools.partial(write_traces, directory, shard) for shard in shards]
         list(run_in_processes(jobs, bool, process_count))
 
-    workload = msgspec.structs.replace(scenario, name="", data=type(scenario.data)())
+    events = [event for event in scenario.events if isinstance(event, TaskEvent | Throttle)]
+    workload = msgspec.structs.replace(
+        scenario,
+        name="",
+        data=DataSettings(),
+        events=(*events, *select_outages(scenario.events, "box")),
+    )
     # Of the data, only the class counts reach the random streams, and only through label noise.
     tasks = spec.tasks if scenario.traffic.label_noise else spec.task_names
     key = [workload, tasks, settings, _SOURCE_DIGESTS]

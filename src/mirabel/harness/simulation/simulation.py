@@ -39,7 +39,7 @@ def simulate_scenario(
     policy: Policy,
     output_directory: Path | None = None,
     worker_count: int | None = None,
-    on_progress: Callable[[float], None] = lambda time_s: None,
+    on_round: Callable[[list[BoxServing]], None] = lambda boxes: None,
 ) -> metrics.Metrics:
     """Simulate, and record a history for `write_results` if `output_directory` is given.
 
@@ -58,10 +58,10 @@ def simulate_scenario(
             target = functools.partial(run_worker, context, shard_indices)
             channels.append(stack.enter_context(start_worker(target)))
         simulation = _Simulation(context, channels)
-        while (time_s := simulation.coordinator.open_round.end_s) < scenario.duration_s:
-            simulation.run_round()
-            on_progress(time_s)
-        simulation.run_round()
+        is_last = False
+        while not is_last:
+            is_last = simulation.coordinator.open_round.end_s >= scenario.duration_s
+            on_round(simulation.run_round())
     simulation.record_events()
     return simulation.compute_metrics()
 
@@ -75,7 +75,7 @@ class _Simulation:
         self._outcome_counts: list[metrics.Counts] = []
         self._byte_count = 0
 
-    def run_round(self) -> None:
+    def run_round(self) -> list[BoxServing]:
         context, coordinator = self._context, self.coordinator
         boxes = self._exchange(coordinator.open_round, list[BoxServing])
         boxes.sort(key=lambda box: box.box_index)
@@ -90,6 +90,7 @@ class _Simulation:
         sums = self._exchange(plan, list[PartialSum])
         if coordinator.open_round.end_s <= context.scenario.duration_s:
             self._manifests.append(coordinator.close_round(boxes, updates, plan, sums))
+        return boxes
 
     def record_events(self) -> None:
         scenario = self._context.scenario
