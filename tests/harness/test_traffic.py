@@ -3,11 +3,11 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from mirabel.common.toml_files import convert_settings
 from mirabel.harness.conditions import BoxConditions, Link
-from mirabel.harness.scenario import DEFAULT_TASK_MIX, Scenario
+from mirabel.harness.scenario import DEFAULT_TASK_MIX
 from mirabel.harness.traffic import NO_LABEL, Traffic
 from mirabel.learning.spec import ModelSpec, TaskSpec
+from tests.support.scenarios import create_event, create_scenario
 
 SPEC = ModelSpec(tuple(TaskSpec(name, 4) for name in DEFAULT_TASK_MIX))
 
@@ -20,15 +20,6 @@ def get_rows(task_index, distribution, labelled):
 
 
 POOLS = SimpleNamespace(spec=SPEC, labels=np.arange(3000) % 4, get_rows=get_rows)
-
-
-def create_scenario(*events, **keys):
-    document = {"name": "test", "duration_s": 400, "box_count": 10, "events": events} | keys
-    return convert_settings(document, Scenario, "test")
-
-
-def create_event(kind, start_s, duration_s, **keys):
-    return {"kind": kind, "start_s": start_s, "duration_s": duration_s} | keys
 
 
 def test_arrivals_do_not_depend_on_how_time_is_divided():

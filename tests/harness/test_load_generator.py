@@ -1,0 +1,94 @@
+"""Shard processes against a real inference server."""
+
+import os
+import signal
+import time
+
+import numpy as np
+import pytest
+
+from mirabel.harness.clock import RunClock
+from mirabel.harness.data.pools import PoolKey, ScenePools
+from mirabel.harness.history.events import ComputeSample, read_events
+from mirabel.harness.history.requests import list_request_files
+from mirabel.harness.history.run import create_history
+from mirabel.harness.load.generator import start_shards
+from mirabel.harness.load.schedule import Schedule
+from mirabel.harness.results.summary import summarize_run
+from mirabel.harness.runner.playback import create_workload, describe_run
+from mirabel.harness.workers import Workers
+from tests.support.clusters import wait_until
+from tests.support.scenarios import create_scenario
+from tests.support.serving import SPEC, create_images, run_server_process
+
+ROW_COUNT = 200
+POOLS = ScenePools(
+    SPEC,
+    create_images(ROW_COUNT),
+    np.arange(ROW_COUNT) % 3,
+    {PoolKey(task, None, flag): range(ROW_COUNT) for task in range(3) for flag in (False, True)},
+)
+
+
+def play_traffic(directory, server, stall_s=0.0):
+    traffic = {"rate_per_s": 100, "label_fraction": 0.5, "label_delay_s": 0.2}
+    scenario = create_scenario(duration_s=2, box_count=3, traffic=traffic, deadline_ms=500)
+    workload = create_workload(scenario, POOLS, directory, RunClock())
+    create_history(directory, describe_run(workload, "dpp", 2))
+    with Workers() as shards:
+        start_shards(
+            shards, workload, dict.fromkeys(range(3), f"http://127.0.0.1:{server.port}"), 2
+        )
+        workload.clock.start(0.02)
+        if stall_s:
+            os.kill(shards.list_pids()[0], signal.SIGSTOP)
+            time.sleep(stall_s)
+            os.kill(shards.list_pids()[0], signal.SIGCONT)
+        wait_until(lambda: not shards.count_running())
+    return workload
+
+
+def test_schedule_yields_every_arrival_once_in_order(tmp_path):
+    workload = create_workload(create_scenario(duration_s=25), POOLS, tmp_path, RunClock())
+    schedule = Schedule(workload.traffic, [1, 4], 25)
+    actual = []
+    for second in range(26):
+        schedule.generate_ahead(second * 10**9)
+        while (arrivals := schedule.get_arrivals()) and arrivals[0][0] <= second * 10**9:
+            actual.append(arrivals.popleft())
+        expected = [workload.traffic.generate_arrivals(index, 0, second) for index in (1, 4)]
+        times_s = np.sort(np.concatenate([item.time_s for item in expected]))
+        assert [arrival[0] / 1e9 for arrival in actual] == pytest.approx(times_s)
+    assert schedule.scheduled_count == len(actual)
+
+
+def test_records_match_the_models_predictions_and_labels_arrive(tmp_path):
+    with run_server_process(tmp_path, version=4) as server:
+        workload = play_traffic(tmp_path, server)
+        metrics = server.read_metrics()
+    blocks = [block for file in list_request_files(tmp_path) for block in file.read_blocks()]
+    records = np.sort(np.concatenate(blocks), order="scheduled_us")
+    assert set(records[["status", "version"]].tolist()) == {(200, 4)}
+    predictions = np.array(
+        [server.predict_probabilities(4, POOLS.inputs, task).argmax(1) for task in range(3)]
+    )
+    label_times_s = []
+    for box_index in range(3):
+        arrivals = workload.traffic.generate_arrivals(box_index, 0, 2)
+        expected = predictions[arrivals.task_indices, arrivals.rows] == arrivals.labels
+        assert records["correct"][records["box_index"] == box_index].tolist() == expected.tolist()
+        label_times_s += arrivals.time_s[arrivals.sent_labels >= 0].tolist()
+    assert 0 < metrics["labels_total", "accepted"] <= sum(np.array(label_times_s) < 1.8)
+    assert metrics["labels_total", "unknown"] == 0
+    assert workload.counters.outcome_counts.sum() == len(records)
+    assert read_events(tmp_path).get_events(ComputeSample)[-1].serving_s > 0
+
+
+def test_stalled_generator_sends_everything_and_fails_the_run(tmp_path):
+    with run_server_process(tmp_path) as server:
+        play_traffic(tmp_path, server, stall_s=0.8)
+    summary = summarize_run(tmp_path)
+    rules = {violation.rule for violation in summary.violations}
+    assert "generator_fell_behind" in rules
+    assert "incomplete_history" not in rules
+    assert summary.late > 0
