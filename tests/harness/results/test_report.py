@@ -39,7 +39,7 @@ def test_report_draws_every_series_and_keeps_text_as_text(tmp_path):
         assert browser.find_element("tag name", "h1").text == MARKUP
         assert browser.find_elements("tag name", "img") == []
         ActionChains(browser).move_to_element(browser.find_element("tag name", "svg")).perform()
-        text = " ".join(browser.find_element("id", "charts").text.split())
+        text = " ".join(browser.find_element("tag name", "body").text.split())
         assert list_console_errors(browser) == []
     for expected in (
         f"v2 surge: 1 box, crowding, 250/s drift: 1 box, crowding crash: {MARKUP}",

@@ -19,6 +19,9 @@ from mirabel.harness.results.summary import Summary
 from mirabel.harness.results.tables import resample_task_weights
 from mirabel.harness.results.verdict import describe_run, format_percent, get_status
 
+ACCURACY_ANSWER_COUNT_MIN = 200  # per point, so that sampling noise stays near 3 points
+ACCURACY_WINDOW_RADIUS_MAX = 4  # intervals
+
 
 def write_report(path: Path, checked: CheckedRun, summary: Summary) -> None:
     environment = jinja2.Environment(
@@ -51,7 +54,6 @@ def _build_chart_data(checked: CheckedRun, summary: Summary) -> dict[str, Any]:
     for name, boxes in find_groups(checked).items():
         counts = np.add.reduceat(timeline.sum_outcomes(slice(None), boxes), starts_s)
         totals += counts.sum(axis=1)
-        correct, wrong = counts[..., Outcome.CORRECT], counts[..., Outcome.WRONG]
         measured = ~np.isnan(device_times[boxes])
         serving, training = encode_series(
             np.nansum(device_times[boxes], axis=0), measured.sum(axis=0)
@@ -60,7 +62,9 @@ def _build_chart_data(checked: CheckedRun, summary: Summary) -> dict[str, Any]:
             {
                 "name": name,
                 "box_count": int(boxes.sum()),
-                "accuracy": encode_series(correct, correct + wrong),
+                "accuracy": [
+                    _compute_accuracy(task_counts) for task_counts in counts.swapaxes(0, 1)
+                ],
                 "serving": serving,
                 "training": training,
             }
@@ -95,6 +99,18 @@ def _build_chart_data(checked: CheckedRun, summary: Summary) -> dict[str, Any]:
         ],
         "resources": _resample_resources(checked, edges_s[1:]),
     }
+
+
+def _compute_accuracy(counts: NDArray[np.int64]) -> Any:
+    """Return the accuracy per interval. One with few answers is pooled with its neighbours."""
+    answers = counts[:, [Outcome.CORRECT, Outcome.WRONG]]
+    padded = np.pad(answers, ((ACCURACY_WINDOW_RADIUS_MAX,), (0,)))
+    pooled = answers.copy()
+    for radius in range(1, ACCURACY_WINDOW_RADIUS_MAX + 1):
+        sparse = answers.any(axis=1) & (pooled.sum(axis=1) < ACCURACY_ANSWER_COUNT_MIN)
+        indices = np.flatnonzero(sparse) + ACCURACY_WINDOW_RADIUS_MAX
+        pooled[sparse] += padded[indices - radius] + padded[indices + radius]
+    return encode_series(pooled[:, 0], pooled.sum(axis=1))
 
 
 def _resample_device_times(checked: CheckedRun, edges_s: NDArray[Any]) -> NDArray[np.float64]:

@@ -38,12 +38,13 @@ def print_verdict(summary: Summary, directory: Path, console: Console | None = N
     for name, value in _list_figures(summary):
         figures.add_row(Text(name, "dim"), Text(value))
     promises = Table.grid(padding=(0, 2))
+    separator = "  " if console.width >= 120 else "\n"
     for finding in summary.findings:
         status = get_status(finding)
         promises.add_row(
             Text(finding.promise, "bold"),
             Text(status, _STATUS_STYLES[status]),
-            Text.assemble(CHECK_TITLES[finding.promise], (f" ({finding.evidence})", "dim")),
+            Text.assemble(CHECK_TITLES[finding.promise], separator, (finding.evidence, "dim")),
         )
     console.print(figures, "", promises, "")
     for item in summary.violations:

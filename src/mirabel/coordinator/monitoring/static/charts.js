@@ -78,17 +78,19 @@ class TimeAxis {
     Object.assign(this, { times, start, end, markers, restingIndex, cursorListeners: [] });
   }
 
-  // Options: title, series [{name, color, values}], format, stacked, top (the least upper bound
-  // of the value axis), limit {name, value} and height.
+  // Options: title, series [{name, color, values}], format, stacked, top (the value axis reaches
+  // at least this), max (higher values are clipped), limit {name, value} and height.
   drawChart(container, options) {
-    const { title, series, format, stacked = false, top = 0, limit, height = 128 } = options;
+    const { title, series, format, stacked = false, top = 0, max = Infinity, limit, height = 128 } = options;
     const legend = createLegend(series);
     const { svg, scaleX, left, right, bottom } = this.drawFrame(container, title, legend, height);
     const layers = stackSeries(series, stacked);
     const highest = Math.max(top, limit?.value ?? 0, ...layers.map((l) => Math.max(...l.tops))) || 1;
-    const step = chooseValueStep(highest);
-    const stepCount = Math.ceil(highest / step - 0.01);
-    const scaleY = (value) => bottom - ((bottom - CHART_MARGIN.top) * value) / (stepCount * step);
+    const range = Math.min(highest, max);
+    const step = chooseValueStep(range);
+    const stepCount = Math.ceil(range / step - 0.01);
+    const scaleY = (value) =>
+      bottom - (bottom - CHART_MARGIN.top) * Math.min(value / (stepCount * step), 1);
     const drawRule = (value, attributes) =>
       createShape("line", { x1: left, x2: right, y1: scaleY(value), y2: scaleY(value), ...attributes });
     const drawLabel = (x, y, text) => createShape("text", { x, y, "text-anchor": "end" }, text);
@@ -111,7 +113,7 @@ class TimeAxis {
     }
     if (limit) {
       svg.append(drawRule(limit.value, { style: { stroke: getColor("bad"), strokeDasharray: "5 4" } }));
-      svg.append(drawLabel(right, scaleY(limit.value) - 4, limit.name));
+      svg.append(createShape("text", { x: left + 4, y: scaleY(limit.value) - 4 }, limit.name));
     }
     const showValues = (index) =>
       legend.querySelectorAll("b").forEach((label, seriesIndex) => {
@@ -138,8 +140,10 @@ class TimeAxis {
         const text = createShape("text", { x: x + 7, y: y + 12, style: { fill: getColor("text") } }, label);
         svg.append(text);
         const textWidth = text.getComputedTextLength() + 10;
-        if (x + textWidth <= (spans[index + 1] ? scaleX(spans[index + 1].start) : right)) return;
-        if (spans.length === 1) text.setAttribute("x", x - textWidth + 4);
+        if (textWidth <= width) return;
+        const nextX = spans[index + 1] ? scaleX(spans[index + 1].start) : right;
+        if (x + width + textWidth <= nextX) text.setAttribute("x", x + width + 4);
+        else if (spans.length === 1) text.setAttribute("x", x - textWidth + 4);
         else text.remove();
       });
     });
@@ -184,6 +188,8 @@ class TimeAxis {
     for (const listener of this.cursorListeners) listener(index < 0 ? this.restingIndex : index, index >= 0);
   }
 }
+
+const STACKED_SHARES = { stacked: true, top: 1, max: 1 };
 
 // `columns` holds one array of values per task.
 const createTaskSeries = (taskNames, columns) =>

@@ -97,9 +97,9 @@ function drawCharts({ task_names, series, rounds }) {
   const selectSeries = (name) => createTaskSeries(task_names, series[name]);
   drawChart("demand", "Demand, requests a second", { series: selectSeries("offered_per_s"), format: formatCompact });
   drawChart("accuracy", "Live accuracy", { series: selectSeries("accuracy"), top: 1 });
-  drawChart("weights", "Task weights", { series: selectSeries("task_weights"), stacked: true, top: 1 });
+  drawChart("weights", "Task weights", { series: selectSeries("task_weights"), ...STACKED_SHARES });
   drawChart("refusals", "Refused at admission", { series: selectSeries("refusal_rate"), top: 0.01 });
-  drawChart("compute", "Share of device time", { series: createComputeSeries(series), stacked: true, top: 1 });
+  drawChart("compute", "Share of device time", { series: createComputeSeries(series), ...STACKED_SHARES });
 }
 
 function drawFleet({ version_lag, silent_count, upload_results }) {

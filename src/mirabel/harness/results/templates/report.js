@@ -20,7 +20,7 @@ const RESOURCE_TITLES = {
 const LANE_COUNT_MAX = 10;
 
 function createLanes() {
-  const rounds = data.rounds.map(({ time_s, status, version, round }) => ({
+  const rounds = data.rounds.filter(({ time_s }) => time_s <= data.duration_s).map(({ time_s, status, version, round }) => ({
     start: time_s,
     label: status === "committed" ? `v${version}` : `round ${round} skipped`,
     color: getColor(status === "committed" ? "good" : "warning"),
@@ -69,16 +69,19 @@ function drawReport() {
     format: formatCompact,
     limit: { name: "deadline", value: data.deadline_ms },
   });
-  const asShares = { stacked: true, top: 1, height: 100 };
+  const asShares = { ...STACKED_SHARES, height: 100 };
   drawChart("Task weights", createTaskSeries(data.task_names, data.task_weights), asShares);
   for (const group of data.groups) {
     drawChart(`Device time, ${describeGroup(group)}`, createComputeSeries(group), asShares);
   }
-  for (const [name, columns] of Object.entries(data.resources)) {
+  const resourceGrid = document.getElementById("resources");
+  resourceGrid.replaceChildren(...Object.keys(data.resources).map(() => createElement("div", { class: "card chart" })));
+  Object.entries(data.resources).forEach(([name, columns], index) => {
     const unit = name.endsWith("_bytes") ? 1e6 : 1;
     const series = createNamedSeries(columns, { box: "series-0", coordinator: "series-1", generator: "neutral" });
-    drawChart(RESOURCE_TITLES[name], series, { format: (value) => formatCompact(value / unit), height: 100 });
-  }
+    const format = (value) => formatCompact(value / unit);
+    axis.drawChart(resourceGrid.children[index], { title: RESOURCE_TITLES[name], series, format });
+  });
 }
 
 addEventListener("resize", drawReport);
