@@ -136,8 +136,12 @@ def _estimate_shift(
     exposure = exposure - np.bincount(strata, exposure)[strata] / sizes
     values = values - np.bincount(strata, values)[strata] / sizes
     sample_size = float(exposure @ exposure)
-    if sample_size == 0:
+    # Only strata with both states inform the estimate, and each uses one degree of freedom.
+    informative_sizes = sizes[exposure != 0]
+    freedom = len(informative_sizes) - float((1 / informative_sizes).sum()) - 1
+    if freedom < 1:
         return 0.0, 0.0, 0.0
     shift = float(exposure @ values) / sample_size
     scores = exposure * (values - shift * exposure)
-    return sample_size, shift, float(np.sqrt(scores @ scores)) / sample_size
+    variance = float(scores @ scores) * len(informative_sizes) / freedom / sample_size**2
+    return sample_size, shift, variance**0.5
