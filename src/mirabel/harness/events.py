@@ -2,7 +2,7 @@
 
 import math
 import re
-from typing import Annotated, Literal
+from typing import Annotated, Literal, get_args
 
 import msgspec
 import numpy as np
@@ -162,3 +162,4 @@ Event = (
     | Partition
     | BadUpdate
 )
+EVENT_KINDS = tuple(str(kind.__struct_config__.tag) for kind in get_args(Event))

@@ -1,17 +1,20 @@
 """The scenario file: a fleet, its traffic and its events. docs/scenarios.md defines each key."""
 
 import enum
+import os
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Annotated, Literal, TypeVar
+from typing import Annotated, TypeVar
 
 import msgspec
 import numpy as np
 
+from mirabel.cluster.plan import COORDINATOR_COUNTS
 from mirabel.common.errors import InputError
-from mirabel.common.structs import Fraction, Identifier, NonNegativeInt, Settings
+from mirabel.common.structs import Fraction, NonNegativeInt, Settings
 from mirabel.common.toml_files import convert_settings, read_toml
 from mirabel.harness.events import (
+    EVENT_KINDS,
     BaseEvent,
     Drift,
     Event,
@@ -57,7 +60,7 @@ class ComputeSettings(ComputeCosts, frozen=True):
 
 class TrafficSettings(Settings, frozen=True):
     rate_per_s: RequestRate = 20.0
-    task_mix: dict[Identifier, Annotated[float, msgspec.Meta(ge=0, le=1e9)]] | None = None
+    task_mix: dict[str, Annotated[float, msgspec.Meta(ge=0, le=1e9)]] | None = None
     box_rate_sigma: Annotated[float, msgspec.Meta(ge=0, le=5)] = 0.5
     clump_size: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 1
     label_fraction: Fraction = 0.05
@@ -76,7 +79,7 @@ class NetworkSettings(Settings, frozen=True):
 
 
 class DataSettings(Settings, frozen=True):
-    source: Annotated[str, msgspec.Meta(pattern=r"\A[^\x00]+\Z")] = SYNTHETIC_SOURCE
+    source: str = SYNTHETIC_SOURCE
     model: str | None = None  # MODULE:FACTORY; the reference model by default
 
 
@@ -92,7 +95,7 @@ class Scenario(Settings, frozen=True, kw_only=True):
     seed: NonNegativeInt = 1
     duration_s: PositiveSeconds
     box_count: Annotated[int, msgspec.Meta(ge=1, le=BOX_COUNT_MAX)] = 1000
-    coordinator_count: Literal[1, 3, 5] = 3
+    coordinator_count: int = 3
     round_period_s: Annotated[float, msgspec.Meta(ge=1, le=86_400)] = 120.0
     deadline_ms: Annotated[float, msgspec.Meta(ge=1, le=60_000)] = 150.0
     compute: ComputeSettings = ComputeSettings()
@@ -102,6 +105,8 @@ class Scenario(Settings, frozen=True, kw_only=True):
     events: Annotated[tuple[Event, ...], msgspec.Meta(max_length=EVENT_COUNT_MAX)] = ()
 
     def __post_init__(self) -> None:
+        if self.coordinator_count not in COORDINATOR_COUNTS:
+            raise ValueError(f"coordinator_count = {self.coordinator_count}: expected 1, 3 or 5")
         for index, event in enumerate(self.events):
             if event.start_s > self.duration_s:
                 raise ValueError(
@@ -182,15 +187,20 @@ def load_scenario(
     In the result, `data.source` is "synthetic" or an absolute path.
     """
     path = _find_scenario(name_or_path)
-    scenario = read_toml(path, Scenario)
+    try:
+        scenario = read_toml(path, Scenario)
+    except InputError as error:
+        if "].kind = " in str(error):
+            raise InputError(f"{error}; expected one of {', '.join(EVENT_KINDS)}") from None
+        raise
     source = scenario.data.source
     if dataset is not None:
         source = str(dataset.absolute())
     elif source != SYNTHETIC_SOURCE:
-        source = str(path.absolute().parent / Path(source).expanduser())
+        source = str(path.absolute().parent / os.path.expanduser(source))  # noqa: PTH111
     if source == SYNTHETIC_SOURCE:
         scenario.check_tasks(list(DEFAULT_TASK_MIX), str(path))
-    elif not Path(source).is_file():
+    elif not os.path.isfile(source):  # noqa: PTH113 (pathlib raises on some invalid paths)
         raise InputError(f"{path}: data.source = {source!r}: no such file")
     overrides = {
         "seed": scenario.seed if seed is None else seed,

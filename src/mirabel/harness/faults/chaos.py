@@ -5,18 +5,17 @@ coordinators loses its disk. A recovery has no time bound, so that limit covers 
 """
 
 from collections.abc import Sequence
-from typing import Any, TypeVar, get_args
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
 
 from mirabel.common.toml_files import convert_settings
-from mirabel.harness.events import Crash, Event
+from mirabel.harness.events import EVENT_KINDS, Crash
 from mirabel.harness.scenario import RandomStream, Scenario
 
 T = TypeVar("T")
 
-_KINDS = [str(kind.__struct_config__.tag) for kind in get_args(Event)]
 _NODE_KINDS = ["crash", "crash", "pause", "partition"]
 _NODE_EVENTS_PER_ROUND = 0.8  # in addition to one event of each kind
 _EXTRA_EVENT_COUNT_MAX = 1000
@@ -48,7 +47,7 @@ class _EventGenerator:
     def draw_events(self) -> list[dict[str, Any]]:
         round_count = self._scenario.duration_s / self._period_s
         extra_count = min(round(_NODE_EVENTS_PER_ROUND * round_count), _EXTRA_EVENT_COUNT_MAX)
-        kinds = _KINDS + [self._choose(_NODE_KINDS) for _ in range(extra_count)]
+        kinds = [*EVENT_KINDS, *(self._choose(_NODE_KINDS) for _ in range(extra_count))]
         return [
             {"kind": kind} | self._draw_interval(kind) | self._draw_keys(kind)
             for kind in kinds
