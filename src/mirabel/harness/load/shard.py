@@ -26,6 +26,7 @@ _MAINTENANCE_INTERVAL_NS = 20_000_000
 _SEND_COUNT_MAX = 256  # between polls, so that a late shard reuses its connections
 _REPLY_GRACE_NS = 1_000_000_000  # after the deadline; a request is then lost
 _LABEL_BATCH_NS = 500_000_000  # the most that batching adds to label_delay_s
+_SCRAPES_PER_S = 100  # at most, over the whole fleet
 _NICENESS = -20
 
 
@@ -171,7 +172,8 @@ class Shard:
 
     def _scrape_metrics(self, now_ns: int) -> None:
         """Read each box's compute split in turn, at an even pace."""
-        interval_s = min(max(self._scenario.duration_s / 40, 1.0), 10.0)
+        scenario = self._scenario
+        interval_s = max(min(scenario.duration_s / 40, 10), scenario.box_count / _SCRAPES_PER_S, 1)
         elapsed_s = (now_ns - self._origin_ns) / 1e9
         while self._scrape_count < elapsed_s / interval_s * len(self._endpoints):
             self._scrape_count += 1
