@@ -13,6 +13,7 @@ from mirabel.box.agent.reporter import Reporter
 from mirabel.box.agent.support import DiskThread, FailureLog
 from mirabel.box.agent.traffic import TrafficMeter
 from mirabel.box.agent.uploader import RoundUpload, Uploader
+from mirabel.box.allocator import release_free_memory, release_large_blocks_on_free
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
@@ -41,7 +42,7 @@ class Agent:
         self._channel = channel
         self._meter = meter
         self._tasks = tasks
-        self._installer = ModelInstaller(context, self._send_assignment)
+        self._installer = ModelInstaller(context, self._finish_install)
         self._uploader = Uploader(context)
         self._reporter = Reporter(
             context, self._create_report, self._accept_directive, self._uploader.unsettled
@@ -67,12 +68,12 @@ class Agent:
                 self._save_labels()
                 self._send_assignment()
                 self._reporter.sample_demand()
-                await self._count_traffic()
+                await self._save_traffic()
                 await asyncio.sleep(interval_s)
         finally:
             loop.remove_reader(self._channel.agent_socket)
             self._save_labels()
-            await self._count_traffic()
+            await self._save_traffic()
 
     def _create_report(self, demand: DemandReport) -> Report:
         state = self._context.shared_state
@@ -96,6 +97,11 @@ class Agent:
         self._round = RoundUpload(self._uploader, directive, self._has_base)
         self._round_task = self._tasks.create_task(self._round.run())
         self._send_assignment()
+
+    def _finish_install(self) -> None:
+        self._send_assignment()
+        self._count_traffic()
+        release_free_memory()
 
     def _has_base(self, key: RoundKey) -> bool:
         held = self._installer.held
@@ -138,12 +144,16 @@ class Agent:
             self._label_failures.record_success()
             self._unsaved_labels = None
 
-    async def _count_traffic(self) -> None:
+    def _count_traffic(self) -> None:
         context = self._context
         sent_bytes, received_bytes = self._meter.collect_bytes()
         if sent_bytes or received_bytes:
             context.budget.add_bytes(sent_bytes + received_bytes)
             context.hooks.on_bytes_transferred(sent_bytes, received_bytes)
+
+    async def _save_traffic(self) -> None:
+        context = self._context
+        self._count_traffic()
         if usage := context.budget.get_unsaved_usage():
             try:
                 await context.disk.run(context.budget.write_usage, usage)
@@ -169,6 +179,7 @@ def run_agent(
     channel: TrainerChannel,
 ) -> None:
     """Run until SIGTERM."""
+    release_large_blocks_on_free()
     asyncio.run(_serve_until_signal(config, model, shared_state, hooks, channel))
 
 

@@ -11,6 +11,7 @@ import time
 import zlib
 from pathlib import Path
 
+from mirabel.box.allocator import release_free_memory
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
@@ -150,6 +151,8 @@ class Trainer:
         if payload is not None:
             self._checkpoint_digests.add(compute_digest(payload))
         self._channel.send_checkpoint(Checkpoint(header, payload))
+        del payload
+        release_free_memory()
 
 
 def run_trainer(

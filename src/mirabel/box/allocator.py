@@ -1,0 +1,28 @@
+"""Returns freed memory to the kernel. Other C libraries than glibc do so by themselves.
+
+glibc raises its mmap threshold to the size of the largest block freed so far, and then keeps such
+blocks in its heap. One model swap would leave several model-sized buffers resident for good.
+"""
+
+import ctypes
+
+_M_TRIM_THRESHOLD = -1
+_M_MMAP_THRESHOLD = -3
+_M_ARENA_MAX = -8
+# Above the 256 KiB that asyncio allocates for every read from a socket.
+_THRESHOLD_BYTES = 1 << 19
+
+_libc = ctypes.CDLL(None)
+
+
+def release_large_blocks_on_free() -> None:
+    """For a process that allocates large blocks rarely, since each then causes page faults."""
+    if hasattr(_libc, "mallopt"):
+        _libc.mallopt(_M_MMAP_THRESHOLD, _THRESHOLD_BYTES)
+        _libc.mallopt(_M_TRIM_THRESHOLD, _THRESHOLD_BYTES)
+        _libc.mallopt(_M_ARENA_MAX, 1)
+
+
+def release_free_memory() -> None:
+    if hasattr(_libc, "malloc_trim"):
+        _libc.malloc_trim(0)
