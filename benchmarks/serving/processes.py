@@ -1,0 +1,107 @@
+"""Install, start and load the servers that the benchmarks compare."""
+
+import contextlib
+import importlib.metadata
+import json
+import os
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+import psutil
+
+from mirabel.cluster.ports import PortReservation
+
+DIRECTORY = Path(__file__).resolve().parent
+PEER_PACKAGES = {"mosec": "mosec==0.9.8", "mlserver": "mlserver==1.7.1"}
+# Peers run the same model code on the same libraries.
+SHARED_PACKAGES = ("numpy", "msgspec", "safetensors", "blake3", "httptools")
+START_TIMEOUT_S = 60
+
+
+def build_generator(work_directory):
+    executable = work_directory / "load_generator"
+    subprocess.run(["cc", "-O2", "-o", executable, DIRECTORY / "load_generator.c", "-lm"], check=True)
+    return executable
+
+
+def install_peer(name, work_directory):
+    """Return the interpreter of a virtual environment that holds the peer."""
+    environment = work_directory / name
+    if not (environment / "installed").exists():
+        pins = [f"{package}=={importlib.metadata.version(package)}" for package in SHARED_PACKAGES]
+        subprocess.run([sys.executable, "-m", "venv", environment], check=True)
+        subprocess.run([environment / "bin/pip", "install", "-q", PEER_PACKAGES[name], *pins], check=True)
+        (environment / "installed").touch()
+    return environment / "bin/python"
+
+
+@contextlib.contextmanager
+def run_server(name, core, work_directory, variables):
+    """Run a server with all of its processes on `core`. Yield its port and process."""
+    python = sys.executable if name == "mirabel" else install_peer(name, work_directory)
+    environment = os.environ | {
+        "PYTHONPATH": f"{DIRECTORY}:{DIRECTORY.parents[1] / 'src'}",
+        "OPENBLAS_NUM_THREADS": "1",
+        "OTEL_SDK_DISABLED": "true",
+        **{key: str(value) for key, value in variables.items()},
+    }
+    with PortReservation() as ports, tempfile.TemporaryDirectory(dir=work_directory) as directory:
+        port = ports.reserve_port()
+        arguments = [str(port)]
+        if name == "mosec":
+            arguments = f"--address 127.0.0.1 --port {port} --log-level error".split()
+        with (work_directory / f"{name}.log").open("w") as log:
+            process = subprocess.Popen(
+                ["taskset", "-c", str(core), python, DIRECTORY / f"serve_{name}.py", *arguments],
+                cwd=directory,
+                env=environment,
+                stdout=log,
+                stderr=log,
+                process_group=0,
+            )
+        try:
+            _wait_for_port(port, process)
+            yield port, psutil.Process(process.pid)
+        finally:
+            os.killpg(process.pid, signal.SIGKILL)
+            process.wait()
+
+
+def _wait_for_port(port, process):
+    deadline_s = time.monotonic() + START_TIMEOUT_S
+    while process.poll() is None and time.monotonic() < deadline_s:
+        with contextlib.suppress(ConnectionRefusedError):
+            socket.create_connection(("127.0.0.1", port)).close()
+            time.sleep(1.5)  # models load after the port opens
+            return
+        time.sleep(0.1)
+    raise RuntimeError(f"{process.args} did not listen; see its log in the work directory")
+
+
+def generate_load(executable, cores, port, request_file, rate, connection_count, depth, duration_s):
+    """Run one generator per core. Return outcomes per second and the worst latency percentiles."""
+    arguments = (port, request_file, rate / len(cores), connection_count // len(cores), depth, duration_s)
+    generators = [
+        subprocess.Popen(
+            ["taskset", "-c", *map(str, (core, executable, *arguments, time.time_ns() % 10**9))],
+            stdout=subprocess.PIPE,
+        )
+        for core in cores
+    ]
+    outputs = [generator.communicate()[0] for generator in generators]
+    if any(generator.returncode for generator in generators):
+        raise ConnectionError("the load generator failed")
+    totals = Counter()
+    for output in outputs:
+        for key, value in json.loads(output).items():
+            is_latency = key.endswith("_ms")
+            totals[key] = max(totals[key], value) if is_latency else totals[key] + value / duration_s
+    if totals["wrong"]:
+        raise RuntimeError(f"the server gave {totals['wrong']} wrong answers a second")
+    return totals
