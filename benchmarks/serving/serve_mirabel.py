@@ -5,22 +5,29 @@ from pathlib import Path
 
 import workload
 
-from mirabel.box.config import BoxConfig
+from mirabel.box.config import BoxConfig, DeviceSettings
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.serving.server import create_listener, run_server
 from mirabel.box.shared_state import SharedState
 from mirabel.wire.fleet import FleetSettings
 
-config = BoxConfig(
-    id="box",
-    data_dir=Path(),
-    port=int(sys.argv[1]),
-    coordinator_urls=("unused",),
-    credential_file=Path("unused"),
-    fleet=FleetSettings(fleet_id="benchmark", model=workload.SPEC),
-)
-model_file = Path("model.safetensors")
-model_file.write_bytes(workload.MODEL.serialize(workload.WEIGHTS))
-shared_state = SharedState(workload.MODEL)
-shared_state.announce_model(workload.VERSION, model_file)
-run_server(config, workload.MODEL, shared_state, BoxHooks(), create_listener(config))
+
+def serve_model(port, directory, device_kind):
+    config = BoxConfig(
+        id="box",
+        data_dir=directory,
+        port=port,
+        coordinator_urls=("unused",),
+        credential_file=Path("unused"),
+        device=DeviceSettings(device_kind),
+        fleet=FleetSettings(fleet_id="benchmark", model=workload.SPEC),
+    )
+    model_file = directory / f"{port}.safetensors"
+    model_file.write_bytes(workload.MODEL.serialize(workload.WEIGHTS))
+    shared_state = SharedState(workload.MODEL)
+    shared_state.announce_model(workload.VERSION, model_file)
+    run_server(config, workload.MODEL, shared_state, BoxHooks(), create_listener(config))
+
+
+if __name__ == "__main__":
+    serve_model(int(sys.argv[1]), Path(), "native")
