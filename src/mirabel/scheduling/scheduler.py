@@ -34,6 +34,7 @@ _PROTECTION_FRACTION_MAX = 0.5
 _PRIORITY_RESERVE_FRACTION = 0.05
 _LATENESS_HALF_LIFE_S = 20.0
 _PROBE_INTERVAL_S = 0.25
+_GAP_GAIN = 0.1
 # After a delay, the plan is rebuilt with the first of these fractions of the margin that suffices.
 _MARGIN_FRACTIONS_SPENT = (0.5, 0.75, 0.95)
 
@@ -74,7 +75,10 @@ class BatchScheduler(Generic[R]):
         self._queued_row_count = 0
         self._running: list[_Entry[R]] | None = None
         self._running_row_count = 0
-        self._free_at_s = -math.inf
+        self._free_at_s = self._started_at_s = -math.inf
+        # The mean time for which the device idles between two batches although one is due.
+        self._gap_s = 0.0
+        self._gap_started_at_s: float | None = None
         self._needs_probe = False
         self._overlapped_at_s = -math.inf
         self._lateness_s = 0.0
@@ -82,7 +86,8 @@ class BatchScheduler(Generic[R]):
         self._is_flushing = False
         # `_update_policy` derives these from the load.
         self.is_lazy = False
-        self.margin_s = self._headroom_s = self._protected_s = self._reserve_s = 0.0
+        self.margin_s = self._headroom_s = self._reserve_s = 0.0
+        self._protected_s = self._protected_max_s = 0.0
 
     def admit(
         self,
@@ -118,7 +123,7 @@ class BatchScheduler(Generic[R]):
         plan_end_s = self._free_at_s if self._free_at_s > now_s else now_s
         if plan:
             self._overlapped_at_s = now_s
-            plan_end_s += len(plan) * overhead_s + self._queued_row_count * row_s
+            plan_end_s += len(plan) * (overhead_s + self._gap_s) + self._queued_row_count * row_s
             last = plan[-1]
             batch_due_s = due_s if due_s < last.due_s else last.due_s
             finish_s = plan_end_s + row_count * row_s + (0.0 if has_priority else self._reserve_s)
@@ -142,7 +147,9 @@ class BatchScheduler(Generic[R]):
         # A batch that opens with little room stays small, and its overhead leaves even less room
         # for the next. Refusing now keeps batches large enough to sustain the offered rate.
         room_s = arrival_s + self._deadline_s - self.margin_s - plan_end_s
-        if room_s < self._protected_s and not has_priority and not is_idle:
+        # A long plan shows a burst before the estimate of the rate does.
+        protected_s = self._protected_s if len(plan) < 3 else self._protected_max_s
+        if room_s < protected_s and not has_priority and not is_idle:
             load.refused_row_count += row_count
             return "overload"
         plan.append(_PlannedBatch(entry))
@@ -162,8 +169,17 @@ class BatchScheduler(Generic[R]):
         latency = self.latency
         return first.due_s - self._headroom_s - latency.overhead_s - first.row_count * latency.row_s
 
+    def predict_start_time(self, now_s: float) -> float:
+        """Return the expected start time, given that arrivals after `now_s` will enlarge the batch."""
+        utilization = self._load.rows_per_s * self.latency.row_s
+        return now_s + (self.get_start_time() - now_s) / (1.0 + utilization)
+
     def start_batch(self, now_s: float) -> Batch[R]:
         """Remove the next batch from the plan. Call `finish_batch` only if it has rows."""
+        if self._gap_started_at_s is not None:
+            gap_s = min(max(0.0, now_s - self._gap_started_at_s), self.margin_s / 2)
+            self._gap_s += _GAP_GAIN * (gap_s - self._gap_s)
+            self._gap_started_at_s = None
         expired = [] if self._is_plan_feasible(now_s) else self._rebuild_plan(now_s)
         entries: list[_Entry[R]] = []
         row_count = int(self._needs_probe)
@@ -174,6 +190,7 @@ class BatchScheduler(Generic[R]):
             self._queued_row_count -= row_count
         if row_count:
             self._running, self._running_row_count = entries, row_count
+            self._started_at_s = now_s
             self._free_at_s = now_s + self.latency.predict_duration(row_count)
         return Batch([entry[0] for entry in entries], row_count, expired)
 
@@ -182,6 +199,8 @@ class BatchScheduler(Generic[R]):
         self.latency.record_batch(self._running_row_count, duration_s, now_s)
         self._running = None
         self._free_at_s = now_s
+        if self._plan and self.get_start_time() <= now_s:
+            self._gap_started_at_s = self._started_at_s + duration_s
 
     def record_lateness(self, lateness_s: float, now_s: float) -> None:
         """Report that the caller ran `lateness_s` later than it asked to. The margin adapts."""
@@ -232,10 +251,8 @@ class BatchScheduler(Generic[R]):
         )
         spare_fraction = 1.0 - rate * row_s
         sustaining_rows = rate * overhead_s / spare_fraction if spare_fraction > 0 else math.inf
-        self._protected_s = min(
-            overhead_s + sustaining_rows * row_s,
-            _PROTECTION_FRACTION_MAX * window_s,
-        )
+        self._protected_max_s = _PROTECTION_FRACTION_MAX * window_s
+        self._protected_s = min(overhead_s + sustaining_rows * row_s, self._protected_max_s)
         is_overloaded = rate > capacity_rows_per_s
         self._reserve_s = _PRIORITY_RESERVE_FRACTION * window_s if is_overloaded else 0.0
 

@@ -127,7 +127,8 @@ class Device:
         if metered_s is not None:
             # A preemption of this process delays the batch, but says nothing of the meter's speed.
             self._record_compute_time(cpu_s, len(task_indices))
-            return Completion(result, max(metered_s, cpu_s), max(started_at_s + metered_s, now_s))
+            duration_s = max(metered_s, cpu_s)
+            return Completion(result, duration_s, started_at_s + duration_s)
         compute_s = now_s - started_at_s
         self._record_compute_time(compute_s, len(task_indices))
         self._native_busy_s += compute_s

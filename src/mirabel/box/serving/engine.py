@@ -36,10 +36,13 @@ _FAILURE_REPLY = HttpError(500, "the model raised an exception; see the box's lo
 
 # A request that has waited this fraction of the deadline is refused without being decoded.
 _STALE_FRACTION = 0.5
-# A busy box reads its sockets at this interval at least, and not on every arrival.
-_READ_INTERVAL_S = 0.025
+# A busy box reads its sockets when a batch starts or ends, and not on every arrival. These are the
+# longest times between two reads: in general, and while it is refusing requests.
+_READ_INTERVAL_S = 0.06
+_REFUSING_READ_INTERVAL_S = 0.01
+_REFUSING_S = 1.0
 # A lazy batch starts this much early rather than cost another wake-up.
-_START_TOLERANCE_S = 0.003
+_START_TOLERANCE_S = 0.006
 _LATE_LOG_INTERVAL_S = 1.0
 
 
@@ -80,18 +83,20 @@ class InferenceEngine:
         self.loaded: LoadedModel | None = None
         self.next_loaded: LoadedModel | None = None  # replaces `loaded` at `swap_model`
         self.closed_reason: str | None = "no_model"  # why every request is refused
-        self.refused_at_s = -math.inf
+        self._refused_at_s = -math.inf
         self.pending_count = 0
         self._device = device
         self._shared_state = shared_state
         self._store = store
         self._deadline_s = deadline_s
         self._stale_s = _STALE_FRACTION * deadline_s
+        self._read_interval_s = min(_READ_INTERVAL_S, 0.4 * deadline_s)
         self._probe_row = bytes(math.prod(model.spec.input_shape) * model.input_dtype.itemsize)
         self._pinned_count = 0
+        self._predicted_s = 0.0
         self._running: list[_Inference] | None = None
         self._batch_ready_at_s = math.inf
-        self._stalled_at_s = self._late_logged_at_s = -math.inf
+        self._slowed_at_s = self._late_logged_at_s = -math.inf
 
     def start_serving(self, scheduler: Scheduler) -> None:
         self.scheduler = scheduler
@@ -126,7 +131,7 @@ class InferenceEngine:
     ) -> bytes | PendingReply:
         now_s = time.monotonic()
         scheduler, task_index = self.scheduler, route.task_index
-        if now_s - arrival_s > self._stale_s:
+        if now_s - arrival_s > self._stale_s and not (scheduler and scheduler.is_lazy):
             return self._refuse_request("stale", task_index, 1, now_s)
         request_id, layout, inputs, timeout_us = route.decoder.decode_request(
             body, route.json_bytes
@@ -165,15 +170,14 @@ class InferenceEngine:
         if not (may_ignore_input and scheduler.is_lazy and wake_at_s < math.inf):
             return wake_at_s, False
         if not is_running:
-            # Unread requests will join the batch, and so move its start earlier.
-            wake_at_s = now_s + (wake_at_s - now_s) / 2
-        return min(wake_at_s, now_s + _READ_INTERVAL_S), True
+            wake_at_s = scheduler.predict_start_time(now_s)
+        is_refusing = now_s - self._refused_at_s < _REFUSING_S
+        interval_s = _REFUSING_READ_INTERVAL_S if is_refusing else self._read_interval_s
+        return min(wake_at_s, now_s + interval_s), True
 
     def record_lateness(self, lateness_s: float, now_s: float) -> None:
         if self.scheduler is not None:
             self.scheduler.record_lateness(lateness_s, now_s)
-            if lateness_s > self.scheduler.margin_s / 2:
-                self._stalled_at_s = now_s
 
     def finish_batch(self, now_s: float) -> None:
         """Answer the running batch if it has completed."""
@@ -184,12 +188,14 @@ class InferenceEngine:
         if completion is None:
             return
         self._running = None
-        self.record_lateness(now_s - completion.completed_at_s, now_s)
-        self._answer_requests(requests, completion, now_s)
         duration_s = completion.duration_s
+        if duration_s > 1.1 * self._predicted_s:
+            self._slowed_at_s = now_s
+        self._answer_requests(requests, completion, now_s)
+        now_s = time.monotonic()
+        scheduler.record_lateness(now_s - completion.completed_at_s, now_s)
         if not self._device.is_metered:
             # The CPU is the device, so the I/O between two batches is part of the service time.
-            now_s = time.monotonic()
             duration_s = now_s - self._batch_ready_at_s
         scheduler.finish_batch(duration_s, now_s)
         self._batch_ready_at_s = now_s if scheduler.get_start_time() <= now_s else math.inf
@@ -214,6 +220,7 @@ class InferenceEngine:
                 task_indices += [request.layout.task_index] * request.layout.row_count
         inputs = b"".join([request.inputs for request in requests])
         self._running = requests
+        self._predicted_s = scheduler.latency.predict_duration(row_count)
         self._batch_ready_at_s = min(self._batch_ready_at_s, now_s)
         self.counters.batch_count += 1
         self._device.start_batch(loaded, inputs or self._probe_row, task_indices or [0], now_s)
@@ -223,7 +230,7 @@ class InferenceEngine:
         self._shared_state.offered[task_index] += row_count
         self._shared_state.refused[task_index] += row_count
         self.counters.refusals[reason] += 1
-        self.refused_at_s = now_s
+        self._refused_at_s = now_s
         return _REFUSAL_REPLIES[reason]
 
     def _answer_requests(
@@ -260,10 +267,10 @@ class InferenceEngine:
         self.pending_count -= len(requests)
 
     def _record_late_request(self, now_s: float) -> bytes:
-        cause = "stalled" if now_s - self._stalled_at_s < self._deadline_s else "slowdown"
+        cause = "slowdown" if now_s - self._slowed_at_s < 2 * self._deadline_s else "stalled"
         self.counters.late[cause] += 1
         if now_s - self._late_logged_at_s > _LATE_LOG_INTERVAL_S and self.scheduler is not None:
             self._late_logged_at_s = now_s
-            details = {"cause": cause, "slowdown": round(self.scheduler.latency.slowdown, 2)}
+            details = {"cause": cause, "margin_ms": round(1000 * self.scheduler.margin_s)}
             logger.warning("deadline_missed", extra=details)
         return _LATE_REPLIES[cause]

@@ -39,7 +39,7 @@ logger = logging.getLogger(__name__)
 _LISTEN_BACKLOG = 4096
 _BODY_BYTES_DEFAULT = 2 << 20
 _JSON_BYTES_PER_ELEMENT_MAX = 32
-# After a refusal or a transfer that takes several reads, input is read at once for this long.
+# After a transfer that takes several reads, input is read at once for this long.
 _PROMPT_READ_S = 0.5
 # A swap waits this long for slow clients to take the old version's replies.
 _SWAP_TIMEOUT_S = 1.0
@@ -48,6 +48,7 @@ _DRAIN_MIN_S = 0.2
 _DRAIN_MAX_S = 2.0
 _DRAIN_POLL_S = 0.02
 _GC_THRESHOLD = 50_000
+_NICENESS = -5  # if permitted, so that the server preempts the agent and other programs
 
 
 def create_listener(config: BoxConfig) -> socket.socket:
@@ -76,6 +77,8 @@ def run_server(
 ) -> None:
     """Serve on `listener`, from `create_listener`, until SIGTERM and the drain that follows."""
     raise_open_file_limit()
+    with contextlib.suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, _NICENESS)
     server = _Server(config, model, shared_state, hooks, listener)
     # Requests create few cycles, and a collection pauses every request.
     gc.freeze()
@@ -146,7 +149,7 @@ class _Server:
         engine, pool = self._engine, self._pool
         while True:
             now_s = time.monotonic()
-            prompt_until_s = max(engine.refused_at_s, pool.waited_on_at_s) + _PROMPT_READ_S
+            prompt_until_s = pool.waited_on_at_s + _PROMPT_READ_S
             wake_at_s, ignore_input = engine.plan_wait(now_s > prompt_until_s, now_s)
             self._loop.run_once(min(wake_at_s, self._sweep_at_s), ignore_input)
 
