@@ -20,7 +20,7 @@ def main() -> None:
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--seeds", type=int, default=20)
     parser.add_argument("--replicas", type=int, default=3)
-    parser.add_argument("--phases", type=int, default=4)
+    parser.add_argument("--phases", type=int, default=6)
     parser.add_argument("--progress-dir", action="store_true")
     arguments = parser.parse_args()
     totals = collections.Counter(failed_seeds=0)

@@ -44,6 +44,7 @@ async def store(tmp_path):
 
 async def test_enrollment_replaces_the_credential_on_every_replica(store):
     issuer, other = AccessControl(SECRET, store), AccessControl(SECRET, store)
+    await other.refresh_cache()
     assert await other.authenticate(HEADER, "box") == BOX
     first, second = await issuer.enroll(BOX.name), await issuer.enroll(BOX.name)
     assert (await other.authenticate(f"Bearer {second}")).name == BOX.name
@@ -77,10 +78,15 @@ async def test_simultaneous_confirmations_share_one_read(store):
     assert store.read_count == 1
 
 
-async def test_without_the_store_only_the_cached_check_passes(tmp_path):
-    store = SqliteStore(tmp_path / "missing" / "metadata.sqlite")
+async def test_without_the_store_only_a_loaded_cache_answers(store, monkeypatch):
+    async def fail_read(*_):
+        raise MetadataUnavailableError
+
     access = AccessControl(SECRET, store)
+    with pytest.raises(MetadataUnavailableError):
+        await access.authenticate(HEADER)
+    await access.refresh_cache()
+    monkeypatch.setattr(store, "read_prefix", fail_read)
     assert await access.authenticate(HEADER) == BOX
     with pytest.raises(MetadataUnavailableError):
         await access.confirm(BOX)
-    await store.close()

@@ -9,9 +9,10 @@ import time
 
 import psutil
 
+from tests.support.clusters import wait_until
 from tests.support.replicas import UnavailableError, start_replicas, wait_until_joined
 
-FAULTS_PER_PHASE = 8
+FAULTS_PER_PHASE_MAX = 8
 
 
 class CounterClients:
@@ -67,6 +68,9 @@ class FaultInjector:
         self._dead = set()
         self._damaged = set()
 
+    def draw_fault_count(self):
+        return self._random.randint(1, FAULTS_PER_PHASE_MAX)
+
     def inject_fault(self):
         faults = {
             self.kill_replica: 2,
@@ -76,11 +80,14 @@ class FaultInjector:
             self.resume_replica: 1,
             self.kill_member: 1,
             self.pause_member: 1,
-            self.restart_cluster: 2,
+            self.restart_cluster: 1,
         }
         [fault] = self._random.choices(list(faults), list(faults.values()))
         fault(self._random.choice(self._replicas))
-        time.sleep(self._random.choice([0.0, 0.1, 0.5, 1.0, 2.0]) * self._random.random())
+        # Waiting for a rejoin to begin makes the next fault land inside it.
+        if self._random.random() < 0.6:
+            self._wait_until_serving()
+        time.sleep(self._random.choice([0.0, 0.1, 0.5, 1.0]) * self._random.random())
 
     def heal_replicas(self):
         for replica in self._replicas:
@@ -136,6 +143,13 @@ class FaultInjector:
     def pause_member(self, replica):
         self._signal_member(replica, signal.SIGSTOP, "member_pause")
 
+    def _wait_until_serving(self):
+        def is_serving(replica):
+            process = psutil.Process(replica.process.pid)
+            return process.status() == psutil.STATUS_STOPPED or process.net_connections()
+
+        wait_until(lambda: all(map(is_serving, set(self._replicas) - self._dead)))
+
     def _signal_member(self, replica, signal_number, name):
         for member in [] if replica in self._dead else replica.list_members():
             with contextlib.suppress(psutil.NoSuchProcess):
@@ -162,7 +176,7 @@ def run_random_faults(replicas, seed, phase_count):
     injector = FaultInjector(replicas, seed)
     with CounterClients(replicas) as clients:
         for _ in range(phase_count):
-            for _ in range(FAULTS_PER_PHASE):
+            for _ in range(injector.draw_fault_count()):
                 injector.inject_fault()
             injector.heal_replicas()
             time.sleep(0.5)

@@ -15,7 +15,7 @@ from mirabel.common.files import compute_digest
 from mirabel.common.structs import Identifier, Settings
 from mirabel.common.toml_files import read_toml
 from mirabel.security.credentials import read_credential
-from mirabel.security.tls import create_client_context
+from mirabel.security.tls import check_url, create_client_context
 from mirabel.wire.boxes import ErrorReply, ModelPointer
 from mirabel.wire.manifest import Manifest
 from mirabel.wire.operator import BoxExplanation, Enrollment, FleetState, ReplicaStatus
@@ -30,6 +30,7 @@ class OperatorConfig(Settings, frozen=True, kw_only=True):
     coordinator_urls: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
     credential_file: Path
     ca_file: Path | None = None
+    allow_plaintext: bool = False
 
 
 class ReplicaUnavailableError(OperationError):
@@ -43,11 +44,16 @@ class ReplicaUnavailableError(OperationError):
 class OperatorClient:
     """Tries each replica in turn until `timeout_s` has passed."""
 
-    def __init__(self, config_file: Path, timeout_s: float = 15.0) -> None:
+    def __init__(
+        self, config_file: Path, timeout_s: float = 15.0, credential: str | None = None
+    ) -> None:
         self.config_file = config_file
         self.config = read_toml(config_file, OperatorConfig)
         self._timeout_s = timeout_s
-        self._headers = {"Authorization": f"Bearer {read_credential(self.config.credential_file)}"}
+        for url in self.config.coordinator_urls:
+            check_url(url, allow_plaintext=self.config.allow_plaintext)
+        credential = credential or read_credential(self.config.credential_file)
+        self._headers = {"Authorization": f"Bearer {credential}"}
         context = create_client_context(self.config.ca_file) if self.config.ca_file else None
         self._opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)

@@ -35,7 +35,7 @@ from mirabel.common.toml_files import encode_toml, read_toml
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings, ReplicaAddress, TlsSettings
 from mirabel.coordinator.consensus.membership import bootstrap_replica
 from mirabel.security.certificates import create_authority, issue_certificate
-from mirabel.security.credentials import Identity, generate_secret, issue_credential
+from mirabel.security.credentials import OPERATOR_NAME, Identity, generate_secret, issue_credential
 from mirabel.security.tls import is_loopback
 
 _WRITER_THREAD_COUNT = 16  # concurrent fsyncs share journal commits
@@ -132,7 +132,7 @@ class _Provisioner:
         config = OperatorConfig(
             coordinator_urls=self._urls, credential_file=CREDENTIAL_FILE, ca_file=self._ca_file
         )
-        files = self._create_client_files(Identity("operator", "operator"))
+        files = self._create_client_files(Identity("operator", OPERATOR_NAME))
         write_node_files(config_file, config, files)
 
     def _list_replicas(self) -> tuple[ReplicaAddress, ...]:

@@ -1,9 +1,12 @@
 """Atomic file replacement, content digests and data directory ownership."""
 
+import contextlib
 import fcntl
 import os
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 import blake3
 
@@ -42,12 +45,19 @@ def write_atomically(
     With `durable`, the new content survives a power loss once this function returns. A crash can
     leave a `.*.tmp` file, which `open_data_directory` removes.
     """
+    with open_replacement(path, durable=durable, mode=mode) as file:
+        file.write(content)
+
+
+@contextlib.contextmanager
+def open_replacement(path: Path, *, durable: bool = True, mode: int = 0o644) -> Iterator[BinaryIO]:
+    """Yield a file that replaces `path`, as `write_atomically` does, if the block succeeds."""
     descriptor, name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.", suffix=".tmp")
     temporary_path = Path(name)
     try:
         with os.fdopen(descriptor, "wb") as file:
             os.fchmod(descriptor, mode)
-            file.write(content)
+            yield file
             if durable:
                 file.flush()
                 os.fsync(descriptor)

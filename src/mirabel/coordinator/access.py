@@ -29,6 +29,7 @@ class AccessControl:
         self._store = store
         self._generations: dict[str, int] = {}
         self._revision = 0
+        self._is_loaded = False
         self._read_lock = asyncio.Lock()
         self._next_read_time_s = 0.0
         self._pending_read: asyncio.Task[bool] | None = None
@@ -40,6 +41,8 @@ class AccessControl:
         before a change. Only a generation that differs from the cached one causes a read.
         """
         identity = verify_authorization(self._secret, header, *roles)
+        if not self._is_loaded:
+            raise MetadataUnavailableError("this replica has not read the revocations yet")
         if not self._is_valid(identity):
             await self.confirm(identity)
         return identity
@@ -71,7 +74,7 @@ class AccessControl:
         while True:
             with contextlib.suppress(MetadataUnavailableError):
                 await self.refresh_cache()
-            await asyncio.sleep(REFRESH_PERIOD_S)
+            await asyncio.sleep(REFRESH_PERIOD_S if self._is_loaded else 0)
 
     async def refresh_cache(self) -> None:
         """Update the cache from a read that starts after this call."""
@@ -94,6 +97,7 @@ class AccessControl:
             for key, entry in entries.items():
                 self._generations[key] = int(entry.value)
                 self._revision = max(self._revision, entry.revision)
+            self._is_loaded = True
             return True
 
     def _is_valid(self, identity: Identity) -> bool:

@@ -6,7 +6,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from mirabel.common.errors import InputError
-from mirabel.common.structs import Identifier, Port, Settings
+from mirabel.common.structs import Identifier, Port, PositiveInt, Settings
 from mirabel.security.tls import check_url, is_loopback
 from mirabel.wire.fleet import FleetSettings
 
@@ -33,6 +33,13 @@ class TlsSettings(Settings, frozen=True):
     key_file: Path
 
 
+class RestoreSettings(Settings, frozen=True):
+    """Written by `mirabel restore`. Keep it: it distinguishes the disks of the previous cluster."""
+
+    backup_file: Path  # read only until the restore is committed
+    first_version: PositiveInt
+
+
 class CoordinatorConfig(Settings, frozen=True, kw_only=True):
     id: Identifier
     data_dir: Path
@@ -52,6 +59,12 @@ class CoordinatorConfig(Settings, frozen=True, kw_only=True):
     etcd: EtcdSettings | None = None  # required with more than one replica
     tls: TlsSettings | None = None
     fleet: FleetSettings
+    restore: RestoreSettings | None = None
+
+    @property
+    def cluster_suffix(self) -> str:
+        """Ends the names of the metadata files, so that files from before a restore are ignored."""
+        return f"-{self.restore.first_version}" if self.restore else ""
 
     @property
     def address(self) -> ReplicaAddress:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import os
 import signal
@@ -13,9 +14,11 @@ from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import open_data_directory
 from mirabel.common.processes import raise_open_file_limit
 from mirabel.coordinator.api.box_routes import BoxRoutes
+from mirabel.coordinator.api.maintenance_routes import MaintenanceRoutes
 from mirabel.coordinator.api.operator_routes import OperatorRoutes
 from mirabel.coordinator.api.peer_routes import PeerRoutes
 from mirabel.coordinator.api.replies import convert_errors
+from mirabel.coordinator.backup import seed_from_backup
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.monitoring.routes import create_monitoring_routes
 from mirabel.coordinator.node import Node
@@ -88,8 +91,11 @@ async def _run_tasks(node: Node) -> None:
         await membership.start()
         tasks.create_task(node.access.refresh_periodically())
         await loading
+        restore_fleet = functools.partial(seed_from_backup, node.config, replica, membership.store)
         await replica.join_fleet(
-            lambda: membership.is_disk_current, membership.progress.mark_recovered
+            lambda: membership.is_disk_current,
+            membership.progress.mark_recovered,
+            restore_fleet if node.config.restore else None,
         )
         node.guidance.start_controller(replica.view.get_head())
         logger.info("replica_ready", extra={"round": replica.view.get_head().round})
@@ -101,7 +107,12 @@ async def _run_tasks(node: Node) -> None:
 
 def _create_application(node: Node) -> web.Application:
     application = web.Application(middlewares=[convert_errors])
-    for routes in (BoxRoutes(node), PeerRoutes(node), OperatorRoutes(node)):
+    for routes in (
+        BoxRoutes(node),
+        PeerRoutes(node),
+        OperatorRoutes(node),
+        MaintenanceRoutes(node),
+    ):
         application.add_routes(routes.list_routes())
     application.add_routes(node.membership.routes)
     application.add_routes(create_monitoring_routes(node.monitor))

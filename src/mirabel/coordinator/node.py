@@ -151,6 +151,7 @@ class Node:
             round_period_s=config.fleet.round_period_s,
             start_frozen=config.start_frozen,
             initial_model=self.aggregator.initial_model,
+            restored_round=config.restore.first_version if config.restore else 0,
         )
         environment = Environment(
             upload_disk=DirectoryDisk(config.data_dir / "uploads", advance_progress),

@@ -36,8 +36,7 @@ def derive_authority(secret_key: bytes, purpose: str) -> KeyPair:
     seed = hmac.digest(secret_key, f"authority:{purpose}".encode(), "sha256")
     # 248 bits are always below the order of the curve.
     key = ec.derive_private_key(int.from_bytes(seed[:31]) + 1, ec.SECP256R1())
-    key_id = x509.SubjectKeyIdentifier.from_public_key(key.public_key()).digest.hex()[:16]
-    return _create_authority(f"{purpose} {key_id}", key, lifetime_days=None)
+    return _create_authority(purpose, key, lifetime_days=None)
 
 
 def issue_certificate(
@@ -51,6 +50,8 @@ def issue_certificate(
     issuer_key = serialization.load_pem_private_key(authority.key_pem, password=None)
     if not isinstance(issuer_key, ec.EllipticCurvePrivateKey):
         raise InputError("the CA key is not an elliptic curve key")
+    if issuer_key.public_key() != issuer.public_key():
+        raise InputError("the CA key does not match the first CA certificate")
     key = ec.generate_private_key(ec.SECP256R1())
     usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     alternative_names = [_encode_host(host) for host in dict.fromkeys(hosts)]
@@ -69,8 +70,9 @@ def issue_certificate(
 def _create_authority(
     name: str, key: ec.EllipticCurvePrivateKey, lifetime_days: int | None
 ) -> KeyPair:
-    # The suffix keeps the subject distinct from that of any node certificate.
-    name = f"{name[:61]} CA"
+    # The key id keeps the old and the new authority distinct during a rotation.
+    key_id = x509.SubjectKeyIdentifier.from_public_key(key.public_key()).digest.hex()[:16]
+    name = f"{name[:44]} CA {key_id}"
     builder = _start_certificate(name, key, lifetime_days, is_authority=True)
     return _encode_key_pair(builder.issuer_name(_encode_name(name)).sign(key, hashes.SHA256()), key)
 

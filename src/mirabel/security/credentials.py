@@ -16,6 +16,7 @@ from mirabel.common.errors import InputError
 from mirabel.common.structs import IDENTIFIER_PATTERN
 
 Role = Literal["box", "operator", "replica"]
+OPERATOR_NAME = "operator"
 
 _SECRET_PATTERN = re.compile(r"[0-9a-f]{64}(\s+[0-9a-f]{64})*")
 _CREDENTIAL_PATTERN = re.compile(

@@ -52,7 +52,7 @@ class EtcdMembership:
         self._config = config
         self._secret = secret
         self._process = EtcdProcess(config, settings, secret)
-        self._storage = MemberStorage(config.data_dir, config.progress_dir)
+        self._storage = MemberStorage(config.data_dir, config.progress_dir, config.cluster_suffix)
         self._storage_lock = asyncio.Lock()  # held to start the member, or to use its stopped files
         self._gateway = EtcdGateway(self._process.client_url, self._process.create_client_context())
         self._peers = PeerClient(config, secret)
@@ -192,6 +192,7 @@ class EtcdMembership:
                 position = await asyncio.to_thread(self._storage.read_position)
         status = PeerStatus(
             replica_id=self._config.id,
+            cluster_suffix=self._config.cluster_suffix,
             attempt_id=self._attempt.id,
             is_running=self._process.is_running,
             has_quorum=has_quorum,

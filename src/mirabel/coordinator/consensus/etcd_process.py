@@ -130,7 +130,7 @@ class EtcdProcess:
             "initial-advertise-peer-urls": peer_urls[self._config.id],
             "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
             "initial-cluster-state": cluster.state,
-            "initial-cluster-token": self._config.fleet.fleet_id,
+            "initial-cluster-token": self._config.fleet.fleet_id + self._config.cluster_suffix,
             "heartbeat-interval": self._settings.election_timeout_ms // 10,
             "election-timeout": self._settings.election_timeout_ms,
             "pre-vote": "true",

@@ -35,9 +35,9 @@ class MemberArchive(Message, frozen=True):
 
 
 class MemberStorage:
-    def __init__(self, data_dir: Path, progress_dir: Path | None) -> None:
-        self._data_root = data_dir.absolute() / "etcd"
-        self._wal_root = (progress_dir or data_dir).absolute() / "etcd-wal"
+    def __init__(self, data_dir: Path, progress_dir: Path | None, suffix: str = "") -> None:
+        self._data_root = data_dir.absolute() / f"etcd{suffix}"
+        self._wal_root = (progress_dir or data_dir).absolute() / f"etcd-wal{suffix}"
         self._number = max(
             _list_numbers(self._data_root) & _list_numbers(self._wal_root),
             default=self._get_unused_number(),

@@ -44,7 +44,7 @@ class _SqliteMembership:
     waiting_reason = None
 
     def __init__(self, config: CoordinatorConfig) -> None:
-        path = config.data_dir / "metadata.sqlite"
+        path = config.data_dir / f"metadata{config.cluster_suffix}.sqlite"
         if not path.exists() and not may_bootstrap(config):
             raise OperationError(
                 f"{config.data_dir} has no data; restore a backup or bootstrap a fleet"

@@ -37,6 +37,7 @@ class StatusRequest(Message, frozen=True):
 
 class PeerStatus(Message, frozen=True, kw_only=True):
     replica_id: Identifier
+    cluster_suffix: str
     attempt_id: Identifier
     is_running: bool
     has_quorum: bool
@@ -57,6 +58,7 @@ class PeerClient:
             headers={"Authorization": f"Bearer {credential}"},
         )
         self._peers = config.peers
+        self._cluster_suffix = config.cluster_suffix
         self.errors: dict[str, str] = {}  # why each missing peer did not answer the last poll
         self.attempt_ids: dict[str, str] = {}  # the latest that each peer has sent
 
@@ -72,6 +74,8 @@ class PeerClient:
                 status = msgspec.msgpack.decode(body, type=PeerStatus)
                 if status.replica_id != peer.id:
                     raise PeerError(f"{peer.url} belongs to {status.replica_id}")
+                if status.cluster_suffix != self._cluster_suffix:
+                    raise PeerError("its [restore] table differs from this replica's")
                 statuses[peer] = status
                 self.attempt_ids[peer.id] = status.attempt_id
             except (PeerError, msgspec.DecodeError) as error:

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Literal
 
@@ -48,6 +48,7 @@ class ReplicaSettings:
     round_period_s: float
     start_frozen: bool
     initial_model: bytes
+    restored_round: int = 0  # disks from before a restore have fences below this
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -95,7 +96,10 @@ class Replica:
         self.waiting_reason = "joining the metadata store"
 
     async def join_fleet(
-        self, disk_is_current: Callable[[], bool], on_recovered: Callable[[], None]
+        self,
+        disk_is_current: Callable[[], bool],
+        on_recovered: Callable[[], None],
+        restore_fleet: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
         """Recover, and commit version 1 if nobody has. `waiting_reason` explains any delay."""
         settings, own_id = self._settings, self._settings.own_id
@@ -113,8 +117,12 @@ class Replica:
                     await asyncio.to_thread(on_recovered)
                     self.acceptor.ready = True
                 if await self._read_head() is None:
-                    await self.transitions.bootstrap_fleet(
-                        settings.initial_model, settings.start_frozen
+                    await (
+                        restore_fleet()
+                        if restore_fleet
+                        else self.transitions.bootstrap_fleet(
+                            settings.initial_model, settings.start_frozen
+                        )
                     )
                 self.waiting_reason = None
             except (UnavailableError, OSError) as error:
@@ -203,7 +211,7 @@ class Replica:
         """Read the head, and refuse to go on if this disk proves that the store lost commits."""
         fenced_round = self.uploads.fenced_round
         head, _ = await self.head_store.read_head()
-        open_round = head.round if head else 0
+        open_round = head.round if head else self._settings.restored_round
         if fenced_round > open_round:
             raise UnavailableError(
                 f"the metadata store lost committed writes: its open round is {open_round}, "

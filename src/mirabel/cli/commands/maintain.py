@@ -1,0 +1,123 @@
+"""Commands for backups, key rotation and a replica that waits for its peers."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import typer
+
+from mirabel.cli import options
+from mirabel.cluster.layout import FleetLayout
+from mirabel.common.errors import InputError
+
+application = typer.Typer()
+
+_PANEL = "Maintain a fleet"
+FleetDirectory = Annotated[
+    Path, typer.Option("--data-dir", help="The directory given to `up` or `init`.")
+]
+
+
+@application.command("backup", rich_help_panel=_PANEL)
+def back_up_fleet(
+    output: Annotated[Path, typer.Argument(help="The ZIP file to write.")],
+    data_dir: options.FleetDirectoryOption = None,
+    config: options.OperatorConfigOption = None,
+    json: options.JsonOption = False,
+) -> None:
+    """Save the stored models, the manifests and the revocations of a running fleet."""
+    from functools import partial
+
+    from rich.progress import track
+
+    from mirabel.cli.fleet_setup import progress_console
+    from mirabel.cluster.backups import write_backup
+
+    if output.is_dir() or not output.parent.is_dir():
+        raise InputError(f"{output}: expected the path of a file in an existing directory")
+    client = options.create_operator_client(data_dir, config)
+    show_progress = partial(track, description="Saving", console=progress_console, transient=True)
+    version = write_backup(client, output, show_progress).head.current.version
+    if json:
+        options.print_json({"version": version, "path": str(output)})
+    else:
+        print(f"Wrote a backup of version {version} to {output}")
+
+
+@application.command("restore", rich_help_panel=_PANEL)
+def restore_fleet(
+    backup_file: Annotated[Path, typer.Argument(help="A file that `mirabel backup` wrote.")],
+    data_dir: FleetDirectory,
+    first_version: Annotated[
+        int | None,
+        typer.Option(
+            min=1, max=2**53, help="Above every version and round so far. Default: the Unix time."
+        ),
+    ] = None,
+) -> None:
+    """Make the coordinators start again from a backup, with no version number reused."""
+    from mirabel.cluster.backups import prepare_restore
+
+    version = prepare_restore(FleetLayout(data_dir), backup_file, first_version)
+    print(f"The coordinators will start frozen, with the backup's weights as version {version}.")
+    print("Local cluster: run `mirabel up`. Separate machines: copy each coordinator's directory")
+    print("again, empty its data_dir and start it with --bootstrap. Then run `mirabel resume`.")
+
+
+@application.command("rotate", rich_help_panel=_PANEL)
+def rotate_keys(
+    target: Annotated[
+        Literal["operator", "certificates", "secret", "authority"],
+        typer.Argument(help="What to replace. `enroll` replaces a box's credential."),
+    ],
+    data_dir: FleetDirectory,
+    step: Annotated[
+        Literal["add", "promote", "retire"] | None,
+        typer.Option(help="For secret and authority. Deploy each step before the next."),
+    ] = None,
+) -> None:
+    """Replace a credential or key in the fleet's directory, and list the files to deploy."""
+    from mirabel.cluster import rotation
+
+    layout = FleetLayout(data_dir)
+    match target, step:
+        case "operator", None:
+            paths = rotation.rotate_operator_credential(layout)
+        case "certificates", None:
+            paths = rotation.renew_certificates(layout)
+        case "secret", str():
+            paths = rotation.rotate_secret(layout, step)
+        case "authority", str():
+            paths = rotation.rotate_authority(layout, step)
+        case _:
+            raise InputError(f"rotate {target} {'takes no' if step else 'needs'} --step")
+    print(*paths, sep="\n")
+
+
+@application.command("trust-disk", rich_help_panel=_PANEL)
+def trust_replica_disk(
+    config_file: Annotated[Path, typer.Argument(help="The waiting replica's config.toml.")],
+) -> None:
+    """Let a restarted replica proceed without its peers. An old disk would lose commits."""
+    import asyncio
+
+    from mirabel.common.toml_files import read_toml
+    from mirabel.coordinator.config import CoordinatorConfig
+    from mirabel.coordinator.consensus.membership import trust_disk
+
+    config = read_toml(config_file, CoordinatorConfig)
+    asyncio.run(trust_disk(config))
+    print(f"{config.id} treats its disk as current until it restarts.")
+
+
+@application.command("bootstrap", rich_help_panel=_PANEL)
+def bootstrap_data_directory(
+    config_file: Annotated[Path, typer.Argument(help="The replica's config.toml.")],
+) -> None:
+    """Do what `coordinator --bootstrap` does and exit, for a replica that systemd will start."""
+    from mirabel.common.toml_files import read_toml
+    from mirabel.coordinator.config import CoordinatorConfig
+    from mirabel.coordinator.consensus.membership import bootstrap_replica
+
+    config = read_toml(config_file, CoordinatorConfig)
+    bootstrap_replica(config)
+    print(f"{config.data_dir} is ready for the first start of {config.id}.")

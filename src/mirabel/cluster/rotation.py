@@ -1,0 +1,119 @@
+"""Replace the keys and certificates in a fleet's directory.
+
+Replacing a root of trust takes three steps, each of which must reach every node before the next:
+`add` trusts the new key, `promote` signs with it, and `retire` stops trusting the old one. The new
+key stays in the operator's directory until then, so each step can be repeated safely.
+"""
+
+import re
+from collections.abc import Callable
+from pathlib import Path
+from typing import Literal
+from urllib.parse import urlsplit
+
+from mirabel.cluster.backups import read_coordinator_configs
+from mirabel.cluster.enrollment import CA_FILE, PRIVATE_MODE
+from mirabel.cluster.layout import FleetLayout
+from mirabel.cluster.operator_client import OperatorClient
+from mirabel.cluster.plan import LOOPBACK_HOST
+from mirabel.common.errors import InputError
+from mirabel.common.files import write_atomically
+from mirabel.security.certificates import KeyPair, create_authority, issue_certificate
+from mirabel.security.credentials import Identity, generate_secret, issue_credential, read_secret
+
+Step = Literal["add", "promote", "retire"]
+
+_CERTIFICATE_PATTERN = re.compile(rb"-+BEGIN CERTIFICATE.*?END CERTIFICATE-+", re.DOTALL)
+
+
+def rotate_secret(layout: FleetLayout, step: Step) -> list[Path]:
+    """Rotate the secret behind every credential and etcd's certificates. Return changed files."""
+    paths = [config.secret_file for config in read_coordinator_configs(layout).values()]
+    pending_file = layout.operator_config_file.with_name("next-secret.key")
+    new_key = _load_pending_key(pending_file, step, generate_secret).strip()
+    _write_keys(paths, _order_keys(read_secret(paths[0]).split(), new_key, step))
+    if step == "retire":
+        pending_file.unlink()
+    return paths
+
+
+def rotate_authority(layout: FleetLayout, step: Step) -> list[Path]:
+    """Rotate the certificate authority. Return the changed files."""
+    certificates = _CERTIFICATE_PATTERN.findall(_read_authority(layout).certificate_pem)
+    fleet_id = next(iter(read_coordinator_configs(layout).values())).fleet.fleet_id
+
+    def create_pem() -> bytes:
+        authority = create_authority(fleet_id)
+        return authority.certificate_pem + authority.key_pem
+
+    pending_file = layout.operator_config_file.with_name("next-ca.pem")
+    pending_pem = _load_pending_key(pending_file, step, create_pem)
+    [new_certificate] = _CERTIFICATE_PATTERN.findall(pending_pem)
+    paths = [layout.ca_file, *sorted(layout.directory.glob(f"*/*/{CA_FILE}"))]
+    _write_keys(paths, _order_keys(certificates, new_certificate, step))
+    if step == "promote":
+        key_pem = _CERTIFICATE_PATTERN.sub(b"", pending_pem).lstrip()
+        write_atomically(_get_authority_key_file(layout), key_pem, mode=PRIVATE_MODE)
+        paths += renew_certificates(layout)
+    elif step == "retire":
+        pending_file.unlink()
+    return paths
+
+
+def renew_certificates(layout: FleetLayout) -> list[Path]:
+    """Issue each coordinator a new key and certificate for its configured URL."""
+    authority = _read_authority(layout)
+    paths = []
+    for config in read_coordinator_configs(layout).values():
+        if config.tls is not None:
+            hosts = [urlsplit(config.address.url).hostname or LOOPBACK_HOST, LOOPBACK_HOST]
+            pair = issue_certificate(authority, config.id, hosts)
+            write_atomically(config.tls.key_file, pair.key_pem, mode=PRIVATE_MODE)
+            write_atomically(config.tls.certificate_file, pair.certificate_pem, mode=PRIVATE_MODE)
+            paths += [config.tls.key_file, config.tls.certificate_file]
+    return paths
+
+
+def rotate_operator_credential(layout: FleetLayout) -> list[Path]:
+    """Revoke the operator's credential and write a new one. The old one may be lost."""
+    config = next(iter(read_coordinator_configs(layout).values()))
+    credential = issue_credential(read_secret(config.secret_file), Identity("replica", config.id))
+    client = OperatorClient(layout.operator_config_file, credential=credential)
+    reply = client.send_with_failover("POST", "/v1/replica/operator-credential")
+    write_atomically(client.config.credential_file, reply + b"\n", mode=PRIVATE_MODE)
+    return [client.config.credential_file]
+
+
+def _order_keys(keys: list[bytes], new_key: bytes, step: Step) -> list[bytes]:
+    """Return the keys after `step`. The first one signs."""
+    if step == "add":
+        return keys if new_key in keys else [*keys, new_key]
+    if step == "promote":
+        return [new_key, *(key for key in keys if key != new_key)]
+    if keys[0] != new_key:
+        raise InputError("the new key does not sign yet; run the step 'promote' before 'retire'")
+    return [new_key]
+
+
+def _load_pending_key(path: Path, step: Step, create_key: Callable[[], bytes]) -> bytes:
+    if not path.exists():
+        if step != "add":
+            raise InputError(f"{path} does not exist; run the step 'add' before {step!r}")
+        write_atomically(path, create_key(), mode=PRIVATE_MODE)
+    return path.read_bytes()
+
+
+def _write_keys(paths: list[Path], keys: list[bytes]) -> None:
+    for path in paths:
+        write_atomically(path, b"\n".join(keys) + b"\n", mode=PRIVATE_MODE)
+
+
+def _read_authority(layout: FleetLayout) -> KeyPair:
+    key_file = _get_authority_key_file(layout)
+    if not key_file.exists():
+        raise InputError(f"{key_file} does not exist; only `mirabel init` creates a fleet with TLS")
+    return KeyPair(layout.ca_file.read_bytes(), key_file.read_bytes())
+
+
+def _get_authority_key_file(layout: FleetLayout) -> Path:
+    return layout.ca_file.with_name("ca-key.pem")

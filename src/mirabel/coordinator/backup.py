@@ -1,0 +1,161 @@
+"""The backup file, and seeding a new cluster from one.
+
+A backup is a ZIP archive of `index.json` and every blob that the index's catalog names.
+"""
+
+import asyncio
+import itertools
+import logging
+import zipfile
+import zlib
+from pathlib import Path
+from typing import Literal, Self
+
+import msgspec
+from msgspec.structs import replace
+
+from mirabel.common.errors import InputError
+from mirabel.common.files import compute_digest
+from mirabel.common.structs import Message
+from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.coordinator.metadata import MetadataStore, MetadataUnavailableError
+from mirabel.coordinator.protocol.messages import UnavailableError
+from mirabel.coordinator.protocol.records import Catalog, Head, StoredVersion
+from mirabel.coordinator.protocol.replica import Replica
+from mirabel.coordinator.storage.blobs import BlobKey
+from mirabel.learning.spec import ModelSpec
+from mirabel.wire.manifest import Manifest
+
+logger = logging.getLogger(__name__)
+
+INDEX_NAME = "index.json"
+WRITE_CONCURRENCY = 32
+ENTRY_BYTES_MAX = 1 << 30
+
+
+class BackupIndex(Message, frozen=True, kw_only=True):
+    format: Literal[1] = 1
+    fleet_id: str
+    model: ModelSpec
+    head: Head
+    catalog: Catalog
+    generations: dict[str, int]  # by metadata key
+
+    @property
+    def highest_number(self) -> int:
+        return max(self.head.sequence, self.head.round, self.head.current.version)
+
+
+class BackupReader:
+    """A context manager. A missing, damaged or foreign file raises `InputError`."""
+
+    def __init__(self, path: Path, config: CoordinatorConfig) -> None:
+        self._path = path
+        try:
+            self._archive = zipfile.ZipFile(path)
+            self.index = msgspec.json.decode(self._read_entry(INDEX_NAME), type=BackupIndex)
+        except (OSError, zipfile.BadZipFile, msgspec.DecodeError) as error:
+            raise InputError(f"{path}: cannot read the backup: {error}") from None
+        fleet = config.fleet
+        if (self.index.fleet_id, self.index.model) != (fleet.fleet_id, fleet.model):
+            raise InputError(
+                f"{path}: the backup's fleet_id ({self.index.fleet_id!r}) or model differs from "
+                f"that of fleet {fleet.fleet_id!r}"
+            )
+
+    def read_blob(self, key: BlobKey) -> bytes:
+        content = self._read_entry(key.file_name)
+        if compute_digest(content) != key.digest:
+            raise InputError(f"{self._path}: {key.file_name} does not match its digest")
+        return content
+
+    def check_first_version(self, first_version: int) -> None:
+        if first_version <= self.index.highest_number:
+            raise InputError(
+                f"first_version = {first_version} must exceed {self.index.highest_number}, "
+                f"the highest number in {self._path}"
+            )
+
+    def _read_entry(self, name: str) -> bytes:
+        try:
+            with self._archive.open(name) as entry:
+                return entry.read(ENTRY_BYTES_MAX)
+        except (KeyError, OSError, EOFError, zipfile.BadZipFile, zlib.error) as error:
+            raise InputError(f"{self._path}: cannot read {name}: {error}") from None
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._archive.close()
+
+
+async def seed_from_backup(
+    config: CoordinatorConfig, replica: Replica, store: MetadataStore
+) -> None:
+    """Commit the backup's current weights as `first_version`, unless there is a head.
+
+    Every replica may run this at once: they write the same bytes, and the head goes last.
+    """
+    if config.restore is None:
+        raise RuntimeError("the configuration has no [restore] table")
+    first_version = config.restore.first_version
+    with BackupReader(config.restore.backup_file, config) as backup:
+        backup.check_first_version(first_version)
+        head, new_blobs, catalog = _plan_restore(backup.index, first_version, config)
+        for key in dict.fromkeys(catalog.list_keys()):
+            if key not in new_blobs:
+                content = await asyncio.to_thread(backup.read_blob, key)
+                await replica.archive.replicate_blobs({key: content})
+    await replica.archive.replicate_blobs(new_blobs)
+    await _write_generations(store, backup.index.generations)
+    if await replica.head_store.swap_head(0, head):
+        logger.info("backup_restored", extra={"version": first_version})
+
+
+def _plan_restore(
+    index: BackupIndex, number: int, config: CoordinatorConfig
+) -> tuple[Head, dict[BlobKey, bytes], Catalog]:
+    """Record the restore as round `number`, which commits version `number`."""
+    old, task_names = index.head.current, index.model.task_names
+    version = StoredVersion(number, old.model)
+    manifest = Manifest(
+        round=number,
+        status="committed",
+        reason=f"restore of version {old.version}",
+        version=number,
+        base_version=old.version,
+        model_digest=old.model.digest,
+        task_weights=index.head.task_weights or dict.fromkeys(task_names, 1 / len(task_names)),
+        commit_delay_s=0.0,
+    )
+    manifest_bytes = msgspec.json.encode(manifest)
+    manifest_key = BlobKey.from_content(number, "manifest", manifest_bytes)
+    catalog = replace(
+        index.catalog,
+        versions=(*index.catalog.versions, version),
+        manifests=(*index.catalog.manifests, manifest_key),
+    )
+    catalog_bytes = msgspec.json.encode(catalog)
+    catalog_key = BlobKey.from_content(number, "catalog", catalog_bytes)
+    head = replace(
+        index.head,
+        sequence=number,
+        round=number + 1,
+        current=version,
+        catalog=catalog_key,
+        frozen=True,  # the operator first repeats the revocations that the backup lacks
+        remaining_s=config.fleet.round_period_s,
+    )
+    return head, {manifest_key: manifest_bytes, catalog_key: catalog_bytes}, catalog
+
+
+async def _write_generations(store: MetadataStore, generations: dict[str, int]) -> None:
+    items = iter(generations.items())
+    try:
+        while batch := list(itertools.islice(items, WRITE_CONCURRENCY)):
+            await asyncio.gather(
+                *(store.compare_and_swap(key, 0, b"%d" % value) for key, value in batch)
+            )
+    except MetadataUnavailableError as error:
+        raise UnavailableError(f"cannot restore the credential generations: {error}") from None
