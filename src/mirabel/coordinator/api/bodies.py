@@ -30,9 +30,9 @@ class BodyReader:
 
 
 async def read_small_body(request: web.Request, bytes_max: int) -> bytes:
-    size = get_content_length(request, bytes_max)
+    get_content_length(request, bytes_max)
     async with asyncio.timeout(STALL_TIMEOUT_S):
-        return await request.content.readexactly(size)
+        return await request.read()
 
 
 def get_content_length(request: web.Request, bytes_max: int) -> int:

@@ -79,9 +79,9 @@ class Transitions:
         await self._store.swap_head(0, head)
 
     async def close_round(self, expected: Head) -> None:
-        """Commit or skip the open round, unless the head is no longer `expected`."""
+        """Commit or skip the open round, unless it is frozen or the head is not `expected`."""
         head, revision = await self._store.read_existing_head()
-        if head != expected:
+        if head != expected or head.frozen:
             return
         uploads = await self._fence_round(head.round)
         plan, outcome = await self._aggregate_uploads(head, uploads)

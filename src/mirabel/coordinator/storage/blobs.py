@@ -36,13 +36,14 @@ class BlobKey(Message, frozen=True, array_like=True):
 class BlobStore:
     def __init__(self, disk: Disk) -> None:
         self._disk = disk
-        self._keys: dict[BlobKey, None] = {}  # an ordered set
+        # Whether each file is durable and intact. The others are tracked only to be pruned.
+        self._files: dict[BlobKey, bool] = {}
 
     def __contains__(self, key: BlobKey) -> bool:
-        return key in self._keys
+        return self._files.get(key, False)
 
     def list_keys(self) -> list[BlobKey]:
-        return list(self._keys)
+        return [key for key, is_intact in self._files.items() if is_intact]
 
     def load_files(self) -> None:
         """Index the blobs that match their digests. It blocks."""
@@ -50,33 +51,37 @@ class BlobStore:
         for name in self._disk.list_files():
             if match := _NAME_PATTERN.fullmatch(name):
                 key = msgspec.convert((int(match[1]), match[2], match[3]), BlobKey)
-                if self._read_verified(key) is None:
-                    self._disk.remove_file(name)
-                else:
-                    self._keys[key] = None
+                self._files[key] = self._read_verified(key) is not None
 
     async def write_blob(self, key: BlobKey, content: Bytes) -> None:
         """Return once `content`, which the caller has checked against `key`, is durable."""
-        if key not in self._keys:
-            await asyncio.to_thread(self._disk.replace_file, key.file_name, content)
-            self._keys[key] = None
+        if key not in self:
+            # Cancellation does not stop the thread, and its file must not escape the index.
+            await asyncio.shield(self._write_file(key, content))
 
     async def read_blob(self, key: BlobKey) -> bytes:
         """Return the verified content. A corrupt blob is forgotten, so catch-up replaces it."""
-        if key not in self._keys:
+        if key not in self:
             raise CorruptDataError(f"{key.file_name} is not stored")
         content = await asyncio.to_thread(self._read_verified, key)
         if content is None:
-            self._keys.pop(key, None)
+            self._files[key] = False
             raise CorruptDataError(f"{key.file_name} is corrupt")
         return content
 
     async def prune_blobs(self, decided_round: int, retained: Collection[BlobKey]) -> None:
         """Remove the blobs of rounds up to `decided_round` that are not in `retained`."""
-        for key in self.list_keys():
+        for key in list(self._files):
             if key.round <= decided_round and key not in retained:
-                self._keys.pop(key, None)
+                self._files.pop(key, None)
                 await asyncio.to_thread(self._disk.remove_file, key.file_name)
+
+    async def _write_file(self, key: BlobKey, content: Bytes) -> None:
+        try:
+            await asyncio.to_thread(self._disk.replace_file, key.file_name, content)
+            self._files[key] = True
+        finally:
+            self._files.setdefault(key, False)
 
     def _read_verified(self, key: BlobKey) -> bytes | None:
         try:

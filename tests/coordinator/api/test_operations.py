@@ -1,0 +1,108 @@
+"""Downloads, reports and the operator's endpoints of one real replica."""
+
+import asyncio
+
+import pytest
+
+from mirabel.common.errors import OperationError
+from mirabel.coordinator.protocol import records
+from mirabel.learning.deltas import apply_delta
+from mirabel.scheduling.demand import DemandReport
+from mirabel.wire.boxes import Report
+from tests.support.coordinators import wait_until_true
+
+
+async def commit_round(replica, seed=0):
+    round_number, version = await replica.get_open_round()
+    await replica.send_upload(replica.create_upload("box-a", round_number, version, seed=seed))
+    return await replica.decide_round(round_number)
+
+
+def create_report(box_id, **fields):
+    return Report(box_id, DemandReport(1, 1, 1.0, *[(0, 0)] * 5), 1, 0.0, 0.0, **fields)
+
+
+async def test_a_delta_rebuilds_the_model_and_downloads_resume(replica):
+    digest = (await commit_round(replica)).model_digest
+    base, model = [await asyncio.to_thread(replica.operator.download_model, n) for n in (1, 2)]
+    _, delta = await replica.send_request("GET", f"/v1/deltas/{digest}", "box-a", "box")
+    assert apply_delta(replica.model, base, delta) == model
+
+    async def download_range(value):
+        return await replica.send_request("GET", f"/v1/models/{digest}", headers={"Range": value})
+
+    assert await download_range("bytes=1000-") == (206, model[1000:])
+    assert await download_range("bytes=5-9") == (206, model[5:10])
+    assert await download_range("bytes=-7") == (206, model[-7:])
+    for value in (f"bytes={len(model)}-", "bytes=9-5", "rows=1-2", "bytes=" + "9" * 5000 + "-"):
+        assert (await download_range(value))[0] == 416
+
+
+async def test_a_rollback_commits_old_weights_under_a_new_version(replica):
+    await commit_round(replica)
+    round_number, version = await replica.get_open_round()
+    await replica.send_upload(replica.create_upload("box-b", round_number, version))
+
+    state = await asyncio.to_thread(replica.operator.roll_back, 1)
+
+    skipped, committed = await asyncio.to_thread(replica.operator.list_manifests, round_number - 1)
+    assert (skipped.reason, [item.box_id for item in skipped.rejected]) == ("rollback", ["box-b"])
+    assert (committed.status, committed.version, committed.updates) == ("committed", 3, ())
+    assert (state.model.version, state.frozen) == (3, True)
+    restored = await asyncio.to_thread(replica.operator.download_model, 3)
+    assert restored == replica.config.initial_model_file.read_bytes()
+    with pytest.raises(OperationError, match="version 9 is not stored"):
+        await asyncio.to_thread(replica.operator.roll_back, 9)
+
+
+async def test_a_frozen_fleet_keeps_its_round_and_receipts_across_a_restart(replica):
+    await replica.send_upload(replica.create_upload("box-a"))
+    await replica.stop()
+    await replica.start()
+    await asyncio.sleep(3 * replica.config.fleet.round_period_s)
+    directive = await replica.create_client("box-a").send_report(create_report("box-a"))
+    assert (directive.round, directive.frozen, directive.guidance.weights) == (1, True, (0.5, 0.5))
+    assert len((await replica.decide_round(1)).updates) == 1
+
+
+async def test_old_versions_and_uploads_are_pruned(replica, monkeypatch):
+    monkeypatch.setattr(records, "RETAINED_VERSION_COUNT", 2)
+    monkeypatch.setattr(records, "RETAINED_MANIFEST_COUNT", 2)
+    for seed in range(5):
+        await commit_round(replica, seed)
+
+    async def is_pruned():
+        data_dir = replica.config.data_dir
+        patterns = ("blobs/*.model", "blobs/*.manifest", "blobs/*.catalog", "uploads/*.segment")
+        return [len(list(data_dir.glob(pattern))) for pattern in patterns] == [3, 2, 1, 0]
+
+    await wait_until_true(is_pruned)
+    for version in (1, 5, 6):
+        await asyncio.to_thread(replica.operator.download_model, version)
+    with pytest.raises(OperationError, match="version 3 is no longer stored"):
+        await asyncio.to_thread(replica.operator.download_model, 3)
+
+
+async def test_explain_says_why_a_box_missed_a_round(replica):
+    report = create_report("box-b", upload_round=1, upload_result="byte_budget")
+    await replica.create_client("box-b").send_report(report)
+    await commit_round(replica)
+    for box_id, counted, expected in [
+        ("box-a", True, "counted in version 2"),
+        ("box-b", False, "byte budget"),
+        ("box-c", False, "no report"),
+    ]:
+        result = await asyncio.to_thread(replica.operator.explain_box, box_id, 1)
+        assert result.counted == counted
+        assert expected in result.explanation
+
+
+async def test_only_the_operator_changes_anything_and_only_replicas_call_replicas(replica):
+    admin_paths = ["resume", "freeze", "rollback/1", "enroll/box-a", "revoke/box-a"]
+    cases = [(f"/v1/admin/{path}", ("box", "replica")) for path in admin_paths]
+    cases += [(f"/v1/replica/{path}", ("box", "operator")) for path in ("calls", "heartbeats")]
+    for path, wrong_roles in cases:
+        assert (await replica.send_request("POST", path, headers={"Authorization": ""}))[0] == 401
+        for role in wrong_roles:
+            assert (await replica.send_request("POST", path, "someone", role))[0] == 403
+    assert await replica.get_open_round() == (1, 1)

@@ -1,0 +1,229 @@
+"""The upload endpoint of one real replica."""
+
+import asyncio
+import errno
+import os
+from random import Random
+
+import msgspec
+import numpy as np
+import pytest
+
+from mirabel.coordinator.api import ingest
+from mirabel.learning.updates import TrainingRecord, encode_update, scale_update
+from mirabel.wire.boxes import OFFSET_HEADER, Receipt
+from mirabel.wire.client import RefusedError, UnavailableError
+from tests.support.coordinators import run_embedded_replica, wait_until_true
+
+
+async def start_upload(replica, upload, sent_bytes):
+    """Send the head of a PUT and `sent_bytes` of its body on a new connection."""
+    headers = replica.create_upload_headers(upload) | {"Content-Length": len(upload.payload)}
+    lines = [f"PUT /v1/rounds/{upload.round}/updates/{upload.box_id} HTTP/1.1", "Host: replica"]
+    lines += [f"{name}: {value}" for name, value in headers.items()]
+    reader, writer = await asyncio.open_connection(
+        "127.0.0.1", replica.config.port, ssl=replica.ssl_context
+    )
+    writer.write("\r\n".join([*lines, "", ""]).encode() + upload.payload[:sent_bytes])
+    await writer.drain()
+    return reader, writer
+
+
+async def wait_for_partial(replica, upload, received_bytes):
+    async def has_partial():
+        status = await replica.create_client(upload.box_id).read_upload_status(upload)
+        return (status.state, status.received_bytes) == ("partial", received_bytes)
+
+    await wait_until_true(has_partial)
+
+
+async def get_refusal(replica, upload):
+    with pytest.raises(RefusedError) as refusal:
+        await replica.send_upload(upload)
+    return refusal.value.status, refusal.value.code
+
+
+async def test_a_repeated_upload_gets_the_same_receipt_and_counts_once(replica):
+    upload = replica.create_upload("box-a")
+    receipts = await asyncio.gather(*(replica.send_upload(upload) for _ in range(5)))
+    manifest = await replica.decide_round(1)
+    receipts.append(await replica.send_upload(upload))
+
+    assert set(receipts) == {Receipt(1, "box-a", upload.digest)}
+    assert [(item.box_id, item.weight) for item in manifest.updates] == [("box-a", 1.0)]
+    assert (await replica.create_client("box-a").read_upload_status(upload)).state == "counted"
+
+
+async def test_uploads_for_another_round_or_base_are_refused(replica):
+    wrong_base = replica.create_upload("box-a", base_version=2)
+    assert await get_refusal(replica, wrong_base) == (409, "wrong_base_version")
+    assert await get_refusal(replica, replica.create_upload("box-a", 99)) == (409, "round_closed")
+    await replica.decide_round(1)
+    late = replica.create_upload("box-a")
+    assert await get_refusal(replica, late) == (409, "round_closed")
+    assert (await replica.create_client("box-a").read_upload_status(late)).state == "absent"
+
+
+async def test_a_second_different_update_is_refused(replica):
+    await replica.send_upload(replica.create_upload("box-a", seed=1))
+    second = replica.create_upload("box-a", seed=2)
+    assert await get_refusal(replica, second) == (409, "conflicting_update")
+
+
+async def test_broken_updates_get_no_receipt(replica):
+    valid = replica.create_upload("box-a")
+    cases = [
+        (scale_update(replica.model, valid.payload, float("nan")), (400, "invalid_update")),
+        (valid.payload[:-4], (400, "invalid_update")),
+        (b"", (400, "wrong_size")),
+        (valid.payload * 2, (413, "too_large")),
+    ]
+    for payload, expected in cases:
+        assert (
+            await get_refusal(replica, replica.create_upload("box-a", payload=payload)) == expected
+        )
+    assert await get_refusal(replica, valid._replace(digest="0" * 64)) == (400, "wrong_digest")
+    manifest = await replica.decide_round(1)
+    assert (manifest.status, manifest.reason, manifest.version) == ("skipped", "no_updates", 1)
+
+
+async def test_a_skipped_round_lists_its_receipts(replica):
+    record = TrainingRecord((0, 0), (0, 0), (0.5, 0.5), 0)
+    payload = encode_update(replica.model, record, np.zeros(replica.model.parameter_count))
+    await replica.send_upload(replica.create_upload("box-a", payload=payload))
+    manifest = await replica.decide_round(1)
+    assert (manifest.status, manifest.reason) == ("skipped", "no_examples")
+    assert [item.box_id for item in manifest.rejected] == ["box-a"]
+
+
+async def test_a_box_uploads_only_as_itself_and_only_until_it_is_revoked(replica):
+    upload = replica.create_upload("box-a")
+    with pytest.raises(RefusedError, match="403"):
+        await replica.create_client("box-b").upload_update(upload)
+    await asyncio.to_thread(replica.operator.revoke_box, "box-a")
+    assert await get_refusal(replica, upload) == (401, "unauthenticated")
+
+    client = replica.create_client("box-a")
+    client.credential = (await asyncio.to_thread(replica.operator.enroll_box, "box-a")).credential
+    assert (await client.upload_update(upload)).digest == upload.digest
+
+
+@pytest.mark.parametrize("tls", [False, True])
+async def test_a_cut_upload_resumes_where_it_stopped(tmp_path, tls):
+    async with run_embedded_replica(tmp_path, tls=tls) as replica:
+        upload = replica.create_upload("box-a")
+        _, writer = await start_upload(replica, upload, 30_001)
+        await asyncio.sleep(0.2)
+        writer.close()
+        await wait_for_partial(replica, upload, 30_001)
+
+        client = replica.create_client("box-a")
+        with pytest.raises(RefusedError, match="416"):
+            await client.put_update(replica.urls[0], upload, offset=30_002)
+        await client.put_update(replica.urls[0], upload, offset=30_001)
+        assert [item.digest for item in (await replica.decide_round(1)).updates] == [upload.digest]
+        assert not list((replica.config.data_dir / "spool").iterdir())
+
+
+async def test_a_corrupt_prefix_makes_the_box_start_again(replica):
+    upload = replica.create_upload("box-a")
+    _, writer = await start_upload(
+        replica, upload._replace(payload=bytes(len(upload.payload))), 999
+    )
+    await wait_for_partial(replica, upload, 999)
+    writer.close()
+    with pytest.raises(RefusedError, match="416"):
+        await replica.create_client("box-a").put_update(replica.urls[0], upload, offset=999)
+    assert (await replica.send_upload(upload)).digest == upload.digest
+
+
+async def test_stalled_uploads_do_not_hold_the_memory_of_others(tmp_path, monkeypatch):
+    monkeypatch.setattr(ingest, "MEMORY_BYTES_MAX", 1)
+    monkeypatch.setattr(ingest, "MEMORY_TIMEOUT_S", 0.05)
+    async with run_embedded_replica(tmp_path) as replica:
+        uploads = [replica.create_upload(f"slow-{index}") for index in range(3)]
+        connections = [await start_upload(replica, upload, 5000) for upload in uploads]
+        await replica.send_upload(replica.create_upload("fast"))
+        for upload, (reader, writer) in zip(uploads, connections, strict=True):
+            writer.write(upload.payload[5000:])
+            assert await reader.readline() == b"HTTP/1.1 200 OK\r\n"
+            writer.close()
+        assert len((await replica.decide_round(1)).updates) == 4
+
+
+@pytest.mark.cluster
+async def test_the_close_waits_for_an_upload_in_flight_but_not_for_a_silent_one(tmp_path):
+    async with run_embedded_replica(tmp_path, round_period_s=2.0) as replica:
+        slow, silent = replica.create_upload("slow"), replica.create_upload("silent")
+        (reader, writer), (_, silent_writer) = [
+            await start_upload(replica, upload, 100) for upload in (slow, silent)
+        ]
+        decision = asyncio.create_task(replica.decide_round(1))
+        await asyncio.sleep(2.3)
+        writer.write(slow.payload[100:])
+        assert await reader.readline() == b"HTTP/1.1 200 OK\r\n"
+        assert [item.box_id for item in (await decision).updates] == ["slow"]
+        writer.close()
+        silent_writer.close()
+
+
+async def test_a_full_disk_refuses_uploads_and_loses_no_receipt(replica, monkeypatch):
+    def fail_write(*_):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    await replica.send_upload(replica.create_upload("before"))
+    during = replica.create_upload("during")
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pwritev", fail_write)
+        with pytest.raises(UnavailableError, match="No space left on device"):
+            await replica.create_client("during").put_update(replica.urls[0], during)
+    await replica.send_upload(replica.create_upload("after"))
+    await replica.stop()
+    await replica.start()
+    assert [item.box_id for item in (await replica.decide_round(1)).updates] == ["after", "before"]
+
+
+async def test_malformed_requests_get_a_client_error(replica):
+    """Every parameter, header and body that the routes parse, with random and hostile values."""
+    random = Random(1)
+    upload = replica.create_upload("box-a")
+    texts = [
+        "",
+        "-1",
+        "0",
+        "1e400",
+        "9" * 5000,
+        "nan",
+        "1.5",
+        "%00",
+        "%FF",
+        "..%2F..",
+        "é",
+        "a" * 65,
+    ]
+    for text in texts:
+        for method, path in [
+            ("PUT", f"/v1/rounds/{text}/updates/box-a"),
+            ("GET", f"/v1/rounds/{text}/updates/box-a"),
+            ("GET", f"/v1/versions/{text}"),
+            ("GET", f"/v1/models/{text}"),
+            ("GET", f"/v1/deltas/{text}"),
+        ]:
+            status, _ = await replica.send_request(method, path, "box-a", "box", data=b"x")
+            assert 400 <= status < 500, path
+        for header in ("Mirabel-Digest", "Mirabel-Base-Version", OFFSET_HEADER, "Authorization"):
+            headers = replica.create_upload_headers(upload) | {header: text}
+            path = "/v1/rounds/1/updates/box-a"
+            status, _ = await replica.send_request("PUT", path, headers=headers, data=b"x")
+            assert 400 <= status < 500, (header, text)
+    bodies = [random.randbytes(random.randrange(64)) for _ in range(60)]
+    bodies += [b"\x91" * 10_000, msgspec.msgpack.encode(["box-a", [1, 1, 1, *[[1]] * 5], 1, 0, 0])]
+    for body in bodies:
+        status, _ = await replica.send_request("POST", "/v1/reports", "box-a", "box", data=body)
+        assert status == 400
+        frame = len(body).to_bytes(4, "little") + body
+        for path in ("/v1/replica/calls", "/v1/replica/heartbeats"):
+            for data in (body, frame):
+                status, _ = await replica.send_request("POST", path, "peer", "replica", data=data)
+                assert status == 400
+    assert (await replica.send_upload(upload)).digest == upload.digest

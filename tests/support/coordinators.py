@@ -1,0 +1,128 @@
+"""A coordinator replica in the test's own event loop, and boxes that talk to real replicas."""
+
+import asyncio
+import contextlib
+
+from mirabel.cluster.layout import FleetLayout
+from mirabel.cluster.operator_client import OperatorClient
+from mirabel.cluster.ports import PortReservation
+from mirabel.cluster.provisioning import provision_fleet
+from mirabel.common.files import compute_digest
+from mirabel.common.toml_files import read_toml
+from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.coordinator.main import serve_replica
+from mirabel.learning.model import load_model
+from mirabel.learning.updates import create_random_update
+from mirabel.security.credentials import Identity, issue_credential, read_secret
+from mirabel.security.tls import create_client_context
+from mirabel.wire.boxes import BASE_VERSION_HEADER, DIGEST_HEADER
+from mirabel.wire.client import CoordinatorClient, Upload, create_session
+from tests.support.clusters import create_plan
+
+
+async def wait_until_true(condition, timeout_s=20.0):
+    """Return the first true result of the coroutine function `condition`."""
+    async with asyncio.timeout(timeout_s):
+        while not (result := await condition()):
+            await asyncio.sleep(0.02)
+    return result
+
+
+class FleetAccess:
+    """Credentials and clients for the provisioned fleet in `directory`."""
+
+    def __init__(self, directory):
+        self.layout = FleetLayout(directory)
+        self.config = read_toml(self.layout.get_config_file("coordinator-0"), CoordinatorConfig)
+        self.urls = [replica.url for replica in self.config.replicas]
+        self.model = load_model(self.config.fleet.model)
+        self.operator = OperatorClient(self.layout.operator_config_file)
+        self.ssl_context = create_client_context(self.layout.ca_file) if self.config.tls else None
+        self.session = create_session(self.ssl_context)
+
+    def issue_credential(self, name, role="box"):
+        return issue_credential(read_secret(self.config.secret_file), Identity(role, name))
+
+    def create_client(self, box_id, urls=None):
+        return CoordinatorClient(self.session, urls or self.urls, self.issue_credential(box_id))
+
+    def create_upload(self, box_id, round_number=1, base_version=1, payload=None, seed=0):
+        payload = create_random_update(self.model, seed) if payload is None else payload
+        return Upload(round_number, box_id, base_version, compute_digest(payload), payload)
+
+    def create_upload_headers(self, upload):
+        return {
+            "Authorization": f"Bearer {self.issue_credential(upload.box_id)}",
+            DIGEST_HEADER: upload.digest,
+            BASE_VERSION_HEADER: str(upload.base_version),
+        }
+
+    async def send_upload(self, upload, urls=None):
+        async with asyncio.timeout(20):
+            return await self.create_client(upload.box_id, urls).upload_update(upload)
+
+    async def send_request(self, method, path, name="operator", role="operator", **options):
+        """Return the status and the body. `headers` may replace the credential."""
+        headers = {"Authorization": f"Bearer {self.issue_credential(name, role)}"}
+        headers |= options.pop("headers", {})
+        url = options.pop("url", self.urls[0])
+        async with self.session.request(method, url + path, headers=headers, **options) as response:
+            return response.status, await response.read()
+
+    async def decide_round(self, round_number):
+        """Resume the fleet until `round_number` is decided, and return its manifest."""
+
+        async def read_manifests():
+            return await asyncio.to_thread(self.operator.list_manifests, round_number - 1)
+
+        await asyncio.to_thread(self.operator.resume_fleet)
+        manifest = (await wait_until_true(read_manifests))[0]
+        await asyncio.to_thread(self.operator.freeze_fleet)
+        return manifest
+
+    async def get_open_round(self):
+        """Return the open round and its base version."""
+        state = await asyncio.to_thread(self.operator.freeze_fleet)
+        return state.round, state.model.version
+
+
+class EmbeddedReplica(FleetAccess):
+    """One replica on SQLite. It starts frozen."""
+
+    async def start(self):
+        async def is_ready():
+            if self._task.done():
+                self._task.result()
+            with contextlib.suppress(OSError):
+                return (await self.send_request("GET", "/v1/health"))[0] == 200
+
+        self._task = asyncio.create_task(serve_replica(self.config))
+        await wait_until_true(is_ready)
+
+    async def stop(self):
+        await self.session.close()
+        self.session = create_session(self.ssl_context)
+        self._task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await self._task
+
+
+@contextlib.asynccontextmanager
+async def run_embedded_replica(directory, round_period_s=0.1, **options):
+    with PortReservation() as ports:
+        plan = create_plan(
+            directory,
+            ports,
+            box_count=0,
+            round_period_s=round_period_s,
+            start_frozen=True,
+            **options,
+        )
+        provision_fleet(directory, plan, bootstrap=True)
+        replica = EmbeddedReplica(directory)
+        await replica.start()
+        try:
+            yield replica
+        finally:
+            await replica.stop()
+            await replica.session.close()

@@ -1,0 +1,120 @@
+"""P2 and P4, checked from the disks' contents, the metadata store's writes and the receipts."""
+
+from collections import Counter
+
+import msgspec
+
+from mirabel.common.files import compute_digest
+from mirabel.coordinator.protocol.records import Catalog, Head
+from mirabel.wire.manifest import Manifest
+
+
+class ViolationError(Exception):
+    pass
+
+
+def require(condition, message):
+    if not condition:
+        raise ViolationError(message)
+
+
+class Checker:
+    def __init__(self, machines):
+        self._machines = machines
+        self.head = None
+        self.manifests = {}
+        self.receipts = {}  # the payload, by round and box
+        self.rewritten_uploads = set()  # the rounds and boxes for which two updates were sent
+        self._committed_keys = {}
+
+    def observe_receipt(self, round_number, box_id, payload):
+        self.receipts[round_number, box_id] = payload
+        self._check_receipt(round_number, box_id, payload)
+
+    def observe_head(self, value):
+        previous, head = self.head, msgspec.json.decode(value, type=Head)
+        self.head = head
+        catalog = msgspec.json.decode(self._read_blob(head.catalog), type=Catalog)
+        self._committed_keys = [head.catalog, *catalog.list_keys()]
+        require(catalog.versions[-1] == head.current, "the catalog ends with another version")
+        if previous is not None:
+            require(
+                head.sequence == previous.sequence + 1, "a head replaced one that it never read"
+            )
+            require(head.round >= previous.round, "the round fell")
+            version = previous.current
+            for round_number in range(previous.round, head.round):
+                key = catalog.find_manifest(round_number)
+                manifest = msgspec.json.decode(self._read_blob(key), type=Manifest)
+                is_rollback = "rollback" in (manifest.reason or "")
+                require(is_rollback or not previous.frozen, "a round closed while frozen")
+                version = self._check_manifest(manifest, version, catalog)
+                self.manifests[round_number] = manifest
+            require(version == head.current, "the version changed without a manifest")
+        self.check_state()
+
+    def check_state(self):
+        """Whatever is promised must be durable on a majority. A disk that was lost counts as a
+        copy until its replica has recovered, so a recovery that misses something is caught."""
+        for key in self._committed_keys:
+            self._require_majority(
+                key.file_name, lambda machine, key=key: key.file_name in machine.blob_disk.durable
+            )
+        for (round_number, box_id), payload in self.receipts.items():
+            self._check_receipt(round_number, box_id, payload)
+
+    def has_converged(self):
+        expected = {key.file_name for key in self._committed_keys}
+        # The blobs of an attempt to close the open round stay until that round is decided.
+        return all(
+            {name for name in machine.blob_disk.cached if int(name.split("-")[0]) < self.head.round}
+            == expected
+            for machine in self._machines
+        )
+
+    def _check_manifest(self, manifest, base, catalog):
+        counts = Counter(item.box_id for item in (*manifest.updates, *manifest.rejected))
+        require(set(counts.values()) <= {1}, f"round {manifest.round} lists a box twice")
+        require(manifest.base_version == base.version, f"round {manifest.round} has another base")
+        if manifest.status == "skipped":
+            require(manifest.version == base.version, "a skip changed the version")
+            return base
+        require(manifest.version == base.version + 1, "a version number was reused or skipped")
+        stored = catalog.find_version(manifest.version)
+        require(stored.model.digest == manifest.model_digest, "the manifest names another model")
+        if manifest.reason is None:
+            model = msgspec.json.decode(self._read_blob(stored.model))
+            require(model["base"] == base.model.digest, "the model was built on another base")
+            require(
+                sorted(model["sum"]) == sorted(update.digest for update in manifest.updates),
+                f"the model of round {manifest.round} is not the sum of its manifest's updates",
+            )
+        return stored
+
+    def _check_receipt(self, round_number, box_id, payload):
+        name = f"the update of {box_id} in round {round_number}"
+        manifest = self.manifests.get(round_number)
+        if manifest is None:
+            self._require_majority(
+                name,
+                lambda machine: any(
+                    payload in item for item in machine.upload_disk.durable.values()
+                ),
+            )
+        elif (round_number, box_id) in self.rewritten_uploads or manifest.status == "skipped":
+            listed = [item.box_id for item in (*manifest.updates, *manifest.rejected)]
+            require(box_id in listed, f"{name} has a receipt but is not in the manifest")
+        else:
+            counted = [(item.box_id, item.digest) for item in manifest.updates]
+            require((box_id, compute_digest(payload)) in counted, f"{name} was not counted")
+
+    def _require_majority(self, name, has_copy):
+        count = sum(machine.has_lost_data or has_copy(machine) for machine in self._machines)
+        require(count > len(self._machines) // 2, f"{name} has only {count} durable copies")
+
+    def _read_blob(self, key):
+        for machine in self._machines:
+            content = machine.blob_disk.durable.get(key.file_name, b"")
+            if compute_digest(content) == key.digest:
+                return content
+        raise ViolationError(f"{key.file_name} is committed, but no disk has it")

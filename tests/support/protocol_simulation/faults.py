@@ -1,0 +1,84 @@
+"""The faults that can strike at a step. Any number of replicas may crash at once, but only a
+minority may have lost data and not yet recovered it."""
+
+import asyncio
+
+FAULT_KINDS = (
+    "lost_message_or_full_disk",
+    "kill",
+    "power_loss",
+    "empty_disk",
+    "old_disk",
+    "corrupt_file",
+    "pause",
+    "partition",
+    "cluster_power_loss",
+)
+
+
+def inject_fault(world, machine, kind):
+    """Return whether the message or write of the current step fails."""
+    if machine.process is None:
+        return False
+    random, machines = world.random, world.machines.values()
+    others_lost = sum(item.has_lost_data for item in machines if item is not machine)
+    if kind in ("empty_disk", "old_disk", "corrupt_file") and others_lost >= len(machines) // 2:
+        return False
+    world.fault_counts[kind] += 1
+    match kind:
+        case "kill" | "power_loss":
+            _crash_machine(world, machine, loses_power=kind == "power_loss")
+        case "empty_disk" | "old_disk":
+            _crash_machine(world, machine, loses_power=True)
+            snapshots = machine.snapshots[-4:] if kind == "old_disk" else machine.snapshots[:1]
+            machine.restore_snapshot(random.choice(snapshots))
+        case "cluster_power_loss":
+            for item in machines:
+                if item.process is not None:
+                    _crash_machine(world, item, loses_power=True)
+        case "corrupt_file":
+            _corrupt_file(world, machine)
+        case "pause":
+            machine.process.is_stopped = True
+            world.start_outside(_resume_later(world, machine, machine.process))
+        case "partition":
+            machine.is_isolated = True
+            world.start_outside(_reconnect_later(world, machine))
+    return kind == "lost_message_or_full_disk"
+
+
+def _crash_machine(world, machine, loses_power):
+    async def restart_later():
+        await asyncio.sleep(world.random.uniform(0, world.restart_delay_max_s))
+        machine.start_process()
+
+    machine.kill_process(loses_power)
+    world.start_outside(restart_later())
+
+
+def _corrupt_file(world, machine):
+    """Damage a file under a running replica, which checks all of its files at the next boot."""
+
+    async def restart_later(process):
+        await asyncio.sleep(world.random.uniform(0, 3))
+        if machine.process is process:
+            _crash_machine(world, machine, loses_power=False)
+
+    disk = machine.upload_disk if world.random.random() < 0.7 else machine.blob_disk
+    names = [name for name, content in disk.cached.items() if content]
+    if names and machine.replica.acceptor.ready:
+        name = world.random.choice(names)
+        disk.corrupt_byte(name, world.random.randrange(0, len(disk.cached[name]), 4096))
+        machine.has_lost_data = True
+        world.start_outside(restart_later(machine.process))
+
+
+async def _resume_later(world, machine, process):
+    await asyncio.sleep(world.random.uniform(0, 3))
+    if machine.process is process:
+        process.resume()
+
+
+async def _reconnect_later(world, machine):
+    await asyncio.sleep(world.random.uniform(0, 3))
+    machine.is_isolated = False

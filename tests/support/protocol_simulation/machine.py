@@ -1,0 +1,153 @@
+"""One simulated coordinator: its disks, its process, and its connections to the rest."""
+
+import asyncio
+import contextlib
+
+from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
+from mirabel.coordinator.protocol.messages import UnavailableError
+from mirabel.coordinator.protocol.records import HEAD_KEY
+from mirabel.coordinator.protocol.replica import Environment, Replica, ReplicaSettings
+from mirabel.coordinator.protocol.transitions import UnknownVersionError
+from tests.support.protocol_simulation.aggregator import ListingAggregator
+from tests.support.protocol_simulation.disk import SimulatedDisk
+from tests.support.protocol_simulation.event_loop import Process
+
+ROUND_PERIOD_S = 1.0
+CALL_TIMEOUT_S = 2.0
+
+
+class Machine:
+    def __init__(self, world, replica_id):
+        self._world = world
+        self.id = replica_id
+        self.upload_disk = SimulatedDisk(world.random, self._reach_disk_step)
+        self.blob_disk = SimulatedDisk(world.random, self._reach_disk_step)
+        self.snapshots = [({}, {})]
+        self.has_lost_data = False  # and has not recovered since
+        self.is_isolated = False
+        self.process = None
+        self.replica = None
+
+    def start_process(self):
+        world = self._world
+        settings = ReplicaSettings(
+            own_id=self.id,
+            replica_ids=tuple(world.machines),
+            round_period_s=ROUND_PERIOD_S,
+            start_frozen=False,
+            initial_model=b"version 1",
+        )
+        environment = Environment(
+            upload_disk=self.upload_disk,
+            blob_disk=self.blob_disk,
+            peers=SimulatedPeers(world, self),
+            metadata=SimulatedMetadata(world, self),
+            aggregator=ListingAggregator(world.random),
+        )
+        self.process, self.replica = Process(), Replica(settings, environment)
+        world.processes.append(self.process)
+        world.watch_task(self.process.start_task(self.replica.uploads.write_groups()))
+        world.watch_task(self.process.start_task(self._run_replica(self.replica)))
+
+    def kill_process(self, loses_power):
+        self.process.is_stopped = True
+        self.process = self.replica = None
+        if loses_power:
+            self.upload_disk.lose_power()
+            self.blob_disk.lose_power()
+
+    def take_snapshot(self):
+        self.snapshots.append((dict(self.upload_disk.durable), dict(self.blob_disk.durable)))
+
+    def restore_snapshot(self, snapshot):
+        self.upload_disk.replace_contents(snapshot[0])
+        self.blob_disk.replace_contents(snapshot[1])
+        self.has_lost_data = True
+
+    def _reach_disk_step(self, label):
+        is_failed = self._world.reach_step(self, f"disk {label}")
+        return is_failed or self.process is None
+
+    async def _run_replica(self, replica):
+        await replica.load_files()
+        await replica.join_fleet(lambda: False, self._mark_recovered)
+        self._world.watch_task(asyncio.create_task(replica.run_upkeep()))
+        while True:
+            with contextlib.suppress(UnavailableError, UnknownVersionError):
+                await self._act_as_leader(replica)
+
+    def _mark_recovered(self):
+        self.has_lost_data = False
+        self._world.checker.check_state()
+
+    async def _act_as_leader(self, replica):
+        """Every replica believes that it leads, and acts on its own view, however stale."""
+        random, world = self._world.random, self._world
+        head = replica.view.get_head()
+        await asyncio.sleep(random.uniform(0, ROUND_PERIOD_S * len(world.machines)))
+        choice = random.random() if world.is_faulty else 1.0
+        if world.is_finished:
+            return
+        if choice < 0.05:
+            await replica.transitions.roll_back(random.randint(1, head.current.version))
+        elif choice < 0.1 or head.frozen:
+            await replica.transitions.set_frozen(not head.frozen)
+        else:
+            await replica.transitions.close_round(replica.view.get_head())
+
+
+class SimulatedPeers:
+    def __init__(self, world, machine):
+        self._world = world
+        self._machine = machine
+
+    def is_responsive(self, replica_id):
+        is_running = self._world.machines[replica_id].process is not None
+        return is_running != (self._world.is_faulty and self._world.random.random() < 0.2)
+
+    async def call(self, replica_id, request, payload=b""):
+        return await self._world.call_replica(
+            self._machine,
+            self._world.machines[replica_id],
+            type(request).__name__,
+            lambda replica: replica.acceptor.handle_request(request, payload),
+        )
+
+
+class SimulatedMetadata:
+    """A linearizable store. A request may take effect long after its caller gave up or died."""
+
+    def __init__(self, world, machine):
+        self._world = world
+        self._machine = machine
+        self._entries = world.metadata_entries
+
+    async def read_key(self, key):
+        return await self._send_request("read", lambda: self._entries.get(key))
+
+    async def read_prefix(self, prefix, after_revision=0):
+        return await self._send_request(
+            "read",
+            lambda: {key: item for key, item in self._entries.items() if key.startswith(prefix)},
+        )
+
+    async def compare_and_swap(self, key, expected_revision, value):
+        def swap_value():
+            if self._entries.get(key, Entry(b"", 0)).revision != expected_revision:
+                return None
+            revision = 1 + max((item.revision for item in self._entries.values()), default=0)
+            self._entries[key] = Entry(value, revision)
+            if key == HEAD_KEY:
+                self._world.checker.observe_head(value)
+            return revision
+
+        return await self._send_request("swap", swap_value)
+
+    async def _send_request(self, label, apply_request):
+        async def handle_request():
+            return apply_request()
+
+        try:
+            return await self._world.exchange_messages(self._machine, None, label, handle_request)
+        except UnavailableError as error:
+            raise MetadataUnavailableError(str(error)) from None

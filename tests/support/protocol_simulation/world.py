@@ -1,0 +1,197 @@
+"""One simulated run: a phase with faults, then a healthy one in which the fleet must converge."""
+
+import asyncio
+import contextlib
+import logging
+from collections import Counter
+from random import Random
+
+from mirabel.common.files import compute_digest
+from mirabel.coordinator.protocol.messages import UnavailableError
+from mirabel.coordinator.protocol.replica import UploadRefusedError
+from mirabel.coordinator.storage.segments import UploadEntry
+from tests.support.protocol_simulation.checker import Checker, require
+from tests.support.protocol_simulation.event_loop import Process, VirtualTimeLoop
+from tests.support.protocol_simulation.faults import FAULT_KINDS, inject_fault
+from tests.support.protocol_simulation.machine import CALL_TIMEOUT_S, ROUND_PERIOD_S, Machine
+
+BOX_COUNT = 4
+BURST_STEP_COUNT = 30
+HEALING_TIMEOUT_S = 60.0
+
+
+class World:
+    """A step is one disk operation, or the departure or arrival of one request or reply.
+
+    With `single_fault`, a pair of a step's index and a fault kind, only that fault is injected.
+    Otherwise the seed chooses the default `fault_kinds`, their rate, and how uneven the delays are.
+    """
+
+    def __init__(self, seed, replica_count, fault_kinds=None, single_fault=None, fault_phase_s=6.0):
+        self.random = random = Random(seed)
+        self._single_fault = single_fault
+        self._fault_phase_s = fault_phase_s
+        self._fault_kinds = random.sample(FAULT_KINDS, random.randint(1, 4))
+        self._fault_kinds = fault_kinds or self._fault_kinds
+        self._fault_probability = 0 if single_fault else random.choice([0.002, 0.006, 0.02])
+        self._burst_factor = random.choice([1, 8])
+        self._burst_end = 0
+        self._slow_probability = 0 if single_fault else random.choice([0.0, 0.03, 0.1])
+        self.restart_delay_max_s = random.choice([0.01, 0.1, 1.0])
+        replica_ids = [f"coordinator-{index}" for index in range(replica_count)]
+        self.machines = {replica_id: Machine(self, replica_id) for replica_id in replica_ids}
+        self.checker = Checker(list(self.machines.values()))
+        self.metadata_entries = {}
+        self.outside = Process()  # boxes, the network and the metadata store
+        self.processes = []
+        self.is_faulty = True
+        self.is_finished = False
+        self.steps = []
+        self.fault_counts = Counter()
+        self._tasks = []
+
+    def run(self):
+        """Raise `ViolationError`, or whatever the product's code raised unexpectedly."""
+        loop = VirtualTimeLoop(self.draw_delay)
+        logging.disable(logging.ERROR)
+        try:
+            loop.run_until_complete(self._run_phases())
+        finally:
+            self._cancel_tasks(loop)
+            loop.close()
+            logging.disable(logging.NOTSET)
+        return self
+
+    def draw_delay(self):
+        is_slow = self.is_faulty and self.random.random() < self._slow_probability
+        return self.random.uniform(0, 0.5 if is_slow else 0.004)
+
+    def reach_step(self, machine, label):
+        """Perhaps inject a fault. Return whether the step's message or write fails."""
+        if not self.is_faulty:
+            return False
+        self.steps.append((machine.id, label))
+        if self._single_fault and self._single_fault[0] == len(self.steps) - 1:
+            return inject_fault(self, machine, self._single_fault[1])
+        # Faults come in bursts, because most protocol bugs need two of them close together.
+        in_burst = len(self.steps) < self._burst_end
+        if self.random.random() < self._fault_probability * (self._burst_factor if in_burst else 1):
+            if not in_burst:
+                self._burst_end = len(self.steps) + BURST_STEP_COUNT
+            return inject_fault(self, machine, self.random.choice(self._fault_kinds))
+        return False
+
+    def watch_task(self, task):
+        self._tasks.append(task)
+
+    def start_outside(self, coroutine):
+        self.watch_task(self.outside.start_task(coroutine))
+
+    async def call_replica(self, sender, receiver, label, handle_request):
+        async def run_handler():
+            if receiver.process is None:
+                raise UnavailableError(f"{receiver.id} refused the connection")
+            return await receiver.process.start_task(handle_request(receiver.replica))
+
+        return await self.exchange_messages(sender, receiver, label, run_handler)
+
+    async def exchange_messages(self, sender, receiver, label, handle_request):
+        """Send a request and wait for its reply. `None` stands for a box or the metadata store."""
+        reply = asyncio.get_running_loop().create_future()
+
+        async def carry_message(source, destination, kind):
+            is_lost = source is not None and self.reach_step(source, f"send {label} {kind}")
+            await asyncio.sleep(self.draw_delay())
+            if destination is not None:
+                is_lost |= self.reach_step(destination, f"receive {label} {kind}")
+            return not (is_lost or any(end and end.is_isolated for end in (source, destination)))
+
+        async def carry_exchange():
+            if await carry_message(sender, receiver, "request"):
+                try:
+                    outcome = (reply.set_result, await handle_request())
+                except (UnavailableError, UploadRefusedError) as error:
+                    outcome = (reply.set_exception, error)
+                if await carry_message(receiver, sender, "reply") and not reply.done():
+                    outcome[0](outcome[1])
+
+        self.start_outside(carry_exchange())
+        try:
+            async with asyncio.timeout(CALL_TIMEOUT_S):
+                return await reply
+        except TimeoutError:
+            raise UnavailableError(f"{label} timed out") from None
+
+    async def _run_phases(self):
+        for machine in self.machines.values():
+            machine.start_process()
+        for index in range(BOX_COUNT):
+            self.start_outside(self._run_box(f"box-{index}"))
+        loop = asyncio.get_running_loop()
+        await self._wait_until(lambda: loop.time() >= self._fault_phase_s, "time passes")
+        self.is_faulty = False
+        healed_round = self.checker.head.round if self.checker.head else 0
+        await self._wait_until(lambda: self._has_commit_after(healed_round), "a round commits")
+        self.is_finished = True
+        await self._wait_until(self.checker.has_converged, "the replicas store the same blobs")
+
+    def _has_commit_after(self, round_number):
+        manifests = self.checker.manifests
+        return any(number > round_number and item.updates for number, item in manifests.items())
+
+    async def _wait_until(self, condition, description):
+        for _ in range(int(HEALING_TIMEOUT_S / 0.25)):
+            await asyncio.sleep(0.25)
+            for task in self._tasks:
+                if task.done():
+                    task.result()
+            self._tasks = [task for task in self._tasks if not task.done()]
+            self.random.choice(list(self.machines.values())).take_snapshot()
+            if condition():
+                return
+        require(False, f"liveness: it never happened that {description}")
+
+    async def _run_box(self, box_id):
+        """Upload in every round, to several replicas at once, until there is a verdict."""
+        last_round, payload = 0, b""
+        while not self.is_finished:
+            await asyncio.sleep(self.random.uniform(0, ROUND_PERIOD_S / 2))
+            head = self.checker.head
+            if head is None:
+                continue
+            is_wiped = self.is_faulty and self.random.random() < 0.02
+            if head.round == last_round and is_wiped:
+                self.checker.rewritten_uploads.add((head.round, box_id))
+            if head.round > last_round or is_wiped:
+                last_round, payload = head.round, self.random.randbytes(16)
+            elif (head.round, box_id) in self.checker.receipts and self.random.random() < 0.8:
+                continue
+            entry = UploadEntry(head.round, box_id, compute_digest(payload), len(payload), b"")
+            self.start_outside(self._send_upload(entry, payload, head.current.version))
+
+    async def _send_upload(self, entry, payload, base_version):
+        async def handle_upload(replica):
+            if replica.waiting_reason is not None:
+                raise UnavailableError(replica.waiting_reason)
+            if await replica.check_upload(entry.round, entry.box_id, entry.digest, base_version):
+                await replica.store_upload(entry, payload)
+
+        machine = self.random.choice(list(self.machines.values()))
+        with contextlib.suppress(UnavailableError, UploadRefusedError):
+            await self.call_replica(None, machine, "upload", handle_upload)
+            self.checker.observe_receipt(entry.round, entry.box_id, payload)
+
+    def _cancel_tasks(self, loop):
+        """Unwind every task, including those of killed processes. Nothing is checked any more."""
+        self.is_faulty = False
+        loop.set_exception_handler(lambda *_: None)
+
+        async def cancel_tasks():
+            for process in self.processes:
+                process.resume()
+            while tasks := asyncio.all_tasks() - {asyncio.current_task()}:
+                for task in tasks:
+                    task.cancel()
+                await asyncio.wait(tasks)
+
+        loop.run_until_complete(cancel_tasks())
