@@ -1,0 +1,182 @@
+"""Real coordinator replicas under generated traffic, and the check of each round's outcome."""
+
+import contextlib
+import multiprocessing
+import os
+import signal
+import tempfile
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.rounds.generator import MARKER, RoundOrder, run_generator
+from benchmarks.rounds.measurement import ResourceMeter, use_cores
+from mirabel.cluster.local import LocalCluster, plan_local_coordinator
+from mirabel.cluster.plan import FleetPlan
+from mirabel.cluster.ports import PortReservation
+from mirabel.common.toml_files import read_toml
+from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.harness.data.assets import prepare_assets
+from mirabel.learning.model import load_model
+from mirabel.learning.spec import ModelSpec
+from mirabel.learning.updates import create_random_update, decode_update
+from mirabel.security.credentials import read_secret
+from mirabel.wire.fleet import FleetSettings
+
+# Boxes download the whole model, and the step is the plain weighted mean, which can be checked.
+POLICY_OVERRIDES = {"codec": {"delta_bits": 32}, "aggregation": {"server_learning_rate": 1.0}}
+
+
+@dataclass(frozen=True)
+class Target:
+    urls: tuple[str, ...]
+    secret: bytes
+    ca_file: Path | None
+    spec: ModelSpec
+
+
+class Fleet:
+    """The fleet is frozen between measured rounds, so each starts when it is asked to."""
+
+    def __init__(self, cluster, spec, connections):
+        self.cluster = cluster
+        self.operator = cluster.create_operator_client()
+        self._model = load_model(spec)
+        self._connections = connections
+
+    def play_round(self, upload_leads_s, sends_reports=False, during_round=lambda ends_at: None):
+        """Play one round, check it, and return its figures.
+
+        Uploads start between the two `upload_leads_s` before the round's end, or are paced if that
+        is `None`. `during_round` may inject faults.
+        """
+        state = self.operator.resume_fleet()
+        ends_at = time.monotonic() + state.remaining_s
+        window = upload_leads_s and tuple(ends_at - lead_s for lead_s in upload_leads_s)
+        order = RoundOrder(state.round, state.model.version, ends_at, window, sends_reports)
+        pids = [pid for node in self.cluster.read_nodes().coordinators for pid in node.pids]
+        with ResourceMeter(pids) as meter:
+            for connection in self._connections:
+                connection.send(order)
+            during_round(ends_at)
+            outcomes = [item for connection in self._connections for item in connection.recv()]
+        self.operator.freeze_fleet()
+        manifest = self.operator.list_manifests(state.round - 1)[0]
+        self._check_round(manifest, outcomes)
+        figures = summarize_outcomes(outcomes, ends_at)
+        return figures | {
+            "counted": len(manifest.updates),
+            "server_cpu_s": meter.cpu_s,
+            "server_peak_rss_mb": round(meter.peak_rss_mb),
+        }
+
+    def find_leader(self):
+        statuses = self.operator.get_statuses().values()
+        return next(item.leader_id for item in statuses if getattr(item, "leader_id", None))
+
+    def kill_replica(self, replica_id):
+        for pid in self.cluster.read_nodes().get_node(replica_id).pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+
+    def _check_round(self, manifest, outcomes):
+        """Every receipt is in the manifest, and the model holds each listed update exactly once."""
+        counted = {update.box_id: update for update in manifest.updates}
+        if manifest.status != "committed" or len(counted) != len(manifest.updates):
+            raise ValueError(
+                f"round {manifest.round} is {manifest.reason or 'listing a box twice'}"
+            )
+        for outcome in outcomes:
+            update = counted.get(outcome.box_id)
+            if outcome.refusal is None and (update is None or update.digest != outcome.digest):
+                raise ValueError(f"{outcome.box_id} has a receipt but was not counted")
+        model = self._model
+        base, committed = (
+            model.flatten_parameters(model.deserialize(self.operator.download_model(version)))
+            for version in (manifest.base_version, manifest.version)
+        )
+        expected = decode_update(model, create_random_update(model, seed=0))[1].copy()
+        for update in manifest.updates:
+            expected[int(update.box_id.removeprefix("box-"))] += MARKER * update.weight
+        error_in_updates = np.abs(committed - base - expected).max() / (MARKER / len(counted))
+        if error_in_updates > 0.25:
+            raise ValueError(f"the model is off by {error_in_updates:.2f} of one update's marker")
+
+
+def summarize_outcomes(outcomes, ends_at):
+    first_upload_at = min(item.upload_started_at for item in outcomes)
+    receipts = [item for item in outcomes if item.refusal is None]
+    last_receipt_at = max(item.upload_ended_at for item in receipts)
+    commit_at = min(item.commit_seen_at for item in outcomes)
+    last_download_at = max(item.download_ended_at for item in outcomes)
+    latencies_s = [item.upload_ended_at - item.upload_started_at for item in receipts]
+    figures = {
+        "sent": len(outcomes),
+        "receipts": len(receipts),
+        "round_s": last_download_at - first_upload_at,
+        "uploads_s": last_receipt_at - first_upload_at,
+        "commit_after_uploads_s": commit_at - max(ends_at, last_receipt_at),
+        "commit_after_end_s": commit_at - ends_at,
+        "downloads_s": last_download_at - commit_at,
+        "receipt_p50_ms": round(1000 * np.median(latencies_s)),
+        "receipt_max_ms": round(1000 * max(latencies_s)),
+    }
+    if report_latencies_s := [value for item in outcomes for value in item.report_latencies_s]:
+        figures["reports"] = len(report_latencies_s)
+        figures["failed_reports"] = sum(item.failed_report_count for item in outcomes)
+        figures["report_p99_ms"] = round(1000 * np.quantile(report_latencies_s, 0.99))
+    return figures
+
+
+@contextlib.contextmanager
+def run_fleet(options, box_count, round_period_s, replica_count=3, tls=False):
+    assets = prepare_assets("synthetic", seed=1)
+    with contextlib.ExitStack() as stack:
+        directory = stack.enter_context(tempfile.TemporaryDirectory(dir=options.directory))
+        ports = stack.enter_context(PortReservation())
+        plan = FleetPlan(
+            fleet=FleetSettings(
+                fleet_id="benchmark",
+                model=assets.spec,
+                policy_overrides=POLICY_OVERRIDES,
+                round_period_s=round_period_s,
+            ),
+            initial_model_file=assets.initial_model_file,
+            validation_file=assets.validation_file,
+            coordinators=tuple(plan_local_coordinator(ports) for _ in range(replica_count)),
+            boxes=(),
+            tls=tls,
+            start_frozen=True,
+        )
+        with use_cores(options.server_cores):
+            cluster = stack.enter_context(LocalCluster(Path(directory), plan))
+        config = read_toml(cluster.layout.get_config_file("coordinator-0"), CoordinatorConfig)
+        target = Target(
+            tuple(node.url for node in cluster.read_nodes().coordinators),
+            read_secret(config.secret_file),
+            cluster.layout.ca_file if tls else None,
+            assets.spec,
+        )
+        stack.enter_context(use_cores(options.client_cores))
+        process_count = len(options.client_cores)
+        shards = [range(index, box_count, process_count) for index in range(process_count)]
+        connections = [stack.enter_context(_start_generator(shard, target)) for shard in shards]
+        for connection in connections:
+            connection.recv()
+        yield Fleet(cluster, assets.spec, connections)
+
+
+@contextlib.contextmanager
+def _start_generator(indices, target):
+    context = multiprocessing.get_context("spawn")
+    connection, child_connection = context.Pipe()
+    process = context.Process(target=run_generator, args=(child_connection, indices, target))
+    process.start()
+    child_connection.close()
+    try:
+        yield connection
+    finally:
+        process.kill()
+        process.join()

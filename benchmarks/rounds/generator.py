@@ -1,0 +1,184 @@
+"""Many boxes' coordinator traffic from one process, through the boxes' own client.
+
+Each box has its own credential, connections and update. Times are on `time.monotonic`, which the
+processes of one machine share.
+"""
+
+import asyncio
+import contextlib
+import time
+from dataclasses import dataclass, field
+from random import Random
+
+import blake3
+import numpy as np
+import uvloop
+
+from mirabel.cluster.plan import format_box_id
+from mirabel.common.files import compute_digest
+from mirabel.common.processes import raise_open_file_limit
+from mirabel.learning.model import load_model
+from mirabel.learning.updates import create_random_update, decode_update
+from mirabel.scheduling.demand import DemandReport
+from mirabel.security.credentials import Identity, issue_credential
+from mirabel.security.tls import create_client_context
+from mirabel.wire.boxes import Report
+from mirabel.wire.client import (
+    CoordinatorClient,
+    RefusedError,
+    UnavailableError,
+    Upload,
+    create_session,
+)
+
+# Box i's update is noise that all boxes share, plus this value at parameter i. So the committed
+# model shows how often each update was summed.
+MARKER = 0.01
+REPORT_INTERVAL_S = 10.0
+COMMIT_POLL_INTERVAL_S = 0.01
+ROUND_TIMEOUT_S = 300.0
+
+
+@dataclass(frozen=True)
+class RoundOrder:
+    round: int
+    base_version: int
+    ends_at: float
+    # Uploads start at times drawn uniformly from this interval, or when the coordinators ask.
+    upload_window: tuple[float, float] | None
+    sends_reports: bool = False
+
+
+@dataclass
+class BoxOutcome:
+    box_id: str
+    digest: str
+    upload_started_at: float = 0.0
+    upload_ended_at: float = 0.0
+    refusal: str | None = None  # `None` means a receipt
+    commit_seen_at: float = 0.0
+    download_ended_at: float = 0.0
+    report_latencies_s: list[float] = field(default_factory=list)
+    failed_report_count: int = 0
+
+
+class SimulatedBox:
+    def __init__(self, index, target, context, model, shared_update):
+        self.id = format_box_id(index)
+        self._task_count = model.task_count
+        self._random = Random(index)
+        self._sequence = 0
+        self._payload = bytearray(shared_update)
+        np.asarray(decode_update(model, self._payload)[1])[index] += MARKER
+        self._digest = compute_digest(self._payload)
+        self.session = create_session(context)
+        first = index % len(target.urls)
+        credential = issue_credential(target.secret, Identity("box", self.id))
+        urls = target.urls[first:] + target.urls[:first]
+        self.client = CoordinatorClient(self.session, urls, credential)
+        self._upload_lead_s = 0.0
+
+    async def send_report(self):
+        self._sequence += 1
+        counts = [(self._sequence * factor,) * self._task_count for factor in (60, 0, 3, 1, 0)]
+        demand = DemandReport(1, self._sequence, self._sequence * REPORT_INTERVAL_S, *counts)
+        directive = await self.client.send_report(Report(self.id, demand, 1, 0.0, 0.0))
+        self._upload_lead_s = directive.upload_lead_s
+        return directive
+
+    async def play_round(self, order, commit):
+        outcome = BoxOutcome(self.id, self._digest)
+        reporting = (
+            asyncio.create_task(self._send_reports(outcome)) if order.sends_reports else None
+        )
+        await self._wait_for_upload_time(order)
+        upload = Upload(order.round, self.id, order.base_version, self._digest, self._payload)
+        outcome.upload_started_at = time.monotonic()
+        try:
+            await self.client.upload_update(upload)
+        except RefusedError as error:
+            outcome.refusal = error.code
+        outcome.upload_ended_at = time.monotonic()
+        pointer, outcome.commit_seen_at = await commit
+        await self._download_model(pointer)
+        outcome.download_ended_at = time.monotonic()
+        if reporting:
+            reporting.cancel()
+        return outcome
+
+    async def _wait_for_upload_time(self, order):
+        if order.upload_window is not None:
+            await asyncio.sleep(self._random.uniform(*order.upload_window) - time.monotonic())
+            return
+        while (delay_s := order.ends_at - self._upload_lead_s - time.monotonic()) > 0:
+            await asyncio.sleep(min(delay_s, REPORT_INTERVAL_S))
+
+    async def _send_reports(self, outcome):
+        await asyncio.sleep(self._random.uniform(0, REPORT_INTERVAL_S))
+        while True:
+            started_at = time.monotonic()
+            try:
+                await self.send_report()
+                outcome.report_latencies_s.append(time.monotonic() - started_at)
+            except UnavailableError:
+                outcome.failed_report_count += 1
+            await asyncio.sleep(started_at + REPORT_INTERVAL_S - time.monotonic())
+
+    async def _download_model(self, pointer):
+        content = DigestingSink()
+        while True:
+            with contextlib.suppress(UnavailableError):
+                await self.client.download_file(f"/v1/models/{pointer.digest}", content, 1 << 30)
+                break
+        if content.hasher.hexdigest() != pointer.digest:
+            raise ValueError(f"{self.id} downloaded bytes that do not match {pointer.digest}")
+
+
+class DigestingSink:
+    """Stands in for a download's `bytearray`, so that thousands of models need no memory."""
+
+    def __init__(self):
+        self.clear()
+
+    def clear(self):
+        self.hasher = blake3.blake3()
+        self._size = 0
+
+    def __len__(self):
+        return self._size
+
+    def __iadd__(self, chunk):
+        self.hasher.update(chunk)
+        self._size += len(chunk)
+        return self
+
+
+async def wait_for_commit(box, order):
+    """One box of each process polls for the commit, and tells the others."""
+    await asyncio.sleep(order.ends_at - time.monotonic())
+    while True:
+        with contextlib.suppress(UnavailableError):
+            directive = await box.send_report()
+            if directive.round > order.round:
+                return directive.model, time.monotonic()
+        await asyncio.sleep(COMMIT_POLL_INTERVAL_S)
+
+
+async def serve_orders(connection, indices, target):
+    model = load_model(target.spec)
+    context = create_client_context(target.ca_file) if target.ca_file else None
+    shared_update = create_random_update(model, seed=0)
+    boxes = [SimulatedBox(index, target, context, model, shared_update) for index in indices]
+    for box in boxes:
+        await box.send_report()  # a running box has an open connection
+    connection.send("ready")
+    while order := await asyncio.to_thread(connection.recv):
+        commit = asyncio.create_task(wait_for_commit(boxes[0], order))
+        async with asyncio.timeout(ROUND_TIMEOUT_S):
+            connection.send(await asyncio.gather(*(box.play_round(order, commit) for box in boxes)))
+    await asyncio.gather(*(box.session.close() for box in boxes))
+
+
+def run_generator(connection, indices, target):
+    raise_open_file_limit()
+    uvloop.run(serve_orders(connection, indices, target))

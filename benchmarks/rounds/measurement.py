@@ -1,0 +1,82 @@
+"""Options and resource accounting that the benchmarks share."""
+
+import argparse
+import contextlib
+import json
+import os
+import threading
+from pathlib import Path
+
+import psutil
+
+
+def parse_cores(text):
+    first, _, last = text.partition("-")
+    return list(range(int(first), int(last or first) + 1))
+
+
+def create_parser(description):
+    """By default the servers get half of the available cores, and the clients the rest."""
+    cores = sorted(os.sched_getaffinity(0))
+    middle = max(len(cores) // 2, 1)
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("--server-cores", type=parse_cores, default=cores[:middle], metavar="A-B")
+    parser.add_argument("--client-cores", type=parse_cores, default=cores[-middle:], metavar="A-B")
+    parser.add_argument("--directory", type=Path, default=Path(), help="on the disk to measure")
+    return parser
+
+
+def print_result(**fields):
+    rounded = {
+        key: round(item, 2) if isinstance(item, float) else item for key, item in fields.items()
+    }
+    print(json.dumps(rounded), flush=True)
+
+
+@contextlib.contextmanager
+def use_cores(cores):
+    """Processes that start inside the block inherit `cores`."""
+    previous = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cores)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, previous)
+
+
+class ResourceMeter:
+    """Measures the CPU time of some processes, and the peak of their summed RSS."""
+
+    def __init__(self, pids):
+        self._processes = [psutil.Process(pid) for pid in pids if psutil.pid_exists(pid)]
+        self._cpu_ranges = {}
+        self._stop = threading.Event()
+        self._thread = threading.Thread(target=self._sample_until_stopped)
+        self.peak_rss_mb = 0.0
+
+    @property
+    def cpu_s(self):
+        return float(sum(last - first for first, last in self._cpu_ranges.values()))
+
+    def __enter__(self):
+        self._sample_processes()
+        self._thread.start()
+        return self
+
+    def __exit__(self, *_):
+        self._stop.set()
+        self._thread.join()
+        self._sample_processes()
+
+    def _sample_until_stopped(self):
+        while not self._stop.wait(0.05):
+            self._sample_processes()
+
+    def _sample_processes(self):
+        rss_bytes = 0
+        for process in self._processes:
+            with contextlib.suppress(psutil.Error):
+                cpu_s = sum(process.cpu_times()[:2])
+                self._cpu_ranges.setdefault(process.pid, [cpu_s, cpu_s])[1] = cpu_s
+                rss_bytes += process.memory_info().rss
+        self.peak_rss_mb = max(self.peak_rss_mb, rss_bytes / 1e6)
