@@ -21,8 +21,8 @@ import numpy as np
 import workload
 from serve_mirabel import serve_model
 
-from mirabel.common.processes import fork_process, raise_open_file_limit
 from mirabel.cluster.ports import PortReservation
+from mirabel.common.processes import fork_process, raise_open_file_limit
 from mirabel.harness.load.client import Endpoint, HttpClient
 
 RATES_PER_S = {"surging": 262, "quiet": 20}
@@ -74,7 +74,9 @@ def main():
     with PortReservation() as ports, tempfile.TemporaryDirectory() as directory:
         for group in groups:
             port = ports.reserve_port()
-            pids[group].append(fork_process(lambda port=port: serve_model(port, Path(directory), "metered")))
+            pids[group].append(
+                fork_process(lambda port=port: serve_model(port, Path(directory), "metered"))
+            )
             endpoints.append(Endpoint(socket.AF_INET, ("127.0.0.1", port)))
         time.sleep(2)
         gc.disable()

@@ -26,7 +26,9 @@ START_TIMEOUT_S = 60
 
 def build_generator(work_directory):
     executable = work_directory / "load_generator"
-    subprocess.run(["cc", "-O2", "-o", executable, DIRECTORY / "load_generator.c", "-lm"], check=True)
+    subprocess.run(
+        ["cc", "-O2", "-o", executable, DIRECTORY / "load_generator.c", "-lm"], check=True
+    )
     return executable
 
 
@@ -36,7 +38,9 @@ def install_peer(name, work_directory):
     if not (environment / "installed").exists():
         pins = [f"{package}=={importlib.metadata.version(package)}" for package in SHARED_PACKAGES]
         subprocess.run([sys.executable, "-m", "venv", environment], check=True)
-        subprocess.run([environment / "bin/pip", "install", "-q", PEER_PACKAGES[name], *pins], check=True)
+        subprocess.run(
+            [environment / "bin/pip", "install", "-q", PEER_PACKAGES[name], *pins], check=True
+        )
         (environment / "installed").touch()
     return environment / "bin/python"
 
@@ -86,7 +90,14 @@ def _wait_for_port(port, process):
 
 def generate_load(executable, cores, port, request_file, rate, connection_count, depth, duration_s):
     """Run one generator per core. Return outcomes per second and the worst latency percentiles."""
-    arguments = (port, request_file, rate / len(cores), connection_count // len(cores), depth, duration_s)
+    arguments = (
+        port,
+        request_file,
+        rate / len(cores),
+        connection_count // len(cores),
+        depth,
+        duration_s,
+    )
     generators = [
         subprocess.Popen(
             ["taskset", "-c", *map(str, (core, executable, *arguments, time.time_ns() % 10**9))],
@@ -101,7 +112,9 @@ def generate_load(executable, cores, port, request_file, rate, connection_count,
     for output in outputs:
         for key, value in json.loads(output).items():
             is_latency = key.endswith("_ms")
-            totals[key] = max(totals[key], value) if is_latency else totals[key] + value / duration_s
+            totals[key] = (
+                max(totals[key], value) if is_latency else totals[key] + value / duration_s
+            )
     if totals["wrong"]:
         raise RuntimeError(f"the server gave {totals['wrong']} wrong answers a second")
     return totals

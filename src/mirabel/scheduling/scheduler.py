@@ -35,6 +35,11 @@ _PRIORITY_RESERVE_FRACTION = 0.05
 _LATENESS_HALF_LIFE_S = 20.0
 _PROBE_INTERVAL_S = 0.25
 _GAP_GAIN = 0.1
+_LATENESS_GAIN = 0.02
+# A higher mean lateness shows that the host is short of CPU time. A quiet box then batches too,
+# over this fraction of the window, because a batch costs the host far more than a row does.
+_CONTENDED_LATENESS_S = 0.0015
+_CONTENDED_WINDOW_FRACTION = 0.55
 # After a delay, the plan is rebuilt with the first of these fractions of the margin that suffices.
 _MARGIN_FRACTIONS_SPENT = (0.5, 0.75, 0.95)
 
@@ -81,7 +86,7 @@ class BatchScheduler(Generic[R]):
         self._gap_started_at_s: float | None = None
         self._needs_probe = False
         self._overlapped_at_s = -math.inf
-        self._lateness_s = 0.0
+        self._lateness_s = self._mean_lateness_s = 0.0
         self._lateness_at_s = 0.0
         self._is_flushing = False
         # `_update_policy` derives these from the load.
@@ -170,7 +175,7 @@ class BatchScheduler(Generic[R]):
         return first.due_s - self._headroom_s - latency.overhead_s - first.row_count * latency.row_s
 
     def predict_start_time(self, now_s: float) -> float:
-        """Return the expected start time, given that arrivals after `now_s` will enlarge the batch."""
+        """Return the expected start time, given that later arrivals will enlarge the batch."""
         utilization = self._load.rows_per_s * self.latency.row_s
         return now_s + (self.get_start_time() - now_s) / (1.0 + utilization)
 
@@ -204,6 +209,7 @@ class BatchScheduler(Generic[R]):
 
     def record_lateness(self, lateness_s: float, now_s: float) -> None:
         """Report that the caller ran `lateness_s` later than it asked to. The margin adapts."""
+        self._mean_lateness_s += _LATENESS_GAIN * (min(lateness_s, 0.01) - self._mean_lateness_s)
         if lateness_s > self._get_peak_lateness(now_s):
             self._lateness_s, self._lateness_at_s = min(lateness_s, self._deadline_s / 3), now_s
 
@@ -242,13 +248,18 @@ class BatchScheduler(Generic[R]):
         self._headroom_s = settings.headroom_ms / 1000 + lateness_s + burst_fraction * window_s
 
         # A client that waits for each reply never overlaps requests, and gains nothing by a delay.
+        is_busy = (
+            rate * (overhead_s + row_s) >= _BUSY_UTILIZATION
+            and now_s - self._overlapped_at_s < window_s
+        )
         self.is_lazy = (
             settings.batching == "lazy"
             and not self._is_flushing
             and overhead_s >= _LAZY_OVERHEAD_MIN_S
-            and rate * (overhead_s + row_s) >= _BUSY_UTILIZATION
-            and now_s - self._overlapped_at_s < window_s
+            and (is_busy or self._mean_lateness_s > _CONTENDED_LATENESS_S)
         )
+        if not is_busy:
+            self._headroom_s = max(self._headroom_s, (1 - _CONTENDED_WINDOW_FRACTION) * window_s)
         spare_fraction = 1.0 - rate * row_s
         sustaining_rows = rate * overhead_s / spare_fraction if spare_fraction > 0 else math.inf
         self._protected_max_s = _PROTECTION_FRACTION_MAX * window_s

@@ -19,5 +19,5 @@ class ServingSettings(Settings, frozen=True):
     headroom_ms: NonNegativeFloat = 10.0
     # The headroom grows with the fraction of rows recently refused, and batching is greedy at this
     # fraction. A higher value trades refusals for training: journal/serving-scheduler.md.
-    lazy_refusal_fraction_max: PositiveFloat = 0.003
+    lazy_refusal_fraction_max: PositiveFloat = 0.002
     batch_rows_max: Annotated[int, msgspec.Meta(ge=1, le=4096)] = 256

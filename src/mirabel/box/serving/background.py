@@ -1,27 +1,47 @@
-"""Run a blocking function in a thread without blocking the event loop."""
+"""Threads for the work that may block, so that the event loop never does."""
 
+import logging
+import logging.handlers
 import os
-import threading
+import queue
 from collections.abc import Callable
-from concurrent.futures import Future
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
 T = TypeVar("T")
 
 
-def run_in_background(function: Callable[[], T], wake_descriptor: int) -> Future[T]:
-    """Start `function`, and write to the eventfd `wake_descriptor` once the result is set.
+class BackgroundWorker:
+    """One thread, which writes to the eventfd `wake_descriptor` whenever a result is set."""
 
-    The thread ends with the function, so an idle server has one thread.
-    """
-    future: Future[T] = Future()
+    def __init__(self, wake_descriptor: int) -> None:
+        self._wake_descriptor = wake_descriptor
+        self._executor = ThreadPoolExecutor(max_workers=1)
 
-    def run_function() -> None:
-        try:
-            future.set_result(function())
-        except Exception as error:
-            future.set_exception(error)
-        os.eventfd_write(wake_descriptor, 1)
+    def submit(self, function: Callable[[], T]) -> Future[T]:
+        future = self._executor.submit(function)
+        future.add_done_callback(lambda _: os.eventfd_write(self._wake_descriptor, 1))
+        return future
 
-    threading.Thread(target=run_function, daemon=True).start()
-    return future
+
+class BackgroundLogging(logging.handlers.QueueHandler):
+    """While active, a thread writes the log. A write blocks if the disk or the reader is busy."""
+
+    def __init__(self) -> None:
+        super().__init__(queue.Queue(maxsize=1000))
+        self._handlers = logging.root.handlers
+        self._listener = logging.handlers.QueueListener(self.queue, *self._handlers)
+
+    def prepare(self, record: logging.LogRecord) -> logging.LogRecord:
+        return record  # the original handlers format it
+
+    def handleError(self, record: logging.LogRecord) -> None:  # noqa: N802
+        """Drop a record that does not fit in the queue."""
+
+    def __enter__(self) -> None:
+        self._listener.start()
+        logging.root.handlers = [self]
+
+    def __exit__(self, *_: object) -> None:
+        logging.root.handlers = self._handlers
+        self._listener.stop()

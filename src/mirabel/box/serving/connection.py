@@ -2,8 +2,10 @@
 
 import contextlib
 import errno
+import fcntl
 import logging
 import math
+import os
 import resource
 import select
 import socket
@@ -316,6 +318,9 @@ class ConnectionPool:
         self._connection_count_max = min(
             settings.connection_count_max, descriptor_count_max - _RESERVED_DESCRIPTOR_COUNT
         )
+        # Grow the descriptor table now. In a process with threads, growing it waits for an RCU
+        # grace period, which takes tens of milliseconds.
+        os.close(fcntl.fcntl(listener, fcntl.F_DUPFD, self._connection_count_max))
         self._listener: socket.socket | None = listener
         listener.setblocking(False)
         loop.register(listener.fileno(), lambda _: self.accept_connections())

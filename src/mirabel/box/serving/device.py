@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from mirabel.box.config import DeviceSettings
-from mirabel.box.serving.background import run_in_background
+from mirabel.box.serving.background import BackgroundWorker
 from mirabel.box.serving.protocol import BatchResult
 from mirabel.box.shared_state import SharedState
 from mirabel.learning.model import Model, Weights
@@ -45,7 +45,6 @@ class Device:
         serving_share: float | None,
         get_budget_factor: Callable[[], float],
         shared_state: SharedState,
-        wake_descriptor: int,
     ) -> None:
         self._model = model
         self._budget_units_per_s = settings.budget_units_per_s
@@ -53,7 +52,7 @@ class Device:
         self._get_budget_factor = get_budget_factor
         self._budget_factor = 1.0
         self._shared_state = shared_state
-        self._wake_descriptor = wake_descriptor
+        self._worker = BackgroundWorker(shared_state.announcement_descriptor)
         self._meter: Meter | None = None
         if settings.kind == "metered":
             self._meter = Meter(
@@ -86,7 +85,7 @@ class Device:
             compute = functools.partial(
                 self._compute, loaded, inputs, task_indices, now_s, metered_s
             )
-            self._future = run_in_background(compute, self._wake_descriptor)
+            self._future = self._worker.submit(compute)
 
     def get_completion_time(self) -> float:
         """Return when the running batch completes, or infinity if that is not yet known."""

@@ -43,7 +43,7 @@ _REFUSING_READ_INTERVAL_S = 0.01
 _REFUSING_S = 1.0
 # A lazy batch starts this much early rather than cost another wake-up.
 _START_TOLERANCE_S = 0.006
-_LATE_LOG_INTERVAL_S = 1.0
+_LOG_INTERVAL_S = 1.0
 
 
 class InferenceRoute(msgspec.Struct, frozen=True):
@@ -96,7 +96,7 @@ class InferenceEngine:
         self._predicted_s = 0.0
         self._running: list[_Inference] | None = None
         self._batch_ready_at_s = math.inf
-        self._slowed_at_s = self._late_logged_at_s = -math.inf
+        self._slowed_at_s = self._stall_logged_at_s = self._late_logged_at_s = -math.inf
 
     def start_serving(self, scheduler: Scheduler) -> None:
         self.scheduler = scheduler
@@ -178,6 +178,12 @@ class InferenceEngine:
     def record_lateness(self, lateness_s: float, now_s: float) -> None:
         if self.scheduler is not None:
             self.scheduler.record_lateness(lateness_s, now_s)
+            if (
+                lateness_s > self.scheduler.margin_s
+                and now_s - self._stall_logged_at_s > _LOG_INTERVAL_S
+            ):
+                self._stall_logged_at_s = now_s
+                logger.warning("server_stalled", extra={"lateness_ms": round(1000 * lateness_s)})
 
     def finish_batch(self, now_s: float) -> None:
         """Answer the running batch if it has completed."""
@@ -193,7 +199,7 @@ class InferenceEngine:
             self._slowed_at_s = now_s
         self._answer_requests(requests, completion, now_s)
         now_s = time.monotonic()
-        scheduler.record_lateness(now_s - completion.completed_at_s, now_s)
+        self.record_lateness(now_s - completion.completed_at_s, now_s)
         if not self._device.is_metered:
             # The CPU is the device, so the I/O between two batches is part of the service time.
             duration_s = now_s - self._batch_ready_at_s
@@ -269,7 +275,7 @@ class InferenceEngine:
     def _record_late_request(self, now_s: float) -> bytes:
         cause = "slowdown" if now_s - self._slowed_at_s < 2 * self._deadline_s else "stalled"
         self.counters.late[cause] += 1
-        if now_s - self._late_logged_at_s > _LATE_LOG_INTERVAL_S and self.scheduler is not None:
+        if now_s - self._late_logged_at_s > _LOG_INTERVAL_S and self.scheduler is not None:
             self._late_logged_at_s = now_s
             details = {"cause": cause, "margin_ms": round(1000 * self.scheduler.margin_s)}
             logger.warning("deadline_missed", extra=details)

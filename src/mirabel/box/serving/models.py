@@ -5,7 +5,7 @@ import logging
 import mmap
 from concurrent.futures import Future
 
-from mirabel.box.serving.background import run_in_background
+from mirabel.box.serving.background import BackgroundWorker
 from mirabel.box.serving.device import LoadedModel
 from mirabel.box.shared_state import Announcement, SharedState
 from mirabel.learning.model import InvalidModelError, Model
@@ -16,7 +16,8 @@ logger = logging.getLogger(__name__)
 class ModelLoader:
     """Yields models in strictly increasing version order, whatever is announced."""
 
-    def __init__(self, model: Model, shared_state: SharedState) -> None:
+    def __init__(self, model: Model, shared_state: SharedState, worker: BackgroundWorker) -> None:
+        self._worker = worker
         self._model = model
         self._shared_state = shared_state
         self._loaded_version = 0
@@ -44,8 +45,7 @@ class ModelLoader:
         latest = self._shared_state.get_announcement()
         if latest is not None and latest.version > self._loaded_version:
             load = functools.partial(self._map_model, latest)
-            descriptor = self._shared_state.announcement_descriptor
-            self._loading = (latest, run_in_background(load, descriptor))
+            self._loading = (latest, self._worker.submit(load))
         return loaded
 
     def _map_model(self, announcement: Announcement) -> LoadedModel:

@@ -15,7 +15,7 @@ from concurrent.futures import Future
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.serving.arrival import SO_TIMESTAMPNS, ArrivalClock
-from mirabel.box.serving.background import run_in_background
+from mirabel.box.serving.background import BackgroundLogging, BackgroundWorker
 from mirabel.box.serving.connection import ConnectionPool
 from mirabel.box.serving.device import Device, LoadedModel
 from mirabel.box.serving.engine import InferenceEngine
@@ -84,7 +84,8 @@ def run_server(
     gc.freeze()
     gc.set_threshold(_GC_THRESHOLD)
     gc.enable()
-    server.run()
+    with BackgroundLogging():
+        server.run()
 
 
 def _create_tls_context(settings: ServerSettings) -> ssl.SSLContext | None:
@@ -111,7 +112,8 @@ class _Server:
 
         clock = ArrivalClock(hooks.get_wall_clock_offset_s)
         self._loop = loop = EventLoop(clock.synchronize)
-        self._loader = ModelLoader(model, shared_state)
+        self._worker = BackgroundWorker(self._wake_descriptor)
+        self._loader = ModelLoader(model, shared_state, self._worker)
         self._labels = LabelEndpoint(model, shared_state, loop, settings)
         self._device = Device(
             model,
@@ -119,7 +121,6 @@ class _Server:
             self._serving.serving_share,
             hooks.get_budget_factor,
             shared_state,
-            self._wake_descriptor,
         )
         self._engine = InferenceEngine(
             model, self._device, shared_state, self._labels.store, self._deadline_s
@@ -184,7 +185,7 @@ class _Server:
             self._sweep_at_s = min(self._sweep_at_s, self._swap_by_s)
             if self._calibration is None:
                 calibrate = functools.partial(self._calibrate_device, loaded)
-                self._calibration = run_in_background(calibrate, self._wake_descriptor)
+                self._calibration = self._worker.submit(calibrate)
         if self._engine.scheduler is None and self._calibration and self._calibration.done():
             latency = self._calibration.result()
             self._swap_by_s = math.inf
