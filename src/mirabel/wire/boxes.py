@@ -39,7 +39,7 @@ class Report(Message, frozen=True, array_like=True):
     serving_s: NonNegativeFloat  # device time since boot
     training_s: NonNegativeFloat
     # The last round for which the box decided whether to upload, and a code for the result, such
-    # as "uploaded", "no_labels", "nothing_new", "byte_budget" or "link_too_slow".
+    # as "uploaded" or "link_too_slow". docs/box.md lists the codes.
     upload_round: NonNegativeInt = 0
     upload_result: Identifier | None = None
 

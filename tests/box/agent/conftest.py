@@ -69,9 +69,9 @@ class AgentDriver(BoxHooks):
             lambda: channel.wait_for_assignment(0) and channel.receive_assignment()
         )
 
-    async def send_checkpoint(self, payload, is_final=True):
+    async def send_checkpoint(self, payload, is_final=True, is_step_pending=False):
         assignment = await self.receive_assignment()
-        header = CheckpointHeader(assignment.key, is_final, assignment.compress)
+        header = CheckpointHeader(assignment.key, is_final, is_step_pending)
         self.channel.send_checkpoint(Checkpoint(header, payload))
 
 

@@ -2,6 +2,8 @@ import errno
 import os
 import time
 
+import pytest
+
 from mirabel.box.storage.outbox import Outbox
 from mirabel.common.files import compute_digest
 from tests.support.fake_coordinator import wait_for_condition
@@ -24,6 +26,15 @@ async def test_early_checkpoint_is_uploaded_when_the_trainer_is_starved(box, fle
     fleet.set_remaining_s(1.5)
     await wait_for_condition(lambda: box.receipts)
     assert fleet.uploads == [(1, b"early")]
+
+
+@pytest.mark.parametrize(
+    ("is_step_pending", "result"), [(False, "nothing_new"), (True, "no_compute")]
+)
+async def test_box_reports_why_it_has_no_update(box, is_step_pending, result):
+    await box.boot()
+    await box.send_checkpoint(None, is_step_pending=is_step_pending)
+    await box.wait_for_result(1, result)
 
 
 async def test_restart_sends_the_stored_bytes_and_assigns_no_more_training(box, fleet):

@@ -139,7 +139,8 @@ class RoundUpload:
                 checkpoint.header.is_final or (wait_s <= 0 and checkpoint.payload is not None)
             ):
                 if checkpoint.payload is None:
-                    self._uploader.record_result(self.key.round, "nothing_new")
+                    reason = "no_compute" if checkpoint.header.is_step_pending else "nothing_new"
+                    self._uploader.record_result(self.key.round, reason)
                 return checkpoint.payload
             elif wait_s > 0:
                 await self._signal.wait(wait_s)

@@ -38,7 +38,7 @@ class Assignment(msgspec.Struct, frozen=True, array_like=True):
 class CheckpointHeader(msgspec.Struct, frozen=True, array_like=True):
     key: RoundKey
     is_final: bool
-    is_compressed: bool
+    is_step_pending: bool  # the learner had work for which no idle units were left
 
 
 class Checkpoint(NamedTuple):

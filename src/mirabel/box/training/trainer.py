@@ -58,7 +58,7 @@ class Trainer:
         self._label_time_s = -math.inf
         self._step: Step | None = None
         self._checkpoint_count = 0  # how many of CHECKPOINT_FRACTIONS have passed
-        self._final_header: CheckpointHeader | None = None
+        self._final_compress: bool | None = None  # set once the final checkpoint is sent
         self._checkpoint_digests: set[str] = set()
 
     def run(self) -> None:
@@ -85,19 +85,18 @@ class Trainer:
             self._stop_training()
             return None
         if now_s >= assignment.stop_time_s:
+            if self._final_compress != assignment.compress:
+                self._send_checkpoint(assignment, is_final=True)
+                self._final_compress = assignment.compress
             self._stop_training()
-            header = CheckpointHeader(assignment.key, True, assignment.compress)
-            if header != self._final_header:
-                self._send_checkpoint(header)
-                self._final_header = header
             return None
-        self._final_header = None
+        self._final_compress = None
         window_s = assignment.stop_time_s - self._start_time_s
         times_s = [self._start_time_s + window_s * part for part in CHECKPOINT_FRACTIONS]
         passed_count = sum(now_s >= time_s for time_s in times_s)
         if passed_count > self._checkpoint_count:
             self._checkpoint_count = passed_count
-            self._send_checkpoint(CheckpointHeader(assignment.key, False, assignment.compress))
+            self._send_checkpoint(assignment, is_final=False)
             return 0.0
         next_time_s = [*times_s, assignment.stop_time_s][passed_count]
         return min(self._advance_step(now_s, assignment.stop_time_s), next_time_s - now_s)
@@ -131,6 +130,7 @@ class Trainer:
         self._round_key = assignment.key
         self._start_time_s = now_s
         self._checkpoint_count = 0
+        self._final_compress = None
         self._checkpoint_digests.clear()
 
     def _read_sent_update(self, digest: str | None) -> Bytes | None:
@@ -146,8 +146,9 @@ class Trainer:
             self._label_time_s = max(self._label_time_s, now_s - age_s)
             self._learner.add_examples(record.examples, self._label_time_s)
 
-    def _send_checkpoint(self, header: CheckpointHeader) -> None:
-        payload = self._learner.build_update(header.is_compressed)
+    def _send_checkpoint(self, assignment: Assignment, *, is_final: bool) -> None:
+        header = CheckpointHeader(assignment.key, is_final, self._step is not None)
+        payload = self._learner.build_update(assignment.compress)
         if payload is not None:
             self._checkpoint_digests.add(compute_digest(payload))
         self._channel.send_checkpoint(Checkpoint(header, payload))
