@@ -37,8 +37,8 @@ class ControllerSettings(Settings, frozen=True):
     # The part of the split that is divided equally, whatever the pressure.
     floor_share: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.3
     backlog_weight: NonNegativeFloat = 1.0  # 0 makes demand the offered rate alone
-    demand_window_s: PositiveFloat = 3.0
-    error_window_s: PositiveFloat = 15.0
+    demand_window_s: PositiveFloat = 1.0
+    error_window_s: PositiveFloat = 20.0
     # A task's error window grows until it holds this many labels, which steadies small fleets.
     label_count_min: NonNegativeFloat = 300.0
     expiry_s: PositiveFloat = 90.0  # a box that is silent for this long has no demand
