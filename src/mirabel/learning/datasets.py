@@ -5,6 +5,7 @@ docs/datasets.md describes the format and its limits.
 
 import io
 import re
+import tokenize
 import zipfile
 import zlib
 from pathlib import Path
@@ -24,6 +25,16 @@ _LABEL_PREFIX = "labels_"
 _INPUT_KEYS = ("images", "inputs")
 _DEFAULT_IMAGE_SHAPE = (28, 28)
 _CHANNEL_COUNTS = (3, 4)
+_CORRUPTION_ERRORS = (
+    ValueError,
+    EOFError,
+    MemoryError,
+    RuntimeError,
+    SyntaxError,
+    tokenize.TokenError,
+    zipfile.BadZipFile,
+    zlib.error,
+)
 
 
 def read_dataset(path: Path) -> tuple[ModelSpec, LabelledData]:
@@ -105,17 +116,10 @@ def _read_array(archive: zipfile.ZipFile, member: zipfile.ZipInfo, key: str) -> 
     try:
         with archive.open(member) as file:
             array = np.lib.format.read_array(file, allow_pickle=False)
-    except (
-        ValueError,
-        EOFError,
-        MemoryError,
-        RuntimeError,
-        zipfile.BadZipFile,
-        zlib.error,
-    ) as error:
+    except _CORRUPTION_ERRORS as error:
         if "allow_pickle" in str(error):
             raise InputError(f"{key} holds Python objects; save it as a numeric array") from None
-        raise InputError(f"{key} cannot be read: {str(error).splitlines()[0]}") from None
+        raise InputError(f"{key} cannot be read: {error!r:.160}") from None
     if array.dtype.kind not in "biuf":
         raise InputError(f"{key} has the type {array.dtype}, expected numbers")
     return array
