@@ -3,9 +3,7 @@
 from tests.support.protocol_simulation.faults import FAULT_KINDS
 from tests.support.protocol_simulation.world import World
 
-# Without a fault, this run bootstraps and commits a round with uploads within its fault phase.
 SWEEP_SEED = 2
-SWEEP_PHASE_S = 1.5
 
 
 def create_seeded_world(seed):
@@ -13,9 +11,7 @@ def create_seeded_world(seed):
 
 
 def create_sweep_world(replica_count, step_index, kind):
-    return World(
-        SWEEP_SEED, replica_count, single_fault=(step_index, kind), fault_phase_s=SWEEP_PHASE_S
-    )
+    return World(SWEEP_SEED, replica_count, single_fault=(step_index, kind))
 
 
 def list_sweep_cases(replica_count):

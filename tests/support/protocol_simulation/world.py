@@ -17,20 +17,21 @@ from tests.support.protocol_simulation.machine import CALL_TIMEOUT_S, ROUND_PERI
 
 BOX_COUNT = 4
 BURST_STEP_COUNT = 30
+FAULT_PHASE_S = 6.0
 HEALING_TIMEOUT_S = 60.0
 
 
 class World:
     """A step is one disk operation, or the departure or arrival of one request or reply.
 
-    With `single_fault`, a pair of a step's index and a fault kind, only that fault is injected.
+    With `single_fault`, a pair of a step's index and a fault kind, only that fault is injected,
+    between the bootstrap and the first commit.
     Otherwise the seed chooses the default `fault_kinds`, their rate, and how uneven the delays are.
     """
 
-    def __init__(self, seed, replica_count, fault_kinds=None, single_fault=None, fault_phase_s=6.0):
+    def __init__(self, seed, replica_count, fault_kinds=None, single_fault=None):
         self.random = random = Random(seed)
         self._single_fault = single_fault
-        self._fault_phase_s = fault_phase_s
         self._fault_kinds = random.sample(FAULT_KINDS, random.randint(1, 4))
         self._fault_kinds = fault_kinds or self._fault_kinds
         self._fault_probability = 0 if single_fault else random.choice([0.002, 0.006, 0.02])
@@ -128,7 +129,10 @@ class World:
         for index in range(BOX_COUNT):
             self.start_outside(self._run_box(f"box-{index}"))
         loop = asyncio.get_running_loop()
-        await self._wait_until(lambda: loop.time() >= self._fault_phase_s, "time passes")
+        if self._single_fault:
+            await self._wait_until(lambda: self._has_commit_after(0), "the first round commits")
+        else:
+            await self._wait_until(lambda: loop.time() >= FAULT_PHASE_S, "time passes")
         self.is_faulty = False
         healed_round = self.checker.head.round if self.checker.head else 0
         await self._wait_until(lambda: self._has_commit_after(healed_round), "a round commits")
