@@ -143,6 +143,9 @@ class EtcdMembership:
                     await self._promote_learner(status["header"]["member_id"])
                 elif await self._gateway.has_quorum(QUORUM_TIMEOUT_S):
                     break
+            if not self._storage.has_log():
+                # A new member first contacts every peer, and waits 10 s for one that hangs.
+                deadline_s = time.monotonic() + CATCH_UP_TIMEOUT_S
             if time.monotonic() > deadline_s:
                 statuses = await self._peers.poll_statuses(StatusRequest(self._attempt.id))
                 if rejoin.find_sponsors(self._config, statuses):

@@ -7,6 +7,7 @@ record holds the running CRC-32C of the data of all records so far.
 """
 
 import io
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from enum import IntEnum
 from typing import BinaryIO, NamedTuple
@@ -55,7 +56,7 @@ def read_records(segment: BinaryIO) -> Iterator[Record]:
         except ValueError:
             return
         segment.read(padding_bytes)
-        record = Record(numbers.get(1, 0), numbers.get(2, 0), strings.get(3, b""))
+        record = Record(numbers[1], numbers[2], strings.get(3, b""))
         crc = record.crc if record.type == RecordType.CRC else _extend_crc(crc, record.data)
         if crc != record.crc:
             return
@@ -130,7 +131,7 @@ def _extend_crc(crc: int, data: bytes) -> int:
 
 def _decode_fields(message: bytes) -> tuple[dict[int, int], dict[int, bytes]]:
     """Return the varint fields and the length-delimited fields of a protobuf message."""
-    numbers: dict[int, int] = {}
+    numbers: dict[int, int] = defaultdict(int)  # an absent field is 0
     strings: dict[int, bytes] = {}
     stream = io.BytesIO(message)
     while stream.tell() < len(message):
