@@ -1,1 +1,35 @@
-"""Deadline-aware inference and demand-weighted federated learning for vehicle fleets."""
+"""Deadline-aware inference and demand-weighted federated learning for vehicle fleets.
+
+The names below are the public Python API; docs/models.md describes them. Each is imported on first
+use, so that the command line starts without NumPy and PyTorch stays optional.
+"""
+
+import importlib
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from mirabel.learning.backbone import Backbone as Backbone
+    from mirabel.learning.backbone import FactoredGradient as FactoredGradient
+    from mirabel.learning.backbone import ForwardPass as ForwardPass
+    from mirabel.learning.model import Model as Model
+    from mirabel.learning.model import load_model as load_model
+    from mirabel.learning.spec import ModelSpec as ModelSpec
+    from mirabel.learning.spec import TaskSpec as TaskSpec
+    from mirabel.learning.torch_adapter import TorchBackbone as TorchBackbone
+
+_MODULES_BY_NAME = {
+    "Backbone": "backbone",
+    "FactoredGradient": "backbone",
+    "ForwardPass": "backbone",
+    "Model": "model",
+    "load_model": "model",
+    "ModelSpec": "spec",
+    "TaskSpec": "spec",
+    "TorchBackbone": "torch_adapter",
+}
+
+
+def __getattr__(name: str) -> Any:
+    if name not in _MODULES_BY_NAME:
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    return getattr(importlib.import_module(f"mirabel.learning.{_MODULES_BY_NAME[name]}"), name)
