@@ -75,9 +75,7 @@ class TorchBackbone:
         module = self._thread_state.module
         if module.training != training:
             module.train(training)
-        own_tensors = {
-            name: tensors[name] for name in (*self._parameter_names, *self.buffer_names)
-        }
+        own_tensors = {name: tensors[name] for name in (*self._parameter_names, *self.buffer_names)}
         batch = torch.from_numpy(np.multiply(inputs, self._input_scale, dtype=np.float32))
         return torch.func.functional_call(module, own_tensors, (batch,))
 
