@@ -6,6 +6,7 @@ from typing import Any
 from mirabel.common.errors import InputError
 from mirabel.common.structs import Settings
 from mirabel.common.toml_files import convert_settings
+from mirabel.learning.early_commits import EarlyCommitSettings
 from mirabel.learning.settings import (
     AggregationSettings,
     CentralSettings,
@@ -23,6 +24,7 @@ class Policy(Settings, frozen=True):
     training: TrainingSettings = TrainingSettings()
     aggregation: AggregationSettings = AggregationSettings()
     codec: CodecSettings = CodecSettings()
+    early_commits: EarlyCommitSettings = EarlyCommitSettings()
     # If set, every label is trained on centrally at no cost, which only the simulator can do.
     central: CentralSettings | None = None
 
