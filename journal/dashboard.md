@@ -1,0 +1,24 @@
+# The dashboard and the report
+
+## Charts
+Both pages must work with no outside asset. Matplotlib is already a dependency, but it would run on
+the coordinator's event loop and gives no cursor. A vendored chart library is minified code that
+nobody here would maintain. Both pages use one SVG module of about 200 lines and one style sheet.
+
+## What is shown without a credential
+A grid with one cell per box looked attractive. It grows with the fleet, and with sequential ids the
+position of a cell identifies the bus, so it would publish each bus's load. The open page has only
+aggregates. Who took part comes from the operator's existing API, with a credential pasted into the
+page, so monitoring has no access control of its own to get wrong.
+
+## Rates
+Dividing the change in the fleet's totals by the sampling interval would make demand jump whenever
+delayed reports arrive together. Each box's rate is taken between its own last two reports, on its
+own uptime, and the rates are summed. The cost is that a dead box counts for 60 s.
+
+## What screenshots of real runs changed
+- Accuracy of a small group at one point a second was mostly sampling noise. Sparse points are pooled.
+- Device time slightly exceeded 100% in some intervals, and stretched the axis to 150%. Shares are
+  clipped when drawn.
+- Legends that wrapped moved the plots of one row to different heights.
+- Four resource charts on the main time axis pushed the drift table far down. They moved to the end.
