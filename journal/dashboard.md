@@ -16,6 +16,10 @@ Dividing the change in the fleet's totals by the sampling interval would make de
 delayed reports arrive together. Each box's rate is taken between its own last two reports, on its
 own uptime, and the rates are summed. The cost is that a dead box counts for 60 s.
 
+In a one-off timing with 6,000 boxes and a full 20-minute series on one core, a report cost 9 to
+13 µs, the sample taken every 2 s cost 4 to 6 ms, and the page's data, 34 kB, cost 7 to 16 ms. That is
+rendered at most once a second, so it stays on the event loop, with no lock or thread.
+
 ## What screenshots of real runs changed
 - Accuracy of a small group at one point a second was mostly sampling noise. Sparse points are pooled.
 - Device time slightly exceeded 100% in some intervals, and stretched the axis to 150%. Shares are

@@ -16,6 +16,12 @@ also be seen on some replica, and every round must be in a final list.
 request sent after a newer answer was received. The earliest receipt and the latest send per box and
 version decide it. A property test compares this with the check of all pairs.
 
+## P4: equal digests in two rounds
+Chaos runs reported `counted_in_two_rounds`. From reading the learner: a box that is forced to upload
+without having trained sent the same all-zero bytes in every round, because an update did not name its
+base. Excusing a repeat that has its own receipt would also excuse a real replay, so the rule stayed,
+and the remedy is for an update to record its base version. Two commits never share a base.
+
 ## P5: a check that can fail
 - "No request is late" is P1 again. A server that waits 20 ms for each training step passes it.
 - Comparing latency in busy and idle seconds is confounded. Surging boxes train less, and lazy
