@@ -37,6 +37,7 @@ class LocalLearner:
         self._task_weights: Array = np.full(model.task_count, 1 / model.task_count)
         self._task_priorities: Array = np.ones(model.task_count)
         self._base_weights: Weights | None = None
+        self._base_version = 0
         self._weights: Weights = {}
         self._reset_counters()
 
@@ -59,7 +60,7 @@ class LocalLearner:
         """Discard local progress. `base_weights` must stay valid until the next call."""
         if self._base_weights is not None:
             self._reset_counters()
-        self._base_weights = base_weights
+        self._base_weights, self._base_version = base_weights, base_version
         self._weights = {}
 
     def set_guidance(self, guidance: TaskGuidance) -> None:
@@ -117,6 +118,7 @@ class LocalLearner:
             tuple((self._wrong_counts * has_trained).tolist()),
             tuple(np.minimum(self._task_weight_sums / max(self._step_count, 1), 1).tolist()),
             self._step_count,
+            self._base_version,
         )
         bits = self._policy.codec.update_bits if compress else None
         return encode_update(self._model, record, delta, bits)

@@ -35,6 +35,13 @@ _FEDAVG: dict[str, Any] = {
     "aggregation.weighting": "examples",
 }
 
+_ORACLE_TRAINING = {
+    "step_count": 3000,
+    "batch_size": 128,
+    "learning_rate": 0.003,
+    "weight_decay": 0.2,
+}
+
 # Each policy's differences from the default settings.
 _POLICY_OVERRIDES: dict[str, dict[str, Any]] = {
     "dpp": {},
@@ -42,7 +49,7 @@ _POLICY_OVERRIDES: dict[str, dict[str, Any]] = {
     "static": _FEDAVG | {"serving.batching": "greedy", "serving.serving_share": 0.85},
     "lazy-fedavg": _FEDAVG,
     "frozen": {"training.enabled": False},
-    "oracle": {"training.enabled": False, "central": {}},
+    "oracle": {"training.enabled": False, "central": _ORACLE_TRAINING},
 }
 
 POLICY_NAMES = tuple(_POLICY_OVERRIDES)

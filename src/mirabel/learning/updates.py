@@ -37,6 +37,7 @@ class TrainingRecord(Message, frozen=True, array_like=True):
     wrong_counts: tuple[Count, ...]
     task_weights: tuple[Fraction, ...]  # the mean of the fleet's weights over the box's steps
     step_count: Count
+    base_version: Count = 0  # makes the updates of different rounds differ, even if they are zero
 
 
 class UpdateSummary(Message, frozen=True, array_like=True):

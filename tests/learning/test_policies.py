@@ -1,0 +1,33 @@
+import pytest
+
+from mirabel.common.errors import InputError
+from mirabel.learning.policies import POLICY_NAMES, get_policy
+
+
+def test_only_the_oracle_trains_centrally():
+    assert [name for name in POLICY_NAMES if get_policy(name).central] == ["oracle"]
+
+
+@pytest.mark.parametrize("name", ["lazy-fedavg", "frozen", "oracle"])
+def test_policies_that_share_the_serving_side_of_dpp(name):
+    assert get_policy(name).serving == get_policy("dpp").serving
+
+
+def test_dotted_and_nested_overrides_change_only_their_key():
+    dotted = get_policy("static", {"serving.serving_share": 0.5})
+    assert dotted == get_policy("static", {"serving": {"serving_share": 0.5}})
+    assert (dotted.serving.serving_share, dotted.serving.batching) == (0.5, "greedy")
+    assert get_policy("static").serving.serving_share != 0.5
+
+
+@pytest.mark.parametrize(
+    ("name", "overrides", "message"),
+    [
+        ("dp", {}, "'dp'.*lazy-fedavg"),
+        ("dpp", {"training.learning_rat": 1}, "learning_rat"),
+        ("dpp", {"training.batch_size": 0}, "training.batch_size = 0"),
+    ],
+)
+def test_errors_name_the_key(name, overrides, message):
+    with pytest.raises(InputError, match=message):
+        get_policy(name, overrides)
