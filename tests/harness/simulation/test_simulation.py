@@ -164,3 +164,16 @@ def test_a_workers_failure_reaches_the_parent():
         list(run_in_processes([lambda: parse_policy("dp")], int, 1))
     with pytest.raises(OperationError, match="process exited"):
         list(run_in_processes([lambda: os._exit(9)], int, 1))
+
+
+def test_early_commits_add_rounds_only_after_an_onset(write_scenario, tmp_path):
+    policy = "dpp,early_commits.enabled=true"
+    assert len(simulate(write_scenario(), policy).rounds) == 4
+    path = write_scenario(SURGE | {"start_s": 12}, DRIFT | {"start_s": 12})
+    metrics = simulate(path, policy, tmp_path)
+    summary = summarize_run(tmp_path)
+    assert summary.violations == []
+    assert summary.rounds_committed > 5
+    assert 12 < summary.rounds[1].time_s < 18
+    assert len(metrics.groups["hot"].round_rates) == 4
+    assert metrics.bad_answer_rate == pytest.approx(summary.bad_answer_rate)

@@ -22,11 +22,17 @@ from mirabel.harness.simulation.messages import (
     BoxTraining,
     DeliveredReport,
     GuidanceTimeline,
-    RoundStart,
+    Interval,
+    OpenRound,
     StoredUpdate,
 )
 from mirabel.harness.simulation.recording import ShardRecorder
-from mirabel.harness.simulation.server import ServedWindow, SimulatedServer
+from mirabel.harness.simulation.server import (
+    Labels,
+    ServedWindow,
+    SimulatedServer,
+    concatenate_labels,
+)
 from mirabel.harness.simulation.serving import read_trace
 from mirabel.harness.simulation.trainer import SimulatedTrainer
 from mirabel.harness.simulation.versions import VersionCache
@@ -42,7 +48,7 @@ _DUPLICATES_PER_COORDINATOR = 3
 
 
 class SimulatedBox:
-    """Each round calls `serve_round`, then `train_round` once the controller has run."""
+    """Each round calls `serve_interval`, then `train_round` once the controller has run."""
 
     def __init__(
         self,
@@ -66,26 +72,29 @@ class SimulatedBox:
         self._generator = scenario.create_generator(RandomStream.REPORT_DELAY, box_index)
         link_generator = scenario.create_generator(RandomStream.LINK_RESETS, box_index)
         self._link = SimulatedLink(conditions, link_generator)
-        # Drawn ahead, so that every policy sees the same values.
-        round_count = math.ceil(scenario.duration_s / scenario.round_period_s)
-        self._poll_jitters = self._generator.random(round_count + 1)
+        self._poll_generator = self._generator.spawn(1)[0]
         self._report_planner = ReportPlanner(scenario.round_period_s)
         self._upload_planner = UploadPlanner(scenario.round_period_s)
         self._delayed_reports: list[DeliveredReport] = []
         self._contact_times_s: list[float] = []  # in this round; each brings new guidance
         self._update_byte_count = update_byte_count
-        self._window: ServedWindow | None = None
+        self._labels: list[Labels] = []  # in this round
+        self._ticks: list[int] = []
         self._ready_s = math.inf  # when the box has this round's base
         self._up_bytes = self._down_bytes = 0
         self.sent_update: bytes | None = None  # the last round's, if it got a receipt
 
-    def serve_round(self, start: RoundStart) -> BoxServing:
-        scenario = self._context.scenario
-        end_s = min(start.end_s, scenario.duration_s)
-        self._up_bytes = self._down_bytes = 0
-        self._ready_s = self._download_model(start, end_s)
-        window = self.server.serve_window(start.start_s, end_s, self._ready_s, start.version)
+    def serve_interval(self, interval: Interval) -> BoxServing:
+        current, scenario = interval.round, self._context.scenario
+        if interval.start_s == current.start_s:
+            self._up_bytes = self._down_bytes = 0
+            self._ready_s = self._download_model(current)
+            self._contact_times_s = [self._ready_s]
+        swap_s = self._ready_s if self._ready_s < current.end_s else math.inf
+        window = self.server.serve_window(interval.start_s, interval.end_s, swap_s, current.version)
         self._recorder.record_requests(window.requests)
+        self._labels.append(window.labels)
+        self._ticks += window.ticks
         outcomes = classify_outcomes(window.requests, scenario.deadline_ms)
         cells = window.requests["task_index"].astype(np.intp) * len(Outcome) + outcomes
         cell_count = self._context.model.task_count * len(Outcome)
@@ -94,35 +103,36 @@ class SimulatedBox:
         if self._context.policy.central is not None:
             columns = (window.labels.rows, window.labels.task_indices, window.labels.labels)
             labels = np.column_stack(columns).tolist()
-        self._window = window._replace(requests=window.requests[:0].copy())
-        return BoxServing(self.index, self._send_reports(window, end_s), counts.tolist(), labels)
+        reports = self._send_reports(window, interval.end_s)
+        return BoxServing(self.index, reports, counts.tolist(), labels)
 
-    def train_round(self, start: RoundStart, timeline: GuidanceTimeline) -> BoxTraining:
-        window, self._window = self._window, None
-        if window is None:
-            raise RuntimeError("train_round was called before serve_round")
-        flood_lead_s = self._conditions.get_flood_lead_s(start.round, start.end_s)
+    def train_round(self, current: OpenRound, timeline: GuidanceTimeline) -> BoxTraining:
+        labels, self._labels = concatenate_labels(self._labels), []
+        flood_lead_s = self._conditions.get_flood_lead_s(current.round, current.end_s)
         schedule = self._plan_upload(flood_lead_s)
-        stop_s = start.end_s - schedule.stop_lead_s
-        has_result, label_count = self._train_until_end(start, window, timeline, stop_s)
+        stop_s = current.end_s - schedule.stop_lead_s
+        has_result, label_count = self._train_until_end(current, labels, timeline, stop_s)
         self.sent_update, update = None, None
-        if has_result and start.end_s <= self._context.scenario.duration_s:
+        if has_result and current.end_s <= self._context.scenario.duration_s:
             payload = self._trainer.learner.build_update(compress=flood_lead_s is None)
             lead_s = schedule.stop_lead_s if flood_lead_s is None else flood_lead_s
             if payload is not None:
-                update = self._upload_update(start, payload, start.end_s - lead_s)
-        self._add_labels(window, label_count, start.end_s)
-        self._recorder.record_transfer(self.index, start.start_s, self._up_bytes, self._down_bytes)
+                update = self._upload_update(current, payload, current.end_s - lead_s)
+        self._add_labels(labels, label_count, current.end_s)
+        self._recorder.record_transfer(
+            self.index, current.start_s, self._up_bytes, self._down_bytes
+        )
         return BoxTraining(self.index, update, self._up_bytes, self._down_bytes)
 
-    def _download_model(self, start: RoundStart, end_s: float) -> float:
-        """Return when the box holds the round's base, or infinity if not before `end_s`."""
+    def _download_model(self, current: OpenRound) -> float:
+        """Return when the box holds the round's base, or infinity if not within the round."""
         context = self._context
-        delay_s = get_poll_delay_s(context.scenario.round_period_s, self._poll_jitters[start.round])
-        poll_s = start.start_s + delay_s
-        if poll_s < start.opened_s:
-            poll_s = start.opened_s + delay_s
-        missing_versions = range(self.server.version + 1, start.version + 1)
+        delay_s = get_poll_delay_s(context.scenario.round_period_s, self._poll_generator.random())
+        poll_s = current.start_s + delay_s
+        if poll_s < current.opened_s:
+            poll_s = current.opened_s + delay_s
+        end_s = min(current.end_s, context.scenario.duration_s)
+        missing_versions = range(self.server.version + 1, current.version + 1)
         deltas = [self._versions.delta_byte_counts[version] for version in missing_versions]
         byte_count = sum(count or 0 for count in deltas)
         if None in deltas or len(deltas) > DELTA_COUNT_MAX:
@@ -145,7 +155,7 @@ class SimulatedBox:
                     reports.append(DeliveredReport(time_s, self.index, report))
         self._delayed_reports = [report for report in reports if report.time_s >= end_s]
         reports = [report for report in reports if report.time_s < end_s]
-        self._contact_times_s = sorted([self._ready_s, *(report.time_s for report in reports)])
+        self._contact_times_s = sorted(self._contact_times_s + [item.time_s for item in reports])
         self._up_bytes += len(reports) * REPORT_BYTES // 2
         self._down_bytes += len(reports) * REPORT_BYTES // 2
         return reports
@@ -161,12 +171,13 @@ class SimulatedBox:
         return self._upload_planner.plan_upload(max(lead_s, flood_lead_s or 0.0), byte_count)
 
     def _train_until_end(
-        self, start: RoundStart, window: ServedWindow, timeline: GuidanceTimeline, stop_s: float
+        self, current: OpenRound, labels: Labels, timeline: GuidanceTimeline, stop_s: float
     ) -> tuple[bool, int]:
         """Return whether the trainer has a result at `stop_s`, and how many labels it was given."""
         trainer = self._trainer
-        end_s = min(start.end_s, self._context.scenario.duration_s)
-        ticks = {float(self._trace.tick_times_s[tick]): tick for tick in window.ticks}
+        end_s = min(current.end_s, self._context.scenario.duration_s)
+        ticks = {float(self._trace.tick_times_s[tick]): tick for tick in self._ticks}
+        self._ticks = []
         has_started = has_result = False
         label_count = 0
         for time_s in sorted({*ticks, min(self._ready_s, end_s), min(stop_s, end_s), end_s}):
@@ -180,8 +191,8 @@ class SimulatedBox:
             if has_started:
                 trainer.advance(time_s)
             elif self._ready_s <= time_s < stop_s:
-                weights = self._versions.weights[start.version]
-                trainer.start_round(weights, start.version, time_s, stop_s, self.sent_update)
+                weights = self._versions.weights[current.version]
+                trainer.start_round(weights, current.version, time_s, stop_s, self.sent_update)
                 has_started, self.sent_update = True, None
             has_result |= has_started and time_s == stop_s
             if contact_count := bisect.bisect(self._contact_times_s, time_s):
@@ -189,16 +200,17 @@ class SimulatedBox:
                 trainer.learner.set_guidance(timeline.guidance[index - 1])
             # Labels that arrive after the stop must not count toward the update.
             if time_s < stop_s:
-                label_count = self._add_labels(window, label_count, time_s)
+                label_count = self._add_labels(labels, label_count, time_s)
             if time_s in ticks and ticks[time_s] % _TICKS_PER_COMPUTE_SAMPLE == 0:
                 self._record_compute(time_s, ticks[time_s])
         return has_result, label_count
 
-    def _add_labels(self, window: ServedWindow, first: int, now_s: float) -> int:
-        stop = int(window.labels.time_s.searchsorted(now_s))
+    def _add_labels(self, labels: Labels, first: int, now_s: float) -> int:
+        stop = int(labels.time_s.searchsorted(now_s))
         if stop > first and self._context.policy.training.enabled:
-            labels = window.labels.select_rows(slice(first, stop))
-            examples = labels.build_examples(self._context.pools.inputs)
+            examples = labels.select_rows(slice(first, stop)).build_examples(
+                self._context.pools.inputs
+            )
             self._trainer.learner.add_examples(examples, now_s)
         return stop
 
@@ -212,15 +224,15 @@ class SimulatedBox:
         self._recorder.record_event(sample)
 
     def _upload_update(
-        self, start: RoundStart, payload: bytes, send_s: float
+        self, current: OpenRound, payload: bytes, send_s: float
     ) -> StoredUpdate | None:
         context = self._context
         self._update_byte_count = len(payload)
         mode = self._conditions.get_bad_update_mode(send_s)
         if mode in _TAMPERING_FACTORS:
             payload = scale_update(context.model, payload, _TAMPERING_FACTORS[mode])
-        limit_s = start.end_s + _UPLOAD_GRACE_S
-        if self._link.find_online_time(send_s) >= start.end_s:
+        limit_s = current.end_s + _UPLOAD_GRACE_S
+        if self._link.find_online_time(send_s) >= current.end_s:
             return None
         end_s, sent = self._link.transfer_bytes("up", len(payload), send_s, limit_s)
         self._up_bytes += sent
@@ -236,6 +248,6 @@ class SimulatedBox:
             update = StoredUpdate(compute_digest(payload), inspect_update(context.model, payload))
         except InvalidUpdateError:
             return None
-        self._recorder.record_receipt(end_s, start.round, self.id, update.digest)
+        self._recorder.record_receipt(end_s, current.round, self.id, update.digest)
         self.sent_update = payload
         return update

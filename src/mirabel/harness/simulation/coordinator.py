@@ -4,6 +4,7 @@ import itertools
 import math
 from collections.abc import Iterable, Mapping
 
+import msgspec
 import numpy as np
 
 from mirabel.cluster.plan import format_box_id
@@ -15,13 +16,16 @@ from mirabel.harness.simulation.messages import (
     BoxServing,
     DeliveredReport,
     GuidanceTimeline,
+    Interval,
+    OpenRound,
     PartialSum,
-    RoundStart,
     StoredUpdate,
 )
+from mirabel.harness.simulation.metrics import find_period
 from mirabel.harness.simulation.oracle import Oracle
 from mirabel.learning.aggregation import Candidate, RoundPlan, Skip, finish_round
 from mirabel.learning.datasets import read_dataset_for_model
+from mirabel.learning.early_commits import EarlyCommitRule
 from mirabel.learning.gate import ValidationGate
 from mirabel.scheduling.controller import TaskWeightController
 from mirabel.scheduling.upload_timing import scale_to_period
@@ -41,35 +45,44 @@ class SimulatedCoordinator:
         self._oracle = None if policy.central is None else Oracle(context, policy.central)
         self._leader_changes_s = find_leader_changes(context.scenario)
         self._recorded_weights = (1 / model.task_count,) * model.task_count
-        self._controller = self._create_controller()
-        self._guidance = self._controller.advance(0.0)
+        self._start_leader()
+        self.timeline = GuidanceTimeline(
+            [0.0], [self._controller.advance(0.0)]
+        )  # of the open round
         self.weight_samples: list[TaskWeightSample] = []
         period_s = context.scenario.round_period_s
-        self.open_round = RoundStart(1, 0.0, period_s, 0.0, 1, self._model_bytes, None)
+        self.open_round = OpenRound(1, 0.0, period_s, 0.0, 1, self._model_bytes, None)
 
-    def run_controller(self, reports: Iterable[DeliveredReport]) -> GuidanceTimeline:
-        """Deliver the open round's reports in order of time."""
-        scenario, start_s = self._context.scenario, self.open_round.start_s
-        end_s = min(self.open_round.end_s, scenario.duration_s)
-        interval_s = scale_to_period(scenario.round_period_s, 0.1, 0.1, 1.0)
-        times_s = np.linspace(
-            start_s, end_s, math.ceil((end_s - start_s) / interval_s) + 1
-        ).tolist()
+    def plan_interval(self) -> Interval:
+        """Return the next interval: as long as possible while the round's end cannot enter it."""
+        scenario, early_commits = self._context.scenario, self._context.policy.early_commits
+        start_s, period_s = self.timeline.times_s[-1], scenario.round_period_s
+        end_s = round_end_s = min(self.open_round.end_s, scenario.duration_s)
+        if early_commits.enabled:
+            # Metrics are grouped by period, so no interval spans two.
+            period_end_s = (find_period(scenario, start_s) + 1) * period_s
+            end_s = min(end_s, start_s + early_commits.round_fraction * period_s, period_end_s)
+        return Interval(self.open_round, start_s, end_s, end_s == round_end_s)
+
+    def run_controller(self, interval: Interval, reports: Iterable[DeliveredReport]) -> None:
+        """Deliver the reports of `interval` in order of time, and extend `timeline`."""
+        step_s = scale_to_period(self._context.scenario.round_period_s, 0.1, 0.1, 1.0)
+        step_count = math.ceil((interval.end_s - interval.start_s) / step_s)
+        times_s = np.linspace(interval.start_s, interval.end_s, step_count + 1).tolist()
         pending = sorted(reports, key=lambda item: (item.time_s, item.box_index), reverse=True)
-        timeline = GuidanceTimeline(times_s, [self._guidance])
         for previous_s, time_s in itertools.pairwise(times_s):
             while pending and pending[-1].time_s <= time_s:
                 item = pending.pop()
                 box_id = format_box_id(item.box_index)
                 self._controller.observe_report(box_id, item.report, item.time_s)
             if any(previous_s < s + FAILOVER_S <= time_s for s in self._leader_changes_s):
-                self._controller = self._create_controller()
-            self._guidance = self._controller.advance(time_s)
-            timeline.guidance.append(self._guidance)
-            self.weight_samples.append(
-                TaskWeightSample(time_s=time_s, weights=self._guidance.weights)
-            )
-        return timeline
+                self._start_leader()
+            guidance = self._controller.advance(time_s)
+            self.timeline.times_s.append(time_s)
+            self.timeline.guidance.append(guidance)
+            self.weight_samples.append(TaskWeightSample(time_s=time_s, weights=guidance.weights))
+            self._early_commits.observe_errors(self._controller.wrong_per_s, time_s)
+            self._limit_round_end(time_s)
 
     def close_round(
         self,
@@ -88,9 +101,9 @@ class SimulatedCoordinator:
             self._model_bytes = model_bytes = outcome.model_bytes
             self._recorded_weights = plan.task_weights
             delta_byte_count = None if outcome.delta_bytes is None else len(outcome.delta_bytes)
-        end_s = (closed.round + 1) * context.scenario.round_period_s
+        end_s = round(closed.end_s + context.scenario.round_period_s, 6)
         version = closed.version + is_committed
-        self.open_round = RoundStart(
+        self.open_round = OpenRound(
             closed.round + 1,
             closed.end_s,
             end_s,
@@ -99,6 +112,8 @@ class SimulatedCoordinator:
             model_bytes,
             delta_byte_count,
         )
+        self._limit_round_end(closed.end_s)
+        self.timeline = GuidanceTimeline([closed.end_s], self.timeline.guidance[-1:])
         counted = tuple(
             CountedUpdate(box_id, update.digest, plan.backbone_weights[box_id])
             for box_id, update in updates.items()
@@ -142,11 +157,17 @@ class SimulatedCoordinator:
                 commit_s = change_s + FAILOVER_S + close_s
         return commit_s - end_s
 
-    def _create_controller(self) -> TaskWeightController:
-        context = self._context
-        return TaskWeightController(
-            [task.importance for task in context.model.spec.tasks],
-            context.policy.controller,
+    def _limit_round_end(self, now_s: float) -> None:
+        end_s = self._early_commits.limit_round_end(self.open_round.end_s, now_s)
+        self.open_round = msgspec.structs.replace(self.open_round, end_s=end_s)
+
+    def _start_leader(self) -> None:
+        """Start the soft state afresh, from the last recorded weights."""
+        scenario, policy = self._context.scenario, self._context.policy
+        self._controller = TaskWeightController(
+            [task.importance for task in self._context.model.spec.tasks],
+            policy.controller,
             self._recorded_weights,
-            context.scenario.deadline_ms / 1000,
+            scenario.deadline_ms / 1000,
         )
+        self._early_commits = EarlyCommitRule(policy.early_commits, scenario.round_period_s)

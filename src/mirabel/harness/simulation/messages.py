@@ -6,7 +6,7 @@ from mirabel.learning.updates import UpdateSummary
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
 
 
-class RoundStart(msgspec.Struct, frozen=True):
+class OpenRound(msgspec.Struct, frozen=True):
     round: int
     start_s: float
     end_s: float  # after the scenario's end, if that cuts the round short
@@ -14,6 +14,15 @@ class RoundStart(msgspec.Struct, frozen=True):
     version: int
     model_bytes: bytes | None  # None if the workers already have this version
     delta_byte_count: int | None
+
+
+class Interval(msgspec.Struct, frozen=True):
+    """A part of a round to serve. It is the whole round unless early commits may move its end."""
+
+    round: OpenRound
+    start_s: float
+    end_s: float
+    is_last: bool  # of its round, whose `end_s` is then final
 
 
 class DeliveredReport(msgspec.Struct, frozen=True, array_like=True):

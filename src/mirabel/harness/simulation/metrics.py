@@ -10,9 +10,10 @@ from mirabel.cluster.plan import format_box_id
 from mirabel.harness.events import Surge, TaskEvent
 from mirabel.harness.history.requests import Outcome
 from mirabel.harness.scenario import Scenario
+from mirabel.harness.simulation.messages import OpenRound
 from mirabel.wire.manifest import Manifest
 
-Counts = NDArray[np.int64]  # [round, box, task, outcome]
+Counts = NDArray[np.int64]  # [period, box, task, outcome]
 
 
 class GroupRates(msgspec.Struct, frozen=True):
@@ -20,7 +21,7 @@ class GroupRates(msgspec.Struct, frozen=True):
 
     bad_answer_rate: float
     refusal_rate: float
-    round_rates: list[float]  # the bad-answer rate while each round was open
+    round_rates: list[float]  # the bad-answer rate in each round period
 
 
 class RoundMetrics(msgspec.Struct, frozen=True):
@@ -53,6 +54,11 @@ class Metrics(msgspec.Struct, frozen=True):
         return self.groups["fleet"].bad_answer_rate
 
 
+def find_period(scenario: Scenario, time_s: float) -> int:
+    """Return the index of the round period that starts at or contains `time_s`."""
+    return int(round(time_s / scenario.round_period_s, 6))
+
+
 def compute_group_rates(
     scenario: Scenario, task_names: Sequence[str], counts: Counts
 ) -> dict[str, GroupRates]:
@@ -78,17 +84,18 @@ def compute_group_rates(
     return groups
 
 
-def compute_round_metrics(scenario: Scenario, manifest: Manifest, counts: Counts) -> RoundMetrics:
-    period_s = scenario.round_period_s
-    start_s, end_s = (manifest.round - 1) * period_s, manifest.round * period_s
+def compute_round_metrics(
+    scenario: Scenario, closed: OpenRound, manifest: Manifest, offered: NDArray[np.int64]
+) -> RoundMetrics:
+    """`offered` has the number of requests to each box during the round."""
+    start_s, end_s = closed.start_s, closed.end_s
     surging = {
         index
         for surge in scenario.select_events(Surge)
-        if min(surge.end_s, end_s) - max(surge.start_s, start_s) >= period_s / 10
+        if min(surge.end_s, end_s) - max(surge.start_s, start_s) >= (end_s - start_s) / 10
         for index in surge.select_boxes(scenario.box_count)
     }
     surging_ids = set(map(format_box_id, surging))
-    offered = counts[manifest.round - 1].sum(axis=(1, 2))
     return RoundMetrics(
         manifest.status,
         manifest.reason,

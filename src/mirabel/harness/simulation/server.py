@@ -42,6 +42,10 @@ class Labels(NamedTuple):
         )
 
 
+def concatenate_labels(parts: list[Labels]) -> Labels:
+    return Labels(*map(np.concatenate, zip(*parts, strict=True)))
+
+
 class ServedWindow(NamedTuple):
     requests: Requests
     labels: Labels  # those that arrived within the window
@@ -103,7 +107,7 @@ class SimulatedServer:
             answers = labels.probabilities.argmax(axis=1)
             requests["correct"][labelled] = answers == arrivals.labels[labelled]
             parts.append(labels)
-        if swap_s < np.inf:
+        if swap_s < end_s:
             self.version = new_version
         return self._count_events(requests, self._take_labels(parts, end_s), start_s, end_s)
 
@@ -123,7 +127,7 @@ class SimulatedServer:
 
     def _take_labels(self, parts: list[Labels], end_s: float) -> Labels:
         """Return the labels that arrive before `end_s`, and keep the others for later."""
-        labels = Labels(*map(np.concatenate, zip(*parts, strict=True)))
+        labels = concatenate_labels(parts)
         order = np.argsort(labels.time_s, kind="stable")
         count = np.count_nonzero(labels.time_s < end_s)
         self._pending_labels = labels.select_rows(order[count:])

@@ -23,7 +23,7 @@ from mirabel.harness.simulation import metrics
 from mirabel.harness.simulation.context import SimulationContext, create_context
 from mirabel.harness.simulation.coordinator import SimulatedCoordinator
 from mirabel.harness.simulation.faults import find_leader_changes
-from mirabel.harness.simulation.messages import BoxServing, BoxTraining, PartialSum
+from mirabel.harness.simulation.messages import BoxServing, BoxTraining, OpenRound, PartialSum
 from mirabel.harness.simulation.processes import Channel, count_available_cores, start_worker
 from mirabel.harness.simulation.recording import EventRecorder
 from mirabel.harness.simulation.worker import run_worker
@@ -58,9 +58,7 @@ def simulate_scenario(
             target = functools.partial(run_worker, context, shard_indices)
             channels.append(stack.enter_context(start_worker(target)))
         simulation = _Simulation(context, channels)
-        is_last = False
-        while not is_last:
-            is_last = simulation.coordinator.open_round.end_s >= scenario.duration_s
+        while not simulation.is_finished:
             on_round(simulation.run_round())
     simulation.record_events()
     return simulation.compute_metrics()
@@ -70,55 +68,75 @@ class _Simulation:
     def __init__(self, context: SimulationContext, channels: list[Channel]) -> None:
         self._context = context
         self._channels = channels
-        self.coordinator = SimulatedCoordinator(context)
-        self._manifests: list[Manifest] = []
-        self._outcome_counts: list[metrics.Counts] = []
+        self._coordinator = SimulatedCoordinator(context)
+        self._observations: list[ManifestObservation] = []
+        self._rounds: list[metrics.RoundMetrics] = []
+        self._period_counts: dict[int, metrics.Counts] = {}
         self._byte_count = 0
+        self.is_finished = False
 
     def run_round(self) -> list[BoxServing]:
-        context, coordinator = self._context, self.coordinator
-        boxes = self._exchange(coordinator.open_round, list[BoxServing])
-        boxes.sort(key=lambda box: box.box_index)
-        self._outcome_counts.append(np.array([box.outcome_counts for box in boxes]))
-        timeline = coordinator.run_controller(report for box in boxes for report in box.reports)
-        results = self._exchange(timeline, list[BoxTraining])
+        context, coordinator = self._context, self._coordinator
+        boxes = self._serve_round()
+        results = self._exchange(coordinator.timeline, list[BoxTraining])
         results.sort(key=lambda box: box.box_index)
         self._byte_count += sum(box.up_bytes + box.down_bytes for box in results)
         updates = {format_box_id(box.box_index): box.update for box in results if box.update}
         summaries = {box_id: update.summary for box_id, update in updates.items()}
         plan = plan_round(context.model, context.policy, summaries)
         sums = self._exchange(plan, list[PartialSum])
-        if coordinator.open_round.end_s <= context.scenario.duration_s:
-            self._manifests.append(coordinator.close_round(boxes, updates, plan, sums))
+        closed = coordinator.open_round
+        self.is_finished = closed.end_s >= context.scenario.duration_s
+        if closed.end_s <= context.scenario.duration_s:
+            self._record_round(closed, coordinator.close_round(boxes, updates, plan, sums), boxes)
         return boxes
 
-    def record_events(self) -> None:
+    def _serve_round(self) -> list[BoxServing]:
+        """Return each box's result for each interval of the open round."""
+        served = []
+        while True:
+            interval = self._coordinator.plan_interval()
+            boxes = self._exchange(interval, list[BoxServing])
+            boxes.sort(key=lambda box: box.box_index)
+            served += boxes
+            period = metrics.find_period(self._context.scenario, interval.start_s)
+            counts = np.array([box.outcome_counts for box in boxes])
+            self._period_counts[period] = counts + self._period_counts.get(period, 0)
+            reports = [report for box in boxes for report in box.reports]
+            self._coordinator.run_controller(interval, reports)
+            if interval.is_last:
+                return served
+
+    def _record_round(self, closed: OpenRound, manifest: Manifest, boxes: list[BoxServing]) -> None:
         scenario = self._context.scenario
-        observations = [
+        offered = np.zeros(scenario.box_count, np.int64)
+        for box in boxes:
+            offered[box.box_index] += np.sum(box.outcome_counts)
+        self._rounds.append(metrics.compute_round_metrics(scenario, closed, manifest, offered))
+        self._observations.append(
             ManifestObservation(
-                time_s=manifest.round * scenario.round_period_s + manifest.commit_delay_s,
+                time_s=closed.end_s + manifest.commit_delay_s,
                 replica_id=format_coordinator_id(0),
                 manifest=manifest,
             )
-            for manifest in self._manifests
-        ]
+        )
+
+    def record_events(self) -> None:
+        scenario = self._context.scenario
+        injections = [describe_event(scenario, event) for event in scenario.events]
         with contextlib.closing(EventRecorder(self._context.output_directory, "fleet")) as recorder:
-            for event in (
-                *(describe_event(scenario, event) for event in scenario.events),
-                *observations,
-                *self.coordinator.weight_samples,
-            ):
+            for event in (*injections, *self._observations, *self._coordinator.weight_samples):
                 recorder.record_event(event)
 
     def compute_metrics(self) -> metrics.Metrics:
-        scenario, counts = self._context.scenario, np.array(self._outcome_counts)
+        scenario, counts = self._context.scenario, np.array(list(self._period_counts.values()))
         return metrics.Metrics(
             metrics.compute_group_rates(scenario, self._context.model.spec.task_names, counts),
-            [metrics.compute_round_metrics(scenario, item, counts) for item in self._manifests],
+            self._rounds,
             int(counts[..., [Outcome.LATE, Outcome.LOST]].sum()),
             metrics.compute_box_refusal_rates(counts),
-            self._byte_count / (scenario.box_count * max(len(self._manifests), 1)),
-            [(sample.time_s, *sample.weights) for sample in self.coordinator.weight_samples],
+            self._byte_count / (scenario.box_count * max(len(self._rounds), 1)),
+            [(sample.time_s, *sample.weights) for sample in self._coordinator.weight_samples],
         )
 
     def _exchange(self, message: object, reply_type: type[list[T]]) -> list[T]:

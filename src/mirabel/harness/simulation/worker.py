@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from mirabel.harness.simulation.box import SimulatedBox
 from mirabel.harness.simulation.context import SimulationContext
-from mirabel.harness.simulation.messages import GuidanceTimeline, PartialSum, RoundStart
+from mirabel.harness.simulation.messages import GuidanceTimeline, Interval, PartialSum
 from mirabel.harness.simulation.processes import Channel
 from mirabel.harness.simulation.recording import ShardRecorder
 from mirabel.harness.simulation.versions import VersionCache
@@ -27,17 +27,20 @@ def run_worker(context: SimulationContext, shard_indices: Sequence[int], channel
     }
     boxes = [box for shard in shards.values() for box in shard]
     while True:
-        start = channel.receive(RoundStart)
-        if start.model_bytes is not None:
-            versions.add_version(start.version, start.model_bytes, start.delta_byte_count)
-        channel.send([box.serve_round(start) for box in boxes])
+        interval = channel.receive(Interval)
+        current = interval.round
+        if current.model_bytes is not None and interval.start_s == current.start_s:
+            versions.add_version(current.version, current.model_bytes, current.delta_byte_count)
+        channel.send([box.serve_interval(interval) for box in boxes])
+        if not interval.is_last:
+            continue
         timeline = channel.receive(GuidanceTimeline)
-        channel.send([box.train_round(start, timeline) for box in boxes])
-        versions.retain_versions({start.version, *(box.server.version for box in boxes)})
+        channel.send([box.train_round(current, timeline) for box in boxes])
+        versions.retain_versions({current.version, *(box.server.version for box in boxes)})
         plan = channel.receive(RoundPlan)
         sums = [_sum_updates(context, plan, index, shard) for index, shard in shards.items()]
         # The last message tells the coordinator's process that the history is complete.
-        if is_last := start.end_s >= scenario.duration_s:
+        if is_last := current.end_s >= scenario.duration_s:
             for recorder in recorders.values():
                 recorder.close()
         channel.send(sums)
