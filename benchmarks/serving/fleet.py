@@ -6,6 +6,7 @@ Three boxes in ten get 262 requests/s and the rest 20. There is no agent, traine
 """
 
 import argparse
+import contextlib
 import gc
 import os
 import signal
@@ -52,6 +53,7 @@ def play_load(client, endpoints, groups, duration_s):
     for index, (box, time_ns) in enumerate(zip(boxes, times_ns.tolist(), strict=True)):
         if time_ns > time.monotonic_ns():
             time.sleep(max(0.001, (time_ns - time.monotonic_ns()) / 1e9))
+        if index % 8 == 0:
             client.poll_replies()
         request = template.replace(b"99999999", b"%08d" % index, 1)
         client.send_request(endpoints[box], request, record_reply, (groups[box], time_ns), time_ns)
@@ -80,6 +82,8 @@ def main():
             endpoints.append(Endpoint(socket.AF_INET, ("127.0.0.1", port)))
         time.sleep(2)
         gc.disable()
+        with contextlib.suppress(PermissionError):
+            os.nice(-20)  # real clients have their own processors
         play_load(client, endpoints, groups, WARM_UP_S)
         before = {group: read_scheduler_statistics(pids[group]) for group in pids}
         outcomes = play_load(client, endpoints, groups, arguments.seconds)

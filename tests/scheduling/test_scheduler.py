@@ -116,9 +116,10 @@ def test_late_start_splits_the_batch_and_expires_only_what_cannot_finish():
 
 def test_margin_follows_timer_lateness_and_decays():
     scheduler, _ = create_scheduler()
-    scheduler.record_lateness(0.025, 0.0)
+    scheduler.record_lateness(0.025)
     scheduler.admit(None, 0, 1, 0.0, 0.0)
     assert scheduler.margin_s > 0.025
+    scheduler.record_lateness(5.0)  # a pause
     scheduler.admit(None, 0, 1, 600.0, 600.0)
     assert scheduler.margin_s == pytest.approx(0.02)
 

@@ -32,9 +32,22 @@ class TaskLoad:
         self.update_at_s = -math.inf
         self.rows_per_s = 0.0
         self.has_priority = [False] * task_count
-        # Below 1 for a task that would crowd out another task that is also over its fair rate.
-        self.admitted_fractions = [1.0] * task_count
+        # A task is thinned if it would crowd out another task that is also over its fair rate.
+        self.is_thinning = False
+        self._rate_max = math.inf
+        self._credits = [0.0] * task_count
         self._rates = [0.0] * task_count
+
+    def take_credit(self, task_index: int, row_count: int) -> bool:
+        """Return whether these rows are among the fraction that thinning lets through."""
+        rate = self._rates[task_index]
+        if rate <= self._rate_max:
+            return True
+        self._credits[task_index] += row_count * self._rate_max / rate
+        if self._credits[task_index] < row_count:
+            return False
+        self._credits[task_index] -= row_count
+        return True
 
     def update(self, capacity_rows_per_s: float, now_s: float) -> None:
         elapsed_s = now_s - self.update_at_s + _INTERVAL_S
@@ -55,13 +68,13 @@ class TaskLoad:
         self.refused_fraction *= math.exp(-elapsed_s / _REFUSAL_TIME_CONSTANT_S)
         self.refused_row_count = 0
 
-        priority_rate = compute_fair_rate(rates, _PRIORITY_UTILIZATION * capacity_rows_per_s)
-        priority_rate = min(priority_rate, max(rates))
+        priority_rate, priority_capacity = max(rates), _PRIORITY_UTILIZATION * capacity_rows_per_s
+        if self.rows_per_s > priority_capacity:
+            priority_rate = min(priority_rate, compute_fair_rate(rates, priority_capacity))
         self.has_priority = [rate < priority_rate for rate in rates]
 
-        rate_max = math.inf
-        if self.rows_per_s > capacity_rows_per_s:
+        self.is_thinning = self.rows_per_s > capacity_rows_per_s
+        if self.is_thinning:
             fair_rate = compute_fair_rate(rates, capacity_rows_per_s)
             smallest_rate = min(rate for rate in rates if rate >= priority_rate)
-            rate_max = max(smallest_rate, _THINNING_TOLERANCE * fair_rate)
-        self.admitted_fractions = [rate_max / rate if rate > rate_max else 1.0 for rate in rates]
+            self._rate_max = max(smallest_rate, _THINNING_TOLERANCE * fair_rate)

@@ -217,9 +217,7 @@ class Connection:
             if reader.unparsed_bytes != self._buffered_bytes:
                 self._account_input()
             if len(replies) > _QUEUED_REPLY_COUNT_MAX:
-                raise HttpError(
-                    503, f"refused: pipeline exceeds {_QUEUED_REPLY_COUNT_MAX} requests"
-                )
+                raise HttpError(503, f"refused: pipeline (over {_QUEUED_REPLY_COUNT_MAX} replies)")
         except HttpError as error:
             self.refuse(error)
         if self._is_closing or (replies and isinstance(replies[0], bytes)):

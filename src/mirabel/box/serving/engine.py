@@ -177,7 +177,7 @@ class InferenceEngine:
 
     def record_lateness(self, lateness_s: float, now_s: float) -> None:
         if self.scheduler is not None:
-            self.scheduler.record_lateness(lateness_s, now_s)
+            self.scheduler.record_lateness(lateness_s)
             if (
                 lateness_s > self.scheduler.margin_s
                 and now_s - self._stall_logged_at_s > _LOG_INTERVAL_S

@@ -12,7 +12,7 @@ import ssl
 import time
 from concurrent.futures import Future
 
-from mirabel.box.config import BoxConfig
+from mirabel.box.config import BoxConfig, DeviceSettings
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.serving.arrival import SO_TIMESTAMPNS, ArrivalClock
 from mirabel.box.serving.background import BackgroundLogging, BackgroundWorker
@@ -31,6 +31,7 @@ from mirabel.common.processes import raise_open_file_limit
 from mirabel.learning.model import Model
 from mirabel.learning.policies import get_policy
 from mirabel.scheduling.latency import LatencyModel, calibrate_latency
+from mirabel.scheduling.margins import get_base_margin
 from mirabel.scheduling.scheduler import BatchScheduler
 from mirabel.security.tls import create_server_context, is_loopback
 
@@ -48,7 +49,7 @@ _DRAIN_MIN_S = 0.2
 _DRAIN_MAX_S = 2.0
 _DRAIN_POLL_S = 0.02
 _GC_THRESHOLD = 50_000
-_NICENESS = -5  # if permitted, so that the server preempts the agent and other programs
+_NICENESS = -5
 
 
 def create_listener(config: BoxConfig) -> socket.socket:
@@ -77,8 +78,7 @@ def run_server(
 ) -> None:
     """Serve on `listener`, from `create_listener`, until SIGTERM and the drain that follows."""
     raise_open_file_limit()
-    with contextlib.suppress(PermissionError):
-        os.setpriority(os.PRIO_PROCESS, 0, _NICENESS)
+    _raise_priority(config.device)
     server = _Server(config, model, shared_state, hooks, listener)
     # Requests create few cycles, and a collection pauses every request.
     gc.freeze()
@@ -86,6 +86,18 @@ def run_server(
     gc.enable()
     with BackgroundLogging():
         server.run()
+
+
+def _raise_priority(device: DeviceSettings) -> None:
+    """Preempt other programs, as far as the process is permitted to.
+
+    A real-time thread moves to any core that runs none, whereas a normal one can wait for tens of
+    milliseconds behind a busy neighbour. The native device could starve the agent that way.
+    """
+    with contextlib.suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, _NICENESS)
+        if device.kind == "metered" and os.environ.get("RT"):
+            os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(1))
 
 
 def _create_tls_context(settings: ServerSettings) -> ssl.SSLContext | None:
@@ -198,7 +210,7 @@ class _Server:
         measure_batch = functools.partial(self._device.measure_batch, loaded)
         latency = calibrate_latency(measure_batch, self._deadline_s, self._serving.batch_rows_max)
         row_ms = 1000 * latency.predict_duration(1)
-        margin_ms = min(self._serving.safety_margin_ms, 1000 * self._deadline_s / 3)
+        margin_ms = 1000 * get_base_margin(self._serving, self._deadline_s)
         if row_ms > 1000 * self._deadline_s - margin_ms:
             raise OperationError(
                 f"the model is too slow for this device: one row takes {row_ms:.0f} ms, but "
