@@ -7,6 +7,7 @@ Three boxes in ten get 262 requests/s and the rest 20. There is no agent, traine
 
 import argparse
 import contextlib
+import functools
 import gc
 import os
 import signal
@@ -67,6 +68,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--boxes", type=int, default=40)
     parser.add_argument("--seconds", type=float, default=15)
+    parser.add_argument("--shared-host", action="store_true", help="set serving.shared_host")
     arguments = parser.parse_args()
     raise_open_file_limit()
     groups = ["surging" if index % 10 < 3 else "quiet" for index in range(arguments.boxes)]
@@ -76,9 +78,10 @@ def main():
     with PortReservation() as ports, tempfile.TemporaryDirectory() as directory:
         for group in groups:
             port = ports.reserve_port()
-            pids[group].append(
-                fork_process(lambda port=port: serve_model(port, Path(directory), "metered"))
+            serve = functools.partial(
+                serve_model, port, Path(directory), "metered", shared_host=arguments.shared_host
             )
+            pids[group].append(fork_process(serve))
             endpoints.append(Endpoint(socket.AF_INET, ("127.0.0.1", port)))
         time.sleep(2)
         gc.disable()

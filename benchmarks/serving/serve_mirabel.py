@@ -12,7 +12,7 @@ from mirabel.box.shared_state import SharedState
 from mirabel.wire.fleet import FleetSettings
 
 
-def serve_model(port, directory, device_kind):
+def serve_model(port, directory, device_kind, **serving_settings):
     config = BoxConfig(
         id="box",
         data_dir=directory,
@@ -20,7 +20,11 @@ def serve_model(port, directory, device_kind):
         coordinator_urls=("unused",),
         credential_file=Path("unused"),
         device=DeviceSettings(device_kind),
-        fleet=FleetSettings(fleet_id="benchmark", model=workload.SPEC),
+        fleet=FleetSettings(
+            fleet_id="benchmark",
+            model=workload.SPEC,
+            policy_overrides={"serving": serving_settings},
+        ),
     )
     model_file = directory / f"{port}.safetensors"
     model_file.write_bytes(workload.MODEL.serialize(workload.WEIGHTS))

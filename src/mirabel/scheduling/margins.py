@@ -25,11 +25,12 @@ _LATENESS_GAIN = 0.02
 # A higher mean lateness shows that the host is short of CPU time. A batch costs the host far more
 # than a row does, so every box then spreads its batches over this fraction of the deadline.
 _CONTENDED_LATENESS_S = 0.0015
-_CONTENDED_DEADLINE_FRACTION = 0.55
+_CONTENDED_DEADLINE_FRACTION = 0.65
 
 
 class Margins(NamedTuple):
     is_lazy: bool = False
+    is_contended: bool = False
     safety_s: float = 0.0  # between an admitted request's planned finish and its deadline
     headroom_s: float = 0.0  # a lazy batch is planned to finish this much earlier still
     protected_s: float = 0.0  # the room that a new batch needs
@@ -72,7 +73,7 @@ class MarginEstimator:
         is_busy = (
             rate * (overhead_s + row_s) >= _BUSY_UTILIZATION and now_s - overlapped_at_s < window_s
         )
-        is_contended = self._mean_lateness_s > _CONTENDED_LATENESS_S
+        is_contended = self._settings.shared_host or self._mean_lateness_s > _CONTENDED_LATENESS_S
         # Waiting uses up room that a burst might need, so refusals make batches start earlier.
         burst_fraction = min(1.0, load.refused_fraction / self._settings.lazy_refusal_fraction_max)
         headroom_s = self._settings.headroom_ms / 1000 + burst_fraction * window_s
@@ -85,6 +86,7 @@ class MarginEstimator:
         protected_max_s = _PROTECTION_FRACTION_MAX * window_s
         return Margins(
             self.may_wait and (is_busy or is_contended),
+            is_contended,
             safety_s,
             headroom_s,
             min(overhead_s + sustaining_rows * row_s, protected_max_s),

@@ -174,6 +174,7 @@ class BatchScheduler(Generic[R]):
     def _set_margins(self, margins: Margins) -> None:
         (
             self.is_lazy,
+            self.is_contended,
             self.margin_s,
             self._headroom_s,
             self._protected_s,

@@ -36,11 +36,12 @@ _FAILURE_REPLY = HttpError(500, "the model raised an exception; see the box's lo
 
 # A request that has waited this fraction of the deadline is refused without being decoded.
 _STALE_FRACTION = 0.5
-# A busy box reads its sockets when a batch starts or ends, and not on every arrival. These are the
-# longest times between two reads: in general, and while it is refusing requests.
-_READ_INTERVAL_S = 0.06
-_REFUSING_READ_INTERVAL_S = 0.01
-_REFUSING_S = 1.0
+# A lazy box does not wake up on every arrival. It reads its sockets when a batch starts or ends,
+# and after this fraction of the deadline at the latest, which bounds the delay of a refusal.
+_READ_INTERVAL_FRACTION = 0.1
+# On a host that is short of CPU time, this fraction applies unless a request was recently refused.
+_CONTENDED_READ_INTERVAL_FRACTION = 0.6
+_REFUSING_S = 0.3
 # A lazy batch starts this much early rather than cost another wake-up.
 _START_TOLERANCE_S = 0.006
 _LOG_INTERVAL_S = 1.0
@@ -90,7 +91,6 @@ class InferenceEngine:
         self._store = store
         self._deadline_s = deadline_s
         self._stale_s = _STALE_FRACTION * deadline_s
-        self._read_interval_s = min(_READ_INTERVAL_S, 0.4 * deadline_s)
         self._probe_row = bytes(math.prod(model.spec.input_shape) * model.input_dtype.itemsize)
         self._pinned_count = 0
         self._predicted_s = 0.0
@@ -171,9 +171,10 @@ class InferenceEngine:
             return wake_at_s, False
         if not is_running:
             wake_at_s = scheduler.predict_start_time(now_s)
-        is_refusing = now_s - self._refused_at_s < _REFUSING_S
-        interval_s = _REFUSING_READ_INTERVAL_S if is_refusing else self._read_interval_s
-        return min(wake_at_s, now_s + interval_s), True
+        fraction = _READ_INTERVAL_FRACTION
+        if scheduler.is_contended and now_s - self._refused_at_s > _REFUSING_S:
+            fraction = _CONTENDED_READ_INTERVAL_FRACTION
+        return min(wake_at_s, now_s + fraction * self._deadline_s), True
 
     def record_lateness(self, lateness_s: float, now_s: float) -> None:
         if self.scheduler is not None:

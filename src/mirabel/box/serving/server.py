@@ -12,7 +12,7 @@ import ssl
 import time
 from concurrent.futures import Future
 
-from mirabel.box.config import BoxConfig, DeviceSettings
+from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.serving.arrival import SO_TIMESTAMPNS, ArrivalClock
 from mirabel.box.serving.background import BackgroundLogging, BackgroundWorker
@@ -49,7 +49,7 @@ _DRAIN_MIN_S = 0.2
 _DRAIN_MAX_S = 2.0
 _DRAIN_POLL_S = 0.02
 _GC_THRESHOLD = 50_000
-_NICENESS = -5
+_NICENESS = -5  # if permitted, so that the server preempts the agent and other programs
 
 
 def create_listener(config: BoxConfig) -> socket.socket:
@@ -78,7 +78,8 @@ def run_server(
 ) -> None:
     """Serve on `listener`, from `create_listener`, until SIGTERM and the drain that follows."""
     raise_open_file_limit()
-    _raise_priority(config.device)
+    with contextlib.suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, _NICENESS)
     server = _Server(config, model, shared_state, hooks, listener)
     # Requests create few cycles, and a collection pauses every request.
     gc.freeze()
@@ -86,18 +87,6 @@ def run_server(
     gc.enable()
     with BackgroundLogging():
         server.run()
-
-
-def _raise_priority(device: DeviceSettings) -> None:
-    """Preempt other programs, as far as the process is permitted to.
-
-    A real-time thread moves to any core that runs none, whereas a normal one can wait for tens of
-    milliseconds behind a busy neighbour. The native device could starve the agent that way.
-    """
-    with contextlib.suppress(PermissionError):
-        os.setpriority(os.PRIO_PROCESS, 0, _NICENESS)
-        if device.kind == "metered" and os.environ.get("RT"):
-            os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(1))
 
 
 def _create_tls_context(settings: ServerSettings) -> ssl.SSLContext | None:
