@@ -121,6 +121,8 @@ class FaultInjector:
             if event.disk != "kept":
                 await self._replace_disks(node_ids, snapshots)
             await self._clock.sleep_until(planned.end_s)
+            async with self._disk_lock:
+                pass  # a snapshot of a dead node must finish before the node starts
             await processes.restart_nodes(node_ids)
         return msgspec.structs.replace(
             planned, time_s=start_s, applied_s=applied_s, end_s=self._clock.get_time_s()
