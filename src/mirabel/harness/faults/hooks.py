@@ -15,6 +15,7 @@ from mirabel.cluster.layout import FleetLayout
 from mirabel.common.toml_files import read_toml
 from mirabel.harness.clock import RunClock
 from mirabel.harness.conditions import BoxConditions
+from mirabel.harness.events import ClockSkew, Throttle
 from mirabel.harness.history.events import EventWriter, ReceiptObservation, Transfer
 from mirabel.harness.scenario import RandomStream, Scenario
 from mirabel.harness.shared_arrays import create_shared_array
@@ -61,6 +62,9 @@ class ScenarioHooks(BoxHooks):
         self._conditions = BoxConditions(scenario, box_index)
         self._generator = scenario.create_generator(RandomStream.REPORT_DELAY, box_index)
         self._is_server = False
+        # The server calls these two hooks for every batch, and most boxes need neither.
+        self._is_throttled = bool(scenario.select_events(Throttle, box_index))
+        self._is_skewed = bool(scenario.select_events(ClockSkew, box_index))
 
     def _get_time_s(self) -> float:
         """Every event ends with the traffic."""
@@ -71,9 +75,11 @@ class ScenarioHooks(BoxHooks):
         self._is_server = name == "server"
 
     def get_budget_factor(self) -> float:
-        return self._conditions.get_budget_factor(self._get_time_s())
+        return self._conditions.get_budget_factor(self._get_time_s()) if self._is_throttled else 1.0
 
     def get_wall_clock_offset_s(self) -> float:
+        if not self._is_skewed:
+            return 0.0
         return self._conditions.get_clock_offset_s(self._get_time_s(), is_server=self._is_server)
 
     def get_report_delay_s(self) -> float:

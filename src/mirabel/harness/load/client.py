@@ -25,7 +25,9 @@ Handler = Callable[[Any, int, bytes, int], None]
 _SO_TIMESTAMPNS = 35
 _TIMESPEC = struct.Struct("ll")
 _ANCILLARY_BYTES = socket.CMSG_SPACE(_TIMESPEC.size)
-_RECEIVE_BYTES = 16_384
+# An answer fits the first size, which Python's small-object allocator serves.
+_FIRST_RECEIVE_BYTES = 448
+_RECEIVE_BYTES = 65_536
 _HEAD_CACHE_SIZE = 4096
 _HEAD_PATTERN = re.compile(rb"HTTP/1\.1 (\d{3}).*?\r\ncontent-length: *(\d+)", re.I | re.DOTALL)
 
@@ -120,8 +122,9 @@ class HttpClient:
             self._epoll.modify(connection.descriptor, events)
 
     def _read(self, connection: _Connection) -> None:
+        byte_count = _RECEIVE_BYTES if connection.received else _FIRST_RECEIVE_BYTES
         try:
-            data, ancillary, _, _ = connection.socket.recvmsg(_RECEIVE_BYTES, _ANCILLARY_BYTES)
+            data, ancillary, _, _ = connection.socket.recvmsg(byte_count, _ANCILLARY_BYTES)
         except BlockingIOError:
             return
         except OSError:

@@ -20,13 +20,14 @@ from mirabel.harness.load.schedule import Arrival, Schedule
 from mirabel.harness.scenario import Scenario
 from mirabel.harness.traffic import NO_LABEL, Traffic
 
-# Sleeping at least this long shares one wake-up and one epoll call among several requests.
+# Sleeping at least this long shares one wake-up among several requests.
 _SLEEP_NS_MIN = 1_000_000
+_POLL_INTERVAL_NS = 5_000_000  # the kernel times the replies, so this adds no latency
 _MAINTENANCE_INTERVAL_NS = 20_000_000
 _SEND_COUNT_MAX = 256  # between polls, so that a late shard reuses its connections
 _REPLY_GRACE_NS = 1_000_000_000  # after the deadline; a request is then lost
 _LABEL_BATCH_NS = 500_000_000  # the most that batching adds to label_delay_s
-_SCRAPES_PER_S = 100  # at most, over the whole fleet
+_SCRAPES_PER_S = 50  # at most, over the whole fleet
 _NICENESS = -20
 
 
@@ -89,20 +90,20 @@ class Shard:
 
     def _play_schedule(self) -> None:
         end_ns = self._origin_ns + round(self._scenario.duration_s * 1e9)
-        maintenance_ns = 0
+        poll_ns = maintenance_ns = 0
         while True:
-            self._client.poll_replies()
+            self._send_due_requests(self._schedule.get_arrivals())
             now_ns = time.monotonic_ns()
-            self._schedule.generate_ahead(now_ns - self._origin_ns)
-            arrivals = self._schedule.get_arrivals()
-            if now_ns >= end_ns and not arrivals and not self._client.pending_count:
-                return
-            self._send_due_requests(arrivals)
+            if now_ns >= poll_ns:
+                poll_ns = now_ns + _POLL_INTERVAL_NS
+                self._client.poll_replies()
             if now_ns >= maintenance_ns:
                 maintenance_ns = now_ns + _MAINTENANCE_INTERVAL_NS
                 self._run_maintenance(now_ns, now_ns < end_ns)
             arrivals = self._schedule.get_arrivals()
-            wake_ns = maintenance_ns
+            if now_ns >= end_ns and not arrivals and not self._client.pending_count:
+                return
+            wake_ns = poll_ns
             if arrivals:
                 wake_ns = min(wake_ns, self._origin_ns + arrivals[0][0])
             delay_ns = wake_ns - time.monotonic_ns()
@@ -157,6 +158,7 @@ class Shard:
         deadline_ns = round(self._scenario.deadline_ms * 1e6)
         self._client.expire_requests(now_ns - deadline_ns - _REPLY_GRACE_NS)
         self._recorder.flush_records()
+        self._schedule.generate_ahead(now_ns - self._origin_ns)
         if is_running:
             self._send_due_labels(now_ns)
             self._scrape_metrics(now_ns)
