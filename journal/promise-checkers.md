@@ -40,8 +40,11 @@ a training step had finished in the last second. Four boxes, 60 s, trainers paus
 Known biases. The simulator, in which training cannot delay serving, showed +1.0 ms (error 0.16) on
 12 boxes, so significance alone would raise false alarms; hence the limit of 5% of the deadline.
 Ten boxes on one saturated core showed -5.6 ms and -4.4 points unserved: when the host is short of
-CPU, the `SCHED_IDLE` trainer stops and requests slow down together. That bias hides violations, and
-is why the test is one-sided and the verdict prints the shift. Short chaos runs have only 4 to 6
+CPU, the `SCHED_IDLE` trainer stops and requests slow down together.
+A saturated run of 1,000 boxes
+showed -38.8 points and still printed "held", so a large negative shift is now inconclusive. A pause
+of the trainer is not caused by load, so that comparison is two-sided: the patched server was 16.7 ms
+faster while its trainer was paused, which my first, one-sided rule ignored. Short chaos runs have only 4 to 6
 effective seconds in strata of two or three, so the errors include the degrees-of-freedom correction.
 
 ## Generator lag

@@ -36,7 +36,7 @@ def test_service_that_is_independent_of_the_trainer_passes(history, state):
 def test_latency_shift_within_the_deadline_is_caught(history, state):
     add_trainer_state(history, state)
     history.add_requests(TIMES_S, latency_ms=LATENCIES_MS + 12 * INSIDE)
-    assert history.count_violations() == {f"latency_rose_with_trainer_{state}": 1}
+    assert history.count_violations() == {f"latency_changed_with_trainer_{state}": 1}
     comparison = history.summarize_run().trainer_comparisons[state]
     assert comparison.latency_shift_ms == pytest.approx(12, abs=1.5)
 
@@ -47,7 +47,28 @@ def test_refusals_and_misses_that_coincide_with_the_trainer_are_caught(history, 
     add_trainer_state(history, state)
     affected = INSIDE & (np.arange(len(TIMES_S)) % 25 == 0)
     history.add_requests(TIMES_S, status=np.where(affected, status, 200))
-    assert history.count_violations("P5") == {f"unserved_rose_with_trainer_{state}": 1}
+    assert history.count_violations("P5") == {f"unserved_changed_with_trainer_{state}": 1}
+
+
+def test_service_that_improves_when_the_trainer_stops_is_caught(history):
+    add_trainer_state(history, "faulted")
+    history.add_requests(TIMES_S, latency_ms=LATENCIES_MS + 12 * ~INSIDE)
+    assert history.count_violations() == {"latency_changed_with_trainer_faulted": 1}
+
+
+def test_host_that_slows_training_and_serving_together_is_inconclusive(history):
+    add_trainer_state(history, "busy")
+    history.add_requests(TIMES_S, latency_ms=LATENCIES_MS + 12 * ~INSIDE)
+    finding = get_finding(history)
+    assert not finding.exercised
+    assert finding.violations == []
+
+
+def test_one_of_several_changes_of_batching_mode_is_not_attributed_to_a_fault(history):
+    add_trainer_state(history, "faulted")
+    lazy = (TIMES_S < 8) | ((TIMES_S >= 18) & (TIMES_S < 37)) | (TIMES_S >= 54)
+    history.add_requests(TIMES_S, latency_ms=LATENCIES_MS + 35 * lazy)
+    assert get_finding(history).violations == []
 
 
 def test_surge_that_coincides_with_training_is_not_attributed_to_it(history):

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
-from mirabel.harness.checks.findings import Case, Finding, collect_violations
+from mirabel.harness.checks.findings import Case, Finding, collect_violations, format_count
 from mirabel.harness.history.events import (
     EventLog,
     ManifestObservation,
@@ -47,11 +47,11 @@ def check_commits(run: RunInfo, events: EventLog) -> Finding:
         *(("not_recovered", event.description) for event in events.get_events(RecoveryFailure)),
     ]
     commit_count = sum(manifest.status == "committed" for manifest in manifests)
-    evidence = f"{commit_count:,} commits"
+    evidence = format_count(commit_count, "commit")
     if run.mode == "real":
         cases += _check_survival(observations, first_observations)
         cases += _check_majority(run, list(first_observations.values()), polls)
-        evidence += f", {len(polls):,} polls of {run.coordinator_count} replicas"
+        evidence += f", {len(polls):,} polls of {format_count(run.coordinator_count, 'replica')}"
     else:
         evidence += "; replicas are not simulated"
     return Finding("P2", evidence, collect_violations("P2", cases), commit_count > 0)

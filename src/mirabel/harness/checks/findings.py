@@ -35,6 +35,10 @@ class Finding(msgspec.Struct, frozen=True):
     exercised: bool = True  # False if the run held nothing that could have failed the check
 
 
+def format_count(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'' if count == 1 else 's'}"
+
+
 def collect_violations(promise: str, cases: Sequence[Case]) -> list[Violation]:
     """Return one violation per rule in `cases`."""
     by_rule: dict[str, list[str]] = {}

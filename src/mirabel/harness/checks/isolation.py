@@ -1,8 +1,8 @@
 """P5: requests never wait on training.
 
-If they did, service would be worse while the trainer computes than while it is idle, or worse while
-it is stopped or dead than while it runs. Load also changes service and correlates with training, so
-only seconds of the same box at nearly the same offered rate are compared: the estimate is the
+If they did, service would be worse while the trainer computes than while it is idle, or would
+change when the trainer is stopped or dead. Load also changes service and correlates with training,
+so only seconds of the same box at nearly the same offered rate are compared: the estimate is the
 exposure's coefficient in a regression with one fixed effect per box and rate.
 """
 
@@ -35,6 +35,7 @@ BUSY_SHARE_MIN = 0.02  # of device time
 RECOVERY_S = 10.0  # a restarted box refuses until it has its model
 _RATE_BUCKETS_PER_OCTAVE = 4
 _RATE_BUCKET_COUNT = 128
+_PLACEBO_COUNT = 64
 
 
 class Comparison(msgspec.Struct, frozen=True):
@@ -68,22 +69,27 @@ def compare_trainer_states(events: EventLog, timeline: Timeline) -> dict[str, Co
 
 
 def check_isolation(run: RunInfo, comparisons: dict[str, Comparison]) -> Finding:
-    cases, evidence = [], []
+    cases, evidence, conclusive_states = [], [], set(comparisons)
     latency_limit_ms = run.deadline_ms * LATENCY_SHIFT_DEADLINE_FRACTION
     for state, result in comparisons.items():
         description = (
             f"trainer {state}: latency {result.latency_shift_ms:+.1f} ms, "
             f"unserved {100 * result.unserved_shift:+.2f} points"
         )
-        evidence.append(description)
         for metric, shift, limit, error in (
             ("latency", result.latency_shift_ms, latency_limit_ms, result.latency_error_ms),
             ("unserved", result.unserved_shift, UNSERVED_SHIFT_MAX, result.unserved_error),
         ):
-            if shift > max(limit, STANDARD_ERROR_COUNT * error):
-                cases.append((f"{metric}_rose_with_trainer_{state}", description))
+            if abs(shift) <= max(limit, STANDARD_ERROR_COUNT * error):
+                continue
+            if state == "busy" and shift < 0:
+                # Training cannot improve service: a saturated host slowed both down together.
+                conclusive_states.discard(state)
+            else:
+                cases.append((f"{metric}_changed_with_trainer_{state}", description))
+        evidence.append(description + ("" if state in conclusive_states else ", inconclusive"))
     summary = "; ".join(evidence) or "no box had comparable seconds in two trainer states"
-    return Finding("P5", summary, collect_violations("P5", cases), bool(comparisons))
+    return Finding("P5", summary, collect_violations("P5", cases), bool(conclusive_states))
 
 
 def _find_training_seconds(samples: list[ComputeSample], timeline: Timeline) -> tuple[Mask, Mask]:
@@ -105,7 +111,8 @@ def _find_training_seconds(samples: list[ComputeSample], timeline: Timeline) -> 
 
 def _compare_seconds(timeline: Timeline, exposed: Mask, reference: Mask) -> Comparison | None:
     compared_boxes = exposed.any(axis=0) & reference.any(axis=0)
-    cells = np.nonzero((exposed | reference) & compared_boxes)
+    # The cells are ordered by box and then by time, which `_estimate_shift` relies on.
+    cells = np.nonzero(((exposed | reference) & compared_boxes).T)[::-1]
     counts = timeline.counts[cells].sum(axis=1, dtype=np.uint32)
     offered = counts.sum(axis=1, dtype=np.float64)
     answered = counts[:, : Outcome.REFUSED].sum(axis=1, dtype=np.float64)
@@ -113,15 +120,20 @@ def _compare_seconds(timeline: Timeline, exposed: Mask, reference: Mask) -> Comp
     strata = cells[1] * _RATE_BUCKET_COUNT + buckets
     exposure = exposed[cells].astype(np.float64)
 
+    lags = np.unique(np.linspace(1, timeline.second_count - 1, _PLACEBO_COUNT, dtype=np.intp))
+
     keep = offered > 0
     paired_seconds, unserved_shift, unserved_error = _estimate_shift(
-        strata[keep], exposure[keep], 1 - answered[keep] / offered[keep]
+        strata[keep], exposure[keep], 1 - answered[keep] / offered[keep], lags
     )
     if paired_seconds < PAIRED_SECONDS_MIN:
         return None
     keep = answered > 0
     _, latency_shift_ms, latency_error_ms = _estimate_shift(
-        strata[keep], exposure[keep], timeline.latency_sums_us[cells][keep] / answered[keep] / 1000
+        strata[keep],
+        exposure[keep],
+        timeline.latency_sums_us[cells][keep] / answered[keep] / 1000,
+        lags,
     )
     return Comparison(
         paired_seconds, latency_shift_ms, latency_error_ms, unserved_shift, unserved_error
@@ -129,9 +141,16 @@ def _compare_seconds(timeline: Timeline, exposed: Mask, reference: Mask) -> Comp
 
 
 def _estimate_shift(
-    strata: NDArray[np.intp], exposure: NDArray[np.float64], values: NDArray[np.float64]
+    strata: NDArray[np.intp],
+    exposure: NDArray[np.float64],
+    values: NDArray[np.float64],
+    lags: NDArray[np.intp],
 ) -> tuple[float, float, float]:
-    """Return the effective sample size, the shift and its heteroskedasticity-robust error."""
+    """Return the effective sample size, the shift and its standard error.
+
+    Seconds are not independent: a scheduler stays in one batching mode for many of them. So the
+    error is at least the shift that the exposure, displaced in time by `lags`, finds in residuals.
+    """
     sizes = np.bincount(strata)[strata]
     exposure = exposure - np.bincount(strata, exposure)[strata] / sizes
     values = values - np.bincount(strata, values)[strata] / sizes
@@ -142,6 +161,8 @@ def _estimate_shift(
     if freedom < 1:
         return 0.0, 0.0, 0.0
     shift = float(exposure @ values) / sample_size
-    scores = exposure * (values - shift * exposure)
+    residuals = values - shift * exposure
+    scores = exposure * residuals
+    placebo_shifts = np.array([np.roll(exposure, lag) @ residuals for lag in lags]) / sample_size
     variance = float(scores @ scores) * len(informative_sizes) / freedom / sample_size**2
-    return sample_size, shift, variance**0.5
+    return sample_size, shift, max(variance, float(np.mean(placebo_shifts**2))) ** 0.5

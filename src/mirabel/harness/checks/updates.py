@@ -4,7 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Iterator, Sequence
 
-from mirabel.harness.checks.findings import Case, Finding, collect_violations
+from mirabel.harness.checks.findings import Case, Finding, collect_violations, format_count
 from mirabel.harness.history.events import EventLog, Injection, ReceiptObservation
 from mirabel.harness.history.run import RunInfo
 from mirabel.wire.boxes import Receipt
@@ -28,7 +28,8 @@ def check_updates(run: RunInfo, events: EventLog) -> Finding:
         *_check_weights(manifests, run.task_names),
     ]
     update_count = sum(len(manifest.updates) for manifest in manifests)
-    evidence = f"{update_count:,} updates, {len(receipts):,} receipts, {len(manifests):,} rounds"
+    counts = {"update": update_count, "receipt": len(receipts), "round": len(manifests)}
+    evidence = ", ".join(format_count(count, noun) for noun, count in counts.items())
     return Finding("P4", evidence, collect_violations("P4", cases), update_count > 0)
 
 

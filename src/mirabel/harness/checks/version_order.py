@@ -9,7 +9,7 @@ decide that, whatever the order of the records.
 import numpy as np
 from numpy.typing import NDArray
 
-from mirabel.harness.checks.findings import Finding, collect_violations
+from mirabel.harness.checks.findings import Finding, collect_violations, format_count
 from mirabel.harness.history.requests import STATUS_ANSWERED, Requests
 from mirabel.harness.history.run import RunInfo
 
@@ -52,5 +52,5 @@ class VersionOrderChecker:
                 for box in np.flatnonzero(sent_us > newer_received_us)
             ]
             newer_received_us = np.minimum(newer_received_us, self._first_received_us[version])
-        evidence = f"{swap_count:,} model swaps"
+        evidence = format_count(swap_count, "model swap")
         return Finding("P3", evidence, collect_violations("P3", cases), bool(swap_count))

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from mirabel.harness.checks.run_check import CheckedRun
-from mirabel.harness.history.events import Injection, ResourceSample
+from mirabel.harness.history.events import Injection, ReplicaObservation, ResourceSample
 from mirabel.harness.history.requests import Outcome
 from mirabel.harness.history.timeline import select_seconds_within
 
@@ -53,7 +53,7 @@ class RoundResult(msgspec.Struct, frozen=True):
     status: str
     reason: str | None
     version: int
-    time_s: float  # when its manifest was first seen
+    time_s: float  # when a replica first showed it as decided
     commit_delay_s: float
     update_count: int
     rejected_count: int
@@ -143,9 +143,16 @@ def summarize_drift(checked: CheckedRun, drift: Injection, task: str) -> DriftRe
 
 def summarize_rounds(checked: CheckedRun) -> list[RoundResult]:
     results, start_s = [], 0.0
+    polls = [
+        (poll.time_s, poll.status.fleet.round)
+        for poll in checked.events.get_events(ReplicaObservation)
+        if poll.status and poll.status.fleet
+    ]
     for event in checked.events.get_first_manifests().values():
         manifest = event.manifest
-        end_s = event.time_s - manifest.commit_delay_s
+        later_times_s = (time_s for time_s, open_round in polls if open_round > manifest.round)
+        decided_s = min(event.time_s, next(later_times_s, event.time_s))
+        end_s = decided_s - manifest.commit_delay_s
         surging = checked.timeline.select_boxes(
             surge
             for surge in list_injections(checked, "surge")
@@ -164,7 +171,7 @@ def summarize_rounds(checked: CheckedRun) -> list[RoundResult]:
                 status=manifest.status,
                 reason=manifest.reason,
                 version=manifest.version,
-                time_s=event.time_s,
+                time_s=decided_s,
                 commit_delay_s=manifest.commit_delay_s,
                 update_count=len(manifest.updates),
                 rejected_count=len(manifest.rejected),

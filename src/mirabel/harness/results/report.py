@@ -131,9 +131,10 @@ def _resample_device_times(checked: CheckedRun, edges_s: NDArray[Any]) -> NDArra
 
 
 def _resample_resources(checked: CheckedRun, times_s: NDArray[Any]) -> dict[str, Any]:
+    """The generator is left out, because its use would hide a trend in a node's."""
     resources: dict[str, Any] = defaultdict(dict)
     for group, samples in group_resource_samples(checked).items():
-        for name in RESOURCE_NAMES if len(samples) > 1 else ():
+        for name in RESOURCE_NAMES if len(samples) > 1 and group != "generator" else ():
             values = [getattr(sample, name) for sample in samples]
             resampled = np.interp(times_s, [sample.time_s for sample in samples], values)
             resources[name][group] = encode_series(resampled)

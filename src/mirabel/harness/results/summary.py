@@ -58,6 +58,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     load_generator_lag_p99_ms: float
     rounds_committed: int
     rounds_skipped: int
+    rounds_due: int
     injection_counts: dict[str, int]
     findings: list[Finding]
     trainer_comparisons: dict[str, Comparison]
@@ -103,6 +104,7 @@ def build_summary(checked: CheckedRun) -> Summary:
         load_generator_lag_p99_ms=checked.send_lags.compute_percentile_ms(99),
         rounds_committed=sum(result.status == "committed" for result in rounds),
         rounds_skipped=sum(result.status == "skipped" for result in rounds),
+        rounds_due=int(run.duration_s // run.round_period_s),
         injection_counts=Counter(map(get_injection_name, checked.events.get_events(Injection))),
         findings=checked.findings,
         trainer_comparisons=checked.trainer_comparisons,

@@ -72,8 +72,13 @@ def _list_figures(summary: Summary) -> Iterator[tuple[str, str]]:
     transferred = summary.bytes_per_box_per_round
     yield (
         "Rounds",
-        f"{summary.rounds_committed} committed, {summary.rounds_skipped} skipped; per box and "
-        f"round {transferred.up / 1000:,.0f} kB up, {transferred.down / 1000:,.0f} kB down",
+        f"{summary.rounds_committed} committed, {summary.rounds_skipped} skipped, "
+        f"{summary.rounds_due} due",
+    )
+    yield (
+        "Transferred",
+        f"{transferred.up / 1000:,.0f} kB up, {transferred.down / 1000:,.0f} kB down, "
+        "per box and round",
     )
     for surge in summary.surges:
         refusals = ", ".join(

@@ -78,7 +78,7 @@ function drawReport() {
   resourceGrid.replaceChildren(...Object.keys(data.resources).map(() => createElement("div", { class: "card chart" })));
   Object.entries(data.resources).forEach(([name, columns], index) => {
     const unit = name.endsWith("_bytes") ? 1e6 : 1;
-    const series = createNamedSeries(columns, { box: "series-0", coordinator: "series-1", generator: "neutral" });
+    const series = createNamedSeries(columns, { box: "series-0", coordinator: "series-1" });
     const format = (value) => formatCompact(value / unit);
     axis.drawChart(resourceGrid.children[index], { title: RESOURCE_TITLES[name], series, format });
   });
