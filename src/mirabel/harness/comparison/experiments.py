@@ -34,6 +34,10 @@ class Result(msgspec.Struct, frozen=True):
 
 
 def parse_policy(text: str) -> Policy:
+    return get_policy(*split_policy(text))
+
+
+def split_policy(text: str) -> tuple[str, dict[str, object]]:
     """Read a name with optional overrides, such as "dpp,training.batch_size=32"."""
     name, *assignments = (part.strip() for part in text.split(","))
     overrides = {}
@@ -45,7 +49,7 @@ def parse_policy(text: str) -> Policy:
             overrides[key.strip()] = tomllib.loads(f"value = {value}")["value"]
         except tomllib.TOMLDecodeError:
             overrides[key.strip()] = value.strip()  # a string without quotes
-    return get_policy(name, overrides)
+    return name, overrides
 
 
 def run_experiments(

@@ -34,12 +34,16 @@ from mirabel.harness.results.writer import write_results
 from mirabel.harness.runner import playback
 from mirabel.harness.runner.live_view import LiveView
 from mirabel.harness.runner.observer import ReplicaObserver
-from mirabel.harness.runner.planning import plan_fleet, plan_proxies
+from mirabel.harness.runner.planning import (
+    SHARED_HOST_KEY,
+    plan_fleet,
+    plan_proxies,
+    resolve_policy,
+)
 from mirabel.harness.runner.recovery import settle_coordinators, wait_for_boxes
 from mirabel.harness.runner.resources import ResourceSampler
 from mirabel.harness.scenario import Scenario
 from mirabel.harness.workers import Workers
-from mirabel.learning.policies import get_policy
 
 _START_DELAY_S = 0.02  # for the shards to see that the clock has started
 
@@ -56,17 +60,18 @@ def run_scenario(
     scenario: Scenario, directory: Path, options: RunOptions, console: Console
 ) -> Summary:
     """Write the results to `directory`, and the nodes' logs to its `cluster/logs`."""
-    if get_policy(options.policy, {}).central is not None:
-        raise InputError(f"--policy {options.policy} exists only in `simulate`")
+    policy = resolve_policy(options.policy, scenario.box_count)
     if scenario.coordinator_count > 1 and not is_etcd_installed():
         raise OperationError(
             f"coordinator_count = {scenario.coordinator_count} needs etcd on PATH; "
             "install it, or set coordinator_count = 1"
         )
+    if policy[1].get(SHARED_HOST_KEY):
+        console.print(f"The boxes share few cores, so quiet boxes batch too ({SHARED_HOST_KEY})")
     playback.interrupt_on_termination()
     raise_open_file_limit()
     with _create_cluster_directory(directory.absolute(), options.keeps_data) as cluster_directory:
-        _record_run(scenario, cluster_directory, options, console)
+        _record_run(scenario, cluster_directory, options, policy, console)
     console.print("Checking the history")
     return write_results(directory)
 
@@ -95,7 +100,11 @@ def _create_cluster_directory(directory: Path, keeps_data: bool) -> Iterator[Pat
 
 
 def _record_run(
-    scenario: Scenario, cluster_directory: Path, options: RunOptions, console: Console
+    scenario: Scenario,
+    cluster_directory: Path,
+    options: RunOptions,
+    policy: tuple[str, dict[str, object]],
+    console: Console,
 ) -> None:
     console.print("Preparing the inputs and version 1 of the model (cached after the first time)")
     pools = load_pools(scenario)
@@ -115,7 +124,7 @@ def _record_run(
     )
     start_s = time.monotonic()
     with PortReservation() as ports, Workers() as proxies:
-        plan = plan_fleet(scenario, assets, options.policy, options.tls, ports)
+        plan = plan_fleet(scenario, assets, policy, options.tls, ports)
         for routes in plan_proxies(scenario, plan, workload.clock, partitions):
             proxies.fork_worker("a proxy", functools.partial(prepare_proxy, routes))
         proxies.wait_until_ready()

@@ -2,13 +2,16 @@
 
 import dataclasses
 import functools
+import os
 import secrets
 
 from mirabel.box.config import DeviceSettings
 from mirabel.cluster.local import plan_local_coordinator
 from mirabel.cluster.plan import BoxPlan, CoordinatorPlan, FleetPlan
 from mirabel.cluster.ports import PortReservation
+from mirabel.common.errors import InputError
 from mirabel.harness.clock import RunClock
+from mirabel.harness.comparison.experiments import split_policy
 from mirabel.harness.conditions import BoxConditions
 from mirabel.harness.data.assets import Assets
 from mirabel.harness.events import Partition
@@ -16,20 +19,38 @@ from mirabel.harness.faults.links import BoxLink
 from mirabel.harness.faults.partitions import Partitions
 from mirabel.harness.faults.proxy import Route
 from mirabel.harness.scenario import Scenario
+from mirabel.learning.policies import get_policy
 from mirabel.wire.fleet import FleetSettings
 
+SHARED_HOST_KEY = "serving.shared_host"
+_DENSE_BOXES_PER_CORE = 10
 _BOXES_PER_PROXY = 250
 
 
+def resolve_policy(text: str, box_count: int) -> tuple[str, dict[str, object]]:
+    """Return the name and overrides in `text`. A dense fleet batches on quiet boxes too."""
+    name, overrides = split_policy(text)
+    if get_policy(name, overrides).central is not None:
+        raise InputError(f"--policy {name} exists only in `simulate`")
+    if box_count > _DENSE_BOXES_PER_CORE * len(os.sched_getaffinity(0)):
+        overrides = {SHARED_HOST_KEY: True} | overrides
+    return name, overrides
+
+
 def plan_fleet(
-    scenario: Scenario, assets: Assets, policy: str, tls: bool, ports: PortReservation
+    scenario: Scenario,
+    assets: Assets,
+    policy: tuple[str, dict[str, object]],
+    tls: bool,
+    ports: PortReservation,
 ) -> FleetPlan:
     """Only the connections that an event or `[network]` affects go through a proxy."""
     return FleetPlan(
         fleet=FleetSettings(
             fleet_id=f"run-{secrets.token_hex(4)}",
             model=assets.spec,
-            policy=policy,
+            policy=policy[0],
+            policy_overrides=policy[1],
             deadline_ms=scenario.deadline_ms,
             round_period_s=scenario.round_period_s,
         ),
