@@ -133,6 +133,11 @@ def test_a_leader_crash_delays_the_commit_and_losing_the_majority_is_refused(
         simulate(write_scenario(crash, crash | {"start_s": 21}))
 
 
+def test_a_scenario_above_the_size_limit_is_refused(write_scenario):
+    with pytest.raises(InputError, match="requests for one box"):
+        simulate(write_scenario(SURGE | {"rate_per_s": 100_000}, duration_s=1000))
+
+
 def test_a_fleet_without_traffic_skips_its_rounds(write_scenario):
     metrics = simulate(write_scenario(traffic={"rate_per_s": 0}, box_count=1))
     assert [item.status for item in metrics.rounds] == ["skipped"] * 4

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from pathlib import Path
 
+from mirabel.common.errors import InputError
 from mirabel.harness.data.assets import Assets, prepare_assets
 from mirabel.harness.data.pools import ScenePools, load_pools
 from mirabel.harness.scenario import Scenario
@@ -14,6 +15,9 @@ from mirabel.learning.policies import Policy
 # Boxes are divided into shards whatever the worker count, which fixes the order of float sums.
 SHARD_COUNT_MAX = 64
 _BOXES_PER_SHARD_MIN = 4
+# A box's trace is computed in one piece, and all traces are held in memory at 6 bytes a request.
+BOX_REQUEST_COUNT_MAX = 20_000_000
+FLEET_REQUEST_COUNT_MAX = 5_000_000_000
 
 
 @dataclass(frozen=True)
@@ -32,12 +36,26 @@ class SimulationContext:
         return max(1, min(self.scenario.box_count // _BOXES_PER_SHARD_MIN, SHARD_COUNT_MAX))
 
 
+def _check_size(scenario: Scenario, traffic: Traffic) -> None:
+    counts = [scenario.duration_s * traffic.get_peak_rate(box) for box in range(scenario.box_count)]
+    for scope, count, limit in (
+        ("one box", max(counts), BOX_REQUEST_COUNT_MAX),
+        ("the fleet", sum(counts), FLEET_REQUEST_COUNT_MAX),
+    ):
+        if count > limit:
+            raise InputError(
+                f"scenario {scenario.name!r}: duration_s times the peak rate is {count:,.0f} "
+                f"requests for {scope}; the simulator's limit is {limit:,}"
+            )
+
+
 def create_context(
     scenario: Scenario, policy: Policy, output_directory: Path | None, process_count: int
 ) -> SimulationContext:
     pools = load_pools(scenario)
-    assets = prepare_assets(scenario.data.source, scenario.seed, scenario.data.model)
     traffic = Traffic(scenario, pools)
+    _check_size(scenario, traffic)
+    assets = prepare_assets(scenario.data.source, scenario.seed, scenario.data.model)
     traces = prepare_traces(scenario, policy.serving, assets.spec, traffic, process_count)
     model = load_model(assets.spec)
     return SimulationContext(

@@ -123,11 +123,11 @@ def simulate_serving(
     throttle_times_s = set(conditions.list_change_times(Throttle))
     stop_times_s = np.union1d(tick_times_s, list(throttle_times_s))
     server = _Server(scenario, settings, task_count, conditions.budget_units_per_s)
-    requests = list(zip(arrivals.time_s.tolist(), arrivals.task_indices.tolist(), strict=True))
     samples = []
     for stop_s in stop_times_s.tolist():
-        first, stop = len(server.reply_times_s), arrivals.time_s.searchsorted(stop_s)
-        for time_s, task_index in requests[first:stop]:
+        part = slice(len(server.reply_times_s), arrivals.time_s.searchsorted(stop_s))
+        times_s, task_indices = arrivals.time_s[part].tolist(), arrivals.task_indices[part].tolist()
+        for time_s, task_index in zip(times_s, task_indices, strict=True):
             server.receive_request(time_s, task_index)
         server.advance(stop_s)
         meter = server.meter
@@ -139,7 +139,7 @@ def simulate_serving(
         )
     server.advance(math.inf)
 
-    statuses = np.full(len(requests), STATUS_ANSWERED, np.uint16)
+    statuses = np.full(len(arrivals.time_s), STATUS_ANSWERED, np.uint16)
     statuses[server.refused] = STATUS_REFUSED
     statuses[server.expired] = STATUS_EXPIRED
     reply_times_s = np.array(server.reply_times_s)
