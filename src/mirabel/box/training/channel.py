@@ -7,6 +7,7 @@ little CPU time the trainer gets afterwards.
 """
 
 import contextlib
+import ctypes
 import mmap
 import os
 import select
@@ -19,6 +20,7 @@ from mirabel.common.files import Bytes
 from mirabel.scheduling.demand import TaskGuidance
 
 _MESSAGE_BYTES_MAX = 1 << 14
+_libc = ctypes.CDLL(None, use_errno=True)
 
 
 class RoundKey(NamedTuple):
@@ -88,13 +90,21 @@ class TrainerChannel:
     def send_checkpoint(self, checkpoint: Checkpoint) -> None:
         message = msgspec.msgpack.encode(checkpoint.header)
         with (
-            os.fdopen(os.memfd_create("update"), "wb") as file,
+            os.fdopen(_create_memory_file(), "wb") as file,
             contextlib.suppress(BlockingIOError),
         ):
             file.write(checkpoint.payload or b"")
             file.flush()
             descriptors = [file.fileno()] if checkpoint.payload else []
             socket.send_fds(self._trainer_socket, [message], descriptors)
+
+
+def _create_memory_file() -> int:
+    # Some Python builds, such as conda-forge's, lack `os.memfd_create`.
+    descriptor: int = _libc.memfd_create(b"update", 0)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), "memfd_create failed")
+    return descriptor
 
 
 _assignment_decoder: msgspec.msgpack.Decoder[Assignment | None] = msgspec.msgpack.Decoder(
