@@ -5,6 +5,7 @@ import os
 import sys
 from pathlib import Path
 
+import numpy as np
 import workload
 from mlserver import MLModel
 from mlserver.codecs import NumpyCodec
@@ -19,7 +20,7 @@ class Classifier(MLModel):
     async def predict(self, payload):
         result = workload.predict_rows(NumpyCodec.decode_input(payload.inputs[0]))
         outputs = [
-            NumpyCodec.encode_output("label", result.labels),
+            NumpyCodec.encode_output("label", np.array(result.labels)),
             NumpyCodec.encode_output("probabilities", result.probabilities),
         ]
         return InferenceResponse(model_name=self.name, outputs=outputs)

@@ -24,7 +24,7 @@ WEIGHTS = MODEL.initialize_weights(VERSION)
 
 def predict_rows(rows):
     features, probabilities = MODEL.predict(WEIGHTS, rows, np.zeros(len(rows), np.intp))
-    return BatchResult(VERSION, rows, features, probabilities, probabilities.argmax(1))
+    return BatchResult(VERSION, rows, features, probabilities, probabilities.argmax(1).tolist())
 
 
 def tune_garbage_collector():
@@ -37,7 +37,7 @@ def encode_sample(index, rows, is_binary):
     """Return an HTTP request for `rows`, and bytes that a correct answer contains."""
     tensor = {"name": "image", "datatype": "UINT8", "shape": rows.shape}
     document = {"id": f"{index:08}", "inputs": [tensor]}
-    labels = predict_rows(rows).labels
+    labels = np.array(predict_rows(rows).labels)
     if is_binary:
         tensor["parameters"] = {"binary_data_size": rows.nbytes}
         text = msgspec.json.encode(document | {"parameters": {"binary_data_output": True}})

@@ -43,7 +43,11 @@ def read_bodies(stream, piece_bytes):
     reader = RequestReader(HeadCache(lambda head: None, 200, 300))
     results = []
     for start in range(0, len(stream), piece_bytes):
-        reader.feed_bytes(stream[start : start + piece_bytes])
+        piece = stream[start : start + piece_bytes]
+        if match := reader.match_request(piece):
+            results.append(match[1])
+            continue
+        reader.feed_bytes(piece)
         while request := reader.read_request():
             results.append(request[2])
     return results, reader.is_incomplete

@@ -14,6 +14,8 @@ import time
 from collections import deque
 from collections.abc import Callable
 
+import msgspec
+
 from mirabel.box.serving.arrival import ANCILLARY_BYTES, ArrivalClock
 from mirabel.box.serving.event_loop import EventLoop
 from mirabel.box.serving.http import (
@@ -39,14 +41,11 @@ _REFUSED_CONNECTION_COUNT_MAX = 64
 _RESERVED_DESCRIPTOR_COUNT = 128
 
 
-class PendingReply:
+class PendingReply(msgspec.Struct, gc=False):
     """A reply's position in its connection. Set `content`, then call `connection.flush()`."""
 
-    __slots__ = ("connection", "content")
-
-    def __init__(self, connection: "Connection") -> None:
-        self.connection = connection
-        self.content: bytes | None = None
+    connection: "Connection"
+    content: bytes | None
 
 
 # Takes the connection, the body and the arrival time. It may raise `HttpError`.
@@ -55,17 +54,17 @@ Handler = Callable[["Connection", bytes, float], bytes | PendingReply]
 
 class Connection:
     __slots__ = (
-        "_active_at_s",
+        "_accepted_at_s",
+        "_arrivals_s",
         "_buffered_bytes",
         "_has_input_ended",
         "_is_closed",
         "_is_closing",
         "_is_paused",
         "_is_shut_down",
-        "_newest_arrival_s",
-        "_oldest_arrival_s",
         "_output",
         "_pool",
+        "_read_at_s",
         "_reader",
         "_replies",
         "_socket",
@@ -85,9 +84,11 @@ class Connection:
         self._is_paused = False  # input is left unread until `_resume` runs
         self._is_closing = False  # no further request will be parsed
         self._has_input_ended = self._is_shut_down = self._is_closed = False
-        self._active_at_s = time.monotonic()
+        self._accepted_at_s = time.monotonic()
+        self._read_at_s = -math.inf
         self._transfer_started_at_s = math.inf
-        self._unread_since_s = self._oldest_arrival_s = self._newest_arrival_s = -math.inf
+        self._unread_since_s: float | None = None  # set if the last read left data behind
+        self._arrivals_s = (0.0, 0.0)  # of the last read: its earlier requests, and its last one
 
     def handle_events(self, mask: int) -> None:
         if self._output:
@@ -108,15 +109,29 @@ class Connection:
             self._has_input_ended = self._is_closing = True
             self.flush()
             return
+        pool = self._pool
         is_drained = len(data) < _READ_BYTES
         if not is_drained or mask & _HANGUP_MASK:
-            self._pool.loop.rearm(self._socket.fileno())
+            pool.loop.rearm(self._socket.fileno())
         if self._is_closing:
             return
-        now_s = self._active_at_s = time.monotonic()
-        self._record_arrival(ancillary[0][2] if ancillary else None, is_drained, now_s)
+        previous_read_s = self._read_at_s
+        now_s = self._read_at_s = time.monotonic()
+        arrival_s = unread_since_s = pool.loop.unread_since_s
+        if ancillary:
+            arrival_s = pool.clock.convert_timestamp(ancillary[0][2], unread_since_s, now_s)
         if self._tls is not None:
             data = self._decrypt_input(self._tls, data)
+        if is_drained and not self._replies and (request := self._reader.match_request(data)):
+            self._unread_since_s = None
+            if type(self._call_handler(request[0], request[1], arrival_s)) is bytes:
+                self.flush()
+            return
+        # The kernel stamps only the newest bytes of a read. Pipelined requests before them get the
+        # earliest time at which they can have arrived.
+        oldest_arrival_s = self._unread_since_s or max(previous_read_s, unread_since_s)
+        self._unread_since_s = None if is_drained else arrival_s
+        self._arrivals_s = (min(oldest_arrival_s, arrival_s), arrival_s)
         self._reader.feed_bytes(data)
         self._handle_requests(now_s)
 
@@ -155,7 +170,10 @@ class Connection:
             limit = f"transfer_timeout_s={settings.transfer_timeout_s:g}"
             self.refuse(HttpError(408, f"the request was incomplete after {limit}"))
             self.flush()
-        elif not self._replies and now_s - self._active_at_s > settings.idle_timeout_s:
+        elif (
+            now_s - max(self._accepted_at_s, self._read_at_s) > settings.idle_timeout_s
+            and not self._replies
+        ):
             self.close()
 
     def close(self) -> None:
@@ -166,20 +184,15 @@ class Connection:
             self._pool.remove_connection(self, self._socket.fileno())
             self._socket.close()
 
-    def _record_arrival(self, timespec: bytes | None, is_drained: bool, now_s: float) -> None:
-        """Bound the arrival times of a read. The kernel stamps only its newest bytes."""
-        unread_since_s = self._pool.loop.unread_since_s
-        if timespec is None:
-            arrival_s = unread_since_s
-        else:
-            arrival_s = self._pool.clock.convert_timestamp(timespec, unread_since_s, now_s)
-        # A full read left data behind, which is older than the loop's last poll.
-        previous_s = self._unread_since_s
-        if previous_s != self._newest_arrival_s or previous_s == -math.inf:
-            previous_s = max(previous_s, unread_since_s)
-        self._oldest_arrival_s = previous_s if previous_s < arrival_s else arrival_s
-        self._newest_arrival_s = arrival_s
-        self._unread_since_s = now_s if is_drained else arrival_s
+    def _call_handler(
+        self, handler: Handler, body: bytes, arrival_s: float
+    ) -> bytes | PendingReply:
+        try:
+            reply = handler(self, body, arrival_s)
+        except HttpError as error:
+            reply = error.encode_reply()
+        self._replies.append(reply)
+        return reply
 
     def _decrypt_input(self, tls: TlsSession, data: bytes) -> bytes:
         try:
@@ -189,7 +202,7 @@ class Connection:
             self.close()
             return b""
         if handshake := tls.take_output():
-            self._pool.waited_on_at_s = self._active_at_s
+            self._pool.waited_on_at_s = self._read_at_s
             self._send_output(handshake)
         return plaintext
 
@@ -199,11 +212,7 @@ class Connection:
             while not self._is_closing and (request := reader.read_request()):
                 head, handler, body = request
                 is_last = not reader.unparsed_bytes
-                arrival_s = self._newest_arrival_s if is_last else self._oldest_arrival_s
-                try:
-                    replies.append(handler(self, body, arrival_s))
-                except HttpError as error:
-                    replies.append(error.encode_reply())
+                self._call_handler(handler, body, self._arrivals_s[is_last])
                 self._is_closing = not head.keep_alive
                 self._transfer_started_at_s = math.inf
                 if is_last:

@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from mirabel.box.config import DeviceSettings
@@ -29,7 +30,7 @@ class LoadedModel(NamedTuple):
     weights: Weights
 
 
-class Completion(NamedTuple):
+class Completion(msgspec.Struct, frozen=True, gc=False):
     result: BatchResult | None  # None if the model raised an exception
     duration_s: float  # on the device, as an accelerator's event timer would report it
     completed_at_s: float
@@ -149,4 +150,6 @@ class Device:
         except Exception:
             logger.exception("inference_failed", extra={"version": loaded.version})
             return None
-        return BatchResult(loaded.version, rows, features, probabilities, probabilities.argmax(1))
+        return BatchResult(
+            loaded.version, rows, features, probabilities, probabilities.argmax(1).tolist()
+        )

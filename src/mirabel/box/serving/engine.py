@@ -35,7 +35,7 @@ _LATE_REPLIES = {
 _FAILURE_REPLY = HttpError(500, "the model raised an exception; see the box's log").encode_reply()
 
 # A request that has waited this fraction of the deadline is refused without being decoded.
-_STALE_FRACTION = 0.5
+_STALE_FRACTION = 1 / 3
 # A lazy box does not wake up on every arrival. It reads its sockets when a batch starts or ends,
 # and after this fraction of the deadline at the latest, which bounds the delay of a refusal.
 _READ_INTERVAL_FRACTION = 0.1
@@ -56,15 +56,13 @@ class InferenceRoute(msgspec.Struct, frozen=True):
     version: str | None
 
 
-class _Inference(PendingReply):
-    __slots__ = ("arrival_s", "deadline_s", "id", "inputs", "is_pinned", "layout")
-
+class _Inference(PendingReply, gc=False):
+    id: str
+    layout: Layout
+    inputs: bytes | bytearray
     arrival_s: float
     deadline_s: float
-    id: str
-    inputs: bytes | bytearray
     is_pinned: bool
-    layout: Layout
 
 
 Scheduler = BatchScheduler[_Inference]
@@ -145,16 +143,20 @@ class InferenceEngine:
             self.check_version(route.version)
         timeout_s = min(timeout_us * 1e-6, self._deadline_s) if timeout_us else self._deadline_s
 
-        request = _Inference(connection)
+        is_pinned = route.version is not None
+        request = _Inference(
+            connection,
+            None,
+            request_id,
+            layout,
+            inputs,
+            arrival_s,
+            arrival_s + timeout_s,
+            is_pinned,
+        )
         if reason := scheduler.admit(request, task_index, row_count, arrival_s, now_s, timeout_s):
             return self._refuse_request(reason, task_index, row_count, now_s)
-        request.id = request_id
-        request.layout = layout
-        request.inputs = inputs
-        request.arrival_s = arrival_s
-        request.deadline_s = arrival_s + timeout_s
-        request.is_pinned = route.version is not None
-        self._pinned_count += request.is_pinned
+        self._pinned_count += is_pinned
         self.pending_count += 1
         self._shared_state.offered[task_index] += row_count
         self._shared_state.backlog[task_index] += row_count

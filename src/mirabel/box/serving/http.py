@@ -55,6 +55,7 @@ class RequestHead:
     keep_alive: bool
     expects_continue: bool
     is_compressed: bool
+    plain_bytes: int = -1  # the whole request's size, if it needs no decoding and keeps alive
 
 
 class _MessageParser:
@@ -141,6 +142,8 @@ class HeadCache(Generic[H]):
         self.check_head_size(len(data))
         head = _MessageParser().parse_head(data)
         self.check_body_size(head.body_bytes or 0)
+        if head.body_bytes is not None and head.keep_alive and not head.is_compressed:
+            head.plain_bytes = len(data) + head.body_bytes
         if len(self.entries) >= _HEAD_CACHE_COUNT_MAX:
             self.entries.clear()
         entry = self.entries[data] = (head, self._route(head))
@@ -183,6 +186,19 @@ class RequestReader(Generic[H]):
     @property
     def is_incomplete(self) -> bool:
         return self._entry is not None or self.unparsed_bytes > 0
+
+    def match_request(self, data: bytes) -> tuple[H, bytes] | None:
+        """Return the route and body if `data` is exactly one plain request with a known head.
+
+        This is a shortcut for the usual read. Otherwise, pass `data` to `feed_bytes`.
+        """
+        if self.unparsed_bytes or self._entry:
+            return None
+        body_start = data.find(_HEAD_END) + 4
+        entry = self._cache.entries.get(data[:body_start])
+        if entry is None or entry[0].plain_bytes != len(data):
+            return None
+        return entry[1], data[body_start:]
 
     def feed_bytes(self, data: bytes) -> None:
         if not self.unparsed_bytes:

@@ -123,7 +123,7 @@ class LabelEndpoint:
         job = self._apply_labels(labels)
         if content := _run_time_slice(job):
             return content
-        reply = PendingReply(connection)
+        reply = PendingReply(connection, None)
         self._jobs.append((job, reply))
         self._loop.defer(self._continue_job)
         return reply
@@ -182,7 +182,7 @@ class LabelEndpoint:
         has_room = True
         for row, label in enumerate(values, first_row):
             shared_state.labelled[task_index] += 1
-            shared_state.wrong[task_index] += label != result.labels.item(row)
+            shared_state.wrong[task_index] += label != result.labels[row]
             features, probabilities = result.features[row], result.probabilities[row]
             has_room &= shared_state.append_example(
                 (result.inputs[row], task_index, label, features, probabilities, result.version)

@@ -2,7 +2,8 @@
 
 import math
 import reprlib
-from typing import Annotated, Any, NamedTuple
+import struct
+from typing import Annotated, Any
 
 import msgspec
 import numpy as np
@@ -65,18 +66,26 @@ _encode_json = msgspec.json.Encoder().encode
 _DEFAULT_PARAMETERS = _RequestParameters()
 
 
-class BatchResult(NamedTuple):
+class BatchResult(msgspec.Struct, frozen=True, gc=False):
     version: int
     inputs: Array
     features: FloatArray
     probabilities: FloatArray
-    labels: Array  # int64
+    labels: list[int]
 
 
 class Layout:
     """The validated shape of a request and of its reply, which many requests share."""
 
-    __slots__ = ("_class_count", "_outputs", "_template", "input_bytes", "row_count", "task_index")
+    __slots__ = (
+        "_class_count",
+        "_outputs",
+        "_pack_labels",
+        "_template",
+        "input_bytes",
+        "row_count",
+        "task_index",
+    )
 
     def __init__(
         self, model: Model, task_index: int, row_count: int, is_binary_by_output: dict[str, bool]
@@ -87,6 +96,7 @@ class Layout:
             row_count * math.prod(model.spec.input_shape) * model.input_dtype.itemsize
         )
         self._class_count = model.class_counts[task_index]
+        self._pack_labels = struct.Struct(f"<{row_count}q").pack
         self._outputs = [
             (name == LABEL_OUTPUT, is_binary) for name, is_binary in is_binary_by_output.items()
         ]
@@ -116,13 +126,15 @@ class Layout:
         binary = b""
         for is_label, is_binary in self._outputs:
             if is_label:
-                values = result.labels[first_row:end_row]
+                labels = result.labels[first_row:end_row]
+                data = self._pack_labels(*labels) if is_binary else _encode_json(labels)
             else:
                 values = result.probabilities[first_row:end_row, : self._class_count]
+                data = values.tobytes() if is_binary else _encode_json(values.ravel().tolist())
             if is_binary:
-                binary += values.tobytes()
+                binary += data
             else:
-                fields += (_encode_json(values.ravel().tolist()),)
+                fields += (data,)
         text = self._template % fields
         if binary:
             return _BINARY_REPLY % (len(text) + len(binary), len(text), text, binary)

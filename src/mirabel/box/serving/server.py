@@ -161,7 +161,7 @@ class _Server:
             engine.finish_batch(now_s)
             if engine.next_loaded is not None:
                 self._try_swap(now_s)
-            if engine.start_batch(time.monotonic()):
+            if engine.start_batch(time.monotonic()) and not self._device.is_metered:
                 engine.finish_batch(time.monotonic())
             if now_s >= self._sweep_at_s and not self._sweep(now_s):
                 break
