@@ -26,6 +26,11 @@ class EtcdSettings(Settings, frozen=True):
     # Failover takes one to two of these. Keep it above ten round trips between replicas.
     election_timeout_ms: Annotated[int, msgspec.Meta(ge=100, le=50_000)] = 500
 
+    @property
+    def request_timeout_s(self) -> float:
+        """Long enough for an election, and for several round trips between replicas."""
+        return max(1.0, 2 * self.election_timeout_ms / 1000)
+
 
 class TlsSettings(Settings, frozen=True):
     ca_file: Path

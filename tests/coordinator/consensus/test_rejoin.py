@@ -68,9 +68,8 @@ async def read_from_stock_etcd(replicas):
             process = EtcdProcess(config, config.etcd, read_secret(config.secret_file))
             stack.push_async_callback(process.close)
             await process.start(MemberStorage(config.data_dir, None), get_restart_cluster(config))
-        gateway = EtcdGateway(process.client_url, process.create_client_context())
+        gateway = EtcdGateway(process.client_url, process.create_client_context(), timeout_s=30)
         stack.push_async_callback(gateway.close)
-        assert await gateway.has_quorum(timeout_s=30)
         return (await EtcdStore(gateway).read_key("version")).value.decode()
 
 

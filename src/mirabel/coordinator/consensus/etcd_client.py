@@ -15,7 +15,6 @@ import msgspec
 
 from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
 
-REQUEST_TIMEOUT_S = 1.0
 RETRY_DELAY_S = 0.02
 CANDIDATE_TTL_S = 2
 CANDIDATES_PREFIX = "candidates/"
@@ -24,12 +23,14 @@ Json = dict[str, Any]
 
 
 class EtcdGateway:
-    def __init__(self, url: str, tls_context: ssl.SSLContext) -> None:
+    def __init__(self, url: str, tls_context: ssl.SSLContext, timeout_s: float) -> None:
+        self._timeout_s = timeout_s
         self._url = url
         self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=tls_context))
 
-    async def call(self, method: str, request: Json, timeout_s: float = REQUEST_TIMEOUT_S) -> Json:
+    async def call(self, method: str, request: Json, timeout_s: float | None = None) -> Json:
         """Send `request` once. After `MetadataUnavailableError` its outcome is unknown."""
+        timeout_s = self._timeout_s if timeout_s is None else timeout_s
         try:
             async with (
                 asyncio.timeout(timeout_s),
@@ -45,10 +46,10 @@ class EtcdGateway:
             reason = str(error)
         raise MetadataUnavailableError(f"etcd {method}: {reason}")
 
-    async def read_range(self, request: Json, timeout_s: float = REQUEST_TIMEOUT_S) -> list[Json]:
+    async def read_range(self, request: Json, timeout_s: float | None = None) -> list[Json]:
         """Read linearizably. etcd fails pending reads when the leader changes, so retry those."""
         loop = asyncio.get_running_loop()
-        deadline_s = loop.time() + timeout_s
+        deadline_s = loop.time() + (timeout_s or self._timeout_s)
         while True:
             try:
                 reply = await self.call("kv/range", request, round(deadline_s - loop.time(), 3))
@@ -58,10 +59,11 @@ class EtcdGateway:
                     raise
                 await asyncio.sleep(RETRY_DELAY_S)
 
-    async def has_quorum(self, timeout_s: float) -> bool:
+    async def has_quorum(self) -> bool:
         """Return whether the member is a voter that can complete a linearizable read."""
         try:
-            await self.read_range({"key": _encode(b"quorum")}, timeout_s)
+            # A peer that asks waits for one whole timeout.
+            await self.read_range({"key": _encode(b"quorum")}, self._timeout_s / 2)
         except MetadataUnavailableError:
             return False
         return True

@@ -34,11 +34,10 @@ logger = logging.getLogger(__name__)
 
 POLL_DELAY_MIN_S = 0.03
 POLL_DELAY_MAX_S = 0.25
-QUORUM_TIMEOUT_S = 0.4  # below peers.STATUS_TIMEOUT_S
 # A member that exits sooner was removed or has corrupt files, so it rejoins instead of restarting.
 STABLE_UPTIME_S = 5.0
-# A member that stays outside the others' quorum for this long is replaced.
-CATCH_UP_TIMEOUT_S = 10.0
+# A member that stays outside the others' quorum for this many request timeouts is replaced.
+CATCH_UP_TIMEOUT_COUNT = 10
 
 
 class EtcdMembership:
@@ -51,10 +50,15 @@ class EtcdMembership:
     ) -> None:
         self._config = config
         self._secret = secret
+        self._catch_up_timeout_s = CATCH_UP_TIMEOUT_COUNT * settings.request_timeout_s
         self._process = EtcdProcess(config, settings, secret)
         self._storage = MemberStorage(config.data_dir, config.progress_dir, config.cluster_suffix)
         self._storage_lock = asyncio.Lock()  # held to start the member, or to use its stopped files
-        self._gateway = EtcdGateway(self._process.client_url, self._process.create_client_context())
+        self._gateway = EtcdGateway(
+            self._process.client_url,
+            self._process.create_client_context(),
+            settings.request_timeout_s,
+        )
         self._peers = PeerClient(config, secret)
         self._attempt = self._create_attempt()
         self._attempt_ids_at_start: dict[str, str] = {}
@@ -135,23 +139,23 @@ class EtcdMembership:
 
     async def _join_quorum(self) -> None:
         """Wait until the member is a voter in a quorum. Promote it if it is a learner."""
-        deadline_s = time.monotonic() + CATCH_UP_TIMEOUT_S
+        deadline_s = time.monotonic() + self._catch_up_timeout_s
         while True:
             with contextlib.suppress(MetadataUnavailableError, PeerError):
                 status = await self._gateway.call("maintenance/status", {})
                 if status.get("isLearner"):
                     await self._promote_learner(status["header"]["member_id"])
-                elif await self._gateway.has_quorum(QUORUM_TIMEOUT_S):
+                elif await self._gateway.has_quorum():
                     break
             if not self._storage.has_log():
                 # A new member first contacts every peer, and waits 10 s for one that hangs.
-                deadline_s = time.monotonic() + CATCH_UP_TIMEOUT_S
+                deadline_s = time.monotonic() + self._catch_up_timeout_s
             if time.monotonic() > deadline_s:
                 statuses = await self._peers.poll_statuses(StatusRequest(self._attempt.id))
                 if rejoin.find_sponsors(self._config, statuses):
                     await self._process.kill()
                     return
-                deadline_s = time.monotonic() + CATCH_UP_TIMEOUT_S
+                deadline_s = time.monotonic() + self._catch_up_timeout_s
             await asyncio.sleep(POLL_DELAY_MIN_S)
         (self._config.data_dir / rejoin.BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
         self._set_waiting_reason(None)
@@ -174,7 +178,7 @@ class EtcdMembership:
             yield
 
     async def _has_quorum(self) -> bool:
-        return self.waiting_reason is None and await self._gateway.has_quorum(QUORUM_TIMEOUT_S)
+        return self.waiting_reason is None and await self._gateway.has_quorum()
 
     async def _handle_status(self, request: web.Request) -> web.Response:
         peer_id = self._authenticate(request)

@@ -12,7 +12,7 @@ import aiohttp
 import msgspec
 
 from mirabel.common.structs import Identifier, Message
-from mirabel.coordinator.config import CoordinatorConfig, ReplicaAddress
+from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings, ReplicaAddress
 from mirabel.coordinator.consensus.etcd_client import Json
 from mirabel.coordinator.consensus.etcd_storage import MemberArchive
 from mirabel.coordinator.consensus.etcd_wal import LogPosition
@@ -20,8 +20,6 @@ from mirabel.security.credentials import Identity, issue_credential
 from mirabel.security.tls import create_client_context
 
 ROUTE_PREFIX = "/v1/membership"
-STATUS_TIMEOUT_S = 1.0
-REQUEST_TIMEOUT_S = 3.0
 LOG_TIMEOUT_S = 30.0  # for requests that read the log, which has up to two 64 MB segments
 
 
@@ -58,6 +56,7 @@ class PeerClient:
             headers={"Authorization": f"Bearer {credential}"},
         )
         self._peers = config.peers
+        self.timeout_s = (config.etcd or EtcdSettings()).request_timeout_s
         self._cluster_suffix = config.cluster_suffix
         self.errors: dict[str, str] = {}  # why each missing peer did not answer the last poll
         self.attempt_ids: dict[str, str] = {}  # the latest that each peer has sent
@@ -66,7 +65,7 @@ class PeerClient:
         """Return the status of each peer that answers."""
         statuses = {}
         errors = {}
-        timeout_s = LOG_TIMEOUT_S if request.read_position else STATUS_TIMEOUT_S
+        timeout_s = LOG_TIMEOUT_S if request.read_position else self.timeout_s
 
         async def poll_peer(peer: ReplicaAddress) -> None:
             try:
@@ -90,18 +89,18 @@ class PeerClient:
         return msgspec.msgpack.decode(body, type=MemberArchive)
 
     async def call_member_api(self, peer: ReplicaAddress, action: str, request: Json) -> Json:
-        body = await self._post(peer, f"member/{action}", msgspec.json.encode(request))
+        body = await self._post(
+            peer, f"member/{action}", msgspec.json.encode(request), 3 * self.timeout_s
+        )
         return msgspec.json.decode(body, type=Json)
 
     async def trust_disk(self, replica: ReplicaAddress) -> None:
-        await self._post(replica, "trust", b"")
+        await self._post(replica, "trust", b"", 3 * self.timeout_s)
 
     async def close(self) -> None:
         await self._session.close()
 
-    async def _post(
-        self, peer: ReplicaAddress, path: str, body: bytes, timeout_s: float = REQUEST_TIMEOUT_S
-    ) -> bytes:
+    async def _post(self, peer: ReplicaAddress, path: str, body: bytes, timeout_s: float) -> bytes:
         url = f"{peer.url.rstrip('/')}{ROUTE_PREFIX}/{path}"
         try:
             async with asyncio.timeout(timeout_s), self._session.post(url, data=body) as response:

@@ -34,8 +34,8 @@ logger = logging.getLogger(__name__)
 
 BOOTSTRAP_FILE_NAME = "bootstrap"
 BOOTSTRAP_TERM = 1  # etcd writes the initial membership in this term; no leader ever has it
-# Running members that could elect a leader get this many election timeouts before a restart.
-ELECTION_TIMEOUT_COUNT = 6
+# Running members that could elect a leader get this many request timeouts before a restart.
+ELECTION_TIMEOUT_COUNT = 3
 
 Statuses = dict[ReplicaAddress, PeerStatus]
 
@@ -114,11 +114,8 @@ class JoinAttempt:
             return
         if sum(status.is_running for status in statuses.values()) >= self._majority:
             self._election_start_s = self._election_start_s or time.monotonic()
-            timeout_ms = self._config.etcd.election_timeout_ms if self._config.etcd else 0
-            if (
-                time.monotonic()
-                < self._election_start_s + ELECTION_TIMEOUT_COUNT * timeout_ms / 1e3
-            ):
+            elapsed_s = time.monotonic() - self._election_start_s
+            if elapsed_s < ELECTION_TIMEOUT_COUNT * self._peers.timeout_s:
                 raise CannotJoinError("waiting for the other replicas to elect an etcd leader")
         await self._peers.poll_statuses(StatusRequest(self.id, restart_member=True))
         raise CannotJoinError("waiting for the other replicas to restart their etcd members")
