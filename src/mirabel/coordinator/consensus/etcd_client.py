@@ -30,6 +30,8 @@ class EtcdGateway:
 
     async def call(self, method: str, request: Json, timeout_s: float | None = None) -> Json:
         """Send `request` once. After `MetadataUnavailableError` its outcome is unknown."""
+        if self._session.closed:
+            raise MetadataUnavailableError("the replica is stopping")
         timeout_s = self._timeout_s if timeout_s is None else timeout_s
         try:
             async with (

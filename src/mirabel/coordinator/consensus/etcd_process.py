@@ -10,6 +10,7 @@ import shutil
 import socket
 import ssl
 import subprocess
+import tempfile
 from dataclasses import dataclass
 from functools import partial
 from typing import Literal
@@ -190,6 +191,8 @@ def _create_tls_files(config: CoordinatorConfig, secret: bytes) -> list[int]:
         b"".join(authority.certificate_pem for authority in authorities),
         key_pair.certificate_pem + key_pair.key_pem,
     ):
-        descriptors.append(os.memfd_create("etcd-tls"))
-        os.write(descriptors[-1], content)
+        # Not os.memfd_create, which some Python builds lack.
+        with tempfile.TemporaryFile() as file:
+            file.write(content)
+            descriptors.append(os.dup(file.fileno()))
     return descriptors

@@ -30,6 +30,7 @@ class SqliteStore:
         self._path = path
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
         self._connection: sqlite3.Connection | None = None
+        self._is_closed = False
 
     async def read_key(self, key: str) -> Entry | None:
         rows = await self._execute(
@@ -56,6 +57,7 @@ class SqliteStore:
         return candidate_id
 
     async def close(self) -> None:
+        self._is_closed = True
         await asyncio.to_thread(self._executor.shutdown)
         if self._connection is not None:
             self._connection.close()
@@ -70,6 +72,8 @@ class SqliteStore:
                 self._connection = connection
             return self._connection.execute(statement, parameters).fetchall()
 
+        if self._is_closed:
+            raise MetadataUnavailableError("the replica is stopping")
         try:
             return await asyncio.get_running_loop().run_in_executor(self._executor, fetch_rows)
         except sqlite3.Error as error:
