@@ -1,10 +1,35 @@
-"""The history's record of a scenario event."""
+"""The history's record of a scenario and its events."""
 
 from typing import Literal
 
+from mirabel.cluster.plan import format_box_id
 from mirabel.harness.events import Crash, Event, NodeEvent, Surge, TaskEvent
 from mirabel.harness.history.events import Injection
+from mirabel.harness.history.run import RunInfo
 from mirabel.harness.scenario import Scenario
+from mirabel.learning.spec import ModelSpec
+
+
+def describe_scenario(
+    scenario: Scenario,
+    spec: ModelSpec,
+    policy: str,
+    mode: Literal["real", "simulated"],
+    shard_count: int,
+) -> RunInfo:
+    return RunInfo(
+        scenario=scenario.name,
+        policy=policy,
+        seed=scenario.seed,
+        mode=mode,
+        duration_s=scenario.duration_s,
+        box_ids=tuple(map(format_box_id, range(scenario.box_count))),
+        coordinator_count=scenario.coordinator_count,
+        task_names=spec.task_names,
+        deadline_ms=scenario.deadline_ms,
+        round_period_s=scenario.round_period_s,
+        shard_count=shard_count,
+    )
 
 
 def describe_event(

@@ -8,10 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from mirabel.cluster.plan import format_box_id
 from mirabel.harness.clock import RunClock
 from mirabel.harness.data.pools import ScenePools
 from mirabel.harness.history.run import RunInfo
+from mirabel.harness.injections import describe_scenario
 from mirabel.harness.load.recorder import LiveCounters
 from mirabel.harness.load.shard import Workload
 from mirabel.harness.scenario import Scenario
@@ -35,20 +35,7 @@ def create_workload(
 
 
 def describe_run(workload: Workload, policy: str, shard_count: int) -> RunInfo:
-    scenario = workload.scenario
-    return RunInfo(
-        scenario=scenario.name,
-        policy=policy,
-        seed=scenario.seed,
-        mode="real",
-        duration_s=scenario.duration_s,
-        box_ids=tuple(map(format_box_id, range(scenario.box_count))),
-        coordinator_count=scenario.coordinator_count,
-        task_names=workload.pools.spec.task_names,
-        deadline_ms=scenario.deadline_ms,
-        round_period_s=scenario.round_period_s,
-        shard_count=shard_count,
-    )
+    return describe_scenario(workload.scenario, workload.pools.spec, policy, "real", shard_count)
 
 
 def interrupt_on_termination() -> None:

@@ -16,8 +16,8 @@ import numpy as np
 from mirabel.cluster.plan import format_box_id, format_coordinator_id
 from mirabel.harness.history.events import ManifestObservation
 from mirabel.harness.history.requests import Outcome
-from mirabel.harness.history.run import RunInfo, create_history
-from mirabel.harness.injections import describe_event
+from mirabel.harness.history.run import create_history
+from mirabel.harness.injections import describe_event, describe_scenario
 from mirabel.harness.scenario import Scenario
 from mirabel.harness.simulation import metrics
 from mirabel.harness.simulation.context import SimulationContext, create_context
@@ -49,7 +49,10 @@ def simulate_scenario(
     worker_count = worker_count or count_available_cores()
     context = create_context(scenario, policy, output_directory, worker_count)
     if output_directory is not None:
-        create_history(output_directory, _describe_run(context))
+        run = describe_scenario(
+            scenario, context.model.spec, policy.name, "simulated", context.shard_count
+        )
+        create_history(output_directory, run)
     worker_count = min(worker_count, context.shard_count)
     with contextlib.ExitStack() as stack:
         channels = []
@@ -143,20 +146,3 @@ class _Simulation:
         for channel in self._channels:
             channel.send(message)
         return [item for channel in self._channels for item in channel.receive(reply_type)]
-
-
-def _describe_run(context: SimulationContext) -> RunInfo:
-    scenario = context.scenario
-    return RunInfo(
-        scenario=scenario.name,
-        policy=context.policy.name,
-        seed=scenario.seed,
-        mode="simulated",
-        duration_s=scenario.duration_s,
-        box_ids=tuple(map(format_box_id, range(scenario.box_count))),
-        coordinator_count=scenario.coordinator_count,
-        task_names=context.model.spec.task_names,
-        deadline_ms=scenario.deadline_ms,
-        round_period_s=scenario.round_period_s,
-        shard_count=context.shard_count,
-    )
