@@ -87,7 +87,8 @@ class FleetMonitor:
         self.replicas[replica_id] = status
         now_s = self.clock()
         if not self.samples or now_s - self.samples[-1].time_s >= SAMPLE_INTERVAL_S:
-            self._sample_fleet(now_s)
+            self.telemetry.forget_old_boxes(now_s)
+            self.samples.append(self.sample_fleet(now_s))
 
     def observe_upload(self, result: str, byte_count: int) -> None:
         """Count one upload request. `result` is "stored" or the code of its `ErrorReply`."""
@@ -115,14 +116,7 @@ class FleetMonitor:
         record = self.telemetry.boxes.get(box_id)
         return None if record is None else (record.report, self.clock() - record.received_s)
 
-    def _sample_fleet(self, now_s: float) -> None:
-        self.telemetry.forget_old_boxes(now_s)
+    def sample_fleet(self, now_s: float) -> FleetSample:
         records = self.telemetry.list_reporting_boxes(now_s)
-        self.samples.append(
-            FleetSample(
-                time_s=now_s,
-                box_count=len(records),
-                rates=self.telemetry.sum_rates(records),
-                task_weights=self.get_task_weights(),
-            )
-        )
+        rates = self.telemetry.sum_rates(records)
+        return FleetSample(now_s, len(records), rates, self.get_task_weights())

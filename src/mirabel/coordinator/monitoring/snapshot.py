@@ -8,7 +8,7 @@ import numpy as np
 
 from mirabel.coordinator.monitoring.assets import encode_series
 from mirabel.coordinator.monitoring.metrics import count_boxes_by_lag
-from mirabel.coordinator.monitoring.monitor import FleetMonitor
+from mirabel.coordinator.monitoring.monitor import FleetMonitor, FleetSample
 from mirabel.wire.operator import ReplicaStatus
 
 UPLOAD_RESULT_COUNT_MAX = 6
@@ -18,7 +18,8 @@ def build_snapshot(monitor: FleetMonitor) -> dict[str, Any]:
     now_s, status = monitor.clock(), monitor.get_status()
     state = status.fleet if status else None
     records = monitor.telemetry.list_reporting_boxes(now_s)
-    rates = monitor.telemetry.sum_rates(records)
+    current = monitor.sample_fleet(now_s)
+    rates = current.rates
     counts_by_version = monitor.count_boxes_by_version()
     version = state.model.version if state else max(counts_by_version, default=0)
     upload_results = Counter(record.report.upload_result for record in records)
@@ -39,7 +40,7 @@ def build_snapshot(monitor: FleetMonitor) -> dict[str, Any]:
             "refusal_rate": encode_series(rates.refused.sum(), rates.offered.sum()),
             "accuracy": encode_series((rates.labelled - rates.wrong).sum(), rates.labelled.sum()),
         },
-        "series": _build_series(monitor, now_s),
+        "series": _build_series([*monitor.samples, current], monitor.fleet.model.task_names),
         "rounds": [asdict(item) | {"age_s": now_s - item.observed_s} for item in monitor.rounds],
     }
 
@@ -56,20 +57,19 @@ def _describe_replica(replica_id: str, status: ReplicaStatus | None) -> dict[str
     }
 
 
-def _build_series(monitor: FleetMonitor, now_s: float) -> dict[str, Any]:
-    samples, names = monitor.samples, monitor.fleet.model.task_names
+def _build_series(samples: list[FleetSample], names: tuple[str, ...]) -> dict[str, Any]:
     offered, refused, labelled, wrong = (
-        np.reshape([getattr(sample.rates, field) for sample in samples], (-1, len(names)))
+        np.array([getattr(sample.rates, field) for sample in samples])
         for field in ("offered", "refused", "labelled", "wrong")
     )
     weights = [[(s.task_weights or {}).get(name, np.nan) for name in names] for s in samples]
     box_counts = [sample.box_count for sample in samples]
     return {
-        "times_s": encode_series([sample.time_s - now_s for sample in samples]),
+        "times_s": encode_series([sample.time_s - samples[-1].time_s for sample in samples]),
         "offered_per_s": encode_series(offered.round(1)),
         "refusal_rate": encode_series(refused, offered),
         "accuracy": encode_series(labelled - wrong, labelled),
-        "task_weights": encode_series(np.reshape(weights, (-1, len(names)))),
+        "task_weights": encode_series(weights),
         "serving": encode_series([sample.rates.serving_s for sample in samples], box_counts),
         "training": encode_series([sample.rates.training_s for sample in samples], box_counts),
     }

@@ -87,7 +87,7 @@ function drawTiles({ state, current, reporting_count, silent_count, version_lag 
 function drawCharts({ task_names, series, rounds }) {
   const axis = new TimeAxis({
     times: series.times_s,
-    start: Math.min(series.times_s[0] ?? 0, -30),
+    start: Math.min(series.times_s[0], -30),
     end: 0,
     markers: rounds.filter(({ status }) => status === "committed").map(({ age_s }) => -age_s),
     restingIndex: series.times_s.length - 1,
