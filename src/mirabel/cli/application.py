@@ -5,6 +5,7 @@ pay for NumPy, aiohttp or Matplotlib.
 """
 
 import importlib
+import io
 import pkgutil
 import sys
 
@@ -28,8 +29,10 @@ def create_application() -> typer.Typer:
 
 
 def run_application() -> None:
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")
     try:
         create_application()(prog_name="mirabel")
     except (InputError, OperationError, OSError) as error:
-        print(f"mirabel: {error}", file=sys.stderr)
+        print("mirabel:", *str(error).splitlines(), file=sys.stderr)
         sys.exit(2 if isinstance(error, InputError) else 1)

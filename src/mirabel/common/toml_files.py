@@ -42,7 +42,10 @@ def convert_settings(
     def decode_path(expected_type: type, value: object) -> Path:
         if expected_type is not Path or not isinstance(value, str):
             raise TypeError("Expected a path")
-        return base_directory / Path(value).expanduser()
+        try:
+            return base_directory / Path(value).expanduser()
+        except RuntimeError as error:
+            raise ValueError(str(error)) from None
 
     try:
         return msgspec.convert(document, settings_type, dec_hook=decode_path)
