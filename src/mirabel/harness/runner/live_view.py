@@ -25,7 +25,7 @@ from mirabel.wire.operator import ReplicaStatus
 _INTERVAL_S = 0.5
 _RATE_WINDOW_S = 2.0
 _PLAIN_LINE_COUNT = 20
-_CHART_WIDTH = 30
+_CHART_WIDTH = 24  # the panel then fits 80 columns
 _BARS = "▁▂▃▄▅▆▇█"
 _MESSAGE_COUNT = 6
 
