@@ -1,6 +1,6 @@
 """Measure each process of a box over whole rounds of a real run.
 
-python benchmarks/box/process_costs.py OUTPUT_DIR [--scenario FILE] [--boxes N]
+python benchmarks/box/process_costs.py OUTPUT_DIR [--scenario FILE] [OPTIONS OF mirabel run]
 """
 
 import argparse
@@ -42,15 +42,14 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--scenario", default=str(Path(__file__).with_name("steady.toml")))
-    parser.add_argument("--boxes", type=int, default=20)
-    arguments = parser.parse_args()
+    arguments, run_options = parser.parse_known_args()
     scenario = load_scenario(arguments.scenario)
     period_s = scenario.round_period_s
     # The first round is the warm-up.
     duration_s = (scenario.duration_s // period_s - 1) * period_s
     layout = FleetLayout(arguments.output_directory / "cluster")
     command = [sys.executable, "-m", "mirabel", "run", arguments.scenario]
-    command += ["--output-dir", arguments.output_directory, "--boxes", str(arguments.boxes)]
+    command += ["--output-dir", arguments.output_directory, *run_options]
     with subprocess.Popen(command) as run:
         while not layout.nodes_file.exists():
             if run.poll() is not None:

@@ -19,8 +19,8 @@ CHANGE_REPORT_COUNT_MAX = 4
 
 
 def get_tick_interval_s(round_period_s: float) -> float:
-    """Return how often a box samples its counters and moves labels to its trainer."""
-    return scale_to_period(round_period_s, 1 / 30, 0.2, 2.0)
+    """Return how often a box samples its counters."""
+    return scale_to_period(round_period_s, 1 / 24, 0.2, 2.5)
 
 
 def get_report_interval_s(round_period_s: float) -> float:

@@ -34,7 +34,7 @@ def test_uploads_stop_first_and_downloads_last(tmp_path):
     assert allowed == [{Priority.DOWNLOAD, Priority.REPORT}, {Priority.DOWNLOAD}, set()]
 
 
-def test_crash_never_undercounts(tmp_path):
+def test_restart_keeps_the_counted_bytes(tmp_path):
     budget = open_budget(tmp_path, 2030, 4, 1)
     spend_bytes(budget, MEGABYTE - WRITE_AHEAD_BYTES)
     budget.add_bytes(WRITE_AHEAD_BYTES)

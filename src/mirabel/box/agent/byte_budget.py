@@ -16,8 +16,8 @@ from mirabel.common.structs import NonNegativeInt
 logger = logging.getLogger(__name__)
 
 DAY_S = 86_400
-# The file is written ahead of the traffic by this much, so a crash overcounts and never
-# undercounts, and steady reports cause an fsync only every few rounds.
+# The file is written ahead of the counted traffic by this much, so that steady reports cause an
+# fsync only every few rounds. A crash can forget only the seconds that were not yet counted.
 WRITE_AHEAD_BYTES = 1 << 16
 
 

@@ -21,12 +21,15 @@ from mirabel.box.storage.label_log import LabelLogWriter, LabelRecord
 from mirabel.box.training.channel import Assignment, RoundKey, TrainerChannel
 from mirabel.learning.model import Model
 from mirabel.scheduling.demand import DemandReport
-from mirabel.scheduling.report_timing import get_tick_interval_s
+from mirabel.scheduling.report_timing import get_report_interval_s, get_tick_interval_s
 from mirabel.scheduling.upload_timing import scale_to_period
 from mirabel.security.credentials import read_credential
 from mirabel.security.tls import check_url, create_client_context
 from mirabel.wire.boxes import Directive, Report
 from mirabel.wire.client import CoordinatorClient, create_session
+
+# A tick saves the labels once this many are waiting.
+FLUSH_LABEL_COUNT = 16
 
 
 class Agent:
@@ -51,6 +54,8 @@ class Agent:
         self._round_task: asyncio.Task[None] | None = None
         self._label_log = LabelLogWriter(config.data_dir, config.label_log_bytes_max)
         self._unsaved_labels: LabelRecord | None = None
+        self._flush_time_s = 0.0
+        self._flushed_label_count = 0
         self._label_failures = FailureLog("label_log_write")
         self._usage_failures = FailureLog("traffic_file_write")
 
@@ -60,20 +65,35 @@ class Agent:
         loop.add_reader(self._channel.agent_socket, self._receive_checkpoints)
         self._tasks.create_task(self._installer.run())
         self._tasks.create_task(self._reporter.run())
-        interval_s = get_tick_interval_s(self._context.config.fleet.round_period_s)
+        period_s = self._context.config.fleet.round_period_s
+        interval_s = get_tick_interval_s(period_s)
         try:
             # Boxes that boot together must not tick together.
             await asyncio.sleep(interval_s * random.uniform(0.5, 1.5))
             while True:
-                self._save_labels()
-                self._send_assignment()
                 self._reporter.sample_demand()
-                await self._save_traffic()
+                label_count = sum(self._context.shared_state.labelled) - self._flushed_label_count
+                is_overdue = time.monotonic() > self._flush_time_s + get_report_interval_s(period_s)
+                if label_count >= FLUSH_LABEL_COUNT or is_overdue:
+                    self._flush_state()
+                await self._save_usage()
                 await asyncio.sleep(interval_s)
         finally:
             loop.remove_reader(self._channel.agent_socket)
-            self._save_labels()
-            await self._save_traffic()
+            self._flush_state()
+            await self._save_usage()
+
+    def _flush_state(self) -> None:
+        """Save new labels, wake the trainer with its assignment, and count the traffic.
+
+        A wake-up with cold caches costs more than this work, so it mostly follows a directive or a
+        checkpoint, for which the agent is awake already.
+        """
+        self._flush_time_s = time.monotonic()
+        self._flushed_label_count = sum(self._context.shared_state.labelled)
+        self._save_labels()
+        self._send_assignment()
+        self._count_traffic()
 
     def _create_report(self, demand: DemandReport) -> Report:
         state = self._context.shared_state
@@ -91,16 +111,15 @@ class Agent:
         key = RoundKey(directive.round, directive.model.version)
         if self._round is not None and self._round.key == key:
             self._round.accept_directive(directive)
-            return
-        if self._round_task is not None:
-            self._round_task.cancel()
-        self._round = RoundUpload(self._uploader, directive, self._has_base)
-        self._round_task = self._tasks.create_task(self._round.run())
-        self._send_assignment()
+        else:
+            if self._round_task is not None:
+                self._round_task.cancel()
+            self._round = RoundUpload(self._uploader, directive, self._has_base)
+            self._round_task = self._tasks.create_task(self._round.run())
+        self._flush_state()
 
     def _finish_install(self) -> None:
-        self._send_assignment()
-        self._count_traffic()
+        self._flush_state()
         release_free_memory()
 
     def _has_base(self, key: RoundKey) -> bool:
@@ -127,7 +146,7 @@ class Agent:
             if self._round is not None:
                 self._round.accept_checkpoint(checkpoint)
         # The checkpoint's size may have moved the stop time.
-        self._send_assignment()
+        self._flush_state()
 
     def _save_labels(self) -> None:
         # While the disk is full, newer labels wait in the server's bounded ring.
@@ -151,9 +170,8 @@ class Agent:
             context.budget.add_bytes(sent_bytes + received_bytes)
             context.hooks.on_bytes_transferred(sent_bytes, received_bytes)
 
-    async def _save_traffic(self) -> None:
+    async def _save_usage(self) -> None:
         context = self._context
-        self._count_traffic()
         if usage := context.budget.get_unsaved_usage():
             try:
                 await context.disk.run(context.budget.write_usage, usage)

@@ -1,7 +1,7 @@
 """Messages between the agent and the trainer. Neither ever blocks on the other.
 
 The supervisor creates the channel before it forks, so it outlives a restart of either process. The
-agent repeats the whole assignment on every tick, so a lost message or a new trainer needs no
+agent repeats the whole assignment regularly, so a lost message or a new trainer needs no
 handshake. An update travels as a memory file descriptor: one system call delivers it, however
 little CPU time the trainer gets afterwards.
 """
