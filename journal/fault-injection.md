@@ -1,0 +1,51 @@
+# Injecting faults on one machine
+
+## Problem
+
+Every event of a scenario must act on real processes, disks and sockets, without root, and without
+the product knowing about scenarios. An injection must not disturb anything beyond its target, or
+the checker reports violations that the harness caused.
+
+## Partitions
+
+Each replica has one advertised address for all peers, and etcd's peer traffic is always encrypted. A
+proxy in front of a replica sees where a connection goes, but not where it comes from.
+
+| Option | Result |
+| --- | --- |
+| Network namespaces or firewall rules | Need root |
+| One proxy per ordered pair | etcd stores one peer URL per member for the whole cluster |
+| Block only the traffic into the isolated replica | Not a partition: its own connections to the others carry replies |
+| Find the source in `/proc/net/tcp` | Lists every socket on the machine, 50,000 in a full-size run |
+| **Ask `sock_diag` for the one socket's inode, then find its process (chosen)** | One system call and a scan of the coordinators' descriptors, only during a partition |
+
+Only the last was built. Outages hold bytes instead of resetting connections. That is harsher: the
+sender learns nothing until its own timeout, and stale messages arrive after the outage.
+
+## Old disks
+
+A copy of a directory that is being written is not a state that any crash could leave. Stopping the
+node for the whole copy would be an unplanned pause, for as long as it takes to copy etcd's 128 MB of
+preallocated log and a round's uploads. So the first pass copies the running node, and the second,
+with the node stopped, links every file whose ctime is older than the first pass and copies the rest.
+On a box only the agent and trainer stop, because the server writes nothing.
+
+## Dead trainers
+
+A box's supervisor restarts a killed trainer after 0.1 s, so a plain SIGKILL would test almost
+nothing. The supervisor is stopped for the event's duration.
+
+## What the first chaos runs found
+
+Fourteen seeds broke none of P2 to P5. They found:
+
+- Late answers on every box 0.3 to 0.9 s after an overload began, 36 to 65 per run on seed 1. My
+  first guess was CPU contention between runs, but it repeated on idle cores. The batch plan did not
+  count the gap between batches.
+- Refusals that took 247 ms after a paused box resumed, behind connections that clients had abandoned.
+- A background read that outlived the etcd session at shutdown. The benchmark fails a seed for any
+  traceback in a log, which is how this appeared.
+
+Other seeds showed an update counted in two rounds. An update did not name its base version, so two
+forced uploads without new training could have the same bytes. The format changed, and the check did
+not.

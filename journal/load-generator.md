@@ -1,0 +1,59 @@
+# The load generator
+
+## Problem
+
+A full-size run offers 93,000 requests/s to 1,000 boxes on the 32 cores that the boxes also use, so
+the generator may take about 5 cores: 50 µs per request. It must be open-loop, exact about time, and
+Python, so that an installed wheel can run it. All figures are from one 32-vCPU AMD EPYC guest with
+other work on its other cores.
+
+## Options
+
+| Client | CPU per request | Source |
+| --- | --- | --- |
+| aiohttp | 340 µs at 1,200/s; collapsed at 3,000/s | prototype |
+| `asyncio.Protocol` | 57 µs at 6,000/s | prototype |
+| C on epoll | 26-34 µs at 28,000/s; 60 µs at 6,000/s | prototype; needs a compiler |
+| **Python on epoll (chosen)** | 48-52 µs at 8,300/s; 57 µs with 1,000 boxes on a saturated host | this code |
+
+`asyncio.Protocol` is close in cost, but it cannot read the kernel's receive timestamp, so every
+delay in the generator would count against the box. With timestamps, replies need not wake the
+generator at all.
+
+The profile (`perf`, 32 boxes at 260/s on three cores) is flat: 49% kernel, most of it the loopback
+TCP path inside `send`; 40% interpreter; 5% libc; 4% NumPy; 2% msgspec. The kernel's half is the floor
+for any language, so C would save at most 2.3 of the 32 cores. Generating and sorting the schedule
+costs 0.6 µs per request in a surge and 2.3 µs on quiet boxes.
+
+## What each change gained
+
+The same workload, three alternating runs each.
+
+| Change | Cores | Send lag p99, ms | Kept |
+| --- | --- | --- | --- |
+| Poll for replies on every 1 ms tick | 0.41-0.43 | 3.3-3.5 | |
+| Poll every 5 ms, and send first | 0.38-0.43 | 2.6-3.0 | yes |
+| The same with a 2 ms tick and an 8 ms poll | 0.36-0.41 | 4.1-4.4 | no: lag spends the box's margin |
+| `SCHED_FIFO` instead of nice -20 (a separate series: 0.37-0.46 cores, 2.8-3.8 ms) | 0.41-0.46 | 2.0-2.2 | no: late answers did not fall (77-499 against 97-221) |
+
+I expected larger batches per wake-up to save a third, by keeping the interpreter in the cache. They
+saved under a tenth: the misses are on per-connection state, in the kernel and in Python.
+
+## Failures
+
+- **Nice -10 was too little.** With 40 busy servers on three cores, a shard waited for a core 40% of
+  the time and its lag reached 77 ms (p99). The run reported that and failed.
+- **14,000 requests/s per shard was too much.** With 1,000 runnable servers on 32 cores, the weight of
+  nice -20 is worth about three quarters of a core, and 14,000 x 57 µs is more than that. The first
+  1,000-box run fell 5 s behind. Shards now get 10,000/s.
+
+## Choices that protect the measurement
+
+- **No pipelining.** It would save connections, but a refusal would wait behind an earlier answer,
+  and the kernel stamps only the newest bytes that a read returns. A full-size run holds about 25,000
+  connections instead, opened beforehand.
+- **No step in the loop takes long.** The next 10 s are generated a few boxes at a time and sorted in
+  0.2 s slices. The collector is off, a thread compresses the records, and nothing else touches the
+  disk until the end.
+- **A timeout closes the connection,** as a real client's would. A paused box therefore resumes to
+  thousands of abandoned connections, which showed a defect: it served them before new requests.
