@@ -50,13 +50,19 @@ class ModelAggregator:
     def sum_updates(self, items: Iterable[tuple[Bytes, Sequence[float]]]) -> Bytes:
         return aggregation.compute_partial_sum(self._model, items).view(np.uint8).data
 
-    def finish_round(
-        self, base_model: bytes, plan: RoundPlan, partial_sums: Sequence[Bytes]
-    ) -> Candidate | Skip:
+    def add_sums(self, partial_sums: Sequence[Bytes]) -> Bytes:
         total = aggregation.compute_partial_sum(self._model, ())
         for partial_sum in partial_sums:
             total += np.frombuffer(partial_sum, total.dtype)
+        return total.view(np.uint8).data
+
+    def finish_round(self, base_model: bytes, plan: RoundPlan, total: Bytes) -> Candidate | Skip:
         base_weights = self._model.deserialize(base_model)
         return aggregation.finish_round(
-            self._model, self.policy, base_weights, plan, total, self._gate
+            self._model,
+            self.policy,
+            base_weights,
+            plan,
+            np.frombuffer(total, np.float32),
+            self._gate,
         )

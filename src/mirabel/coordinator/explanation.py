@@ -7,7 +7,13 @@ from mirabel.wire.manifest import Manifest
 REPORT_AGE_MAX_S = 35.0
 
 _UPLOAD_RESULTS = {
-    "no_labels": "it had no labelled examples to train on",
+    "no_compute": "serving left it too little compute to finish a training step",
+    "model_not_downloaded": "it did not have the round's base version in time",
+    "trainer_late": "its trainer delivered no update in time",
+    "disk_error": "it could not store the update on its own disk",
+    "refused": "a replica refused its update; the box's log has the reason",
+    "unreachable": "it could reach no replica",
+    "round_closed": "the round closed while the box was down",
     "nothing_new": "it had nothing new to teach, so it saved the bytes",
     "byte_budget": "its byte budget did not cover the upload",
     "link_too_slow": "its link was too slow to finish the upload before the round closed",

@@ -7,6 +7,7 @@ from collections.abc import Iterable
 
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
 from mirabel.coordinator.protocol.records import Head
+from mirabel.learning.early_commits import EarlyCommitRule
 from mirabel.learning.policies import Policy
 from mirabel.scheduling.controller import TaskWeightController
 from mirabel.scheduling.demand import TaskGuidance
@@ -34,6 +35,7 @@ class GuidanceService:
         self._policy = policy
         self._monitor = monitor
         self._controller: TaskWeightController | None = None
+        self._early_commits = EarlyCommitRule(policy.early_commits, fleet.round_period_s)
         self._unsent = {peer_id: deque[Report](maxlen=UNSENT_REPORTS_MAX) for peer_id in peer_ids}
         self.guidance: TaskGuidance | None = None
 
@@ -53,9 +55,16 @@ class GuidanceService:
 
     def advance_controller(self, is_leader: bool) -> None:
         if self._controller is not None:
-            guidance = self._controller.advance(asyncio.get_running_loop().time())
+            now_s = asyncio.get_running_loop().time()
+            guidance = self._controller.advance(now_s)
+            self._early_commits.observe_errors(self._controller.wrong_per_s, now_s)
             if is_leader:
                 self.guidance = guidance
+
+    def limit_remaining_s(self, remaining_s: float) -> float:
+        """Return how long the open round should still run, if early commits are enabled."""
+        now_s = asyncio.get_running_loop().time()
+        return self._early_commits.limit_round_end(now_s + remaining_s, now_s) - now_s
 
     def accept_report(self, report: Report) -> None:
         """Take a report from a box. Raise `ValueError` if it has the wrong number of tasks."""

@@ -13,6 +13,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     head: Head | None
     remaining_s: float
     fenced_round: int
+    is_closing: bool
     has_uploads_in_flight: bool
     guidance: TaskGuidance | None  # only from the leader
     reports: tuple[Report, ...] = ()  # those that boxes sent since the last heartbeat to this peer

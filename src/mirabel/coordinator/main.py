@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import functools
+import gc
 import logging
 import os
 import signal
+from typing import cast
 
 import uvloop
 from aiohttp import hdrs, web
@@ -14,6 +16,7 @@ from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import open_data_directory
 from mirabel.common.processes import raise_open_file_limit
 from mirabel.coordinator.api.box_routes import BoxRoutes
+from mirabel.coordinator.api.connection import READ_BYTES, ConnectionLimit, DivertingProtocol
 from mirabel.coordinator.api.maintenance_routes import MaintenanceRoutes
 from mirabel.coordinator.api.operator_routes import OperatorRoutes
 from mirabel.coordinator.api.peer_routes import PeerRoutes
@@ -37,6 +40,9 @@ def run_coordinator(config: CoordinatorConfig) -> None:
     """Run one replica until SIGTERM or SIGINT."""
     raise_open_file_limit()
     lock_descriptor = open_data_directory(config.data_dir, *DATA_FORMAT)
+    # Collections would otherwise keep traversing every module and thousands of connections.
+    gc.freeze()
+    gc.set_threshold(20_000, 20, 20)
     try:
         uvloop.run(_run_until_signal(config))
     except* (InputError, OperationError, OSError) as group:
@@ -67,15 +73,23 @@ async def serve_replica(config: CoordinatorConfig) -> None:
             keepalive_timeout=KEEPALIVE_TIMEOUT_S,
             shutdown_timeout=SHUTDOWN_TIMEOUT_S,
             auto_decompress=False,
+            read_bufsize=READ_BYTES // 4,  # aiohttp stops reading at twice this
         )
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
         tls = config.tls
         context = create_server_context(tls.certificate_file, tls.key_file) if tls else None
         # Peers need this replica's answers to recover, so it listens before it has joined.
-        await web.TCPSite(
-            runner, config.host, config.port, ssl_context=context, backlog=LISTEN_BACKLOG
-        ).start()
+        create_http_protocol = cast(web.Server, runner.server)
+        connection_limit = ConnectionLimit()
+        listener = await asyncio.get_running_loop().create_server(
+            lambda: DivertingProtocol(create_http_protocol(), connection_limit),
+            config.host,
+            config.port,
+            ssl=context,
+            backlog=LISTEN_BACKLOG,
+        )
+        stack.callback(listener.close)
         await _run_tasks(node)
 
 

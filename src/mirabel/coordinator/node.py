@@ -41,6 +41,7 @@ class Node:
             config.fleet, self.aggregator.policy, self.monitor, self.peers.states
         )
         self.leader_id: str | None = None
+        self.is_closing = False
 
     @property
     def waiting_reason(self) -> str | None:
@@ -84,6 +85,7 @@ class Node:
             head=self.replica.view.head,
             remaining_s=self.replica.view.get_remaining_s(),
             fenced_round=self.replica.uploads.fenced_round,
+            is_closing=self.is_closing,
             has_uploads_in_flight=self.ingest.has_uploads_in_flight,
             guidance=self.guidance.guidance if self.leader_id == self.config.id else None,
             reports=self.guidance.take_unsent_reports(report_recipient) if report_recipient else (),
@@ -126,7 +128,13 @@ class Node:
     async def update_soft_state(self) -> None:
         """Step the controller and feed the monitor forever."""
         while True:
-            self.guidance.advance_controller(is_leader=self.leader_id == self.config.id)
+            is_leader = self.leader_id == self.config.id
+            self.guidance.advance_controller(is_leader)
+            if is_leader and self.aggregator.policy.early_commits.enabled:
+                # Heartbeats spread the earlier deadline, since every replica keeps the earliest.
+                view = self.replica.view
+                remaining_s = self.guidance.limit_remaining_s(view.get_remaining_s())
+                view.observe_head(view.get_head(), remaining_s)
             self.monitor.observe_replica(self.config.id, self.get_status())
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 

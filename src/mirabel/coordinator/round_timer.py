@@ -3,6 +3,7 @@
 import asyncio
 import logging
 
+from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import Head
@@ -34,10 +35,10 @@ class RoundTimer:
             if head.frozen or (remaining_s > 0 and not self._is_fenced(head)):
                 await self._view.wait_for_change(head, min(remaining_s, CHECK_INTERVAL_S))
                 continue
-            if self._is_closer() or remaining_s < -TAKEOVER_DELAY_S:
+            if self._should_close():
                 try:
                     await self._wait_for_uploads(head)
-                    await self._node.replica.transitions.close_round(head)
+                    await self._close_round(head)
                 except UnavailableError as error:
                     if last_error != str(error):
                         logger.warning(
@@ -46,14 +47,30 @@ class RoundTimer:
                     last_error = str(error)
             await self._view.wait_for_change(head, RETRY_INTERVAL_S)
 
+    async def _close_round(self, head: Head) -> None:
+        node = self._node
+        if not self._should_close():  # the leader may have changed during the grace period
+            return
+        node.is_closing = True
+        try:
+            await node.replica.transitions.close_round(head)
+        finally:
+            node.is_closing = False
+
+    def _list_heartbeats(self) -> list[Heartbeat]:
+        return [state.heartbeat for state in self._node.peers.states.values() if state.heartbeat]
+
     def _is_fenced(self, head: Head) -> bool:
         """After an interrupted close the round takes no uploads, so it is due at once."""
-        heartbeats = [state.heartbeat for state in self._node.peers.states.values()]
-        fenced_rounds = [heartbeat.fenced_round for heartbeat in heartbeats if heartbeat]
+        fenced_rounds = [heartbeat.fenced_round for heartbeat in self._list_heartbeats()]
         return max([self._node.replica.uploads.fenced_round, *fenced_rounds]) >= head.round
 
-    def _is_closer(self) -> bool:
+    def _should_close(self) -> bool:
         """The leader closes. If it is silent, a stand-in does not wait for the next election."""
+        if self._view.get_remaining_s() < -TAKEOVER_DELAY_S:
+            return True
+        if any(heartbeat.is_closing for heartbeat in self._list_heartbeats()):
+            return False  # a second close would be safe, but would halve the speed of both
         replicas, leader_id = self._node.replica.replicas, self._node.leader_id
         candidates = sorted(filter(replicas.is_responsive, (replicas.own_id, *replicas.peer_ids)))
         closer_id = leader_id if leader_id in candidates else candidates[0]

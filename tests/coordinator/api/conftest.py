@@ -1,4 +1,5 @@
 import pytest
+import uvloop
 
 from tests.support.coordinators import run_embedded_replica
 
@@ -7,3 +8,8 @@ from tests.support.coordinators import run_embedded_replica
 async def replica(tmp_path):
     async with run_embedded_replica(tmp_path) as replica:
         yield replica
+
+
+def pytest_asyncio_loop_factories(config, item):
+    """The replica runs on uvloop, whose transports differ from asyncio's."""
+    return {"uvloop": uvloop.new_event_loop}

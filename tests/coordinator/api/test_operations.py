@@ -3,13 +3,15 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from mirabel.common.errors import OperationError
 from mirabel.coordinator.protocol import records
 from mirabel.learning.deltas import apply_delta
+from mirabel.learning.early_commits import EarlyCommitRule
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import Report
-from tests.support.coordinators import wait_until_true
+from tests.support.coordinators import run_embedded_replica, wait_until_true
 
 
 async def commit_round(replica, seed=0):
@@ -106,3 +108,13 @@ async def test_only_the_operator_changes_anything_and_only_replicas_call_replica
         for role in wrong_roles:
             assert (await replica.send_request("POST", path, "someone", role))[0] == 403
     assert await replica.get_open_round() == (1, 1)
+
+
+async def test_an_early_commit_shortens_the_open_round(tmp_path, monkeypatch):
+    async with run_embedded_replica(tmp_path, round_period_s=1000.0) as replica:
+        await replica.stop()
+        fleet = replace(replica.config.fleet, policy_overrides={"early_commits": {"enabled": True}})
+        replica.config = replace(replica.config, fleet=fleet)
+        monkeypatch.setattr(EarlyCommitRule, "limit_round_end", lambda _, end_s, now_s: now_s)
+        await replica.start()
+        assert (await replica.decide_round(1)).reason == "no_updates"

@@ -9,22 +9,29 @@ import msgspec
 import numpy as np
 import pytest
 
-from mirabel.coordinator.api import ingest
+from mirabel.coordinator.api import connection, ingest
+from mirabel.coordinator.storage import disk
 from mirabel.learning.updates import TrainingRecord, encode_update, scale_update
 from mirabel.wire.boxes import OFFSET_HEADER, Receipt
 from mirabel.wire.client import RefusedError, UnavailableError
 from tests.support.coordinators import run_embedded_replica, wait_until_true
 
 
-async def start_upload(replica, upload, sent_bytes):
-    """Send the head of a PUT and `sent_bytes` of its body on a new connection."""
+def encode_head(replica, upload):
     headers = replica.create_upload_headers(upload) | {"Content-Length": len(upload.payload)}
     lines = [f"PUT /v1/rounds/{upload.round}/updates/{upload.box_id} HTTP/1.1", "Host: replica"]
     lines += [f"{name}: {value}" for name, value in headers.items()]
-    reader, writer = await asyncio.open_connection(
-        "127.0.0.1", replica.config.port, ssl=replica.ssl_context
-    )
-    writer.write("\r\n".join([*lines, "", ""]).encode() + upload.payload[:sent_bytes])
+    return "\r\n".join([*lines, "", ""]).encode()
+
+
+async def open_connection(replica):
+    return await asyncio.open_connection("127.0.0.1", replica.config.port, ssl=replica.ssl_context)
+
+
+async def start_upload(replica, upload, sent_bytes):
+    """Send the head of a PUT and `sent_bytes` of its body on a new connection."""
+    reader, writer = await open_connection(replica)
+    writer.write(encode_head(replica, upload) + upload.payload[:sent_bytes])
     await writer.drain()
     return reader, writer
 
@@ -181,6 +188,44 @@ async def test_a_full_disk_refuses_uploads_and_loses_no_receipt(replica, monkeyp
     await replica.stop()
     await replica.start()
     assert [item.box_id for item in (await replica.decide_round(1)).updates] == ["after", "before"]
+
+
+async def test_a_nearly_full_disk_keeps_room_for_the_close(replica, monkeypatch):
+    await replica.send_upload(replica.create_upload("before"))
+    monkeypatch.setattr(disk, "FREE_BYTES_MIN", 1 << 62)
+    with pytest.raises(UnavailableError, match="bytes are free"):
+        await replica.create_client("late").put_update(
+            replica.urls[0], replica.create_upload("late")
+        )
+    assert [item.box_id for item in (await replica.decide_round(1)).updates] == ["before"]
+
+
+@pytest.mark.parametrize("tls", [False, True])
+async def test_pipelined_uploads_in_arbitrary_pieces_are_all_stored(tmp_path, tls):
+    random = Random(1)
+    async with run_embedded_replica(tmp_path, tls=tls) as replica:
+        uploads = [replica.create_upload(f"box-{index}", seed=index) for index in range(8)]
+        stream = b"".join(encode_head(replica, upload) + upload.payload for upload in uploads)
+        reader, writer = await open_connection(replica)
+        while stream:
+            size = random.choice([1, 100, 5000, 70_000, 250_000])
+            writer.write(stream[:size])
+            stream = stream[size:]
+            await asyncio.sleep(random.choice([0, 0.005]))
+        for upload in uploads:
+            assert upload.digest.encode() in await reader.readuntil(b"}")
+        writer.close()
+        assert len((await replica.decide_round(1)).updates) == len(uploads)
+
+
+async def test_connections_beyond_the_limit_are_closed_at_once(tmp_path, monkeypatch):
+    monkeypatch.setattr(connection, "CONNECTIONS_MAX", 3)
+    async with run_embedded_replica(tmp_path) as replica:
+        connections = [await open_connection(replica) for _ in range(4)]
+        assert await connections[-1][0].read() == b""
+        for _, writer in connections:
+            writer.close()
+        await replica.send_upload(replica.create_upload("box-a"))
 
 
 async def test_malformed_requests_get_a_client_error(replica):

@@ -1,32 +1,40 @@
 """Large request and response bodies, moved with bounded memory."""
 
 import asyncio
+from typing import cast
 
-from aiohttp import StreamReader, hdrs, web
+from aiohttp import hdrs, web
 
 from mirabel.common.files import Bytes
+from mirabel.coordinator.api.connection import DivertingProtocol
 from mirabel.coordinator.api.replies import RequestError
 
-WRITE_CHUNK_BYTES = 256 << 10
-# A transfer that makes no progress for this long is cut. The box resumes it.
+# TLS encrypts a whole write into the connection's own buffer. Plaintext is sent without a copy.
+TLS_CHUNK_BYTES = 64 << 10
+PLAINTEXT_CHUNK_BYTES = 4 << 20
+# A download is cut if one chunk takes this long. The box resumes it.
+WRITE_TIMEOUT_S = 120.0
+# An upload that makes no progress for this long is cut. The box resumes it.
 STALL_TIMEOUT_S = 30.0
 
 
-class BodyReader:
-    """Fills a buffer from a stream. `received_bytes` stays valid after a timeout or an error."""
+async def receive_body(request: web.Request, buffer: memoryview, timeout_s: float) -> int:
+    """Fill `buffer` with the next bytes of the body, and return how many arrived.
 
-    def __init__(self, stream: StreamReader, buffer: memoryview) -> None:
-        self._stream = stream
-        self._buffer = buffer
-        self.received_bytes = 0
-
-    async def fill_buffer(self) -> None:
-        while (missing_bytes := len(self._buffer) - self.received_bytes) > 0:
-            chunk = await self._stream.read(min(missing_bytes, WRITE_CHUNK_BYTES))
-            if not chunk:
-                raise ConnectionResetError(f"the body ended {missing_bytes} bytes early")
-            self._buffer[self.received_bytes : self.received_bytes + len(chunk)] = chunk
-            self.received_bytes += len(chunk)
+    The count is short after `timeout_s`, or if the connection is lost. The next call then raises.
+    """
+    received_bytes = 0
+    if request.transport is None:
+        raise ConnectionResetError("the connection was lost")
+    connection = cast(DivertingProtocol, request.transport.get_protocol())
+    while received_bytes < len(buffer):
+        chunk = request.content.read_nowait(len(buffer) - received_bytes)
+        if not chunk:
+            rest = buffer[received_bytes:]
+            return received_bytes + await connection.receive_into(request.content, rest, timeout_s)
+        buffer[received_bytes : received_bytes + len(chunk)] = chunk
+        received_bytes += len(chunk)
+    return received_bytes
 
 
 async def read_small_body(request: web.Request, bytes_max: int) -> bytes:
@@ -58,12 +66,13 @@ async def send_content(request: web.Request, content: Bytes) -> web.StreamRespon
         response.set_status(206)
         response.headers[hdrs.CONTENT_RANGE] = f"bytes {start}-{stop - 1}/{len(view)}"
         view = view[start:stop]
+    chunk_bytes = TLS_CHUNK_BYTES if request.secure else PLAINTEXT_CHUNK_BYTES
     response.content_length = len(view)
     await response.prepare(request)
     try:
-        for offset in range(0, len(view), WRITE_CHUNK_BYTES):
-            async with asyncio.timeout(4 * STALL_TIMEOUT_S):
-                await response.write(view[offset : offset + WRITE_CHUNK_BYTES])
+        for offset in range(0, len(view), chunk_bytes):
+            async with asyncio.timeout(WRITE_TIMEOUT_S):
+                await response.write(view[offset : offset + chunk_bytes])
     except (ConnectionError, TimeoutError):
         # The status has been sent, so closing the connection is the only way to report failure.
         if request.transport is not None:

@@ -14,7 +14,7 @@ from aiohttp import web
 
 from mirabel.common.files import compute_digest
 from mirabel.coordinator.aggregation import ModelAggregator
-from mirabel.coordinator.api.bodies import STALL_TIMEOUT_S, BodyReader
+from mirabel.coordinator.api.bodies import STALL_TIMEOUT_S, receive_body
 from mirabel.coordinator.api.memory_budget import MemoryBudget
 from mirabel.coordinator.api.replies import RequestError
 from mirabel.coordinator.metadata import MetadataUnavailableError
@@ -30,9 +30,10 @@ from mirabel.coordinator.storage.spool import (
     write_partial,
 )
 
-MEMORY_BYTES_MAX = 48 << 20
+MEMORY_BYTES_MAX = 32 << 20
 # An upload that has not arrived this long after it got its memory moves to the spool.
 MEMORY_TIMEOUT_S = 0.5
+SPOOL_CHUNK_BYTES = 128 << 10
 REQUESTS_PER_BOX_MAX = 16
 # A box retries a failed attempt within this time, so the attempt counts as in flight until then.
 RETRY_WINDOW_S = 1.0
@@ -129,28 +130,25 @@ class Ingest:
         """Store the upload if it arrives in time, or spool its prefix. Return the bytes read."""
         async with self._budget.reserve_bytes(claim.size):
             buffer = allocate_buffer(claim.size)
-            reader = BodyReader(request.content, buffer)
             # A lost connection is reported by the next read, once the prefix is in the spool.
-            with contextlib.suppress(TimeoutError, ConnectionError):
-                async with asyncio.timeout(MEMORY_TIMEOUT_S):
-                    await reader.fill_buffer()
-            if reader.received_bytes == claim.size:
+            received_bytes = await receive_body(request, buffer, MEMORY_TIMEOUT_S)
+            if received_bytes == claim.size:
                 await self._store_payload(claim, buffer)
             else:
                 partial = self.spool.open_partial(claim.round, claim.box_id, claim.digest)
-                await write_partial(partial, 0, buffer[: reader.received_bytes])
-            return reader.received_bytes
+                await write_partial(partial, 0, buffer[:received_bytes])
+            return received_bytes
 
     async def _receive_into_spool(
         self, request: web.Request, partial: PartialUpload, offset: int, size: int
     ) -> None:
+        buffer = allocate_buffer(SPOOL_CHUNK_BYTES)
         while offset < size:
-            async with asyncio.timeout(STALL_TIMEOUT_S):
-                chunk = await request.content.readany()
-            if not chunk:
-                raise ConnectionResetError(f"the body ended {size - offset} bytes early")
-            await write_partial(partial, offset, chunk)
-            offset += len(chunk)
+            received_bytes = await receive_body(request, buffer[: size - offset], STALL_TIMEOUT_S)
+            if not received_bytes:
+                raise TimeoutError(f"the body stopped {size - offset} bytes before its end")
+            await write_partial(partial, offset, buffer[:received_bytes])
+            offset += received_bytes
 
     async def _store_payload(self, claim: UploadClaim, payload: memoryview) -> None:
         summary = await asyncio.to_thread(self._inspect_payload, claim, payload)

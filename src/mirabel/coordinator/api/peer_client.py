@@ -15,11 +15,9 @@ import aiohttp
 import msgspec
 
 from mirabel.common.files import Bytes
-from mirabel.coordinator.api.bodies import BodyReader
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.protocol.messages import RefusalError, Reply, Request, UnavailableError
-from mirabel.coordinator.storage.buffers import allocate_buffer
 from mirabel.security.credentials import Identity, issue_credential
 from mirabel.security.tls import create_client_context
 from mirabel.wire.boxes import ErrorReply
@@ -41,10 +39,10 @@ def encode_frame_header(message: object) -> bytes:
     return _LENGTH.pack(len(encoded)) + encoded
 
 
-async def read_frame(
+async def read_frame_header(
     stream: aiohttp.StreamReader, size: int, message_type: Any
-) -> tuple[Any, Bytes]:
-    """Return the message and the payload of a frame of `size` bytes."""
+) -> tuple[Any, int]:
+    """Return the message of a frame of `size` bytes, and the size of the payload that follows."""
     if not _LENGTH.size <= size <= FRAME_BYTES_MAX:
         raise msgspec.DecodeError(f"the frame has {size} bytes, expected 4 to {FRAME_BYTES_MAX}")
     try:
@@ -52,12 +50,10 @@ async def read_frame(
         payload_size = size - _LENGTH.size - message_size
         if payload_size < 0:
             raise msgspec.DecodeError(f"a message of {message_size} bytes exceeds its frame")
-        message = msgspec.msgpack.decode(await stream.readexactly(message_size), type=message_type)
+        encoded = await stream.readexactly(message_size)
     except asyncio.IncompleteReadError:
         raise ConnectionResetError("the frame ended early") from None
-    payload = allocate_buffer(payload_size)
-    await BodyReader(stream, payload).fill_buffer()
-    return message, payload
+    return msgspec.msgpack.decode(encoded, type=message_type), payload_size
 
 
 @dataclass(slots=True)
@@ -138,6 +134,8 @@ class PeerClient:
                 if response.status != 200:
                     reply = msgspec.json.decode(await response.read(), type=ErrorReply)
                     raise RefusalError(reply.code, reply.error)
-                return await read_frame(response.content, response.content_length or 0, reply_type)
+                size = response.content_length or 0
+                message, _ = await read_frame_header(response.content, size, reply_type)
+                return message, await response.content.read()
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise UnavailableError(f"{replica_id} is unreachable: {error}") from None

@@ -6,18 +6,19 @@ from typing import Any
 from aiohttp import hdrs, web
 
 from mirabel.common.files import Bytes, compute_digest
-from mirabel.coordinator.api.bodies import STALL_TIMEOUT_S, get_content_length
+from mirabel.coordinator.api.bodies import STALL_TIMEOUT_S, get_content_length, receive_body
 from mirabel.coordinator.api.peer_client import (
     CALL_PATH,
     FRAME_BYTES_MAX,
     HEARTBEAT_PATH,
     encode_frame_header,
-    read_frame,
+    read_frame_header,
 )
 from mirabel.coordinator.api.replies import RequestError
 from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import Append, Request, StoreBlob
+from mirabel.coordinator.storage.buffers import allocate_buffer
 from mirabel.security.credentials import verify_authorization
 
 
@@ -49,4 +50,8 @@ class PeerRoutes:
         verify_authorization(self._node.secret, request.headers.get(hdrs.AUTHORIZATION), "replica")
         size = get_content_length(request, FRAME_BYTES_MAX)
         async with asyncio.timeout(STALL_TIMEOUT_S):
-            return await read_frame(request.content, size, message_type)
+            message, payload_size = await read_frame_header(request.content, size, message_type)
+        payload = allocate_buffer(payload_size)
+        if await receive_body(request, payload, STALL_TIMEOUT_S) < payload_size:
+            raise TimeoutError(f"the payload of {payload_size} bytes did not arrive")
+        return message, payload

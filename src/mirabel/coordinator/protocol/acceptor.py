@@ -31,6 +31,9 @@ from mirabel.coordinator.storage.upload_log import (
 
 logger = logging.getLogger(__name__)
 
+# Reading, hashing and adding all release the GIL, and several reads keep the disk busy.
+SUM_THREAD_COUNT = 4
+
 
 class Acceptor:
     def __init__(
@@ -63,7 +66,7 @@ class Acceptor:
         except CorruptDataError as error:
             raise RefusalError("unreadable", str(error)) from None
         except OSError as error:
-            raise RefusalError("storage_failed", f"cannot write to disk: {error}") from None
+            raise RefusalError("storage_failed", f"disk failure: {error}") from None
 
     async def _dispatch_request(self, request: Request, payload: Bytes) -> tuple[Reply, Bytes]:
         content: Bytes = b""
@@ -112,8 +115,8 @@ class Acceptor:
         ]
         unreadable = [term.box_id for term, upload in uploads if upload is None]
 
-        def read_items() -> Iterator[tuple[Bytes, Sequence[float]]]:
-            for term, upload in uploads:
+        def read_items(first_index: int) -> Iterator[tuple[Bytes, Sequence[float]]]:
+            for term, upload in uploads[first_index::SUM_THREAD_COUNT]:
                 try:
                     if upload is not None:
                         yield self._uploads.read_upload(upload), term.coefficients
@@ -121,6 +124,12 @@ class Acceptor:
                     logger.error("upload_unreadable", extra={"error": str(error)})
                     unreadable.append(term.box_id)
 
-        total = await asyncio.to_thread(self._aggregator.sum_updates, read_items())
+        sums = await asyncio.gather(
+            *(
+                asyncio.to_thread(self._aggregator.sum_updates, read_items(index))
+                for index in range(min(SUM_THREAD_COUNT, len(uploads)))
+            )
+        )
+        total = await asyncio.to_thread(self._aggregator.add_sums, sums)
         reply = msgspec.structs.replace(self._create_reply(), unreadable_box_ids=tuple(unreadable))
         return reply, total

@@ -16,6 +16,8 @@ class Aggregator(Protocol):
     def sum_updates(self, items: Iterable[tuple[Bytes, Sequence[float]]]) -> Bytes:
         """Return the sum of the payloads, each scaled by its coefficients."""
 
+    def add_sums(self, partial_sums: Sequence[Bytes]) -> Bytes: ...
+
     def finish_round(
-        self, base_model: bytes, plan: RoundPlan, partial_sums: Sequence[Bytes]
+        self, base_model: bytes, plan: RoundPlan, total: Bytes
     ) -> Candidate | Skip: ...

@@ -155,8 +155,9 @@ class Transitions:
                 self._replicas, head.round, readable, plan.coefficients
             )
             if not partial.unreadable_box_ids:
+                total = await asyncio.to_thread(self._aggregator.add_sums, partial.sums)
                 finish_round = self._aggregator.finish_round
-                return plan, await asyncio.to_thread(finish_round, base_model, plan, partial.sums)
+                return plan, await asyncio.to_thread(finish_round, base_model, plan, total)
             if not partial.every_replica_answered:
                 # The update may have a receipt and an intact copy, so no commit may omit it.
                 return plan, Skip("unreadable_update")

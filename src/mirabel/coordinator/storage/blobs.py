@@ -10,7 +10,7 @@ import msgspec
 
 from mirabel.common.files import Bytes, compute_digest
 from mirabel.common.structs import Digest, Message, NonNegativeInt
-from mirabel.coordinator.storage.disk import CorruptDataError, Disk
+from mirabel.coordinator.storage.disk import CorruptDataError, Disk, is_data_loss
 
 logger = logging.getLogger(__name__)
 
@@ -87,6 +87,8 @@ class BlobStore:
         try:
             content = self._disk.read_file(key.file_name)
         except OSError as error:
+            if not is_data_loss(error):
+                raise
             logger.error("blob_unreadable", extra={"file": key.file_name, "error": str(error)})
             return None
         if compute_digest(content) != key.digest:

@@ -1,16 +1,45 @@
-"""Block-aligned buffers, which `O_DIRECT` writes without a copy."""
+"""Block-aligned buffers, which `O_DIRECT` reads and writes without a copy."""
+
+import contextlib
+import functools
+import mmap
+import weakref
+from collections import deque
 
 import numpy as np
 
 BLOCK_BYTES = 4096
+# Large buffers are recycled, because faulting in fresh pages costs more than filling them.
+_SIZE_CLASS_BYTES = 1 << 20
+_IDLE_BYTES_PER_CLASS_MAX = 64 << 20
 
 
 def allocate_buffer(size: int) -> memoryview:
-    """Return an uninitialised, writable buffer whose address is a multiple of `BLOCK_BYTES`."""
-    array = np.empty(size + BLOCK_BYTES, np.uint8)
-    start = -array.ctypes.data % BLOCK_BYTES
-    return array.data[start : start + size]
+    """Return an uninitialised, writable buffer whose address is a multiple of `BLOCK_BYTES`.
+
+    Its memory is reused only once no view of it remains, so a cancelled write can keep one.
+    """
+    if size < _SIZE_CLASS_BYTES:
+        array = np.empty(size + BLOCK_BYTES, np.uint8)
+        start = -array.ctypes.data % BLOCK_BYTES
+        return array.data[start : start + size]
+    capacity = size + -size % _SIZE_CLASS_BYTES
+    idle_mappings = _get_idle_mappings(capacity)
+    try:
+        mapping = idle_mappings.pop()
+    except IndexError:
+        mapping = mmap.mmap(-1, capacity, flags=mmap.MAP_PRIVATE)
+        with contextlib.suppress(OSError):  # the kernel may lack transparent huge pages
+            mapping.madvise(mmap.MADV_HUGEPAGE)
+    array = np.frombuffer(mapping, np.uint8)
+    weakref.finalize(array, idle_mappings.append, mapping)
+    return array.data[:size]
 
 
 def is_aligned(buffer: memoryview) -> bool:
     return np.frombuffer(buffer, np.uint8).ctypes.data % BLOCK_BYTES == 0
+
+
+@functools.lru_cache(maxsize=4)
+def _get_idle_mappings(capacity: int) -> deque[mmap.mmap]:
+    return deque(maxlen=_IDLE_BYTES_PER_CLASS_MAX // capacity)

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Protocol
@@ -9,9 +10,24 @@ from typing import Protocol
 from mirabel.common.files import Bytes, create_directory, sync_directory, write_atomically
 from mirabel.coordinator.storage.buffers import BLOCK_BYTES, allocate_buffer, is_aligned
 
+# Uploads leave this much free, so that the close that frees their space can still be written.
+FREE_BYTES_MIN = 256 << 20
+
 
 class CorruptDataError(Exception):
     """Stored bytes are missing or do not match their digest."""
+
+
+def is_data_loss(error: OSError) -> bool:
+    """Return whether a failed read blames the file, rather than a shortage that will pass."""
+    return error.errno not in (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+
+
+def check_free_space(directory: Path) -> None:
+    free_bytes = shutil.disk_usage(directory).free
+    if free_bytes < FREE_BYTES_MIN:
+        message = f"{free_bytes} bytes are free, and uploads need more than {FREE_BYTES_MIN}"
+        raise OSError(errno.ENOSPC, message, str(directory))
 
 
 class Disk(Protocol):
@@ -75,6 +91,7 @@ class DirectoryDisk:
             os.close(descriptor)
 
     def write_blocks(self, name: str, offset: int, chunks: Sequence[Bytes]) -> None:
+        check_free_space(self._directory)
         buffers = [buffer for chunk in chunks for buffer in _align_chunk(memoryview(chunk))]
         descriptor = self._open_file(name, os.O_WRONLY | (0 if offset else os.O_CREAT))
         try:

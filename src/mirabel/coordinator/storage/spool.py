@@ -8,6 +8,7 @@ from pathlib import Path
 
 from mirabel.common.files import Bytes
 from mirabel.coordinator.storage.buffers import allocate_buffer
+from mirabel.coordinator.storage.disk import check_free_space
 
 
 @dataclass(slots=True)
@@ -60,6 +61,7 @@ async def write_partial(partial: PartialUpload, offset: int, content: Bytes) -> 
     """Write `content` at `offset`, which is at most `partial.received_bytes`."""
 
     def write_file() -> None:
+        check_free_space(partial.path.parent)
         with partial.path.open("r+b") as file:
             file.seek(offset)
             file.write(content)

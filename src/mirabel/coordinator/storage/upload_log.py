@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from mirabel.common.files import Bytes
-from mirabel.coordinator.storage.disk import CorruptDataError, Disk
+from mirabel.coordinator.storage.disk import CorruptDataError, Disk, is_data_loss
 from mirabel.coordinator.storage.segments import (
     StoredUpload,
     UploadEntry,
@@ -104,6 +104,8 @@ class UploadLog:
         try:
             payload = read_payload(self._disk, upload)
         except OSError as error:
+            if not is_data_loss(error):
+                raise
             raise CorruptDataError(f"cannot read {upload.segment_name}: {error}") from None
         if payload is None:
             raise CorruptDataError(f"{upload.segment_name}: wrong digest at byte {upload.offset}")
