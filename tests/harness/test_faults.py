@@ -21,14 +21,15 @@ from tests.support.scenarios import create_event, create_scenario
 
 
 @contextlib.contextmanager
-def run_proxy(create_channel):
+def run_proxy(create_channel, has_small_buffers=False):
     """Yield a function that connects to the proxy, and the listener behind it."""
     with (
         PortReservation() as ports,
         socket.create_server(("127.0.0.1", 0)) as listener,
         Workers() as workers,
     ):
-        route = Route(ports.reserve_port(), listener.getsockname()[1], create_channel)
+        target_port = listener.getsockname()[1]
+        route = Route(ports.reserve_port(), target_port, create_channel, has_small_buffers)
         workers.fork_worker("proxy", functools.partial(prepare_proxy, [route]))
         workers.wait_until_ready()
         listener.settimeout(5)
@@ -36,7 +37,7 @@ def run_proxy(create_channel):
 
 
 def run_link_proxy(event, clock):
-    return run_proxy(BoxLink(create_scenario(event), 0, clock).create_channel)
+    return run_proxy(BoxLink(create_scenario(event), 0, clock).create_channel, True)
 
 
 def send_and_count(client, server, message):
@@ -73,6 +74,16 @@ def test_slow_link_caps_the_rate():
         with listener.accept()[0] as server:
             assert send_and_count(client, server, bytes(500_000)) == 500_000
         assert time.monotonic() - start_s >= 0.49
+
+
+def test_slow_link_pushes_back_on_the_sender():
+    clock = RunClock()
+    clock.start(0)
+    event = create_event("slow_link", 0, 100, uplink_mbit_s=0.1)
+    with run_link_proxy(event, clock) as (connect, _), connect() as client:
+        client.settimeout(0.3)
+        with pytest.raises(TimeoutError):
+            client.sendall(bytes(1_000_000))
 
 
 def test_slow_link_cuts_some_transfers_part_way():

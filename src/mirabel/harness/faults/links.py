@@ -12,6 +12,7 @@ from mirabel.harness.faults.proxy import OUTAGE_POLL_INTERVAL_S
 from mirabel.harness.scenario import RandomStream, Scenario
 
 _CHUNK_DURATION_S = 0.05
+_TIMER_SLACK_S = 0.005  # a late wake-up must not waste capacity
 _CHUNK_BYTES_MIN = 512
 _CHUNK_BYTES_MAX = 256 << 10
 # An exchange is cut in its request if that is larger than this, and otherwise in its reply.
@@ -47,7 +48,7 @@ class BoxLink:
             await asyncio.sleep(OUTAGE_POLL_INTERVAL_S)
         if math.isfinite(bytes_per_s := self.get_bytes_per_s(is_upstream)):
             now_s = time.monotonic()
-            start_s = max(self._idle_times_s[is_upstream], now_s)
+            start_s = max(self._idle_times_s[is_upstream], now_s - _TIMER_SLACK_S)
             self._idle_times_s[is_upstream] = start_s + byte_count / bytes_per_s
             await asyncio.sleep(self._idle_times_s[is_upstream] - now_s)
 

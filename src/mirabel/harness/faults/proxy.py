@@ -13,6 +13,8 @@ import uvloop
 from mirabel.cluster.plan import LOOPBACK_HOST
 
 OUTAGE_POLL_INTERVAL_S = 0.05
+_SEGMENT_BYTES = 1400
+_BUFFER_BYTES = 16 << 10
 
 
 class Channel(Protocol):
@@ -33,6 +35,7 @@ class Route:
     port: int
     target_port: int
     create_channel: Callable[[socket.socket], Channel]  # takes the accepted socket
+    has_small_buffers: bool = False
 
 
 def prepare_proxy(routes: Sequence[Route]) -> Callable[[], None]:
@@ -40,8 +43,19 @@ def prepare_proxy(routes: Sequence[Route]) -> Callable[[], None]:
     loop = uvloop.new_event_loop()
     for route in routes:
         handler = functools.partial(_forward_connection, route)
-        loop.run_until_complete(asyncio.start_server(handler, LOOPBACK_HOST, route.port))
+        server = asyncio.start_server(handler, sock=_create_listener(route), limit=_BUFFER_BYTES)
+        loop.run_until_complete(server)
     return loop.run_forever
+
+
+def _create_listener(route: Route) -> socket.socket:
+    listener = socket.create_server((LOOPBACK_HOST, route.port))
+    if route.has_small_buffers:
+        # The sender's buffer grows with the segment size. With loopback's 64 kB segments it would
+        # take a whole update at once, and an abandoned upload would keep occupying the link.
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, _SEGMENT_BYTES)
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _BUFFER_BYTES)
+    return listener
 
 
 async def _forward_connection(

@@ -83,7 +83,7 @@ def plan_proxies(
         if box.coordinator_proxy_ports is not None:
             link = BoxLink(scenario, index, clock)
             box_routes += [
-                Route(port, coordinator.port, link.create_channel)
+                Route(port, coordinator.port, link.create_channel, has_small_buffers=True)
                 for port, coordinator in zip(
                     box.coordinator_proxy_ports, plan.coordinators, strict=True
                 )
