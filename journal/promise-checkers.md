@@ -26,26 +26,34 @@ and the remedy is for an update to record its base version. Two commits never sh
 - "No request is late" is P1 again. A server that waits 20 ms for each training step passes it.
 - Comparing latency in busy and idle seconds is confounded. Surging boxes train less, and lazy
   batching raises their latency on purpose.
-- Chosen: compare seconds of one box within a quarter octave of offered rate, with robust standard
-  errors, and require a shift that is both large and significant.
+- Chosen: compare seconds of one box within a quarter octave of offered rate, and require a shift that
+  is both large and significant. The simulator, in which training cannot delay serving, showed +1.0 ms
+  with a standard error of 0.16, so significance alone would raise false alarms.
 
-To see it fail on the real system, I patched a copy of the server to hold each batch 10 ms longer if
-a training step had finished in the last second. Four boxes, 60 s, trainers paused for 24 s:
+Real runs corrected three wrong guesses.
 
-| Server | P1 | Latency with the trainer busy | P5 |
-| --- | --- | --- | --- |
-| Unchanged | held | -0.03 ms, standard error 0.12 | held |
-| Patched | held, max 128 ms | +24.2 ms, standard error 3.1 | broken |
+1. **One-sided everywhere.** Service that improves when the trainer is paused is the clearest evidence
+   of all, and load does not cause a pause. That comparison is now two-sided.
+2. **Independent seconds.** Three chaos runs showed -7 to -10 ms around a trainer crash. In the one
+   that I read second by second, the box had left lazy batching two seconds before the crash and never
+   returned, which moves mean latency by 35 ms. I generated 1,000 one-minute histories with such mode
+   changes (probability 0.15 a second) and an unrelated trainer pause. Heteroskedasticity-robust errors
+   raised 207 false alarms. Taking the larger of that error and the shift that the same exposure finds
+   at 64 other times raised 3.
+3. **A negative shift is a pass.** When the host is short of CPU, the `SCHED_IDLE` trainer stops and
+   requests slow down together. A saturated run of 1,000 boxes showed 38.8 points fewer unserved with
+   the trainer busy, and printed "held". A large, significant shift of that sign is now inconclusive.
 
-Known biases. The simulator, in which training cannot delay serving, showed +1.0 ms (error 0.16) on
-12 boxes, so significance alone would raise false alarms; hence the limit of 5% of the deadline.
-Ten boxes on one saturated core showed -5.6 ms and -4.4 points unserved: when the host is short of
-CPU, the `SCHED_IDLE` trainer stops and requests slow down together.
-A saturated run of 1,000 boxes
-showed -38.8 points and still printed "held", so a large negative shift is now inconclusive. A pause
-of the trainer is not caused by load, so that comparison is two-sided: the patched server was 16.7 ms
-faster while its trainer was paused, which my first, one-sided rule ignored. Short chaos runs have only 4 to 6
-effective seconds in strata of two or three, so the errors include the degrees-of-freedom correction.
+To see the final check fail on the real system, I patched a copy of the server to hold each batch 10 ms
+longer if a training step had finished in the last second. Four boxes, 60 s, trainers paused for 24 s,
+one run each; the shifts are in mean latency, with standard errors:
+
+| Server | P1 | Trainer busy | Trainer paused | P5 |
+| --- | --- | --- | --- | --- |
+| Unchanged | held | -0.11 ms (0.12) | -0.05 ms (0.07) | held |
+| Patched | held, max 125 ms | +29.7 ms (5.7) | -19.5 ms (2.0) | broken |
+
+Short chaos runs have only 3 to 6 effective seconds, so there the check detects only gross waiting.
 
 ## Generator lag
 Latency runs from the scheduled arrival, so lag cannot flatter a box's latency. It can still change
