@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from mirabel.box.agent.byte_budget import ByteBudget
-from mirabel.box.agent.support import DiskThread
+from mirabel.box.agent.concurrency import DiskThread
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState

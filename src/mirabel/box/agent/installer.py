@@ -11,9 +11,10 @@ import logging
 from collections.abc import Callable
 
 from mirabel.box.agent.byte_budget import Priority
+from mirabel.box.agent.concurrency import Signal
 from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.downloader import ModelDownloader
-from mirabel.box.agent.support import FailureLog, Signal
+from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.storage.models import ModelStore, StoredModel, VersionFloor
 from mirabel.learning.model import InvalidModelError
 from mirabel.scheduling.report_timing import get_report_interval_s

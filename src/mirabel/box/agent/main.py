@@ -7,10 +7,11 @@ import ssl
 import time
 
 from mirabel.box.agent.byte_budget import ByteBudget
+from mirabel.box.agent.concurrency import DiskThread
 from mirabel.box.agent.context import AgentContext
+from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.agent.installer import ModelInstaller
 from mirabel.box.agent.reporter import Reporter
-from mirabel.box.agent.support import DiskThread, FailureLog
 from mirabel.box.agent.traffic import TrafficMeter
 from mirabel.box.agent.uploader import RoundUpload, Uploader
 from mirabel.box.allocator import release_free_memory, release_large_blocks_on_free

@@ -8,8 +8,9 @@ import time
 from collections.abc import Callable
 
 from mirabel.box.agent.byte_budget import Priority
+from mirabel.box.agent.concurrency import Signal
 from mirabel.box.agent.context import AgentContext
-from mirabel.box.agent.support import FailureLog, Signal
+from mirabel.box.agent.failure_log import FailureLog
 from mirabel.common.errors import InputError
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.report_timing import (

@@ -11,8 +11,8 @@ import time
 from collections.abc import Callable
 
 from mirabel.box.agent.byte_budget import Priority
+from mirabel.box.agent.concurrency import Signal
 from mirabel.box.agent.context import AgentContext
-from mirabel.box.agent.support import Signal
 from mirabel.box.storage.outbox import Outbox
 from mirabel.box.training.channel import Checkpoint, RoundKey
 from mirabel.common.files import Bytes, compute_digest
@@ -121,7 +121,8 @@ class RoundUpload:
             await self._deliver_upload(upload)
 
     def _plan_upload(self) -> UploadSchedule:
-        lead_s = max(self.directive.upload_lead_s, self.forced_lead_s or 0.0)
+        # A forced upload is stored well ahead, so that a slow fsync cannot delay its start.
+        lead_s = self.directive.upload_lead_s + (self.forced_lead_s or 0.0)
         return self._uploader.planner.plan_upload(lead_s, self._uploader.update_bytes)
 
     def _get_remaining_s(self) -> float:

@@ -1,13 +1,10 @@
-"""What the parts of the agent share: a wake-up signal, the disk thread and quiet failure logs."""
+"""How the agent's tasks wait for each other and for the disk."""
 
 import asyncio
 import contextlib
-import logging
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
-
-logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
@@ -38,21 +35,3 @@ class DiskThread:
         return await asyncio.get_running_loop().run_in_executor(
             self._executor, function, *arguments
         )
-
-
-class FailureLog:
-    """Logs a recurring operation when it starts to fail, fails differently, and recovers."""
-
-    def __init__(self, operation: str) -> None:
-        self._operation = operation
-        self._error_type: type[Exception] | None = None
-
-    def record_failure(self, error: Exception) -> None:
-        if type(error) is not self._error_type:
-            self._error_type = type(error)
-            logger.error(f"{self._operation}_failed", extra={"error": str(error)})
-
-    def record_success(self) -> None:
-        if self._error_type is not None:
-            self._error_type = None
-            logger.info(f"{self._operation}_recovered")
