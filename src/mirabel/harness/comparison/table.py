@@ -12,7 +12,7 @@ from rich.box import SIMPLE
 from rich.console import Console
 from rich.table import Column, Table
 
-from mirabel.harness.comparison.experiments import Result
+from mirabel.harness.comparison.experiments import Result, split_policy
 
 ORACLE = "oracle"
 
@@ -46,7 +46,9 @@ def summarize_policies(results: Iterable[Result]) -> dict[str, PolicyRow]:
     by_policy: dict[str, list[Result]] = defaultdict(list)
     for result in results:
         by_policy[result.policy].append(result)
-    oracle_rates = {item.seed: item.metrics.bad_answer_rate for item in by_policy.get(ORACLE, ())}
+    oracles = sorted(text for text in by_policy if split_policy(text)[0] == ORACLE)
+    oracle_runs = by_policy[oracles[0]] if oracles else []
+    oracle_rates = {run.seed: run.metrics.bad_answer_rate for run in oracle_runs}
     return {
         policy: _summarize_policy(policy, runs, oracle_rates) for policy, runs in by_policy.items()
     }
@@ -55,7 +57,9 @@ def summarize_policies(results: Iterable[Result]) -> dict[str, PolicyRow]:
 def _summarize_policy(policy: str, runs: list[Result], oracle_rates: dict[int, float]) -> PolicyRow:
     metrics = [run.metrics for run in runs]
     excesses = [
-        run.metrics.bad_answer_rate - oracle_rates[run.seed] for run in runs if oracle_rates
+        run.metrics.bad_answer_rate - oracle_rates[run.seed]
+        for run in runs
+        if run.seed in oracle_rates
     ]
     return PolicyRow(
         policy=policy,
@@ -107,9 +111,10 @@ def write_table(path: Path, rows: dict[str, PolicyRow]) -> None:
 def print_table(rows: dict[str, PolicyRow]) -> None:
     """Print a column per policy, which fits a terminal whatever the number of tasks."""
     header, *lines = zip(*format_table(rows), strict=True)
-    table = Table(Column(), box=SIMPLE)
+    table = Table(Column(no_wrap=True), box=SIMPLE, padding=(0, 0, 0, 1))
     for policy in header[1:]:
-        table.add_column(policy.replace(",", "\n"), justify="right", overflow="fold")
+        title = policy.replace(",", "\n")
+        table.add_column(title, justify="right", overflow="fold", no_wrap=title == policy)
     for line in lines:
         table.add_row(*line)
     Console(markup=False, emoji=False, highlight=False).print(table)

@@ -45,7 +45,7 @@ class SimulatedCoordinator:
         self._oracle = None if policy.central is None else Oracle(context, policy.central)
         self._leader_changes_s = find_leader_changes(context.scenario)
         self._recorded_weights = (1 / model.task_count,) * model.task_count
-        self._start_leader()
+        self._start_leader(self._recorded_weights)
         self.timeline = GuidanceTimeline(
             [0.0], [self._controller.advance(0.0)]
         )  # of the open round
@@ -76,7 +76,7 @@ class SimulatedCoordinator:
                 box_id = format_box_id(item.box_index)
                 self._controller.observe_report(box_id, item.report, item.time_s)
             if any(previous_s < s + FAILOVER_S <= time_s for s in self._leader_changes_s):
-                self._start_leader()
+                self._start_leader(self.timeline.guidance[-1].weights)
             guidance = self._controller.advance(time_s)
             self.timeline.times_s.append(time_s)
             self.timeline.guidance.append(guidance)
@@ -161,13 +161,13 @@ class SimulatedCoordinator:
         end_s = self._early_commits.limit_round_end(self.open_round.end_s, now_s)
         self.open_round = msgspec.structs.replace(self.open_round, end_s=end_s)
 
-    def _start_leader(self) -> None:
-        """Start the soft state afresh, from the last recorded weights."""
+    def _start_leader(self, weights: tuple[float, ...]) -> None:
+        """Start the soft state afresh, like a replica that takes over just after its restart."""
         scenario, policy = self._context.scenario, self._context.policy
         self._controller = TaskWeightController(
             [task.importance for task in self._context.model.spec.tasks],
             policy.controller,
-            self._recorded_weights,
+            weights,
             scenario.deadline_ms / 1000,
         )
         self._early_commits = EarlyCommitRule(policy.early_commits, scenario.round_period_s)
