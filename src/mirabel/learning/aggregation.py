@@ -4,7 +4,7 @@
 `finish_round` turns the total into a model that passed the gate.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +16,7 @@ from mirabel.learning.deltas import add_delta, encode_delta
 from mirabel.learning.gate import ValidationGate
 from mirabel.learning.model import HEAD_BIAS, HEAD_WEIGHT, Model
 from mirabel.learning.policies import Policy
+from mirabel.learning.spectrum import SIDE_MAX, flatten_spectrum
 from mirabel.learning.updates import UpdateSummary, decode_update
 
 # A box's claimed count is clipped to this multiple of the 90th percentile of its task's counts.
@@ -24,6 +25,8 @@ COUNT_RATIO_MAX = 50.0
 NORM_RATIO_MAX = 3.0
 # The gate is offered these fractions of the step, in order.
 STEP_FRACTIONS = (1.0, 0.5, 0.25)
+# Gives some weight to the labels of a box with no wrong answers.
+_LABEL_CREDIT = 0.02
 
 
 class RoundPlan(Message, frozen=True):
@@ -31,6 +34,8 @@ class RoundPlan(Message, frozen=True):
     coefficients: dict[str, tuple[float, ...]]
     backbone_weights: dict[str, float]  # before norm clipping; sums to 1 unless all are 0
     task_weights: tuple[float, ...]
+    error_rate: float = 0.0  # of the base model, averaged over the boxes by `backbone_weights`
+    effective_count: float = 1.0  # this many equal updates would leave the same noise
 
 
 class Candidate(NamedTuple):
@@ -53,22 +58,28 @@ def plan_round(model: Model, policy: Policy, summaries: Mapping[str, UpdateSumma
     if not task_weights.any():
         task_weights = uniform_weights
 
-    examples = _clip_counts(np.array([record.example_counts for record in records], np.float64))
+    claims = np.array([(record.wrong_counts, record.example_counts) for record in records], float)
+    examples = _clip_counts(claims[:, 1])
+    error_rates = np.minimum(claims[:, 0] / np.maximum(claims[:, 1], 1), 1)
     if policy.aggregation.weighting == "errors":
-        wrong = np.minimum([record.wrong_counts for record in records], examples)
-        head_weights = _normalize(wrong + policy.aggregation.label_credit * examples)
+        # Squaring favours boxes that see a drift over those with only the irreducible error.
+        head_weights = _normalize(examples * (error_rates**2 + _LABEL_CREDIT))
         backbone_weights = _normalize(head_weights @ task_weights)
     else:
         backbone_weights = _normalize(examples.sum(axis=1))
         head_weights = backbone_weights[:, None] * examples.any(axis=0)
 
+    box_error_rates = (error_rates * _normalize(examples.T).T).sum(axis=1)
     norms = np.array([summaries[box_id].norm for box_id in box_ids])
     coefficients = np.column_stack([backbone_weights, head_weights])
     coefficients *= _compute_clip_factors(norms, backbone_weights)[:, None]
+    contributions = _normalize(coefficients[:, 0] * norms)
     return RoundPlan(
         dict(zip(box_ids, map(tuple, coefficients.tolist()), strict=True)),
         dict(zip(box_ids, backbone_weights.tolist(), strict=True)),
         tuple(task_weights.tolist()),
+        float(backbone_weights @ box_error_rates),
+        1 / float(contributions @ contributions) if contributions.any() else 1.0,
     )
 
 
@@ -101,8 +112,7 @@ def finish_round(
         return Skip("no_updates")
     if not any(plan.backbone_weights.values()):
         return Skip("no_examples")
-    for fraction in STEP_FRACTIONS:
-        step = total * np.float32(fraction * policy.aggregation.server_learning_rate)
+    for step in _propose_steps(model, policy, plan, total):
         if policy.codec.delta_bits < 32:
             delta_bytes = encode_delta(model, step, policy.codec.delta_bits)
             weights = add_delta(model, base_weights, delta_bytes)
@@ -113,6 +123,26 @@ def finish_round(
         if (defect := gate.find_defect(weights)) is None:
             return Candidate(model.serialize(weights), delta_bytes)
     return Skip(f"validation_failed: {defect}")
+
+
+def _propose_steps(
+    model: Model, policy: Policy, plan: RoundPlan, total: FloatArray
+) -> Iterator[FloatArray]:
+    """Yield ever shorter steps."""
+    settings = policy.aggregation
+    count = plan.effective_count
+    rate = settings.server_learning_rate * count / (count + settings.half_rate_update_count)
+    step = total * np.float32(rate)
+    if settings.spectral_gain_max > 1:
+        # A model that is mostly wrong is far from the optimum, where extrapolation is unreliable.
+        exponent = (1 - plan.error_rate) * count / (count + settings.half_gain_update_count)
+        flattened = step.copy()
+        for name, tensor in model.view_parameters(flattened).items():
+            if tensor.ndim == 2 and name != HEAD_WEIGHT and min(tensor.shape) <= SIDE_MAX:
+                tensor[:] = flatten_spectrum(tensor, settings.spectral_gain_max, exponent)
+        yield flattened
+    for fraction in STEP_FRACTIONS:
+        yield step * np.float32(fraction)
 
 
 def _normalize(values: Array) -> Array:
@@ -129,6 +159,7 @@ def _clip_counts(counts: Array) -> Array:
 
 
 def _compute_clip_factors(norms: Array, weights: Array) -> Array:
+    weights = weights * (norms > 0)
     if not weights.any():
         return np.ones_like(norms)
     norm_max = NORM_RATIO_MAX * np.quantile(norms, 0.5, weights=weights, method="inverted_cdf")

@@ -6,8 +6,8 @@ import numpy as np
 
 from mirabel.learning.backbone import FloatArray, Weights
 from mirabel.learning.examples import LabelledData
+from mirabel.learning.gradients import Batch, compute_gradients, expand_gradient
 from mirabel.learning.model import Model
-from mirabel.learning.optimization import Batch, compute_gradients, expand_gradient
 from mirabel.learning.settings import CentralSettings
 
 _FIRST_MOMENT_DECAY = 0.9

@@ -5,21 +5,35 @@ from dataclasses import dataclass
 import numpy as np
 
 from mirabel.common.files import Bytes
-from mirabel.learning.backbone import Array, Weights
+from mirabel.learning.backbone import Array, FloatArray, Weights
 from mirabel.learning.examples import Examples
+from mirabel.learning.gradients import Batch, compute_gradients
 from mirabel.learning.model import Model
-from mirabel.learning.optimization import Batch, apply_sgd_step, compute_gradients
+from mirabel.learning.optimizer import LocalOptimizer
 from mirabel.learning.policies import Policy
 from mirabel.learning.store import ExampleStore
-from mirabel.learning.updates import TrainingRecord, encode_update
+from mirabel.learning.trajectory import Trajectory
+from mirabel.learning.updates import TrainingRecord, decode_update, encode_update
 from mirabel.scheduling.costs import ComputeCosts
 from mirabel.scheduling.demand import TaskGuidance
+
+# Bounds the priority of a task that has almost no demand.
+_DEMAND_SHARE_MIN = 1e-3
+_PRIORITY_MIN = 1e-6
 
 
 @dataclass(frozen=True, slots=True)
 class Step:
     units: float
     batch: Batch
+
+
+@dataclass(slots=True)
+class _Round:
+    base_version: int
+    trajectory: Trajectory
+    counts: Array  # by task: examples in row 0, wrong answers in row 1
+    task_weight_sums: Array
 
 
 class LocalLearner:
@@ -30,25 +44,25 @@ class LocalLearner:
         self._policy = policy
         self._settings = policy.training
         self._costs = costs
-        self._generator = np.random.default_rng(seed)
-        self._store = ExampleStore(
-            model, self._settings.store_bytes_max, self._settings.replay_window_s
-        )
+        self._store = ExampleStore(model, self._settings, seed)
+        self._optimizer = LocalOptimizer(self._settings)
         self._task_weights: Array = np.full(model.task_count, 1 / model.task_count)
-        self._task_priorities: Array = np.ones(model.task_count)
-        self._base_weights: Weights | None = None
-        self._base_version = 0
-        self._weights: Weights = {}
-        self._reset_counters()
+        self._task_priorities: Array = np.ones(model.task_count, np.float32)
+        self._round: _Round | None = None
+        self._sample_credit = 0.0  # new labels earn it and steps spend it
+        self._unpaid_operation_count = 0
+        # An example counts toward the round of the first step after its arrival.
+        self._pending_counts = np.zeros((2, model.task_count), np.int64)
 
     def add_examples(self, examples: Examples, now_s: float) -> None:
         if not self._settings.enabled or len(examples) == 0:
             return
         self._store.add_examples(examples, now_s)
+        self._sample_credit += self._settings.epoch_count_max * len(examples)
         tasks, task_count = examples.task_indices, self._model.task_count
         is_wrong = examples.probabilities.argmax(axis=1) != examples.labels
-        self._example_counts += np.bincount(tasks, minlength=task_count)
-        self._wrong_counts += np.bincount(tasks[is_wrong], minlength=task_count)
+        self._pending_counts[0] += np.bincount(tasks, minlength=task_count)
+        self._pending_counts[1] += np.bincount(tasks[is_wrong], minlength=task_count)
 
     def start_round(
         self,
@@ -57,79 +71,89 @@ class LocalLearner:
         now_s: float,
         sent_update: Bytes | None = None,
     ) -> None:
-        """Discard local progress. `base_weights` must stay valid until the next call."""
-        if self._base_weights is not None:
-            self._reset_counters()
-        self._base_weights, self._base_version = base_weights, base_version
-        self._weights = {}
+        """Train from `base_weights`, which must stay valid until the next call returns.
+
+        `sent_update` is the previous round's result of `build_update`, if it got a receipt.
+        """
+        model, previous = self._model, self._round
+        residual = None
+        # An unchanged version means that the round was skipped, perhaps because of this update.
+        is_counted = previous is not None and previous.base_version != base_version
+        if previous and sent_update and is_counted and self._policy.codec.error_feedback:
+            residual = self._compute_delta(previous)
+            residual -= decode_update(model, sent_update)[1]
+        self._round = previous = None  # frees two copies of the model before the next are made
+        trajectory = Trajectory(model, base_weights, self._settings.extrapolation, residual)
+        counts = np.zeros_like(self._pending_counts)
+        self._round = _Round(base_version, trajectory, counts, np.zeros(model.task_count))
 
     def set_guidance(self, guidance: TaskGuidance) -> None:
+        """Train on each task in proportion to its labels times its weight over its demand."""
         if not self._settings.use_task_weights:
             return
         self._task_weights = np.array(guidance.weights)
         demand = np.array(guidance.demand_per_s)
         if demand.any():
-            self._task_priorities = self._task_weights / np.maximum(demand, 1e-3 * demand.sum())
+            priorities = self._task_weights / np.maximum(demand / demand.sum(), _DEMAND_SHARE_MIN)
+            self._task_priorities = np.maximum(priorities, _PRIORITY_MIN).astype(np.float32)
 
     def plan_step(self, now_s: float, remaining_s: float) -> Step | None:
         """Return the next step, or `None` if there is nothing to train on until more arrives."""
-        settings = self._settings
-        if self._base_weights is None or self._step_count >= settings.step_count_max:
+        settings, costs = self._settings, self._costs
+        if self._round is None or self._sample_credit < settings.batch_size:
             return None
-        recent = self._store.find_recent_slots(now_s - settings.window_s)
-        if (self._step_count + 1) * settings.batch_size > settings.epoch_count_max * len(recent):
+        slots = self._store.find_recent_slots(now_s)
+        self._sample_credit = min(self._sample_credit, settings.epoch_count_max * len(slots))
+        if len(slots) == 0 or self._round.trajectory.step_count >= settings.step_count_max:
             return None
-        slots = self._sample_slots(recent, settings.batch_size)
-        history = self._store.find_history_slots(now_s - settings.replay_window_s)
-        replay_count = self._generator.binomial(len(slots), settings.replay_fraction)
-        for index in range(replay_count):
-            tasks = self._store.task_indices
-            if len(same_task := history[tasks[history] == tasks[slots[index]]]):
-                slots[index] = same_task[self._generator.integers(len(same_task))]
-        units = self._costs.batch_overhead_units + self._costs.training_units * len(slots)
-        return Step(units, self._store.get_batch(slots))
+        batch = self._store.draw_batch(slots, self._task_priorities, now_s)
+        units = costs.batch_overhead_units + costs.training_units * len(batch.labels)
+        # The previous step's extra arithmetic is priced like a forward pass, which takes at least
+        # one multiply-add per parameter.
+        units += costs.inference_units * self._unpaid_operation_count / self._model.parameter_count
+        return Step(units, batch)
 
     def run_step(self, step: Step) -> None:
-        model, settings = self._model, self._settings
-        if self._base_weights is None:
+        if self._round is None:
             raise RuntimeError("run_step was called before start_round")
-        if not self._weights:
-            vector = model.flatten_parameters(self._base_weights)
-            self._weights = model.replace_parameters(self._base_weights, vector)
-        gradients = compute_gradients(model, self._weights, step.batch)
-        apply_sgd_step(self._weights, gradients, settings.learning_rate, settings.gradient_norm_max)
-        self._step_count += 1
-        self._task_weight_sums += self._task_weights
+        trajectory, optimizer = self._round.trajectory, self._optimizer
+        paid_count = optimizer.count_extra_operations()
+        with np.errstate(all="ignore"):
+            gradients = compute_gradients(self._model, trajectory.weights, step.batch)
+            optimizer.apply_step(trajectory.weights, gradients)
+        self._unpaid_operation_count = optimizer.count_extra_operations() - paid_count
+        self._unpaid_operation_count += trajectory.record_step()
+        self._sample_credit -= self._settings.batch_size
+        self._round.task_weight_sums += self._task_weights
+        self._round.counts += self._pending_counts
+        self._pending_counts[:] = 0
 
     def build_update(self, compress: bool) -> bytes | None:
         """Encode the progress so far, with no side effect.
 
-        With `compress`, return `None` if nothing is worth sending. Without it, return the full
-        float32 update whenever a round has started.
+        With `compress`, return `None` if the box trained on no new label. Without it, return the
+        full float32 update whenever a round has started.
         """
-        if self._base_weights is None or (compress and self._step_count == 0):
+        if self._round is None:
             return None
-        delta = self._model.flatten_parameters(self._weights or self._base_weights)
-        for name, tensor in self._model.view_parameters(delta).items():
-            tensor -= self._base_weights[name]
-        has_trained = self._step_count > 0
+        trajectory = self._round.trajectory
+        example_counts, wrong_counts = map(tuple, self._round.counts.tolist())
+        if compress and not any(example_counts):
+            return None
+        mean_weights = np.minimum(self._round.task_weight_sums / max(trajectory.step_count, 1), 1)
         record = TrainingRecord(
-            tuple((self._example_counts * has_trained).tolist()),
-            tuple((self._wrong_counts * has_trained).tolist()),
-            tuple(np.minimum(self._task_weight_sums / max(self._step_count, 1), 1).tolist()),
-            self._step_count,
-            self._base_version,
+            example_counts,
+            wrong_counts,
+            tuple(mean_weights.tolist()),
+            trajectory.step_count,
+            self._round.base_version,
         )
         bits = self._policy.codec.update_bits if compress else None
-        return encode_update(self._model, record, delta, bits)
+        return encode_update(self._model, record, self._compute_delta(self._round), bits)
 
-    def _reset_counters(self) -> None:
-        self._step_count = 0
-        self._example_counts = np.zeros(self._model.task_count, np.int64)
-        self._wrong_counts = np.zeros(self._model.task_count, np.int64)
-        self._task_weight_sums = np.zeros(self._model.task_count)
-
-    def _sample_slots(self, slots: Array, count: int) -> Array:
-        cumulative = np.cumsum(self._task_priorities[self._store.task_indices[slots]] + 1e-30)
-        indices: Array = cumulative.searchsorted(self._generator.random(count) * cumulative[-1])
-        return slots[indices]
+    def _compute_delta(self, state: _Round) -> FloatArray:
+        # A box with no wrong answer has nothing new to teach. It sends zeros, which compress to a
+        # few bytes, and not nothing: its weight keeps a few other boxes from moving the model far.
+        if self._policy.aggregation.weighting == "errors" and not state.counts[1].any():
+            return np.zeros(self._model.parameter_count, np.float32)
+        return state.trajectory.compute_delta()

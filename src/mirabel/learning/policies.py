@@ -29,10 +29,21 @@ class Policy(Settings, frozen=True):
     central: CentralSettings | None = None
 
 
+# Every value that dpp's tuning touches is given here, so that it cannot leak into a baseline.
 _FEDAVG: dict[str, Any] = {
+    "training.whitening.enabled": False,
+    "training.extrapolation": 0.0,
+    "training.learning_rate": 0.1,
+    "training.gradient_norm_max": 2.0,
+    "training.batch_size": 16,
+    "training.epoch_count_max": 8.0,
     "training.use_task_weights": False,
     "training.replay_fraction": 0.0,
     "aggregation.weighting": "examples",
+    "aggregation.server_learning_rate": 2.0,
+    "aggregation.spectral_gain_max": 1.0,
+    "aggregation.half_rate_update_count": 0.0,
+    "aggregation.gate_tolerance": 0.15,
 }
 
 _ORACLE_TRAINING = {

@@ -1,4 +1,4 @@
-"""The learning settings of a policy. The defaults are those of `dpp`."""
+"""The learning settings of a policy. The defaults are those of `dpp`; see docs/learning.md."""
 
 from typing import Annotated, Literal
 
@@ -7,18 +7,34 @@ import msgspec
 from mirabel.common.structs import Fraction, NonNegativeFloat, PositiveFloat, PositiveInt, Settings
 
 
+class WhiteningSettings(Settings, frozen=True):
+    """The preconditioned step of dense layers. It does not depend on the scale of their inputs."""
+
+    enabled: bool = True
+    rank: Annotated[int, msgspec.Meta(ge=1, le=256)] = 24
+    learning_rate: PositiveFloat = 35.0
+    head_rate_factor: NonNegativeFloat = 0.2
+    loss_decrease_max: PositiveFloat = 1.0  # longer steps are shortened
+    output_exponent: Fraction = 0.5  # how far the step is equalised over a layer's output units
+    memory_rows: PositiveInt = 300  # the inputs' second moment covers about this many rows
+
+
 class TrainingSettings(Settings, frozen=True):
     """How a box trains."""
 
     enabled: bool = True
-    learning_rate: PositiveFloat = 0.1
-    batch_size: Annotated[int, msgspec.Meta(ge=1, le=1024)] = 16
+    batch_size: Annotated[int, msgspec.Meta(ge=1, le=1024)] = 12
+    # Plain SGD, for every parameter that is not whitened.
+    learning_rate: PositiveFloat = 0.03
     gradient_norm_max: PositiveFloat = 2.0
+    whitening: WhiteningSettings = WhiteningSettings()
+    # The update overshoots the last iterate by this multiple of its distance from the mean iterate.
+    extrapolation: NonNegativeFloat = 1.0
     step_count_max: PositiveInt = 1000  # per round
-    epoch_count_max: PositiveFloat = 8.0  # per round: samples trained on, per recent example
+    epoch_count_max: PositiveFloat = 2.0  # samples trained on per label received
     use_task_weights: bool = True  # false: each box trains on its own label mix
     window_s: PositiveFloat = 120.0  # an example is recent for this long
-    replay_fraction: Fraction = 0.15
+    replay_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = 0.2
     replay_window_s: PositiveFloat = 1200.0
     store_bytes_max: PositiveInt = 3_000_000
 
@@ -27,17 +43,22 @@ class AggregationSettings(Settings, frozen=True):
     """How the coordinators combine the updates of a round."""
 
     weighting: Literal["errors", "examples"] = "errors"
-    server_learning_rate: PositiveFloat = 1.5
-    label_credit: NonNegativeFloat = 0.02  # a correct answer counts as this many wrong ones
+    server_learning_rate: PositiveFloat = 1.1
+    # The largest gain for a weak singular direction of the averaged update. 1 turns it off.
+    spectral_gain_max: Annotated[float, msgspec.Meta(ge=1, le=1000)] = 20.0
+    # Averaging few updates leaves noise. With this many, the step is half of the above.
+    half_rate_update_count: NonNegativeFloat = 1.0
+    half_gain_update_count: NonNegativeFloat = 10.0
     gate_tolerance: Fraction = 0.15  # the largest loss of accuracy on any task's validation data
 
 
 class CodecSettings(Settings, frozen=True):
-    """The size of compressed transfers. A float32 parameter has 32 bits."""
+    """The size of compressed transfers, in bits per parameter."""
 
-    update_bits: Annotated[float, msgspec.Meta(ge=1.5, le=6)] = 2.0
+    update_bits: Annotated[float, msgspec.Meta(ge=1.5, le=6)] = 2.5
     # 32 commits the unquantised step, and boxes download the whole model.
-    delta_bits: Annotated[float, msgspec.Meta(ge=1.5, le=32)] = 4.0
+    delta_bits: Annotated[float, msgspec.Meta(ge=1.5, le=32)] = 3.4
+    error_feedback: bool = True  # what an upload left out is carried into the next round
 
 
 class CentralSettings(Settings, frozen=True):

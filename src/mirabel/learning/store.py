@@ -1,4 +1,4 @@
-"""A box's bounded in-memory store of labelled examples."""
+"""A box's bounded in-memory store of labelled examples, and the choice of training batches."""
 
 import math
 
@@ -6,55 +6,97 @@ import numpy as np
 
 from mirabel.learning.backbone import Array
 from mirabel.learning.examples import Examples
+from mirabel.learning.gradients import Batch
 from mirabel.learning.model import Model
-from mirabel.learning.optimization import Batch
+from mirabel.learning.settings import TrainingSettings
 
-_CAPACITY_MIN = 64
-_CAPACITY_MAX = 1 << 16
+_RING_CAPACITY_MIN = 64
+_CAPACITY_MAX = 1 << 14
+_ADMISSION_BURST = 16
 
 
 class ExampleStore:
-    """Keeps the newest examples in a ring, and a sample of older ones that is uniform in time."""
+    """Keeps the newest examples in a ring, and for replay a history that is uniform in time.
 
-    def __init__(self, model: Model, bytes_max: int, history_s: float) -> None:
+    Each task enters the history at a bounded rate, so a surge cannot displace what came before it.
+    """
+
+    def __init__(self, model: Model, settings: TrainingSettings, seed: int) -> None:
+        self._settings = settings
+        self._generator = np.random.default_rng(seed)
         row_bytes = math.prod(model.spec.input_shape) * model.input_dtype.itemsize
-        capacity = min(max(bytes_max // row_bytes, _CAPACITY_MIN), _CAPACITY_MAX)
-        self._ring_capacity = capacity * 2 // 3
-        self._history_capacity = capacity - self._ring_capacity
-        self._history_interval_s = history_s / self._history_capacity
-        self._history_due_s = -math.inf
-        self._added_count = 0
-        self._history_count = 0
-        # Pages are resident only once written, so a quiet box uses a fraction of `bytes_max`.
+        capacity = min(settings.store_bytes_max // row_bytes, _CAPACITY_MAX)
+        self._ring_capacity = max(capacity * 2 // 3, _RING_CAPACITY_MIN)
+        self._history_capacity = self._ring_capacity // 2
+        capacity = self._ring_capacity + self._history_capacity
+        self._admission_due_s = [-math.inf] * model.task_count
+        self._ring_count = self._history_count = 0
+        # Pages are resident only once written, so a quiet box uses a fraction of the limit.
         self._inputs = np.zeros((capacity, *model.spec.input_shape), model.input_dtype)
         self._labels = np.zeros(capacity, np.int16)
-        self.task_indices = np.zeros(capacity, np.int16)
+        self._task_indices = np.zeros(capacity, np.int16)
+        self._use_counts = np.zeros(capacity, np.float32)
         self._times_s = np.full(capacity, -np.inf)
 
     def add_examples(self, examples: Examples, now_s: float) -> None:
-        examples = examples.select_rows(slice(-self._ring_capacity, None))
-        slots = (self._added_count + np.arange(len(examples))) % self._ring_capacity
-        self._added_count += len(examples)
-        self._write_rows(slots, examples, now_s)
+        newest = examples.select_rows(slice(-self._ring_capacity, None))
+        slots = (self._ring_count + np.arange(len(newest))) % self._ring_capacity
+        self._ring_count += len(newest)
+        self._write_rows(slots, newest, now_s)
+        if self._settings.replay_fraction and (rows := self._admit_rows(newest, now_s)):
+            slots = (self._history_count + np.arange(len(rows))) % self._history_capacity
+            self._history_count += len(rows)
+            self._write_rows(self._ring_capacity + slots, newest.select_rows(np.array(rows)), now_s)
 
-        self._history_due_s = max(self._history_due_s, now_s - 10 * self._history_interval_s)
-        count = min(len(examples), int((now_s - self._history_due_s) / self._history_interval_s))
-        self._history_due_s += count * self._history_interval_s
-        slots = (self._history_count + np.arange(count)) % self._history_capacity
-        self._history_count += count
-        self._write_rows(self._ring_capacity + slots, examples.select_rows(slice(count)), now_s)
+    def find_recent_slots(self, now_s: float) -> Array:
+        times_s = self._times_s[: min(self._ring_count, self._ring_capacity)]
+        return np.flatnonzero(times_s > now_s - self._settings.window_s)
 
-    def find_recent_slots(self, since_s: float) -> Array:
-        return np.flatnonzero(self._times_s[: self._ring_capacity] > since_s)
+    def draw_batch(self, recent_slots: Array, task_priorities: Array, now_s: float) -> Batch:
+        replay_slots = self._draw_replay_slots(now_s)
+        count = self._settings.batch_size - len(replay_slots)
+        slots = self._draw_recent_slots(recent_slots, task_priorities, count)
+        slots = np.concatenate([slots, replay_slots])
+        return Batch(self._inputs[slots], self._task_indices[slots], self._labels[slots])
 
-    def find_history_slots(self, since_s: float) -> Array:
-        return self._ring_capacity + np.flatnonzero(self._times_s[self._ring_capacity :] > since_s)
+    def _draw_recent_slots(self, slots: Array, task_priorities: Array, count: int) -> Array:
+        """Take the examples that have been used least, in proportion to their task's priority."""
+        if len(slots) > count:
+            keys = self._use_counts[slots] + self._generator.random(len(slots), np.float32)
+            keys /= task_priorities.take(self._task_indices[slots])
+            slots = slots[keys.argpartition(count)[:count]]
+        self._use_counts[slots] += 1
+        return slots
 
-    def get_batch(self, slots: Array) -> Batch:
-        return Batch(self._inputs[slots], self.task_indices[slots], self._labels[slots])
+    def _draw_replay_slots(self, now_s: float) -> Array:
+        """Favour old examples, which are the likeliest to precede the current drift."""
+        settings = self._settings
+        start = self._ring_capacity
+        times_s = self._times_s[start : start + min(self._history_count, self._history_capacity)]
+        ages_s = np.maximum(now_s - times_s, 0) + 1
+        weights = np.square(ages_s) * (ages_s < settings.replay_window_s)
+        cumulative = weights.cumsum()
+        if len(cumulative) == 0 or cumulative[-1] == 0:
+            return np.zeros(0, np.intp)
+        count = int(settings.batch_size * settings.replay_fraction + self._generator.random())
+        slots: Array = cumulative.searchsorted(self._generator.random(count) * cumulative[-1])
+        return start + slots
+
+    def _admit_rows(self, examples: Examples, now_s: float) -> list[int]:
+        """Return the rows that enter the history, by a token bucket per task."""
+        due_s = self._admission_due_s
+        interval_s = self._settings.replay_window_s * len(due_s) / self._history_capacity
+        rows = []
+        for row, task_index in enumerate(examples.task_indices.tolist()):
+            if due_s[task_index] <= now_s:
+                earliest_s = now_s - _ADMISSION_BURST * interval_s
+                due_s[task_index] = max(due_s[task_index], earliest_s) + interval_s
+                rows.append(row)
+        return rows
 
     def _write_rows(self, slots: Array, examples: Examples, now_s: float) -> None:
         self._inputs[slots] = examples.inputs
         self._labels[slots] = examples.labels
-        self.task_indices[slots] = examples.task_indices
+        self._task_indices[slots] = examples.task_indices
+        self._use_counts[slots] = 0
         self._times_s[slots] = now_s

@@ -1,6 +1,5 @@
-"""The gradient of the cross-entropy loss, and the optimiser that boxes use."""
+"""The gradient of the cross-entropy loss."""
 
-import math
 from typing import NamedTuple
 
 import numpy as np
@@ -34,26 +33,3 @@ def expand_gradient(gradient: FloatArray | FactoredGradient) -> FloatArray:
     if isinstance(gradient, FactoredGradient):
         return gradient.inputs.T @ gradient.output_gradients
     return gradient
-
-
-def apply_sgd_step(
-    weights: Weights, gradients: Gradients, learning_rate: float, norm_max: float
-) -> None:
-    """Descend in place, with the norm of the whole gradient clipped to `norm_max`."""
-    norm = math.sqrt(sum(map(_compute_squared_norm, gradients.values())))
-    if not 0 < norm < math.inf:
-        return
-    scale = learning_rate * min(1.0, norm_max / norm)
-    for name, gradient in gradients.items():
-        tensor = weights[name]
-        if isinstance(gradient, FactoredGradient):
-            tensor -= gradient.inputs.T @ (scale * gradient.output_gradients)
-        else:
-            tensor -= scale * gradient
-
-
-def _compute_squared_norm(gradient: FloatArray | FactoredGradient) -> float:
-    if isinstance(gradient, FactoredGradient):
-        inputs, outputs = gradient
-        return max(0.0, float(np.vdot(inputs @ inputs.T, outputs @ outputs.T)))
-    return float(np.vdot(gradient, gradient))

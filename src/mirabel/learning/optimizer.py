@@ -1,0 +1,81 @@
+"""The optimiser that boxes use: a whitened step for dense layers, and SGD for the rest."""
+
+import math
+from collections.abc import Mapping
+
+import numpy as np
+
+from mirabel.learning.backbone import FactoredGradient, FloatArray, Gradients, Weights
+from mirabel.learning.gradients import expand_gradient
+from mirabel.learning.model import HEAD_WEIGHT
+from mirabel.learning.settings import TrainingSettings
+from mirabel.learning.whitening import LayerPreconditioner
+
+
+class LocalOptimizer:
+    def __init__(self, settings: TrainingSettings) -> None:
+        self._settings = settings
+        self._preconditioners: dict[str, LayerPreconditioner] = {}
+
+    def count_extra_operations(self) -> int:
+        """Return the multiply-adds spent so far on work that plain SGD does not do."""
+        return sum(layer.moment.operation_count for layer in self._preconditioners.values())
+
+    def apply_step(self, weights: Weights, gradients: Gradients) -> None:
+        """Descend in place. A gradient that is not finite changes nothing."""
+        settings = self._settings
+        dense = {
+            name: gradient
+            for name, gradient in gradients.items()
+            if settings.whitening.enabled and isinstance(gradient, FactoredGradient)
+        }
+        others = {name: gradient for name, gradient in gradients.items() if name not in dense}
+        norm = math.sqrt(max(_compute_inner_product(others, others), 0))
+        if 0 < norm < math.inf:
+            rate = settings.learning_rate * min(1.0, settings.gradient_norm_max / norm)
+            _subtract_directions(weights, others, rate)
+
+        directions = {name: self._precondition(name, gradient) for name, gradient in dense.items()}
+        # This is the first-order estimate of how much the step lowers the batch's loss.
+        decrease = _compute_inner_product(directions, dense)
+        if 0 < decrease < math.inf:
+            scale = min(1.0, math.sqrt(settings.whitening.loss_decrease_max / decrease))
+            _subtract_directions(weights, directions, scale)
+
+    def _precondition(self, name: str, gradient: FactoredGradient) -> FactoredGradient:
+        settings = self._settings.whitening
+        if name not in self._preconditioners:
+            self._preconditioners[name] = LayerPreconditioner(gradient, settings)
+        layer = self._preconditioners[name]
+        if name == HEAD_WEIGHT:
+            outputs = gradient.output_gradients * settings.head_rate_factor
+        else:
+            outputs = layer.equalize_outputs(gradient.output_gradients, settings.output_exponent)
+        outputs *= settings.learning_rate
+        return FactoredGradient(layer.whiten_inputs(gradient.inputs), outputs)
+
+
+def _compute_inner_product(
+    first: Mapping[str, FloatArray | FactoredGradient],
+    second: Mapping[str, FloatArray | FactoredGradient],
+) -> float:
+    total = 0.0
+    for name, left in first.items():
+        right = second[name]
+        if isinstance(left, FactoredGradient) and isinstance(right, FactoredGradient):
+            outputs = left.output_gradients @ right.output_gradients.T
+            total += float(np.vdot(left.inputs @ right.inputs.T, outputs))
+        else:
+            total += float(np.vdot(expand_gradient(left), expand_gradient(right)))
+    return total
+
+
+def _subtract_directions(
+    weights: Weights, directions: Mapping[str, FloatArray | FactoredGradient], scale: float
+) -> None:
+    for name, direction in directions.items():
+        tensor = weights[name]
+        if isinstance(direction, FactoredGradient):
+            tensor -= direction.inputs.T @ (scale * direction.output_gradients)
+        else:
+            tensor -= scale * direction
