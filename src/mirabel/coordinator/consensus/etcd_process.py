@@ -25,7 +25,8 @@ from mirabel.security.certificates import derive_authority, issue_certificate
 logger = logging.getLogger(__name__)
 
 VERSION_MIN = (3, 4)  # learners and pre-vote
-STOP_TIMEOUT_S = 1.0
+# A leadership transfer takes a few round trips. After it, etcd only waits for its connections.
+STOP_TIMEOUT_S = 0.3
 
 
 @dataclass(frozen=True, slots=True)
