@@ -125,13 +125,29 @@ def test_rejoin_resumes_after_a_crash_at_every_step(tmp_path):
         start_replicas(replicas)
         rejoining = replicas[0]
         rejoining.kill()
-        for step in ("remove", "add", "clear", "promote"):
+        for step in ("add", "remove", "clear", "promote"):
             rejoining.start(crash_step=step)
             assert rejoining.process.wait(30) == -signal.SIGKILL
             replicas[1].write_value(step)
         start_replicas([rejoining])
         replicas[1].kill()
         assert rejoining.read_value() == "promote"
+
+
+def test_interrupted_rejoins_block_no_other_replica(tmp_path):
+    """Two crashes leave three voters of five, of which only two run when the rest return."""
+    with create_replicas(tmp_path, 5) as replicas:
+        start_replicas(replicas)
+        for replica in replicas[:2]:
+            replica.kill()
+            replica.start(crash_step="clear")
+            assert replica.process.wait(30) == -signal.SIGKILL
+        replicas[2].write_value("20")
+        replicas[2].kill()
+        start_replicas(replicas[:3])
+        for replica in replicas[3:]:
+            replica.kill()
+        assert replicas[0].read_value() == "20"
 
 
 def test_old_copy_with_the_bootstrap_mark_never_starts_a_new_cluster(tmp_path):

@@ -17,7 +17,7 @@ import msgspec
 
 _RECORD_BYTES_MAX = 16 << 20
 _ENTRY_TYPE_CONF_CHANGE = 1
-_CONF_CHANGE_TYPES_ADD = (0, 3)  # a voter and a learner
+_CONF_CHANGE_TYPE_ADD_VOTER = 0
 
 
 class RecordType(IntEnum):
@@ -86,18 +86,22 @@ def find_member_id(records: Iterable[Record]) -> int | None:
     return None
 
 
-def find_added_members(records: Iterable[Record]) -> Iterator[tuple[int, str]]:
-    """Yield the id and peer URL of each member that the log adds, in order."""
+def find_added_voters(records: Iterable[Record]) -> Iterator[tuple[int, str]]:
+    """Yield the id and peer URL of each voter that the log adds or promotes, in order."""
+    peer_urls: dict[int, str] = {}
     for record in records:
         if record.type != RecordType.ENTRY:
             continue
         entry_numbers, entry_strings = _decode_fields(record.data)
-        if entry_numbers[1] == _ENTRY_TYPE_CONF_CHANGE:
-            # ConfChange fields: 2 type, 3 member id, 4 the member as JSON
-            numbers, strings = _decode_fields(entry_strings[4])
-            if numbers[2] in _CONF_CHANGE_TYPES_ADD:
-                for peer_url in msgspec.json.decode(strings[4]).get("peerURLs") or ():
-                    yield numbers[3], peer_url
+        if entry_numbers[1] != _ENTRY_TYPE_CONF_CHANGE:
+            continue
+        # ConfChange fields: 2 type, 3 member id, 4 the member as JSON. A promotion has no URL.
+        numbers, strings = _decode_fields(entry_strings[4])
+        member_id, member = numbers[3], msgspec.json.decode(strings.get(4) or b"{}")
+        if member.get("peerURLs"):
+            peer_urls[member_id] = member["peerURLs"][0]
+        if numbers[2] == _CONF_CHANGE_TYPE_ADD_VOTER and member_id in peer_urls:
+            yield member_id, peer_urls[member_id]
 
 
 def encode_segment(records: Iterable[Record]) -> bytes:

@@ -3,7 +3,7 @@
 Raft assumes that a member remembers every vote and acknowledgement. There are two ways to restore
 that assumption; docs/replicas.md has the safety argument.
 
-With a quorum among the others, the old member is removed and a new one is added as a learner, which
+With a quorum among the others, a new member replaces the old one. It starts as a learner, which
 cannot vote until it has caught up.
 
 Without a quorum nobody can change the membership. Then every replica must answer, every member
@@ -14,6 +14,7 @@ No step records its progress: after a crash or a failure, the procedure starts a
 """
 
 import asyncio
+import functools
 import logging
 import random
 import secrets
@@ -21,6 +22,7 @@ import time
 
 from mirabel.coordinator.config import CoordinatorConfig, ReplicaAddress
 from mirabel.coordinator.consensus import etcd_wal
+from mirabel.coordinator.consensus.etcd_client import Json
 from mirabel.coordinator.consensus.etcd_process import (
     InitialCluster,
     format_peer_url,
@@ -69,30 +71,32 @@ class JoinAttempt:
         try:
             if sponsors:
                 self._election_start_s = None
-                return await self._replace_member(random.choice(sponsors))
+                return await self._replace_member(random.choice(sponsors), statuses)
             self._require_every_peer(statuses)
             await self._reset_peers(statuses)
             return await self._adopt_best_log()
         except PeerError as error:
             raise CannotJoinError(f"retrying after a peer's error: {error}") from None
 
-    async def _replace_member(self, sponsor: ReplicaAddress) -> InitialCluster:
-        """Remove the old member and add a learner.
+    async def _replace_member(self, sponsor: ReplicaAddress, statuses: Statuses) -> InitialCluster:
+        """Add a learner and remove the old member.
 
-        Each request names one incarnation, so one that arrives late cannot affect a later member.
+        etcd permits one learner, so adding it first makes replicas take turns: with only one voter
+        missing, a quorum is still a majority of all replicas. Each request names one incarnation,
+        so one that arrives late cannot affect a later member.
         """
-        call_member_api = self._peers.call_member_api
-        members = (await call_member_api(sponsor, "list", {}))["members"]
-        for member in members:
-            if parse_replica_id(member["peerURLs"][0]) == self._config.id:
-                await call_member_api(sponsor, "remove", {"ID": member["ID"]})
-        for member in members:
-            # etcd permits one learner, so that of an unreachable replica would block this one.
-            is_unreachable = parse_replica_id(member["peerURLs"][0]) in self._peers.errors
-            if member.get("isLearner") and is_unreachable:
-                await call_member_api(sponsor, "remove", {"ID": member["ID"]})
+        call_member_api = functools.partial(self._peers.call_member_api, sponsor)
+        rejoining_ids = {peer.id for peer, status in statuses.items() if not status.has_quorum}
+        for member in (await call_member_api("list", {}))["members"]:
+            if member.get("isLearner"):
+                if (owner_id := _get_replica_id(member)) in rejoining_ids:
+                    raise CannotJoinError(f"waiting for {owner_id} to rejoin first")
+                await call_member_api("remove", {"ID": member["ID"]})
         peer_url = format_peer_url(self._config.address, secrets.token_hex(4))
-        reply = await call_member_api(sponsor, "add", {"peerURLs": [peer_url], "isLearner": True})
+        reply = await call_member_api("add", {"peerURLs": [peer_url], "isLearner": True})
+        for member in reply["members"]:
+            if _get_replica_id(member) == self._config.id and peer_url not in member["peerURLs"]:
+                reply = await call_member_api("remove", {"ID": member["ID"]})
         async with self._storage_lock:
             await asyncio.to_thread(self._storage.clear)
         logger.info("etcd_learner_added", extra={"sponsor": sponsor.id})
@@ -163,19 +167,24 @@ class JoinAttempt:
         logger.info("etcd_log_copied", extra={"donor": donor.id})
 
     def _find_member_id(self, archive: MemberArchive) -> int | None:
-        """Return this replica's latest member id. An outdated one costs time, but not safety."""
+        """Return this replica's latest id as a voter. An outdated one costs time, not safety."""
         member_ids = [
             member_id
-            for member_id, peer_url in etcd_wal.find_added_members(archive.read_records())
+            for member_id, peer_url in etcd_wal.find_added_voters(archive.read_records())
             if parse_replica_id(peer_url) == self._config.id
         ]
         return member_ids[-1] if member_ids else self._storage.read_member_id()
 
 
 def find_sponsors(config: CoordinatorConfig, statuses: Statuses) -> list[ReplicaAddress]:
-    """Return the peers that have a quorum, if they are a majority of the other replicas."""
-    sponsors = [peer for peer, status in statuses.items() if status.has_quorum]
-    return sponsors if len(sponsors) > len(config.peers) // 2 else []
+    """Return the peers that have a quorum, if a majority of the other replicas answered."""
+    if len(statuses) <= len(config.peers) // 2:
+        return []
+    return [peer for peer, status in statuses.items() if status.has_quorum]
+
+
+def _get_replica_id(member: Json) -> str:
+    return parse_replica_id(member["peerURLs"][0])
 
 
 def get_restart_cluster(config: CoordinatorConfig) -> InitialCluster:
