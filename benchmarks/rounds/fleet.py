@@ -35,6 +35,7 @@ class Target:
     secret: bytes
     ca_file: Path | None
     spec: ModelSpec
+    round_period_s: float
 
 
 class Fleet:
@@ -158,6 +159,7 @@ def run_fleet(options, box_count, round_period_s, replica_count=3, tls=False):
             read_secret(config.secret_file),
             cluster.layout.ca_file if tls else None,
             assets.spec,
+            round_period_s,
         )
         stack.enter_context(use_cores(options.client_cores))
         process_count = len(options.client_cores)

@@ -6,6 +6,7 @@ processes of one machine share.
 
 import asyncio
 import contextlib
+import gc
 import time
 from dataclasses import dataclass, field
 from random import Random
@@ -20,6 +21,7 @@ from mirabel.common.processes import raise_open_file_limit
 from mirabel.learning.model import load_model
 from mirabel.learning.updates import create_random_update, decode_update
 from mirabel.scheduling.demand import DemandReport
+from mirabel.scheduling.upload_timing import UploadPlanner
 from mirabel.security.credentials import Identity, issue_credential
 from mirabel.security.tls import create_client_context
 from mirabel.wire.boxes import Report
@@ -77,6 +79,7 @@ class SimulatedBox:
         urls = target.urls[first:] + target.urls[:first]
         self.client = CoordinatorClient(self.session, urls, credential)
         self._upload_lead_s = 0.0
+        self._planner = UploadPlanner(target.round_period_s)
 
     async def send_report(self):
         self._sequence += 1
@@ -95,10 +98,13 @@ class SimulatedBox:
         upload = Upload(order.round, self.id, order.base_version, self._digest, self._payload)
         outcome.upload_started_at = time.monotonic()
         try:
-            await self.client.upload_update(upload)
+            expected_s = self._planner.estimate_transfer_s(len(self._payload))
+            await self.client.upload_update(upload, expected_s)
         except RefusedError as error:
             outcome.refusal = error.code
         outcome.upload_ended_at = time.monotonic()
+        duration_s = outcome.upload_ended_at - outcome.upload_started_at
+        self._planner.record_upload(len(self._payload), duration_s, completed=not outcome.refusal)
         pointer, outcome.commit_seen_at = await commit
         await self._download_model(pointer)
         outcome.download_ended_at = time.monotonic()
@@ -171,6 +177,8 @@ async def serve_orders(connection, indices, target):
     boxes = [SimulatedBox(index, target, context, model, shared_update) for index in indices]
     for box in boxes:
         await box.send_report()  # a running box has an open connection
+    gc.freeze()
+    gc.set_threshold(50_000, 20, 20)
     connection.send("ready")
     while order := await asyncio.to_thread(connection.recv):
         commit = asyncio.create_task(wait_for_commit(boxes[0], order))

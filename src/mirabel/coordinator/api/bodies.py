@@ -1,6 +1,7 @@
 """Large request and response bodies, moved with bounded memory."""
 
 import asyncio
+import contextlib
 from typing import cast
 
 from aiohttp import hdrs, web
@@ -16,6 +17,8 @@ PLAINTEXT_CHUNK_BYTES = 4 << 20
 WRITE_TIMEOUT_S = 120.0
 # An upload that makes no progress for this long is cut. The box resumes it.
 STALL_TIMEOUT_S = 30.0
+
+_DISCARDED = memoryview(bytearray(1 << 20))
 
 
 async def receive_body(request: web.Request, buffer: memoryview, timeout_s: float) -> int:
@@ -35,6 +38,17 @@ async def receive_body(request: web.Request, buffer: memoryview, timeout_s: floa
         buffer[received_bytes : received_bytes + len(chunk)] = chunk
         received_bytes += len(chunk)
     return received_bytes
+
+
+async def discard_body(request: web.Request, timeout_s: float) -> None:
+    """Skip the rest of a refused body. aiohttp would do so too, but 16 kB at a time."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            while not request.content.at_eof():
+                if not request.content.read_nowait():
+                    unread_bytes = (request.content_length or 0) - request.content.total_bytes
+                    if not await receive_body(request, _DISCARDED[:unread_bytes], timeout_s):
+                        return
 
 
 async def read_small_body(request: web.Request, bytes_max: int) -> bytes:

@@ -1,17 +1,24 @@
 """The endpoints of `mirabel.wire.boxes`."""
 
 import asyncio
+import contextlib
 
 import msgspec
 from aiohttp import hdrs, web
 
 from mirabel.common.structs import Digest, Identifier, NonNegativeInt, PositiveInt
-from mirabel.coordinator.api.bodies import get_content_length, read_small_body, send_content
+from mirabel.coordinator.api.bodies import (
+    discard_body,
+    get_content_length,
+    read_small_body,
+    send_content,
+)
 from mirabel.coordinator.api.ingest import UploadClaim
 from mirabel.coordinator.api.replies import (
     EXPECTED_ERRORS,
     RequestError,
     classify_error,
+    create_error_reply,
     create_json_reply,
     parse_parameter,
 )
@@ -20,6 +27,7 @@ from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import StoredVersion
 from mirabel.coordinator.protocol.transitions import UnknownVersionError
+from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.security.credentials import AuthorizationError, Identity, Role
 from mirabel.wire.boxes import (
     BASE_VERSION_HEADER,
@@ -34,6 +42,7 @@ from mirabel.wire.boxes import (
 REPORT_BYTES_MAX = 16 << 10
 # The revocation check is retried this long, which covers an election in the metadata store.
 CONFIRM_TIMEOUT_S = 2.0
+DISCARD_TIMEOUT_S = 5.0
 
 _REPORT_DECODER = msgspec.msgpack.Decoder(Report)
 
@@ -42,6 +51,7 @@ class BoxRoutes:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._replica = node.replica
+        self._transfer_queue = asyncio.Lock()
 
     def list_routes(self) -> list[web.RouteDef]:
         upload_path = "/v1/rounds/{round}/updates/{box_id}"
@@ -103,13 +113,26 @@ class BoxRoutes:
 
     async def _get_model(self, request: web.Request) -> web.StreamResponse:
         stored = await self._find_version(request, needs_delta=False)
-        return await send_content(request, await self._replica.archive.read_blob(stored.model))
+        return await self._send_blob(request, stored.model)
 
     async def _get_delta(self, request: web.Request) -> web.StreamResponse:
         stored = await self._find_version(request, needs_delta=True)
         if stored.delta is None:
             raise UnknownVersionError(f"version {stored.version} has no delta")
-        return await send_content(request, await self._replica.archive.read_blob(stored.delta))
+        return await self._send_blob(request, stored.delta)
+
+    async def _send_blob(self, request: web.Request, key: BlobKey) -> web.StreamResponse:
+        content = await self._replica.archive.read_blob(key)
+        await self._wait_for_turn()
+        return await send_content(request, content)
+
+    async def _wait_for_turn(self) -> None:
+        """Start one large transfer per iteration of the event loop.
+
+        A commit releases thousands at once, which would otherwise delay heartbeats by seconds.
+        """
+        async with self._transfer_queue:
+            await asyncio.sleep(0)
 
     async def _find_version(self, request: web.Request, needs_delta: bool) -> StoredVersion:
         """Return the newest version with the requested digest. A rollback repeats a digest."""
@@ -141,9 +164,18 @@ class BoxRoutes:
                 await node.ingest.receive_upload(request, claim)
         except EXPECTED_ERRORS as error:
             node.monitor.observe_upload(classify_error(error)[1], 0)
-            raise
-        node.monitor.observe_upload("stored", claim.size)
-        return create_json_reply(Receipt(claim.round, claim.box_id, claim.digest))
+            response = create_error_reply(error)
+        else:
+            node.monitor.observe_upload("stored", claim.size)
+            response = create_json_reply(Receipt(claim.round, claim.box_id, claim.digest))
+        if request.content_length and not request.content.is_eof():
+            # The reply goes first, so that the box can stop sending.
+            with contextlib.suppress(ConnectionError):
+                await response.prepare(request)
+                await response.write_eof()
+                await self._wait_for_turn()
+                await discard_body(request, DISCARD_TIMEOUT_S)
+        return response
 
     async def _get_upload_status(self, request: web.Request) -> web.Response:
         identity = await self._authenticate(request, "box", "operator")

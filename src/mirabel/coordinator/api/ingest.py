@@ -7,7 +7,7 @@ one peer. One that is slow, or is cut, moves to the spool, where it holds no mem
 import asyncio
 import contextlib
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 from typing import NamedTuple
 
 from aiohttp import web
@@ -29,6 +29,7 @@ from mirabel.coordinator.storage.spool import (
     read_partial,
     write_partial,
 )
+from mirabel.coordinator.storage.upload_log import RoundFencedError
 
 MEMORY_BYTES_MAX = 32 << 20
 # An upload that has not arrived this long after it got its memory moves to the spool.
@@ -89,17 +90,32 @@ class Ingest:
         head = self._replica.view.get_head()
         try:
             await self._receive_body(request, claim)
-        except (NoQuorumError, FileNotFoundError) as error:
-            # The spool loses a file when its round is decided, or when a duplicate completes.
-            if isinstance(error, NoQuorumError) and "fenced" in error.refusal_codes:
-                await self._replica.view.wait_for_change(head, DECISION_TIMEOUT_S)
-            if await self._check_claim(claim):
+            return
+        except NoQuorumError as error:
+            if "fenced" not in error.refusal_codes:
                 raise
+        except RoundFencedError:
+            pass
+        except FileNotFoundError:
+            # The spool drops a file when its round is decided, or when a duplicate completes.
+            raise UnavailableError("the partial upload is no longer stored") from None
+        # Waiting outside the handlers releases the traceback, and with it the upload's buffer.
+        await self._replica.view.wait_for_change(head, DECISION_TIMEOUT_S)
+        if await self._check_claim(claim):
+            raise UnavailableError(f"round {claim.round} is closing")
 
     async def _check_claim(self, claim: UploadClaim) -> bool:
         return await self._replica.check_upload(
             claim.round, claim.box_id, claim.digest, claim.base_version
         )
+
+    @contextlib.asynccontextmanager
+    async def _reserve_memory(self, claim: UploadClaim) -> AsyncIterator[None]:
+        async with self._budget.reserve_bytes(claim.size):
+            # Reading a queue of uploads that are too late would slow the close down.
+            if claim.round <= self._replica.uploads.fenced_round:
+                raise RoundFencedError
+            yield
 
     async def _receive_body(self, request: web.Request, claim: UploadClaim) -> None:
         offset = claim.offset
@@ -118,7 +134,7 @@ class Ingest:
                 f"the offset is {offset}, but this replica has {available_bytes} bytes",
             )
         await self._receive_into_spool(request, partial, offset, claim.size)
-        async with self._budget.reserve_bytes(claim.size):
+        async with self._reserve_memory(claim):
             payload = await read_partial(partial, claim.size)
             try:
                 await self._store_payload(claim, payload)
@@ -128,7 +144,7 @@ class Ingest:
 
     async def _receive_into_memory(self, request: web.Request, claim: UploadClaim) -> int:
         """Store the upload if it arrives in time, or spool its prefix. Return the bytes read."""
-        async with self._budget.reserve_bytes(claim.size):
+        async with self._reserve_memory(claim):
             buffer = allocate_buffer(claim.size)
             # A lost connection is reported by the next read, once the prefix is in the spool.
             received_bytes = await receive_body(request, buffer, MEMORY_TIMEOUT_S)

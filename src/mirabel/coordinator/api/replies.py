@@ -58,8 +58,12 @@ async def convert_errors(
     try:
         return await handler(request)
     except EXPECTED_ERRORS as error:
-        status, code = classify_error(error)
-        return create_json_reply(ErrorReply(code, str(error) or code), status)
+        return create_error_reply(error)
+
+
+def create_error_reply(error: Exception) -> web.Response:
+    status, code = classify_error(error)
+    return create_json_reply(ErrorReply(code, str(error) or code), status)
 
 
 def create_json_reply(value: object, status: int = 200) -> web.Response:

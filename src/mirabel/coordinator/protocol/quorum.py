@@ -82,7 +82,8 @@ class ReplicaSet:
         try:
             reply, _ = await self.call(replica_id, request, payload)
         except UnavailableError as error:
-            # The traceback would keep the payload alive until the next garbage collection.
+            # Tracebacks would keep the payload alive until the next garbage collection.
+            error.__context__ = None
             return error.with_traceback(None)
         return reply
 
