@@ -16,6 +16,7 @@ from mirabel.learning.deltas import add_delta, encode_delta
 from mirabel.learning.gate import ValidationGate
 from mirabel.learning.model import HEAD_BIAS, HEAD_WEIGHT, Model
 from mirabel.learning.policies import Policy
+from mirabel.learning.settings import FLOAT_BITS
 from mirabel.learning.spectrum import SIDE_MAX, flatten_spectrum
 from mirabel.learning.updates import UpdateSummary, decode_update
 
@@ -113,7 +114,7 @@ def finish_round(
     if not any(plan.backbone_weights.values()):
         return Skip("no_examples")
     for step in _propose_steps(model, policy, plan, total):
-        if policy.codec.delta_bits < 32:
+        if policy.codec.delta_bits < FLOAT_BITS:
             delta_bytes = encode_delta(model, step, policy.codec.delta_bits)
             weights = add_delta(model, base_weights, delta_bytes)
         else:

@@ -11,6 +11,7 @@ from mirabel.learning.gradients import Batch, compute_gradients
 from mirabel.learning.model import Model
 from mirabel.learning.optimizer import LocalOptimizer
 from mirabel.learning.policies import Policy
+from mirabel.learning.settings import FLOAT_BITS
 from mirabel.learning.store import ExampleStore
 from mirabel.learning.trajectory import Trajectory
 from mirabel.learning.updates import TrainingRecord, decode_update, encode_update
@@ -148,7 +149,8 @@ class LocalLearner:
             trajectory.step_count,
             self._round.base_version,
         )
-        bits = self._policy.codec.update_bits if compress else None
+        update_bits = self._policy.codec.update_bits
+        bits = update_bits if compress and update_bits < FLOAT_BITS else None
         return encode_update(self._model, record, self._compute_delta(self._round), bits)
 
     def _compute_delta(self, state: _Round) -> FloatArray:

@@ -7,6 +7,10 @@ import msgspec
 from mirabel.common.structs import Fraction, NonNegativeFloat, PositiveFloat, PositiveInt, Settings
 
 
+FLOAT_BITS = 32
+Bits = Annotated[float, msgspec.Meta(ge=1.5, le=FLOAT_BITS)]
+
+
 class WhiteningSettings(Settings, frozen=True):
     """The preconditioned step of dense layers. It does not depend on the scale of their inputs."""
 
@@ -53,11 +57,10 @@ class AggregationSettings(Settings, frozen=True):
 
 
 class CodecSettings(Settings, frozen=True):
-    """The size of compressed transfers, in bits per parameter."""
+    """The size of transfers in bits per parameter. `FLOAT_BITS` turns quantisation off."""
 
-    update_bits: Annotated[float, msgspec.Meta(ge=1.5, le=6)] = 2.5
-    # 32 commits the unquantised step, and boxes download the whole model.
-    delta_bits: Annotated[float, msgspec.Meta(ge=1.5, le=32)] = 3.4
+    update_bits: Bits = 2.5
+    delta_bits: Bits = 3.4
     error_feedback: bool = True  # what an upload left out is carried into the next round
 
 
