@@ -6,7 +6,6 @@ Three boxes in ten get 262 requests/s and the rest 20. There is no agent, traine
 """
 
 import argparse
-import contextlib
 import functools
 import gc
 import os
@@ -23,6 +22,7 @@ import numpy as np
 import workload
 from serve_mirabel import serve_model
 
+from mirabel.box.serving.priority import SERVER_REAL_TIME_PRIORITY, raise_priority
 from mirabel.cluster.ports import PortReservation
 from mirabel.common.processes import fork_process, raise_open_file_limit
 from mirabel.harness.load.client import Endpoint, HttpClient
@@ -85,8 +85,7 @@ def main():
             endpoints.append(Endpoint(socket.AF_INET, ("127.0.0.1", port)))
         time.sleep(2)
         gc.disable()
-        with contextlib.suppress(PermissionError):
-            os.nice(-20)  # real clients have their own processors
+        raise_priority(-20, SERVER_REAL_TIME_PRIORITY + 1)  # real clients have their own processors
         play_load(client, endpoints, groups, WARM_UP_S)
         before = {group: read_scheduler_statistics(pids[group]) for group in pids}
         outcomes = play_load(client, endpoints, groups, arguments.seconds)

@@ -21,6 +21,8 @@ _PRIORITY_RESERVE_FRACTION = 0.05
 _LATENESS_FACTOR = 2.5
 _LATENESS_HALF_LIFE_S = 30.0
 _MARGIN_FRACTION_MAX = 0.3  # of the deadline
+# Among hundreds of boxes, some meet a long stall before any shorter one has warned them.
+_SHARED_HOST_MARGIN_FACTOR = 1.5
 _LATENESS_GAIN = 0.02
 # A higher mean lateness shows that the host is short of CPU time. A batch costs the host far more
 # than a row does, so every box then spreads its batches over this fraction of the deadline.
@@ -105,4 +107,5 @@ class MarginEstimator:
 
 
 def get_base_margin(settings: ServingSettings, deadline_s: float) -> float:
-    return min(settings.safety_margin_ms / 1000, deadline_s / 3)
+    factor = _SHARED_HOST_MARGIN_FACTOR if settings.shared_host else 1.0
+    return min(factor * settings.safety_margin_ms / 1000, deadline_s / 3)

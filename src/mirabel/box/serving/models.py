@@ -7,6 +7,7 @@ from concurrent.futures import Future
 
 from mirabel.box.serving.background import BackgroundWorker
 from mirabel.box.serving.device import LoadedModel
+from mirabel.box.serving.priority import lock_buffer
 from mirabel.box.shared_state import Announcement, SharedState
 from mirabel.learning.model import InvalidModelError, Model
 
@@ -49,8 +50,9 @@ class ModelLoader:
         return loaded
 
     def _map_model(self, announcement: Announcement) -> LoadedModel:
-        """Map every page now, so that the first batch takes no page fault."""
+        """Map and lock every page now, so that no batch takes a page fault."""
         with announcement.path.open("rb") as file:
             flags = mmap.MAP_SHARED | mmap.MAP_POPULATE
             buffer = mmap.mmap(file.fileno(), 0, flags, mmap.PROT_READ)
+        lock_buffer(buffer)
         return LoadedModel(announcement.version, self._model.deserialize(buffer))

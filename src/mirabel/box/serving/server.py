@@ -23,6 +23,11 @@ from mirabel.box.serving.event_loop import EventLoop
 from mirabel.box.serving.http import HeadCache
 from mirabel.box.serving.labels import LabelEndpoint
 from mirabel.box.serving.models import ModelLoader
+from mirabel.box.serving.priority import (
+    SERVER_REAL_TIME_PRIORITY,
+    lock_mapped_memory,
+    raise_priority,
+)
 from mirabel.box.serving.routes import Router
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.shared_state import SharedState
@@ -49,7 +54,7 @@ _DRAIN_MIN_S = 0.2
 _DRAIN_MAX_S = 2.0
 _DRAIN_POLL_S = 0.02
 _GC_THRESHOLD = 50_000
-_NICENESS = -5  # if permitted, so that the server preempts the agent and other programs
+_NICENESS = -5
 
 
 def create_listener(config: BoxConfig) -> socket.socket:
@@ -78,13 +83,16 @@ def run_server(
 ) -> None:
     """Serve on `listener`, from `create_listener`, until SIGTERM and the drain that follows."""
     raise_open_file_limit()
-    with contextlib.suppress(PermissionError):
-        os.setpriority(os.PRIO_PROCESS, 0, _NICENESS)
+    # The native device can keep a core busy, and at real-time priority would starve the agent.
+    raise_priority(
+        _NICENESS, SERVER_REAL_TIME_PRIORITY if config.device.kind == "metered" else None
+    )
     server = _Server(config, model, shared_state, hooks, listener)
     # Requests create few cycles, and a collection pauses every request.
     gc.freeze()
     gc.set_threshold(_GC_THRESHOLD)
     gc.enable()
+    lock_mapped_memory()
     with BackgroundLogging():
         server.run()
 

@@ -1,15 +1,14 @@
 """One process of the load generator. It sends on schedule, whatever the boxes do."""
 
-import contextlib
 import gc
 import itertools
 import math
-import os
 import time
 from collections import deque
 from dataclasses import dataclass
 from pathlib import Path
 
+from mirabel.box.serving.priority import SERVER_REAL_TIME_PRIORITY, raise_priority
 from mirabel.harness.clock import RunClock
 from mirabel.harness.data.pools import ScenePools
 from mirabel.harness.history.events import ComputeSample, EventWriter
@@ -77,8 +76,7 @@ class Shard:
         """Wait for the clock to start, play the schedule and finish the history files."""
         gc.disable()  # a collection would delay requests, and requests create no cycles
         # Real clients have their own processors, so the boxes should not delay this one.
-        with contextlib.suppress(PermissionError):
-            os.nice(_NICENESS)
+        raise_priority(_NICENESS, SERVER_REAL_TIME_PRIORITY + 1)
         while math.isinf(self._clock.get_origin_s()):
             time.sleep(0.005)
         self._origin_ns = round(self._clock.get_origin_s() * 1e9)
