@@ -6,7 +6,6 @@ import msgspec
 
 from mirabel.common.structs import Fraction, NonNegativeFloat, PositiveFloat, PositiveInt, Settings
 
-
 FLOAT_BITS = 32
 Bits = Annotated[float, msgspec.Meta(ge=1.5, le=FLOAT_BITS)]
 
