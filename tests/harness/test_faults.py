@@ -133,6 +133,19 @@ def test_partition_holds_only_the_isolated_coordinators_connections(tmp_path, is
             assert_held_until(lambda: partitions.event_counts.fill(0), client, server)
 
 
+def test_snapshot_copies_a_preallocated_file_exactly(tmp_path):
+    (data := tmp_path / "data").mkdir()
+    with (data / "log").open("wb") as file:
+        os.posix_fallocate(file.fileno(), 0, 8 << 20)
+        for offset in (0, 3_000_001):
+            os.pwrite(file.fileno(), os.urandom(300_000), offset)
+    snapshot = Snapshot(data, tmp_path / "snapshot")
+    snapshot.copy_stopped()
+    expected = (data / "log").read_bytes()
+    snapshot.restore()
+    assert (data / "log").read_bytes() == expected
+
+
 def test_snapshot_holds_the_state_at_the_stop(tmp_path):
     data = tmp_path / "data"
     data.mkdir()

@@ -1,12 +1,14 @@
 """Crash-consistent copies of a running node's data directory, for `disk = "old"`."""
 
 import contextlib
+import errno
 import os
 import shutil
 import time
 from pathlib import Path
 
 _TIMESTAMP_RESOLUTION_NS = 20_000_000
+_CHUNK_BYTES = 256 << 10
 
 
 class Snapshot:
@@ -45,7 +47,27 @@ class Snapshot:
         if draft.is_file() and source.stat().st_ctime_ns < self._draft_time_ns:
             os.link(draft, destination_name)
         else:
-            shutil.copy2(source, destination_name)
+            _copy_sparse_file(source, Path(destination_name))
+
+
+def _copy_sparse_file(source: Path, destination: Path) -> None:
+    """Skip holes. Reading etcd's preallocated log zeroes pages for long enough to stall servers."""
+    with source.open("rb") as reader, destination.open("wb") as writer:
+        # Pages that are read ahead would count as data.
+        os.posix_fadvise(reader.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+        size = os.fstat(reader.fileno()).st_size
+        writer.truncate(size)
+        offset = 0
+        while offset < size:
+            try:
+                offset = os.lseek(reader.fileno(), offset, os.SEEK_DATA)
+            except OSError as error:
+                if error.errno == errno.ENXIO:  # only a hole remains
+                    break
+                raise
+            os.pwrite(writer.fileno(), os.pread(reader.fileno(), _CHUNK_BYTES, offset), offset)
+            offset += _CHUNK_BYTES
+    shutil.copymode(source, destination)
 
 
 def empty_disk(data_directory: Path) -> None:
