@@ -13,8 +13,6 @@ import time
 from collections import Counter
 from pathlib import Path
 
-import psutil
-
 from mirabel.cluster.ports import PortReservation
 
 DIRECTORY = Path(__file__).resolve().parent
@@ -39,7 +37,7 @@ def install_peer(name, work_directory):
         pins = [f"{package}=={importlib.metadata.version(package)}" for package in SHARED_PACKAGES]
         subprocess.run([sys.executable, "-m", "venv", environment], check=True)
         subprocess.run(
-            [environment / "bin/pip", "install", "-q", PEER_PACKAGES[name], *pins], check=True
+            [environment / "bin/pip", "install", "-qq", PEER_PACKAGES[name], *pins], check=True
         )
         (environment / "installed").touch()
     return environment / "bin/python"
@@ -47,7 +45,7 @@ def install_peer(name, work_directory):
 
 @contextlib.contextmanager
 def run_server(name, core, work_directory, variables):
-    """Run a server with all of its processes on `core`. Yield its port and process."""
+    """Run a server with all of its processes on `core`. Yield its port."""
     python = sys.executable if name == "mirabel" else install_peer(name, work_directory)
     environment = os.environ | {
         "PYTHONPATH": f"{DIRECTORY}:{DIRECTORY.parents[1] / 'src'}",
@@ -71,7 +69,7 @@ def run_server(name, core, work_directory, variables):
             )
         try:
             _wait_for_port(port, process)
-            yield port, psutil.Process(process.pid)
+            yield port
         finally:
             os.killpg(process.pid, signal.SIGKILL)
             process.wait()

@@ -198,3 +198,17 @@ def test_sigterm_answers_admitted_requests_and_refuses_new_ones(tmp_path):
             server.connect()
         assert [admitted.read_reply().status for _ in range(5)] == [200] * 5
         assert server.wait_for_exit() == 0
+
+
+@pytest.mark.cluster
+def test_new_request_overtakes_the_listen_queue_of_a_pause(tmp_path):
+    with run_server_process(tmp_path) as server:
+        with server.pause(0):
+            clients = [server.connect() for _ in range(400)]
+            for client in clients:
+                client.socket.sendall(encode_request("/metrics"))
+            newest = server.connect()
+            newest.socket.sendall(encode_inference(IMAGE))
+        assert newest.read_reply().status == 200
+        counts = [b'offered_rows_total{task="crowding"} 1' in c.read_reply().body for c in clients]
+        assert sum(counts) > 350

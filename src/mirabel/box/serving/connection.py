@@ -1,12 +1,7 @@
 """Client connections: timestamped reads, replies in request order, backpressure and limits."""
 
 import contextlib
-import errno
-import fcntl
-import logging
 import math
-import os
-import resource
 import select
 import socket
 import ssl
@@ -28,17 +23,11 @@ from mirabel.box.serving.http import (
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.serving.tls_session import TlsSession
 
-logger = logging.getLogger(__name__)
-
 _READ_BYTES = 96 << 10  # below the size at which malloc would call mmap
 _HANGUP_MASK = select.EPOLLRDHUP | select.EPOLLHUP | select.EPOLLERR
 # One connection's pipelined requests get this long before the other connections have a turn.
 _TURN_S = 0.002
 _QUEUED_REPLY_COUNT_MAX = 8192
-_ACCEPT_COUNT_MAX = 32
-# Connections over the limit stay open until the client has read their refusal, up to this many.
-_REFUSED_CONNECTION_COUNT_MAX = 64
-_RESERVED_DESCRIPTOR_COUNT = 128
 
 
 class PendingReply(msgspec.Struct, gc=False):
@@ -300,11 +289,10 @@ class Connection:
 
 
 class ConnectionPool:
-    """Accepts connections, and holds what they share."""
+    """The open connections, and what they share."""
 
     def __init__(
         self,
-        listener: socket.socket,
         loop: EventLoop,
         clock: ArrivalClock,
         heads: HeadCache[Handler],
@@ -321,63 +309,24 @@ class ConnectionPool:
         self.buffered_bytes = 0
         # The last time at which a client could not continue until the server read or wrote.
         self.waited_on_at_s = -math.inf
-        descriptor_count_max, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
-        self._connection_count_max = min(
-            settings.connection_count_max, descriptor_count_max - _RESERVED_DESCRIPTOR_COUNT
-        )
-        # Grow the descriptor table now. In a process with threads, growing it waits for an RCU
-        # grace period, which takes tens of milliseconds.
-        os.close(fcntl.fcntl(listener, fcntl.F_DUPFD, self._connection_count_max))
-        self._listener: socket.socket | None = listener
-        listener.setblocking(False)
-        loop.register(listener.fileno(), lambda _: self.accept_connections())
-
-    def accept_connections(self) -> None:
-        if self._listener is None:
-            return
-        for _ in range(_ACCEPT_COUNT_MAX):
-            try:
-                client, _ = self._listener.accept()
-            except OSError as error:
-                if error.errno == errno.ECONNABORTED:
-                    continue
-                if error.errno != errno.EAGAIN:  # `check_timeouts` retries
-                    logger.warning("accept_failed", extra={"error": str(error)})
-                return
-            self._add_connection(client)
-        self.loop.rearm(self._listener.fileno())
-
-    def stop_listening(self) -> None:
-        self.accept_connections()
-        if self._listener is not None:
-            self.loop.unregister(self._listener.fileno())
-            # Unlike close(), this also affects the copies that other processes inherited.
-            self._listener.shutdown(socket.SHUT_RD)
-            self._listener = None
 
     def check_timeouts(self, now_s: float) -> None:
         for connection in list(self.connections):
             connection.check_timeouts(now_s)
-        self.accept_connections()
 
     def remove_connection(self, connection: Connection, descriptor: int) -> None:
         self.loop.unregister(descriptor)
         self.connections.discard(connection)
         self.blocked_connections.discard(connection)
 
-    def _add_connection(self, client: socket.socket) -> None:
-        excess_count = len(self.connections) - self._connection_count_max
-        if excess_count >= (0 if self.tls_context else _REFUSED_CONNECTION_COUNT_MAX):
-            client.close()
-            return
+    def add_connection(self, client: socket.socket, refusal: HttpError | None) -> None:
         client.setblocking(False)
         connection = Connection(self, client)
         self.connections.add(connection)
         self.loop.register(client.fileno(), connection.handle_events)
-        if excess_count >= 0:
-            limit = self._connection_count_max
-            connection.refuse(HttpError(503, f"refused: connections (the limit is {limit})"))
-            connection.flush()
-        else:
+        if refusal is None:
             # The first request has usually arrived, and must not wait for another poll.
             connection.handle_events(select.EPOLLIN)
+        else:
+            connection.refuse(refusal)
+            connection.flush()

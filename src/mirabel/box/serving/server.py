@@ -14,6 +14,7 @@ from concurrent.futures import Future
 
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
+from mirabel.box.serving.acceptor import Acceptor
 from mirabel.box.serving.arrival import SO_TIMESTAMPNS, ArrivalClock
 from mirabel.box.serving.background import BackgroundLogging, BackgroundWorker
 from mirabel.box.serving.connection import ConnectionPool
@@ -52,7 +53,7 @@ _SWAP_TIMEOUT_S = 1.0
 # A draining server refuses requests for at least the first time, and exits by the second.
 _DRAIN_MIN_S = 0.2
 _DRAIN_MAX_S = 2.0
-_DRAIN_POLL_S = 0.02
+_RETRY_INTERVAL_S = 0.02
 _GC_THRESHOLD = 50_000
 _NICENESS = -5
 
@@ -141,9 +142,8 @@ class _Server:
             _BODY_BYTES_DEFAULT, _JSON_BYTES_PER_ELEMENT_MAX * math.prod(model.spec.input_shape)
         )
         heads = HeadCache(router.route_request, settings.header_bytes_max, body_bytes_max)
-        self._pool = ConnectionPool(
-            listener, loop, clock, heads, settings, _create_tls_context(settings)
-        )
+        self._pool = ConnectionPool(loop, clock, heads, settings, _create_tls_context(settings))
+        self._acceptor = Acceptor(listener, self._pool)
 
         self._calibration: Future[LatencyModel] | None = None
         self._sweep_interval_s = min(settings.transfer_timeout_s, settings.idle_timeout_s) / 2
@@ -187,7 +187,7 @@ class _Server:
         if self._is_terminating and self._drain_started_at_s == math.inf:
             self._drain_started_at_s = self._sweep_at_s = now_s
             self._engine.start_draining()
-            self._pool.stop_listening()
+            self._acceptor.stop_listening()
         if loaded := self._loader.poll_model():
             self._engine.next_loaded = loaded
             self._swap_by_s = min(self._swap_by_s, now_s + _SWAP_TIMEOUT_S)
@@ -232,11 +232,13 @@ class _Server:
     def _sweep(self, now_s: float) -> bool:
         """Enforce the timeouts, and return whether to keep running."""
         self._pool.check_timeouts(now_s)
+        self._acceptor.accept_connections()
         self._labels.store.evict_requests(now_s)
         if not self._is_terminating:
-            self._sweep_at_s = now_s + self._sweep_interval_s
+            swap_at_s = max(self._swap_by_s, now_s + _RETRY_INTERVAL_S)
+            self._sweep_at_s = min(now_s + self._sweep_interval_s, swap_at_s)
             return True
-        self._sweep_at_s = now_s + _DRAIN_POLL_S
+        self._sweep_at_s = now_s + _RETRY_INTERVAL_S
         elapsed_s = now_s - self._drain_started_at_s
         if self._engine.pending_count:
             return True
