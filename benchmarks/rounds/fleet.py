@@ -17,6 +17,7 @@ from mirabel.cluster.local import LocalCluster, plan_local_coordinator
 from mirabel.cluster.plan import FleetPlan
 from mirabel.cluster.ports import PortReservation
 from mirabel.common.toml_files import read_toml
+from mirabel.coordinator.aggregation import ModelAggregator
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.harness.data.assets import prepare_assets
 from mirabel.learning.model import load_model
@@ -25,8 +26,8 @@ from mirabel.learning.updates import create_random_update, decode_update
 from mirabel.security.credentials import read_secret
 from mirabel.wire.fleet import FleetSettings
 
-# Boxes download the whole model, and the step is the plain weighted mean, which can be checked.
-POLICY_OVERRIDES = {"codec": {"delta_bits": 32}, "aggregation": {"server_learning_rate": 1.0}}
+# Boxes download the whole model, not a delta.
+POLICY_OVERRIDES = {"codec": {"delta_bits": 32}}
 
 
 @dataclass(frozen=True)
@@ -41,10 +42,11 @@ class Target:
 class Fleet:
     """The fleet is frozen between measured rounds, so each starts when it is asked to."""
 
-    def __init__(self, cluster, spec, connections):
+    def __init__(self, cluster, config, connections):
         self.cluster = cluster
         self.operator = cluster.create_operator_client()
-        self._model = load_model(spec)
+        self._model = load_model(config.fleet.model)
+        self._aggregator = ModelAggregator(config)
         self._connections = connections
 
     def play_round(self, upload_leads_s, sends_reports=False, during_round=lambda ends_at: None):
@@ -93,15 +95,22 @@ class Fleet:
             update = counted.get(outcome.box_id)
             if outcome.refusal is None and (update is None or update.digest != outcome.digest):
                 raise ValueError(f"{outcome.box_id} has a receipt but was not counted")
-        model = self._model
-        base, committed = (
-            model.flatten_parameters(model.deserialize(self.operator.download_model(version)))
-            for version in (manifest.base_version, manifest.version)
-        )
-        expected = decode_update(model, create_random_update(model, seed=0))[1].copy()
+        model, aggregator = self._model, self._aggregator
+        shared_update = create_random_update(model, seed=0)
+        total = decode_update(model, shared_update)[1].copy()
         for update in manifest.updates:
-            expected[int(update.box_id.removeprefix("box-"))] += MARKER * update.weight
-        error_in_updates = np.abs(committed - base - expected).max() / (MARKER / len(counted))
+            total[int(update.box_id.removeprefix("box-"))] += MARKER * update.weight
+        plan = aggregator.plan_round(
+            dict.fromkeys(counted, aggregator.summarize_update(shared_update))
+        )
+        base, committed = map(
+            self.operator.download_model, (manifest.base_version, manifest.version)
+        )
+        expected = aggregator.finish_round(base, plan, total.data).model_bytes
+        vectors = [
+            model.flatten_parameters(model.deserialize(item)) for item in (committed, expected)
+        ]
+        error_in_updates = np.abs(np.subtract(*vectors)).max() / (MARKER / len(counted))
         if error_in_updates > 0.25:
             raise ValueError(f"the model is off by {error_in_updates:.2f} of one update's marker")
 
@@ -167,7 +176,7 @@ def run_fleet(options, box_count, round_period_s, replica_count=3, tls=False):
         connections = [stack.enter_context(_start_generator(shard, target)) for shard in shards]
         for connection in connections:
             connection.recv()
-        yield Fleet(cluster, assets.spec, connections)
+        yield Fleet(cluster, config, connections)
 
 
 @contextlib.contextmanager
