@@ -20,6 +20,7 @@ from collections import deque
 from pathlib import Path
 
 from mirabel.box.config import BoxConfig
+from mirabel.box.serving.priority import raise_priority
 from mirabel.box.supervisor import run_box
 from mirabel.cluster import control
 from mirabel.cluster.layout import BoxNode, ClusterNodes, FleetLayout, Node
@@ -153,6 +154,8 @@ class Launcher:
         if isinstance(config, BoxConfig):
             run_box(config, hooks, self._send_box_pids)
         else:
+            # Otherwise a replica gets the same share of a busy host as each of 1,000 box agents.
+            raise_priority(niceness=-15, real_time_priority=None)
             run_coordinator(config)
 
     def _send_box_pids(self, server_pid: int, agent_pid: int, trainer_pid: int) -> None:
