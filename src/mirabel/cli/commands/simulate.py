@@ -125,4 +125,7 @@ def _create_progress() -> "Progress":
     from rich.progress import Progress
 
     # The simulator forks, so there must be no refresh thread.
-    return Progress(console=Console(stderr=True), auto_refresh=False, transient=True)
+    console = Console(stderr=True)
+    return Progress(
+        console=console, auto_refresh=False, transient=True, disable=not console.is_terminal
+    )
