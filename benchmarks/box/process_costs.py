@@ -58,9 +58,9 @@ def main():
         pids = [box.pids for box in layout.read_nodes().boxes]
         time.sleep(period_s)
         before = measure_boxes(pids, read_counters)
-        memory = []
-        for _ in range(8):
-            time.sleep(duration_s / 8)
+        start_s, memory = time.monotonic(), []
+        for sample_time_s in start_s + duration_s * np.arange(1, 9) / 8:
+            time.sleep(max(sample_time_s - time.monotonic(), 0))
             memory.append(measure_boxes(pids, read_memory))
         rates = (measure_boxes(pids, read_counters) - before) / duration_s
     print("process     CPU ms/s  wake-ups/s  faults/s  written kB/round  PSS MB  private MB")

@@ -119,7 +119,7 @@ class FakeReplica:
     def __init__(self, fleet):
         self.fleet = fleet
         self.url = None
-        self.mode = "healthy"  # or "hung", "unavailable", "drop_receipt"
+        self.mode = "healthy"  # or "hung", "unavailable", "overloaded", "drop_receipt"
         self.cut_after_bytes = None  # closes the connection this far into each transfer
         self.upload_delay_s = 0.0
         self.paths = []
@@ -134,7 +134,7 @@ class FakeReplica:
         if self.mode == "unavailable":
             return create_error(503, "unavailable")
         if path == "/v1/health":
-            return web.Response()
+            return web.Response(status=503 if self.mode == "overloaded" else 200)
         if request.headers.get("Authorization") != f"Bearer {fleet.credential}":
             return create_error(401, "unauthenticated")
         if path == "/v1/reports":

@@ -1,3 +1,5 @@
+import asyncio
+
 import pytest
 
 from mirabel.common.files import compute_digest
@@ -8,7 +10,7 @@ from mirabel.wire.client import (
     Upload,
     create_session,
 )
-from tests.support.fake_coordinator import BOX_ID, serve_fake_fleet
+from tests.support.fake_coordinator import BOX_ID, serve_fake_fleet, wait_for_condition
 from tests.support.learning import load_small_model
 
 PAYLOAD = bytes(range(256)) * 4000
@@ -91,3 +93,21 @@ async def test_upload_to_a_slow_healthy_replica_is_not_repeated(fleet, client):
     await client.upload_update(UPLOAD)
     assert fleet.list_paths("/v1/health")
     assert len(fleet.list_paths("/v1/rounds/")) == 1
+
+
+async def test_receipt_from_an_overloaded_replica_is_not_lost_to_a_failover(fleet, client):
+    fleet.set_mode("overloaded")
+    for replica in fleet.replicas:
+        replica.upload_delay_s = 0.7
+    async with asyncio.timeout(10):
+        await client.upload_update(UPLOAD)
+    assert len(fleet.list_paths("/v1/rounds/")) <= len(fleet.replicas)
+
+
+async def test_update_is_not_sent_repeatedly_into_an_outage(fleet, client):
+    fleet.set_mode("unavailable")
+    task = asyncio.create_task(client.upload_update(UPLOAD))
+    await wait_for_condition(lambda: len(fleet.list_paths("/v1/health")) >= 2)
+    assert len(fleet.list_paths("/v1/rounds/")) == len(fleet.replicas)
+    fleet.set_mode("healthy")
+    assert (await task).digest == UPLOAD.digest

@@ -38,6 +38,8 @@ KEEPALIVE_S = 240.0
 # After a failover, a client returns to its first replica this much later, to rebalance the load.
 REBALANCE_INTERVAL_S = 300.0
 TIMEOUT_FACTOR_MAX = 8
+# A replica needs this long to notice a cut connection and record what it has received.
+RESUME_DELAY_S = 0.02
 
 
 class UnavailableError(Exception):
@@ -172,28 +174,43 @@ class CoordinatorClient:
     async def upload_update(self, upload: Upload, expected_s: float = 0.0) -> Receipt:
         """Retry `upload` until it gets a receipt or a `RefusedError`. The caller sets a timeout.
 
-        Once the transfer has taken longer than `expected_s`, the replica's health is probed.
+        Once an attempt has taken longer than `expected_s`, its replica's health is probed. If the
+        probe fails, another replica gets an attempt too. The first one continues, since an
+        overloaded replica may be about to answer it.
         """
-        url, offset = self.current_url, 0
-        backoffs = generate_backoffs(0.02, 0.5)
-        while True:
+        outcome: asyncio.Future[Receipt] = asyncio.get_running_loop().create_future()
+        attempts: dict[str, asyncio.Task[None]] = {}
+
+        async def run_attempt(url: str) -> None:
             try:
-                return await self._put_while_healthy(url, upload, offset, expected_s)
-            except RefusedError as error:
-                if error.status != HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE or offset == 0:
-                    raise
-                offset = 0
+                receipt = await self._upload_to_replica(url, upload)
             except UnavailableError as error:
-                logger.debug("upload_attempt_failed", extra={"url": url, "error": str(error)})
-                await asyncio.sleep(next(backoffs))
-                # Only a cut connection is worth resuming: a timeout or a 5xx blames the replica.
-                is_cut = isinstance(error.__cause__, aiohttp.ClientError)
-                received_bytes = await self._read_received_bytes(url, upload) if is_cut else 0
-                if received_bytes > offset:
-                    offset = received_bytes
-                else:
-                    self._record_failure(url)
-                    url, offset = self.current_url, 0
+                logger.debug("upload_attempt_failed", extra={"error": str(error)})
+                self._record_failure(url)
+            except Exception as error:
+                if not outcome.done():
+                    outcome.set_exception(error)
+            else:
+                if not outcome.done():
+                    outcome.set_result(receipt)
+
+        async def start_attempts() -> None:
+            for backoff_s in generate_backoffs(0.02, 0.5):
+                url = self.current_url
+                is_running = url in attempts and not attempts[url].done()
+                # During an outage, a probe costs far fewer bytes than a refused update.
+                if not is_running and (self.is_connected or await self._check_health(url)):
+                    attempts[url] = asyncio.create_task(run_attempt(url))
+                if url in attempts:
+                    await self._wait_while_healthy(url, attempts[url], expected_s)
+                await asyncio.sleep(backoff_s)
+
+        starter = asyncio.create_task(start_attempts())
+        try:
+            return await outcome
+        finally:
+            for task in (starter, *attempts.values()):
+                task.cancel()
 
     async def put_update(self, url: str, upload: Upload, offset: int = 0) -> Receipt:
         """Make one attempt on the replica at `url`. The caller sets a timeout."""
@@ -218,28 +235,43 @@ class CoordinatorClient:
         self._failure_count = 0
         return receipt
 
-    async def _put_while_healthy(
-        self, url: str, upload: Upload, offset: int, expected_s: float
-    ) -> Receipt:
+    async def _upload_to_replica(self, url: str, upload: Upload) -> Receipt:
+        """Resume after each cut connection, for as long as the replica gains bytes."""
+        offset = 0
+        while True:
+            try:
+                return await self.put_update(url, upload, offset)
+            except RefusedError as error:
+                if error.status != HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE or offset == 0:
+                    raise
+                raise UnavailableError(f"{url} has dropped the partial upload") from None
+            except UnavailableError as error:
+                # A timeout or a 5xx status blames the replica, not the link.
+                if not isinstance(error.__cause__, aiohttp.ClientError):
+                    raise
+                await asyncio.sleep(RESUME_DELAY_S)
+                if (received_bytes := await self._read_received_bytes(url, upload)) <= offset:
+                    raise
+                offset = received_bytes
+
+    async def _wait_while_healthy(
+        self, url: str, attempt: asyncio.Task[None], expected_s: float
+    ) -> None:
         # Socket buffers hide an upload's progress, so no timeout on the PUT itself can tell a
         # slow link from a hung replica. A request on a second connection can.
-        put_task = asyncio.create_task(self.put_update(url, upload, offset))
-        try:
-            wait_s = expected_s + self._base_timeout_s / 2
-            while not put_task.done():
-                await asyncio.wait([put_task], timeout=wait_s)
-                if not put_task.done() and not await self._is_healthy(url) and not put_task.done():
-                    raise UnavailableError(f"{url} failed a health check during the upload")
-                wait_s = max(wait_s, self._timeout_s)
-            return put_task.result()
-        finally:
-            put_task.cancel()
+        wait_s = expected_s + self._base_timeout_s / 2
+        while True:
+            await asyncio.wait([attempt], timeout=wait_s)
+            if attempt.done() or not await self._check_health(url):
+                return
+            wait_s = max(wait_s, self._timeout_s)
 
-    async def _is_healthy(self, url: str) -> bool:
+    async def _check_health(self, url: str) -> bool:
         try:
             async with self._request("GET", f"{url}/v1/health") as response:
                 await _read_reply(response)
         except (UnavailableError, RefusedError):
+            self._record_failure(url)
             return False
         return True
 

@@ -64,10 +64,12 @@ class AgentDriver(BoxHooks):
         )
 
     async def receive_assignment(self):
-        channel = self.channel
-        return await wait_for_condition(
-            lambda: channel.wait_for_assignment(0) and channel.receive_assignment()
-        )
+        """Return an assignment for the fleet's open round."""
+        while True:
+            await wait_for_condition(lambda: self.channel.wait_for_assignment(0))
+            assignment = self.channel.receive_assignment()
+            if assignment is not None and assignment.key.round == self.fleet.round:
+                return assignment
 
     async def send_checkpoint(self, payload, is_final=True, is_step_pending=False):
         assignment = await self.receive_assignment()

@@ -233,7 +233,7 @@ async def serve_agent(
     )
     # Each box has its own order, so the boxes of a failed replica spread over the others.
     urls = random.Random(config.id).sample(config.coordinator_urls, len(config.coordinator_urls))
-    timeout_s = scale_to_period(config.fleet.round_period_s, 0.02, 1.0, 2.0)
+    timeout_s = scale_to_period(config.fleet.round_period_s, 0.05, 1.0, 2.0)
     async with create_session(load_tls_context(config), meter.create_socket) as session:
         client = CoordinatorClient(
             session, urls, read_credential(config.credential_file), timeout_s
