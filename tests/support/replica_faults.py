@@ -4,6 +4,8 @@ import collections
 import contextlib
 import random
 import signal
+import socket
+import subprocess
 import threading
 import time
 
@@ -76,6 +78,7 @@ class FaultInjector:
             self.kill_replica: 2,
             self.restart_replica: 3,
             self.lose_disk: 4,
+            self.interrupt_rejoin: 2,
             self.pause_replica: 2,
             self.resume_replica: 1,
             self.kill_member: 1,
@@ -116,6 +119,17 @@ class FaultInjector:
         self._damage_disk(replica)
         self.restart_replica(replica)
 
+    def interrupt_rejoin(self, replica):
+        if len(self._damaged | {replica}) > len(self._replicas) // 2:
+            return
+        self._damaged.add(replica)
+        self.kill_replica(replica)
+        replica.start(crash_step=self._random.choice(["add", "remove", "clear", "promote"]))
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            replica.process.wait(2)
+            self.counts["interrupted_rejoin"] += 1
+        replica.kill()
+
     def restart_cluster(self, _):
         self.counts["cluster_restart"] += 1
         order = self._random.sample(self._replicas, len(self._replicas))
@@ -146,7 +160,9 @@ class FaultInjector:
     def _wait_until_serving(self):
         def is_serving(replica):
             process = psutil.Process(replica.process.pid)
-            return process.status() == psutil.STATUS_STOPPED or process.net_connections()
+            with socket.socket() as probe:
+                address = (replica.config.host, replica.config.port)
+                return process.status() == psutil.STATUS_STOPPED or not probe.connect_ex(address)
 
         wait_until(lambda: all(map(is_serving, set(self._replicas) - self._dead)))
 

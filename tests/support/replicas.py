@@ -94,7 +94,7 @@ class Replica:
         """Kill only the replica's own process, and wait until the kernel has killed its member."""
         if self.process is None or self.process.poll() is not None:
             return
-        self.process.send_signal(signal.SIGSTOP)
+        os.kill(self.process.pid, signal.SIGSTOP)
         members = self.list_members()
         self.process.kill()
         self.process.wait()

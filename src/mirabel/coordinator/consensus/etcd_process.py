@@ -144,7 +144,7 @@ class EtcdProcess:
             "max-wals": 2,
             "logger": "zap",
             "log-outputs": "stderr",
-            "log-level": "warn",
+            "log-level": "error",  # "warn" logs every gateway request that has a certificate
         }
         for prefix in ("", "peer-"):
             flags[f"{prefix}client-cert-auth"] = "true"
