@@ -22,6 +22,13 @@ proxy in front of a replica sees where a connection goes, but not where it comes
 Only the last was built. Outages hold bytes instead of resetting connections. That is harsher: the
 sender learns nothing until its own timeout, and stale messages arrive after the outage.
 
+## Slow links
+
+A rate limit in the proxy is not enough. A sender's buffer grows with the segment size, and
+loopback's 64 kB segments let it take a whole 2 MB update at once. The proxy's listener now
+advertises 1,400-byte segments and a small window. It delivers 0.50, 8.01 and 100.2 Mbit/s when set to
+0.5, 8 and 100; before it allowed for timer slack, the last was 80.
+
 ## Old disks
 
 A copy of a directory that is being written is not a state that any crash could leave. Stopping the
@@ -29,6 +36,12 @@ node for the whole copy would be an unplanned pause, for as long as it takes to 
 preallocated log and a round's uploads. So the first pass copies the running node, and the second,
 with the node stopped, links every file whose ctime is older than the first pass and copies the rest.
 On a box only the agent and trainer stop, because the server writes nothing.
+
+The first version used a plain file copy, and caused violations itself: seed 15 twice had late
+answers at 23.7 s, with up to 40 ms of send lag. I suspected the history's compression thread, then
+a crash at that time. `perf` showed the copy spending 0.5 s zeroing pages in the kernel as it read
+the preallocated log. Copying only data extents cut each copy from 133 MB to 11 MB, and the kernel
+time left the profile.
 
 ## Dead trainers
 

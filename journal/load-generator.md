@@ -34,10 +34,15 @@ The same workload, three alternating runs each.
 | Poll for replies on every 1 ms tick | 0.41-0.43 | 3.3-3.5 | |
 | Poll every 5 ms, and send first | 0.38-0.43 | 2.6-3.0 | yes |
 | The same with a 2 ms tick and an 8 ms poll | 0.36-0.41 | 4.1-4.4 | no: lag spends the box's margin |
-| `SCHED_FIFO` instead of nice -20 (a separate series: 0.37-0.46 cores, 2.8-3.8 ms) | 0.41-0.46 | 2.0-2.2 | no: late answers did not fall (77-499 against 97-221) |
+| `SCHED_FIFO` instead of nice -20 (a separate series: 0.37-0.46 cores, 2.8-3.8 ms) | 0.41-0.46 | 2.0-2.2 | not on this evidence: late answers did not fall (77-499 against 97-221) |
+| Discard replies unparsed, as a bound on any faster parser or recorder (two runs; 0.36-0.41 without) | 0.34-0.39 | 2.5-2.6 | no rewrite: under a tenth to gain |
 
 I expected larger batches per wake-up to save a third, by keeping the interpreter in the cache. They
 saved under a tenth: the misses are on per-connection state, in the kernel and in Python.
+
+Rejecting real-time priority was wrong. That test raised only the generator, so the servers still
+queued behind it. With both at real-time priority the late tail of a 1,000-box run almost vanished
+(serving-request-path.md), and that is now the default.
 
 ## Failures
 

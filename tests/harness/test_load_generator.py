@@ -7,6 +7,8 @@ import time
 import numpy as np
 import pytest
 
+from mirabel.cluster.ports import PortReservation
+from mirabel.common.errors import OperationError
 from mirabel.harness.clock import RunClock
 from mirabel.harness.data.pools import PoolKey, ScenePools
 from mirabel.harness.history.events import ComputeSample, read_events
@@ -82,6 +84,16 @@ def test_records_match_the_models_predictions_and_labels_arrive(tmp_path):
     assert metrics["labels_total", "unknown"] == 0
     assert workload.counters.outcome_counts.sum() == len(records)
     assert read_events(tmp_path).get_events(ComputeSample)[-1].serving_s > 0
+
+
+def test_generator_that_is_far_behind_ends_the_run(tmp_path):
+    workload = create_workload(create_scenario(box_count=1), POOLS, tmp_path, RunClock())
+    create_history(tmp_path, describe_run(workload, "dpp", 1))
+    with PortReservation() as ports, Workers() as shards:
+        start_shards(shards, workload, {0: f"http://127.0.0.1:{ports.reserve_port()}"}, 1)
+        workload.clock.start(-300)
+        with pytest.raises(OperationError, match="behind its schedule"):
+            wait_until(lambda: not shards.count_running())
 
 
 def test_stalled_generator_sends_everything_and_fails_the_run(tmp_path):

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from mirabel.box.serving.priority import SERVER_REAL_TIME_PRIORITY, raise_priority
+from mirabel.common.errors import OperationError
 from mirabel.harness.clock import RunClock
 from mirabel.harness.data.pools import ScenePools
 from mirabel.harness.history.events import ComputeSample, EventWriter
@@ -27,6 +28,7 @@ _SEND_COUNT_MAX = 256  # between polls, so that a late shard reuses its connecti
 _REPLY_GRACE_NS = 1_000_000_000  # after the deadline; a request is then lost
 _LABEL_BATCH_NS = 500_000_000  # the most that batching adds to label_delay_s
 _SCRAPES_PER_S = 50  # at most, over the whole fleet
+_LAG_S_MAX = 30  # far less fails the run; this ends one that is only occupying the machine
 _NICENESS = -20
 
 
@@ -153,6 +155,12 @@ class Shard:
         batch[2].append((request_id, label))
 
     def _run_maintenance(self, now_ns: int, is_running: bool) -> None:
+        arrivals = self._schedule.get_arrivals()
+        if arrivals and now_ns - self._origin_ns - arrivals[0][0] > _LAG_S_MAX * 1e9:
+            raise OperationError(
+                f"the load generator fell more than {_LAG_S_MAX} s behind its schedule; "
+                "this machine needs fewer boxes (--boxes) or a lower rate"
+            )
         deadline_ns = round(self._scenario.deadline_ms * 1e6)
         self._client.expire_requests(now_ns - deadline_ns - _REPLY_GRACE_NS)
         self._recorder.flush_records()

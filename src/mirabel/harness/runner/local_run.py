@@ -36,6 +36,7 @@ from mirabel.harness.runner.live_view import LiveView
 from mirabel.harness.runner.observer import ReplicaObserver
 from mirabel.harness.runner.planning import (
     SHARED_HOST_KEY,
+    count_boxes_in_memory,
     plan_fleet,
     plan_proxies,
     resolve_policy,
@@ -65,6 +66,11 @@ def run_scenario(
         raise OperationError(
             f"coordinator_count = {scenario.coordinator_count} needs etcd on PATH; "
             "install it, or set coordinator_count = 1"
+        )
+    if scenario.box_count > (box_count_max := count_boxes_in_memory()):
+        raise OperationError(
+            f"box_count = {scenario.box_count}: the available memory holds at most "
+            f"{box_count_max} boxes; pass --boxes, or use `mirabel simulate`"
         )
     if policy[1].get(SHARED_HOST_KEY):
         console.print(f"The boxes share few cores, so quiet boxes batch too ({SHARED_HOST_KEY})")

@@ -5,6 +5,8 @@ import functools
 import os
 import secrets
 
+import psutil
+
 from mirabel.box.config import DeviceSettings
 from mirabel.cluster.local import plan_local_coordinator
 from mirabel.cluster.plan import BoxPlan, CoordinatorPlan, FleetPlan
@@ -24,7 +26,12 @@ from mirabel.wire.fleet import FleetSettings
 
 SHARED_HOST_KEY = "serving.shared_host"
 _DENSE_BOXES_PER_CORE = 10
+_BOX_MEMORY_BYTES_MIN = 25 << 20
 _BOXES_PER_PROXY = 250
+
+
+def count_boxes_in_memory() -> int:
+    return psutil.virtual_memory().available // _BOX_MEMORY_BYTES_MIN
 
 
 def resolve_policy(text: str, box_count: int) -> tuple[str, dict[str, object]]:
