@@ -34,8 +34,10 @@ _LATE_REPLIES = {
 }
 _FAILURE_REPLY = HttpError(500, "the model raised an exception; see the box's log").encode_reply()
 
-# A request that has waited this fraction of the deadline is refused without being decoded.
-_STALE_FRACTION = 1 / 3
+# A request that has waited this fraction of the deadline is refused without being decoded. The
+# first fraction tolerates a short stall. Once that has failed, the second keeps the backlog short.
+_STALE_FRACTION = 0.7
+_STALE_FRACTION_WHILE_REFUSING = 0.3
 # A lazy box does not wake up on every arrival. It reads its sockets when a batch starts or ends,
 # and after this fraction of the deadline at the latest, which bounds the delay of a refusal.
 _READ_INTERVAL_FRACTION = 0.1
@@ -88,7 +90,7 @@ class InferenceEngine:
         self._shared_state = shared_state
         self._store = store
         self._deadline_s = deadline_s
-        self._stale_s = _STALE_FRACTION * deadline_s
+        self._stale_min_s = _STALE_FRACTION_WHILE_REFUSING * deadline_s
         self._probe_row = bytes(math.prod(model.spec.input_shape) * model.input_dtype.itemsize)
         self._pinned_count = 0
         self._predicted_s = 0.0
@@ -129,7 +131,7 @@ class InferenceEngine:
     ) -> bytes | PendingReply:
         now_s = time.monotonic()
         scheduler, task_index = self.scheduler, route.task_index
-        if now_s - arrival_s > self._stale_s and not (scheduler and scheduler.is_lazy):
+        if now_s - arrival_s > self._stale_min_s and self._is_stale(arrival_s, now_s):
             return self._refuse_request("stale", task_index, 1, now_s)
         request_id, layout, inputs, timeout_us = route.decoder.decode_request(
             body, route.json_bytes
@@ -234,6 +236,12 @@ class InferenceEngine:
         self.counters.batch_count += 1
         self._device.start_batch(loaded, inputs or self._probe_row, task_indices or [0], now_s)
         return True
+
+    def _is_stale(self, arrival_s: float, now_s: float) -> bool:
+        if self.scheduler is None or self.scheduler.is_lazy:  # it leaves input unread on purpose
+            return False
+        is_refusing = now_s - self._refused_at_s < _REFUSING_S
+        return is_refusing or now_s - arrival_s > _STALE_FRACTION * self._deadline_s
 
     def _refuse_request(self, reason: str, task_index: int, row_count: int, now_s: float) -> bytes:
         self._shared_state.offered[task_index] += row_count

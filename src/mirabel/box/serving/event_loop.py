@@ -13,7 +13,7 @@ from collections.abc import Callable
 _EVENT_MASK = select.EPOLLIN | select.EPOLLOUT | select.EPOLLRDHUP | select.EPOLLET
 _EVENT_COUNT_MAX = 1024
 # `run_once` returns after this much work, so that a flood of input cannot delay a batch.
-_TIME_SLICE_S = 0.003
+_TIME_SLICE_S = 0.005
 # A poll that took longer than this has blocked, so no input was waiting before it.
 _BLOCKED_POLL_S = 0.001
 
