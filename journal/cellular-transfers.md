@@ -1,0 +1,33 @@
+# Reports, upload timing and retries
+
+## Reports
+A report and its reply take about 1 kB with TLS. `python benchmarks/box/report_policies.py` runs the
+product's planner and controller for 1,000 boxes with reports 10 s late. Three seeds agreed.
+
+| Policy | Reports a round | Weights settle after |
+| --- | --- | --- |
+| Every 2.5 s | 48 | 19.5 s |
+| Every 10 s | 12 | 24 s |
+| Every 10 s, and on a change (chosen) | 12.3 | 20 s |
+
+The change test assumes Poisson arrivals. Clumped traffic always looks changed, so a token bucket
+holds it to 18 reports a round.
+
+## Telling a slow link from a hung replica
+The kernel accepts a whole update into its socket buffers, so the sender sees no progress either way.
+A timeout on the upload must then suit the slowest link, and is useless against a stopped replica. The
+box instead probes `/v1/health` on a second connection once an upload is overdue.
+
+The first version cancelled the upload when the probe timed out, and resent it elsewhere. That was
+wrong under overload. With 1,000 boxes on a saturated host, a round counted 457 updates while the boxes
+had recorded 25 receipts: they were abandoning uploads that had been stored, and sending them again. An
+attempt now continues beside the next one, and after every replica has failed, only probes are sent.
+The coordinators' pacing was widened at the same time, so this change has no fleet figure of its own.
+
+aiohttp repeats a PUT by itself after a dropped connection, from the first byte. A middleware
+disables that, or no upload would resume.
+
+## Counting bytes
+Summing body lengths would miss most of a report's cost. `TCP_INFO` gives bytes and segments
+per socket, which is what an operator bills. Loopback's 64 KiB packets hide the headers of large
+transfers, so the storm runs use a network namespace with an MTU of 1,500.
