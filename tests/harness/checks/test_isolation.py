@@ -71,6 +71,16 @@ def test_one_of_several_changes_of_batching_mode_is_not_attributed_to_a_fault(hi
     assert get_finding(history).violations == []
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_wait_that_noise_could_hide_never_passes(history, seed):
+    add_trainer_state(history, "faulted")
+    mode_changes = np.random.default_rng(seed).random(60) < 0.15
+    lazy = (np.cumsum(mode_changes) % 2)[TIMES_S.astype(int)]
+    history.add_requests(TIMES_S, latency_ms=LATENCIES_MS + 35 * lazy + 25 * INSIDE)
+    finding = get_finding(history)
+    assert finding.violations or not finding.exercised
+
+
 def test_surge_that_coincides_with_training_is_not_attributed_to_it(history):
     add_trainer_state(history, "busy")
     surging = (TIMES_S >= 25) & (TIMES_S < 45)

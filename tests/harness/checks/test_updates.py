@@ -51,10 +51,21 @@ def test_only_the_open_round_may_lack_a_manifest(history, number, expected):
     assert history.count_violations() == expected
 
 
-@pytest.mark.parametrize(("other", "expected"), [(102, {}), (100, {"different_update_counted": 1})])
-def test_lowest_digest_of_a_wiped_box_is_counted(history, other, expected):
-    history.add_injection("crash", 5, 6, disk="empty")
-    history.add_receipt(1, "box-0000", UPDATE.digest)
-    history.add_receipt(1, "box-0000", create_digest(other))
-    history.add_rounds(create_manifest(1))
-    assert history.count_violations() == expected
+@pytest.mark.parametrize(
+    ("crash_round", "disk", "is_excused"),
+    [
+        (4, "empty", True),
+        (4, "old", True),
+        (4, "kept", False),
+        (1, "old", False),
+        (5, "old", False),
+    ],
+)
+def test_only_a_box_wiped_in_that_round_may_have_another_update_counted(
+    history, crash_round, disk, is_excused
+):
+    crash_s = (crash_round - 0.5) * history.run.round_period_s
+    history.add_injection("crash", crash_s, crash_s + 1, disk=disk)
+    history.add_receipt(4, "box-0000", create_digest(7))
+    history.add_rounds(*map(create_manifest, range(1, 6)))
+    assert history.count_violations() == ({} if is_excused else {"different_update_counted": 1})

@@ -30,12 +30,15 @@ Mask = NDArray[np.bool_]  # indexed by second and box
 LATENCY_SHIFT_DEADLINE_FRACTION = 0.05
 UNSERVED_SHIFT_MAX = 0.01
 STANDARD_ERROR_COUNT = 5.0
+# A pass needs power: the shift plus this many standard errors must be within the limit.
+EQUIVALENCE_ERROR_COUNT = 2.0
 PAIRED_SECONDS_MIN = 3.0
 BUSY_SHARE_MIN = 0.02  # of device time
 RECOVERY_S = 10.0  # a restarted box refuses until it has its model
 _RATE_BUCKETS_PER_OCTAVE = 4
 _RATE_BUCKET_COUNT = 128
 _PLACEBO_COUNT = 64
+_UNKNOWN_ERROR_MS = 1e6  # summary.json cannot hold infinity
 
 
 class Comparison(msgspec.Struct, frozen=True):
@@ -73,20 +76,20 @@ def check_isolation(run: RunInfo, comparisons: dict[str, Comparison]) -> Finding
     latency_limit_ms = run.deadline_ms * LATENCY_SHIFT_DEADLINE_FRACTION
     for state, result in comparisons.items():
         description = (
-            f"trainer {state}: latency {result.latency_shift_ms:+.1f} ms, "
-            f"unserved {100 * result.unserved_shift:+.2f} points"
+            f"trainer {state}: latency {result.latency_shift_ms:+.1f} "
+            f"+/- {result.latency_error_ms:.1f} ms, unserved {100 * result.unserved_shift:+.2f} "
+            f"+/- {100 * result.unserved_error:.2f} points"
         )
         for metric, shift, limit, error in (
             ("latency", result.latency_shift_ms, latency_limit_ms, result.latency_error_ms),
             ("unserved", result.unserved_shift, UNSERVED_SHIFT_MAX, result.unserved_error),
         ):
-            if abs(shift) <= max(limit, STANDARD_ERROR_COUNT * error):
-                continue
-            if state == "busy" and shift < 0:
-                # Training cannot improve service: a saturated host slowed both down together.
-                conclusive_states.discard(state)
-            else:
+            # Training cannot improve service: a saturated host slowed both down together.
+            is_confounded = state == "busy" and shift < 0
+            if abs(shift) > max(limit, STANDARD_ERROR_COUNT * error) and not is_confounded:
                 cases.append((f"{metric}_changed_with_trainer_{state}", description))
+            elif abs(shift) + EQUIVALENCE_ERROR_COUNT * error > limit:
+                conclusive_states.discard(state)
         evidence.append(description + ("" if state in conclusive_states else ", inconclusive"))
     summary = "; ".join(evidence) or "no box had comparable seconds in two trainer states"
     return Finding("P5", summary, collect_violations("P5", cases), bool(conclusive_states))
@@ -129,12 +132,15 @@ def _compare_seconds(timeline: Timeline, exposed: Mask, reference: Mask) -> Comp
     if paired_seconds < PAIRED_SECONDS_MIN:
         return None
     keep = answered > 0
-    _, latency_shift_ms, latency_error_ms = _estimate_shift(
+    answered_seconds, latency_shift_ms, latency_error_ms = _estimate_shift(
         strata[keep],
         exposure[keep],
         timeline.latency_sums_us[cells][keep] / answered[keep] / 1000,
         lags,
     )
+    if answered_seconds == 0:
+        # Latency is unknown, but a box that answered nothing in one state must still be reported.
+        latency_error_ms = _UNKNOWN_ERROR_MS
     return Comparison(
         paired_seconds, latency_shift_ms, latency_error_ms, unserved_shift, unserved_error
     )

@@ -16,21 +16,31 @@ WEIGHT_SUM_TOLERANCE = 1e-4
 def check_updates(run: RunInfo, events: EventLog) -> Finding:
     manifests = [event.manifest for event in events.get_first_manifests().values()]
     receipts = list(dict.fromkeys(event.receipt for event in events.get_events(ReceiptObservation)))
-    wiped_box_ids = {
-        run.box_ids[index]
-        for injection in events.get_events(Injection)
-        if injection.kind == "crash" and injection.disk != "kept"
-        for index in injection.box_indices
-    }
     cases = [
         *_check_uniqueness(manifests),
-        *_check_receipts(manifests, receipts, wiped_box_ids),
+        *_check_receipts(manifests, receipts, _find_wiped_boxes(run, events)),
         *_check_weights(manifests, run.task_names),
     ]
     update_count = sum(len(manifest.updates) for manifest in manifests)
     counts = {"update": update_count, "receipt": len(receipts), "round": len(manifests)}
     evidence = ", ".join(format_count(count, noun) for noun, count in counts.items())
     return Finding("P4", evidence, collect_violations("P4", cases), update_count > 0)
+
+
+def _find_wiped_boxes(run: RunInfo, events: EventLog) -> set[tuple[int, str]]:
+    """Return the pairs of a round and a box that lost its disk while that round may have been open.
+
+    A decision is observed late, so round r counts as open from the observation of round r - 2.
+    """
+    times_s = {number: event.time_s for number, event in events.get_first_manifests().items()}
+    return {
+        (number, run.box_ids[index])
+        for crash in events.get_events(Injection)
+        if crash.kind == "crash" and crash.disk != "kept"
+        for number, decided_s in times_s.items()
+        if crash.time_s <= decided_s and crash.end_s >= times_s.get(number - 2, -math.inf)
+        for index in crash.box_indices
+    }
 
 
 def _check_uniqueness(manifests: Sequence[Manifest]) -> Iterator[Case]:
@@ -51,7 +61,7 @@ def _check_uniqueness(manifests: Sequence[Manifest]) -> Iterator[Case]:
 
 
 def _check_receipts(
-    manifests: Sequence[Manifest], receipts: Sequence[Receipt], wiped_box_ids: set[str]
+    manifests: Sequence[Manifest], receipts: Sequence[Receipt], wiped: set[tuple[int, str]]
 ) -> Iterator[Case]:
     open_round = manifests[-1].round + 1 if manifests else 1
     committed_rounds = {manifest.round for manifest in manifests if manifest.status == "committed"}
@@ -67,11 +77,9 @@ def _check_receipts(
         elif key not in digests:
             if receipt.round in committed_rounds:
                 yield "receipt_not_counted", f"{subject}, which committed and rejected it"
-        elif digests[key] != receipt.digest:
-            # A box that lost its disk may send a second update; the lower digest is counted.
-            superseded = receipt.box_id in wiped_box_ids and digests[key] < receipt.digest
-            if not superseded:
-                yield "different_update_counted", f"{subject}, which lists another digest for it"
+        # A box that lost its disk may send a second update, and either one may be counted.
+        elif digests[key] != receipt.digest and key not in wiped:
+            yield "different_update_counted", f"{subject}, which lists another digest for it"
 
 
 def _check_weights(manifests: Sequence[Manifest], task_names: Sequence[str]) -> Iterator[Case]:
