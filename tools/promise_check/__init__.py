@@ -1,0 +1,5 @@
+"""A black-box check of P1 to P5: `python -m tools.promise_check`.
+
+It imports nothing from `mirabel`. It drives real clusters through the command line, signals and
+HTTP, records what its clients sent and received, and checks that record. docs/promises.md has more.
+"""

@@ -1,0 +1,108 @@
+"""Record and check clusters of 1, 3 and 5 replicas, and show that the checks can fail."""
+
+import argparse
+import asyncio
+import random
+import sys
+import tempfile
+from functools import partial
+from pathlib import Path
+
+from tools.promise_check import round_checks, serving_checks
+from tools.promise_check.evidence import Export, Result, read_exports, read_history
+from tools.promise_check.faults import FaultSchedule
+from tools.promise_check.history import History
+from tools.promise_check.mutations import MUTATIONS
+from tools.promise_check.recorder import record_run
+
+REPLICA_COUNTS = {"1": 1, "3": 3, "5": 5, "control": 1}
+# Three replicas get every fault. The other sizes get this many, drawn from the seed.
+SAMPLED_STEP_COUNT = 4
+CONTROL_RULES = {"P1 wrong_output", "P2 manifests_differ", "P2 version_decreased"}
+CONTROL_RULES |= {"P2 not_on_majority", "P3 version_decreased"}
+_PRINTED_CASE_COUNT = 3
+
+
+def check_history(history: History, exports: dict[int, Export]) -> Result:
+    result = Result()
+    for check in serving_checks.CHECKS + round_checks.CHECKS:
+        check(history, exports, result)
+    return result
+
+
+async def run_faults(options: argparse.Namespace, stage: str, schedule: FaultSchedule) -> None:
+    if stage == "control":
+        return await schedule.run_negative_control()
+    names = [name for name in schedule.list_steps() if options.only in name] * options.repeats
+    random.Random(f"{options.seed} {stage}").shuffle(names)
+    is_complete = stage == "3" or options.every_fault
+    return await schedule.run_steps(names if is_complete else names[:SAMPLED_STEP_COUNT])
+
+
+def list_missed_mutations(directory: Path, exports: dict[int, Export], original: Result) -> list:
+    """Plant one violation of each rule at once, and return the rules that report no new case."""
+    history = read_history(directory)
+    for mutate in MUTATIONS.values():
+        mutate(history)
+    violations = check_history(history, exports).violations
+    return [r for r in MUTATIONS if not set(violations[r]) - set(original.violations.get(r, ()))]
+
+
+def print_cases(title: str, cases: list[str]) -> None:
+    print(f"  {title}: {len(cases)}")
+    for case in cases[:_PRINTED_CASE_COUNT]:
+        print(f"    {case[:300]}")
+
+
+def report_stage(stage: str, directory: Path) -> bool:
+    """Print the result of one stage, and return whether it passed."""
+    history, exports = read_history(directory), read_exports(directory)
+    result = check_history(history, exports)
+    if stage == "control":
+        print("Negative control: a single replica and a box return with old disks")
+        print(f"  reported: {', '.join(sorted(result.violations))}")
+        missed_rules = sorted(CONTROL_RULES - set(result.violations))
+    else:
+        print(f"Replicas: {stage}. Faults: {'; '.join(name for _, name in history.steps[1:])}")
+        for name, text in result.figures.items():
+            print(f"  {name}: {text}")
+        print_cases(
+            "late, with a stall of the host or the client that explains it", result.host_misses
+        )
+        for rule, cases in sorted(result.violations.items()):
+            print_cases(f"VIOLATION {rule}", cases)
+        if result.violations or stage != "3":
+            return not result.violations
+        missed_rules = list_missed_mutations(directory, exports, result)
+        print(f"  planted violations: {len(MUTATIONS) - len(missed_rules)} of {len(MUTATIONS)}")
+    if missed_rules:
+        print(f"  NOT REPORTED: {', '.join(missed_rules)}")
+    return not missed_rules
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python -m tools.promise_check", description=__doc__)
+    add_option = parser.add_argument
+    add_option("--output-dir", type=Path, help="a stage that it already holds is only checked")
+    add_option("--seed", type=int, default=random.randrange(10_000), help="default: random")
+    add_option("--stages", nargs="+", choices=REPLICA_COUNTS, default=list(REPLICA_COUNTS))
+    add_option("--every-fault", action="store_true", help="also with 1 and 5 replicas")
+    add_option("--only", default="", metavar="TEXT", help="the faults whose names contain TEXT")
+    add_option("--repeats", type=int, default=1, help="of each fault")
+    options = parser.parse_args()
+    output_directory = options.output_dir or Path(tempfile.mkdtemp(prefix="promise-check-"))
+    print(f"Seed {options.seed}. Histories and logs are in {output_directory}.", flush=True)
+    has_passed = True
+    for stage in options.stages:
+        directory = output_directory.absolute() / stage
+        if not directory.exists():
+            schedule = partial(run_faults, options, stage)
+            asyncio.run(record_run(directory, REPLICA_COUNTS[stage], options.seed, schedule))
+        has_passed &= report_stage(stage, directory)
+        sys.stdout.flush()
+    print("Passed." if has_passed else "FAILED.")
+    return 0 if has_passed else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,152 @@
+"""A cluster under `mirabel up`, controlled through commands, `cluster.json` and signals."""
+
+import asyncio
+import contextlib
+import json
+import os
+import shutil
+import signal
+import sys
+import time
+from asyncio.subprocess import PIPE
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import psutil
+
+from tools.promise_check.history import Command, Fault, History
+
+ROUND_PERIOD_S = 3.0
+RECOVERY_TIMEOUT_S = 45.0
+_EXECUTABLE = Path(sys.executable).with_name("mirabel")
+
+
+class RecoveryError(Exception):
+    """The cluster did not reach a state that it must reach."""
+
+
+async def wait_until(condition: Callable[[], object], description: str) -> None:
+    deadline_s = time.monotonic() + RECOVERY_TIMEOUT_S
+    while not condition():
+        if time.monotonic() > deadline_s:
+            raise RecoveryError(f"timed out after {RECOVERY_TIMEOUT_S:g} s until {description}")
+        await asyncio.sleep(0.02)
+
+
+def send_signal(pids: Iterable[int], signal_number: int) -> None:
+    # `cluster.json` lists 0 for a process that is being restarted, and 0 means the process group.
+    for pid in (pid for pid in pids if pid > 0):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal_number)
+
+
+def has_exited(pid: int) -> bool:
+    try:
+        return psutil.Process(pid).status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+class Cluster:
+    def __init__(self, directory: Path, history: History) -> None:
+        self.directory = directory / "cluster"
+        self.nodes_file = self.directory / "cluster.json"
+        self.history = history
+        self._snapshot_directory = directory / "snapshots"
+        self._process: asyncio.subprocess.Process | None = None
+        self._nodes: dict[str, dict] = {}
+
+    def get_node(self, node_id: str) -> dict:
+        with contextlib.suppress(FileNotFoundError):
+            content = json.loads(self.nodes_file.read_bytes())
+            self._nodes = {node["id"]: node for node in content["coordinators"] + content["boxes"]}
+        return self._nodes[node_id]
+
+    def list_node_ids(self, prefix: str = "") -> list[str]:
+        self.get_node("coordinator-0")
+        return [node_id for node_id in self._nodes if node_id.startswith(prefix)]
+
+    async def start(self, *options: object) -> None:
+        arguments = map(str, ["up", "--data-dir", self.directory, *options])
+        self._process = await asyncio.create_subprocess_exec(_EXECUTABLE, *arguments, stdout=PIPE)
+        if not await self._process.stdout.readline():
+            raise RecoveryError(f"`mirabel up` exited with status {await self._process.wait()}")
+
+    async def stop(self) -> None:
+        if self._process is not None and self._process.returncode is None:
+            self._process.terminate()
+            if exit_status := await self._process.wait():
+                raise RecoveryError(f"`mirabel up` exited with status {exit_status} on SIGTERM")
+
+    async def run_command(self, *arguments: object, options: tuple = ("--json",)) -> Command:
+        words, started_s = list(map(str, arguments)), time.monotonic()
+        process = await asyncio.create_subprocess_exec(
+            _EXECUTABLE, *words, "--data-dir", self.directory, *options, stdout=PIPE, stderr=PIPE
+        )
+        output, error = await process.communicate()
+        parsed = json.loads(output) if output and "--json" in options else None
+        command = Command(
+            words, started_s, time.monotonic(), process.returncode, parsed, error.decode()
+        )
+        self.history.commands.append(command)
+        return command
+
+    def begin_fault(self, node_id: str, kind: str) -> Fault:
+        self.history.faults.append(fault := Fault(node_id, kind, time.monotonic()))
+        return fault
+
+    async def pause_processes(
+        self, node_id: str, kind: str, pids: list[int], until: asyncio.Future | float
+    ) -> None:
+        """Stop `pids` for `until` seconds, or until that future is done."""
+        fault = self.begin_fault(node_id, kind)
+        send_signal(pids, signal.SIGSTOP)
+        try:
+            await (until if asyncio.isfuture(until) else asyncio.sleep(until))
+        finally:
+            send_signal(pids, signal.SIGCONT)
+            fault.end_s = time.monotonic()
+
+    async def stop_node(self, node_id: str, kind: str = "kill") -> Fault:
+        pids = self.get_node(node_id)["pids"]
+        fault = self.begin_fault(node_id, kind)
+        if kind == "terminate":
+            send_signal(pids[:1], signal.SIGTERM)
+        else:
+            send_signal(pids, signal.SIGKILL)
+        await wait_until(lambda: all(map(has_exited, pids)), f"{node_id} exits")
+        return fault
+
+    async def restart_node(self, fault: Fault, disk: str) -> None:
+        await self.prepare_disk(fault, disk)
+        listening = asyncio.create_task(self.end_fault_when_listening(fault))
+        command = await self.run_command("restart", fault.node_id, options=())
+        if command.exit_status:
+            listening.cancel()
+            raise RecoveryError(f"`mirabel restart {fault.node_id}` failed: {command.error}")
+        await listening
+
+    async def prepare_disk(self, fault: Fault, disk: str) -> None:
+        """Leave the dead node's disk "kept", "empty" or "old". A kept one is the next old one."""
+        fault.disk = disk
+        data_directory = Path(self.get_node(fault.node_id)["data_dir"])
+        snapshot = self._snapshot_directory / fault.node_id
+        source, target = (data_directory, snapshot)[:: 1 if disk == "kept" else -1]
+        if target.exists():
+            await asyncio.to_thread(shutil.rmtree, target)
+        target.mkdir(parents=True, mode=0o700)
+        if disk != "empty":
+            arguments = ["-aT", "--sparse=always", source, target]
+            if await (await asyncio.create_subprocess_exec("cp", *arguments)).wait():
+                raise OSError(f"cannot copy {source} to {target}")
+
+    async def end_fault_when_listening(self, fault: Fault) -> None:
+        address = urlsplit(self.get_node(fault.node_id)["url"])
+        while True:
+            with contextlib.suppress(OSError):
+                _, writer = await asyncio.open_connection(address.hostname, address.port)
+                writer.close()
+                fault.end_s = time.monotonic()
+                return
+            await asyncio.sleep(0.01)

@@ -1,0 +1,238 @@
+"""The fault schedule: one sequence for the coordinators, one for the boxes, one for a trainer."""
+
+import asyncio
+import random
+import signal
+import time
+from functools import partial
+
+from tools.promise_check.cluster import ROUND_PERIOD_S, Cluster, send_signal, wait_until
+from tools.promise_check.fleet_client import FleetClient
+from tools.promise_check.model import UPLOADER_IDS
+
+# This box gets only trainer faults, in slots that are assigned at random, which tests P5.
+ISOLATION_BOX_ID = "box-0000"
+ISOLATION_SLOT_S = 1.0
+_DISKS = ("kept", "empty", "old")
+
+
+class FaultSchedule:
+    def __init__(self, cluster: Cluster, client: FleetClient, seed: int) -> None:
+        self._cluster, self._client = cluster, client
+        self._random = random.Random(seed)
+        self._replica_ids = cluster.list_node_ids("coordinator")
+        self._minority_count = len(self._replica_ids) // 2
+        self._box_ids = [item for item in cluster.list_node_ids("box") if item != ISOLATION_BOX_ID]
+        self._box_lock, self._trainer_lock = asyncio.Lock(), asyncio.Lock()
+
+    def list_steps(self) -> dict:
+        """Return the coordinator faults by name. None exceeds what docs/replicas.md tolerates."""
+        steps = {
+            "kill the leader": partial(self._restart_replicas, 1, "kept"),
+            "terminate the leader": partial(self._restart_replicas, 1, "kept", "terminate"),
+            "pause the leader": partial(self._pause_replicas, 1, slice(None)),
+            "kill every replica, and boot a box": self._restart_every_replica,
+            "freeze, kill the leader, resume": self._freeze_and_resume,
+            "roll back while the leader is killed": self._roll_back,
+            "revoke and enroll": self._revoke_uploader,
+            "kill every node, and resume `up`": partial(self._restart_cluster, "kill"),
+        }
+        if count := self._minority_count:
+            steps |= {
+                "wipe a minority": partial(self._restart_replicas, count, "empty"),
+                "give a minority old disks": partial(self._restart_replicas, count, "old"),
+                "wipe every replica in turn": self._wipe_in_turn,
+                "pause a majority": partial(self._pause_replicas, count + 1, slice(None)),
+                "pause the leader but not its etcd": partial(self._pause_replicas, 1, slice(1)),
+                "pause the leader's etcd": partial(self._pause_replicas, 1, slice(1, None)),
+                "wipe a minority after a pause": self._wipe_after_pause,
+                "send commands to a paused replica": self._send_commands_to_paused_replica,
+            }
+        return steps
+
+    async def run_steps(self, names: list[str]) -> None:
+        await self._prepare_snapshots()
+        steps = self.list_steps()
+        async with asyncio.TaskGroup() as group:
+            stopped = asyncio.Event()
+            group.create_task(self._inject_box_faults(stopped))
+            group.create_task(self._inject_trainer_faults(stopped))
+            for name in names:
+                self._cluster.history.steps.append((time.monotonic(), name))
+                await steps[name]()
+                await self._wait_for_commit()
+            stopped.set()
+
+    async def run_negative_control(self) -> None:
+        """Give a single replica and a box old disks, which the promises do not cover."""
+        await self._prepare_snapshots()
+        for _ in range(3):
+            await self._wait_for_commit()
+        await asyncio.sleep(ROUND_PERIOD_S / 2)
+        faults = [await self._cluster.stop_node(item) for item in ("coordinator-0", "box-0001")]
+        for fault in faults:
+            await self._cluster.restart_node(fault, "old")
+        await self._wait_for_commit()
+
+    async def _prepare_snapshots(self) -> None:
+        await self._wait_for_commit()
+        await self._restart_cluster("terminate")
+        await self._wait_for_commit()
+
+    async def _wait_for_replicas(self) -> None:
+        start_s = time.monotonic()
+        await wait_until(lambda: self._client.all_ready_at_s > start_s, "every replica is ready")
+
+    async def _wait_for_commit(self) -> None:
+        await self._wait_for_replicas()
+        version = self._client.version
+        await wait_until(lambda: self._client.version > version, "a round commits")
+
+    async def _wait_for_round_end(self, lead_s: float = 0.0) -> None:
+        """Return during the last uploads, or during the fence, the sum or the commit."""
+        delay_s = self._client.round_end_s - lead_s - time.monotonic()
+        await asyncio.sleep(delay_s + self._random.uniform(-0.1, 0.3))
+
+    def _choose_replicas(self, count: int) -> list[str]:
+        """Return `count` replicas, the leader first."""
+        followers = [item for item in self._replica_ids if item != self._client.leader_id]
+        return [self._client.leader_id, *self._random.sample(followers, count - 1)]
+
+    def _choose_disks(self) -> dict[str, str]:
+        """Return a disk for each replica, with the largest tolerated number of lost ones."""
+        lost_ids = self._random.sample(self._replica_ids, self._minority_count)
+        return {
+            item: self._random.choice(_DISKS[1:]) if item in lost_ids else "kept"
+            for item in self._replica_ids
+        }
+
+    async def _restart_nodes(self, disks: dict[str, str], down_s: float, kind="kill") -> None:
+        faults = await asyncio.gather(*(self._cluster.stop_node(item, kind) for item in disks))
+        await asyncio.sleep(down_s)
+        await asyncio.gather(*(self._cluster.restart_node(f, disks[f.node_id]) for f in faults))
+
+    async def _restart_replicas(self, count: int, disk: str, kind: str = "kill") -> None:
+        await self._wait_for_round_end()
+        disks = dict.fromkeys(self._choose_replicas(count), disk)
+        await self._restart_nodes(disks, self._random.choice((0, 0, 2)), kind)
+
+    async def _pause_replicas(self, count: int, processes: slice) -> None:
+        await self._wait_for_round_end()
+        cluster = self._cluster
+        await asyncio.gather(
+            *(
+                cluster.pause_processes(item, "pause", cluster.get_node(item)["pids"][processes], 4)
+                for item in self._choose_replicas(count)
+            )
+        )
+
+    async def _wipe_in_turn(self) -> None:
+        for node_id in self._replica_ids:
+            await self._restart_nodes({node_id: "empty"}, 0)
+            await self._wait_for_replicas()
+
+    async def _wipe_after_pause(self) -> None:
+        """One minority misses a commit, and another loses it before the first can catch up."""
+        cluster, client, count = self._cluster, self._client, self._minority_count
+        node_ids = self._choose_replicas(2 * count)
+        wiped = asyncio.get_running_loop().create_future()
+        pauses = asyncio.gather(
+            *(
+                cluster.pause_processes(item, "pause", cluster.get_node(item)["pids"], wiped)
+                for item in node_ids[count:]
+            )
+        )
+        version = client.version
+        await wait_until(lambda: client.version > version, "a majority commits a round")
+        faults = await asyncio.gather(*map(cluster.stop_node, node_ids[:count]))
+        wiped.set_result(None)
+        await asyncio.gather(pauses, *(cluster.restart_node(fault, "empty") for fault in faults))
+
+    async def _restart_every_replica(self) -> None:
+        async with self._box_lock:
+            await self._wait_for_round_end()
+            await asyncio.gather(
+                self._restart_nodes(self._choose_disks(), 2),
+                self._restart_nodes({self._random.choice(self._box_ids): "old"}, 0.2),
+            )
+
+    async def _restart_cluster(self, kind: str) -> None:
+        cluster = self._cluster
+        async with self._box_lock, self._trainer_lock:
+            await self._wait_for_round_end()
+            node_ids = cluster.list_node_ids()
+            disks = dict.fromkeys(node_ids, "kept")
+            if kind == "kill":
+                faults = await asyncio.gather(*map(cluster.stop_node, node_ids))
+                disks |= self._choose_disks() | dict(zip(self._box_ids, _DISKS, strict=True))
+            else:
+                faults = [cluster.begin_fault(item, kind) for item in node_ids]
+            await cluster.stop()
+            await asyncio.gather(*(cluster.prepare_disk(f, disks[f.node_id]) for f in faults))
+            await asyncio.gather(cluster.start(), *map(cluster.end_fault_when_listening, faults))
+
+    async def _freeze_and_resume(self) -> None:
+        await self._wait_for_round_end(lead_s=0.4)  # the command takes about this long to start
+        await self._cluster.run_command("freeze")
+        await self._restart_nodes({self._client.leader_id: "kept"}, 0)
+        await self._wait_for_replicas()
+        await asyncio.sleep(ROUND_PERIOD_S + 0.5)
+        await self._cluster.run_command("resume")
+
+    async def _roll_back(self) -> None:
+        await self._wait_for_round_end(lead_s=0.4)
+        version = self._random.randint(max(1, self._client.version - 10), self._client.version)
+        await asyncio.gather(
+            self._cluster.run_command("rollback", version), self._restart_replicas(1, "kept")
+        )
+
+    async def _revoke_uploader(self) -> None:
+        box_id = self._random.choice(UPLOADER_IDS)
+        await self._cluster.run_command("revoke", box_id)
+        await self._restart_replicas(1, "old" if self._minority_count else "kept")
+        await self._wait_for_commit()
+        await self._client.enroll_uploader(box_id)
+
+    async def _send_commands_to_paused_replica(self) -> None:
+        """Commands fail over from a paused replica, which must not execute them when it resumes."""
+        cluster, client, node_id = self._cluster, self._client, self._replica_ids[0]
+
+        async def send_commands() -> None:
+            await asyncio.gather(
+                cluster.run_command("rollback", max(1, client.version - 1)),
+                client.enroll_uploader(UPLOADER_IDS[0]),
+            )
+            version = client.version
+            await wait_until(lambda: client.version > version + 1, "a majority commits rounds")
+
+        pids = cluster.get_node(node_id)["pids"][:1]
+        await cluster.pause_processes(node_id, "pause", pids, asyncio.create_task(send_commands()))
+        await self._wait_for_commit()
+
+    async def _inject_box_faults(self, stopped: asyncio.Event) -> None:
+        cluster, draw = self._cluster, self._random
+        while not stopped.is_set():
+            await asyncio.sleep(draw.uniform(0.5, 3))
+            async with self._box_lock:
+                box = cluster.get_node(draw.choice(self._box_ids))
+                kind = draw.choice(("kill", "kill", "terminate", "pause", "trainer", "agent"))
+                if kind in ("kill", "terminate"):
+                    await self._restart_nodes({box["id"]: draw.choice(_DISKS)}, 0, kind)
+                elif kind == "pause":
+                    await cluster.pause_processes(box["id"], kind, box["pids"], draw.random())
+                elif draw.random() < 0.5:
+                    await cluster.pause_processes(
+                        box["id"], f"pause_{kind}", [box[f"{kind}_pid"]], 2.0
+                    )
+                elif pid := box[f"{kind}_pid"]:
+                    fault = cluster.begin_fault(box["id"], f"kill_{kind}")
+                    send_signal([pid], signal.SIGKILL)
+                    fault.end_s = time.monotonic()
+
+    async def _inject_trainer_faults(self, stopped: asyncio.Event) -> None:
+        cluster = self._cluster
+        while not stopped.is_set():
+            async with self._trainer_lock:
+                pids = [cluster.get_node(ISOLATION_BOX_ID)["trainer_pid"]]
+                kind, pids = self._random.choice((("pause_trainer", pids), ("control", [])))
+                await cluster.pause_processes(ISOLATION_BOX_ID, kind, pids, ISOLATION_SLOT_S)

@@ -1,0 +1,155 @@
+"""Observers of each replica, and uploaders that speak the box protocol and keep their receipts."""
+
+import asyncio
+import contextlib
+import itertools
+import random
+import time
+from pathlib import Path
+
+import aiohttp
+import blake3
+import safetensors.numpy
+
+from tools.promise_check import model
+from tools.promise_check.cluster import ROUND_PERIOD_S, Cluster, RecoveryError, wait_until
+from tools.promise_check.history import NO_REPLY, ManifestView, ReplicaView, Upload
+
+_POLL_TIMEOUT = aiohttp.ClientTimeout(0.5)
+_HTTP_ERRORS = (aiohttp.ClientError, TimeoutError)
+
+
+class FleetClient:
+    def __init__(
+        self, cluster: Cluster, session: aiohttp.ClientSession, model_directory: Path, seed: int
+    ) -> None:
+        self._cluster, self._history = cluster, cluster.history
+        self._session = session
+        self._model_directory = model_directory
+        self._random = random.Random(seed)
+        replica_ids = cluster.list_node_ids("coordinator")
+        self._urls = {node_id: cluster.get_node(node_id)["url"] for node_id in replica_ids}
+        self._credentials = {"operator": (cluster.directory / "operator/credential").read_text()}
+        self.leader_id = replica_ids[0]
+        self.round = self.version = self.exported_version = 0
+        self.round_end_s = 0.0
+        self.all_ready_at_s = 0.0
+
+    async def enroll_uploader(self, box_id: str) -> None:
+        command = await self._cluster.run_command("enroll", box_id)
+        if command.exit_status:
+            raise RecoveryError(f"`mirabel enroll {box_id}` failed: {command.error}")
+        config_file = Path(command.output["config_file"])
+        self._credentials[box_id] = config_file.with_name("credential").read_text()
+
+    async def watch_statuses(self) -> None:
+        while True:
+            sent_s = time.monotonic()
+            polls = [self._poll_status(node_id, sent_s) for node_id in self._urls]
+            if all(await asyncio.gather(*polls)):
+                self.all_ready_at_s = sent_s
+            await asyncio.sleep(0.05)
+
+    async def watch_manifests(self) -> None:
+        while True:
+            await self.poll_manifests(max(0, self.round - 4))
+            await asyncio.sleep(0.5)
+
+    async def poll_manifests(self, after_round: int) -> None:
+        for node_id, url in self._urls.items():
+            sent_s = time.monotonic()
+            if manifests := await self._get_json(f"{url}/v1/manifests?after={after_round}"):
+                view = ManifestView(node_id, sent_s, time.monotonic(), manifests)
+                self._history.manifest_views.append(view)
+
+    async def export_models(self) -> None:
+        """Export every version soon after its commit, before it can be pruned."""
+        while True:
+            version = self.exported_version + 1
+            if version <= self.version:
+                options = ("--json", "--output", self._model_directory / f"{version}.safetensors")
+                command = await self._cluster.run_command("export", version, options=options)
+                self.exported_version += command.exit_status == 0
+            await asyncio.sleep(0.3)
+
+    async def upload_updates(self, box_id: str) -> None:
+        """Upload once per round, in most rounds close to its end."""
+        await wait_until(lambda: self.exported_version, "version 1 is exported")
+        template = safetensors.numpy.load_file(self._model_directory / "1.safetensors")
+        draw = self._random
+        while True:
+            round_number, base_version = self.round, self.version
+            lead_s = draw.choice((draw.uniform(0, ROUND_PERIOD_S), draw.gauss(0.05, 0.15)))
+            await asyncio.sleep(min(ROUND_PERIOD_S, self.round_end_s - lead_s - time.monotonic()))
+            payload = model.encode_marker_update(
+                template, box_id, round_number, base_version, draw.randint(6, 12)
+            )
+            await self._upload_update(box_id, round_number, base_version, payload)
+            while self.round == round_number:
+                await asyncio.sleep(0.05)
+
+    async def _upload_update(
+        self, box_id: str, round_number: int, base_version: int, payload: bytes
+    ) -> None:
+        """Send the same bytes to one or two replicas at once, until one reply is final."""
+        draw, digest = self._random, blake3.blake3(payload).hexdigest()
+        for attempt in itertools.count():
+            # A short first timeout drops the reply of an upload that may have been stored.
+            timeout_s = draw.uniform(0.005, 0.04) if not attempt and draw.random() < 0.3 else 2.0
+            urls = draw.choices(list(self._urls.values()), k=draw.choice((1, 1, 2)))
+            uploads = [Upload(box_id, round_number, digest, time.monotonic()) for _ in urls]
+            await asyncio.gather(
+                *(
+                    self._put_update(url, upload, base_version, payload, timeout_s)
+                    for url, upload in zip(urls, uploads, strict=True)
+                )
+            )
+            if any(NO_REPLY < upload.status < 500 for upload in uploads):
+                return
+            await asyncio.sleep(min(0.05 * attempt, 0.3))
+
+    async def _put_update(
+        self, url: str, upload: Upload, base_version: int, payload: bytes, timeout_s: float
+    ) -> None:
+        headers = self._create_headers(upload.box_id)
+        headers |= {"Mirabel-Digest": upload.digest, "Mirabel-Base-Version": str(base_version)}
+        url += f"/v1/rounds/{upload.round}/updates/{upload.box_id}"
+        self._history.uploads.append(upload)
+        with contextlib.suppress(*_HTTP_ERRORS):
+            async with (
+                asyncio.timeout(timeout_s),
+                self._session.put(url, data=aiohttp.BytesPayload(payload), headers=headers) as r,
+            ):
+                upload.reply, upload.status = await r.json(), r.status
+        upload.received_s = time.monotonic()
+
+    async def _poll_status(self, node_id: str, sent_s: float) -> bool:
+        status = await self._get_json(f"{self._urls[node_id]}/v1/status")
+        if not (status and status["ready"]):
+            return False
+        fleet, pointer, now_s = status["fleet"], status["fleet"]["model"], time.monotonic()
+        view = ReplicaView(
+            node_id=node_id,
+            sent_s=sent_s,
+            received_s=now_s,
+            round=fleet["round"],
+            version=pointer["version"],
+            digest=pointer["digest"],
+            stored_digests=[digest[:16] for digest in status["stored_models"]],
+        )
+        self._history.replica_views.append(view)
+        if view.round >= self.round or len(self._urls) == 1:
+            self.round, self.version = view.round, view.version
+            self.round_end_s = now_s + fleet["remaining_s"]
+            self.leader_id = status["leader_id"] or self.leader_id
+        return True
+
+    async def _get_json(self, url: str) -> dict | list | None:
+        headers = self._create_headers("operator")
+        with contextlib.suppress(*_HTTP_ERRORS):
+            async with self._session.get(url, headers=headers, timeout=_POLL_TIMEOUT) as reply:
+                return await reply.json() if reply.status == 200 else None
+        return None
+
+    def _create_headers(self, name: str) -> dict[str, str]:
+        return {"Authorization": f"Bearer {self._credentials[name].strip()}"}

@@ -1,0 +1,136 @@
+"""The record of one cluster's run. Times are seconds on the machine's monotonic clock."""
+
+import math
+from typing import Any
+
+from msgspec import Struct
+
+DEADLINE_S = 0.150
+NEVER_S = 1e12
+NO_REPLY = 0
+
+Manifest = dict[str, Any]
+
+
+class Inference(Struct, gc=False):
+    id: str
+    box_id: str
+    task: str
+    rows: list[int]  # indices of the dataset's images
+    binary: bool
+    timeout_s: float | None = None
+    pinned_version: int | None = None
+    malformed: bool = False
+    pipeline: int | None = None  # requests with one number shared one connection, in list order
+    sent_s: float = 0.0
+    received_s: float = 0.0
+    status: int = NO_REPLY
+    error: str = ""
+    echoed_id: str | None = None
+    version: int = 0
+    labels: list[int] = []
+    probabilities: list[float] = []
+
+    @property
+    def latency_s(self) -> float:
+        return self.received_s - self.sent_s
+
+
+class LabelPost(Struct):
+    box_id: str
+    sent_s: float
+    received_s: float
+    label_count: int
+    accepted_count: int
+
+
+class Stall(Struct):
+    """Within this interval, the host withheld the CPU for `duration_s`."""
+
+    source: str  # "core", "client", or the id of the box whose server waited in the run queue
+    start_s: float
+    end_s: float
+    duration_s: float
+
+
+class Fault(Struct):
+    node_id: str
+    kind: str  # "kill", "terminate", "pause", or "pause_" or "kill_" and a helper process
+    start_s: float
+    end_s: float = NEVER_S  # the node runs and listens again
+    disk: str = "kept"
+
+
+class Upload(Struct):
+    """One PUT to one replica."""
+
+    box_id: str
+    round: int
+    digest: str
+    sent_s: float
+    received_s: float = 0.0
+    status: int = NO_REPLY
+    reply: dict[str, Any] = {}
+
+
+class ReplicaView(Struct):
+    """The status of a ready replica. Views with equal `sent_s` were requested together."""
+
+    node_id: str
+    sent_s: float
+    received_s: float
+    round: int
+    version: int
+    digest: str
+    stored_digests: list[str]
+
+
+class ManifestView(Struct):
+    node_id: str
+    sent_s: float
+    received_s: float
+    manifests: list[Manifest]
+
+
+class Command(Struct):
+    arguments: list[str]
+    started_s: float
+    finished_s: float
+    exit_status: int
+    output: Any
+    error: str
+
+
+class Traffic(Struct):
+    inferences: list[Inference] = []
+    label_posts: list[LabelPost] = []
+    stalls: list[Stall] = []
+
+
+class History(Struct):
+    replica_count: int
+    traffic: Traffic
+    faults: list[Fault] = []
+    uploads: list[Upload] = []
+    replica_views: list[ReplicaView] = []
+    manifest_views: list[ManifestView] = []
+    commands: list[Command] = []
+    steps: list[tuple[float, str]] = []
+    recovery_failures: list[str] = []
+
+    def get_manifests(self) -> dict[int, Manifest]:
+        """Return the first manifest that was seen for each round."""
+        views = reversed(self.manifest_views)
+        return dict(sorted({m["round"]: m for view in views for m in view.manifests}.items()))
+
+    def list_commands(self, *names: str) -> list[Command]:
+        return [command for command in self.commands if command.arguments[0] in names]
+
+    def find_next_command_s(self, after: Command, name: str) -> float:
+        """Return when `name` was next started for the same operands as `after`."""
+        starts = [
+            command.started_s
+            for command in self.list_commands(name)
+            if command.started_s > after.started_s and command.arguments[1:] == after.arguments[1:]
+        ]
+        return min(starts, default=math.inf)

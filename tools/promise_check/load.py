@@ -1,0 +1,216 @@
+"""The inference client, in its own process: `load.py NODES_FILE OUTPUT_FILE SEED`, until SIGTERM.
+
+Arrivals are Poisson and do not wait for replies. Most requests use aiohttp; some are pipelined.
+"""
+
+import asyncio
+import contextlib
+import gc
+import http.client
+import io
+import itertools
+import json
+import random
+import signal
+import sys
+import time
+from collections.abc import Coroutine
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import aiohttp
+import msgspec
+import numpy as np
+import uvloop
+
+from tools.promise_check import model
+from tools.promise_check.history import Inference, LabelPost, Traffic
+from tools.promise_check.stalls import request_real_time_priority, watch_client_and_servers
+
+# Requests per second of 1.2 rows each: two surging boxes, an overloaded one and a quiet one.
+RATES_PER_S = (200, 200, 450, 20)
+_JSON_LENGTH_HEADER = "Inference-Header-Content-Length"
+_REPLY_TIMEOUT_S = 10.0
+_PIPELINE_DEPTH = 4
+_CONNECTION_ERRORS = (aiohttp.ClientError, OSError, asyncio.IncompleteReadError)
+_DATASET = model.generate_traffic_dataset()
+
+
+def encode_request(request: Inference) -> tuple[str, dict[str, str], bytes]:
+    """Return the path, the headers and the body."""
+    images = _DATASET["images"][request.rows]
+    shape = [len(images) + request.malformed, 28, 28]
+    tensor = {"name": "image", "datatype": "UINT8", "shape": shape}
+    parameters = {"binary_data_output": request.binary}
+    if request.timeout_s:
+        parameters["timeout"] = round(request.timeout_s * 1e6)
+    if request.binary:
+        tensor["parameters"] = {"binary_data_size": images.nbytes}
+    else:
+        tensor["data"] = images.ravel().tolist()
+    body = msgspec.json.encode({"id": request.id, "parameters": parameters, "inputs": [tensor]})
+    version = f"/versions/{request.pinned_version}" if request.pinned_version else ""
+    path = f"/v2/models/{request.task}{version}/infer"
+    if request.binary:
+        return path, {_JSON_LENGTH_HEADER: str(len(body))}, body + images.tobytes()
+    return path, {"Content-Type": "application/json"}, body
+
+
+def decode_reply(request: Inference, status: int, json_length: str | None, body: bytes) -> None:
+    request.received_s, request.status = time.monotonic(), status
+    offset = int(json_length or len(body))
+    reply = msgspec.json.decode(body[:offset])
+    if status != 200:
+        request.error = reply["error"]
+        return
+    request.echoed_id = reply.get("id")
+    version = reply.get("model_version")
+    request.version = int(version) if isinstance(version, str) and version.isdecimal() else 0
+    outputs = {}
+    for tensor in reply["outputs"]:
+        dtype = {"INT64": "<i8", "FP32": "<f4"}[tensor["datatype"]]
+        if request.binary:
+            end = offset + tensor["parameters"]["binary_data_size"]
+            values, offset = np.frombuffer(body[offset:end], dtype), end
+        else:
+            values = np.array(tensor["data"], dtype)
+        outputs[tensor["name"]] = values.reshape(tensor["shape"]).ravel().tolist()
+    request.labels, request.probabilities = outputs["label"], outputs["probabilities"]
+
+
+class BoxClient:
+    def __init__(
+        self, box: dict, session: aiohttp.ClientSession, traffic: Traffic, seed: int
+    ) -> None:
+        self._box_id, self._url = box["id"], box["url"]
+        self._session = session
+        self._traffic = traffic
+        self._random = random.Random(f"{seed} {self._box_id}")
+        self._numbers = itertools.count()
+        self._version = 1
+        self._unlabelled: list[Inference] = []
+        self._tasks: set[asyncio.Task] = set()
+
+    async def send_requests(self, rate_per_s: float, stopped: asyncio.Event) -> None:
+        due_s = time.monotonic()
+        while not stopped.is_set():
+            if self._random.random() < 0.02:
+                requests = [self._draw_request() for _ in range(_PIPELINE_DEPTH)]
+                self._start_task(self._send_pipeline(requests))
+            else:
+                requests = [self._draw_request()]
+                self._start_task(self._send_request(requests[0]))
+            if len(self._unlabelled) >= 8:
+                self._start_task(self._post_labels(self._unlabelled))
+                self._unlabelled = []
+            due_s += self._random.expovariate(rate_per_s / len(requests))
+            await asyncio.sleep(due_s - time.monotonic())
+        await asyncio.gather(*self._tasks)
+
+    def _start_task(self, coroutine: Coroutine) -> None:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    def _draw_request(self) -> Inference:
+        draw = self._random
+        row_count = draw.randint(2, 8) if draw.random() < 0.05 else 1
+        request = Inference(
+            id=f'{self._box_id} "é" {next(self._numbers)}',
+            box_id=self._box_id,
+            task=draw.choices(model.TASKS, (6, 3, 1))[0],
+            rows=draw.sample(range(model.TRAFFIC_ROW_COUNT), row_count),
+            binary=draw.random() < 0.7,
+            timeout_s=draw.uniform(0.03, 0.3) if draw.random() < 0.05 else None,
+            malformed=draw.random() < 0.005,
+        )
+        if draw.random() < 0.05:
+            request.pinned_version = max(1, self._version + draw.choice((0, 0, 0, -1, 1)))
+        self._traffic.inferences.append(request)
+        return request
+
+    async def _send_request(self, request: Inference) -> None:
+        path, headers, body = encode_request(request)
+        request.sent_s = time.monotonic()
+        try:
+            async with self._session.post(self._url + path, data=body, headers=headers) as reply:
+                content = await reply.read()
+                decode_reply(request, reply.status, reply.headers.get(_JSON_LENGTH_HEADER), content)
+        except _CONNECTION_ERRORS as error:
+            request.received_s, request.error = time.monotonic(), repr(error)[:100]
+        self._observe_reply(request)
+
+    async def _send_pipeline(self, requests: list[Inference]) -> None:
+        pipeline, data = next(self._numbers), b""
+        for request in requests:
+            path, headers, body = encode_request(request)
+            headers |= {"Host": "box", "Content-Length": str(len(body))}
+            lines = [f"POST {path} HTTP/1.1", *(f"{k}: {v}" for k, v in headers.items()), "", ""]
+            data += "\r\n".join(lines).encode() + body
+        for request in requests:
+            request.pipeline, request.sent_s = pipeline, time.monotonic()
+        address = urlsplit(self._url)
+        try:
+            async with asyncio.timeout(_REPLY_TIMEOUT_S):
+                reader, writer = await asyncio.open_connection(address.hostname, address.port)
+                with contextlib.closing(writer):
+                    writer.write(data)
+                    for request in requests:
+                        await self._read_reply(request, reader)
+        except _CONNECTION_ERRORS as error:
+            for request in requests:
+                if not request.received_s:
+                    request.received_s, request.error = time.monotonic(), repr(error)[:100]
+
+    async def _read_reply(self, request: Inference, reader: asyncio.StreamReader) -> None:
+        status_line, _, head = (await reader.readuntil(b"\r\n\r\n")).partition(b"\r\n")
+        headers = http.client.parse_headers(io.BytesIO(head))
+        body = await reader.readexactly(int(headers["Content-Length"]))
+        decode_reply(request, int(status_line.split()[1]), headers[_JSON_LENGTH_HEADER], body)
+        self._observe_reply(request)
+
+    def _observe_reply(self, request: Inference) -> None:
+        if request.status == 200:
+            self._version = request.version
+            if self._random.random() < 0.2:
+                self._unlabelled.append(request)
+
+    async def _post_labels(self, requests: list[Inference]) -> None:
+        labels = []
+        for request in requests:
+            values = _DATASET[f"labels_{request.task}"][request.rows].tolist()
+            labels.append({"id": request.id, "label": values if len(values) > 1 else values[0]})
+        with contextlib.suppress(*_CONNECTION_ERRORS):
+            async with self._session.post(f"{self._url}/v1/labels", json={"labels": labels}) as r:
+                accepted_count = (await r.json()).get("accepted", 0)
+            self._traffic.label_posts.append(
+                LabelPost(
+                    self._box_id, requests[0].sent_s, time.monotonic(), len(labels), accepted_count
+                )
+            )
+
+
+async def record_traffic(nodes_file: Path, seed: int) -> Traffic:
+    traffic, stopped = Traffic(), asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopped.set)
+    boxes = json.loads(nodes_file.read_bytes())["boxes"]
+    watcher = asyncio.create_task(watch_client_and_servers(nodes_file, traffic.stalls))
+    async with aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout(_REPLY_TIMEOUT_S)
+    ) as session:
+        print("ready", flush=True)
+        await asyncio.gather(
+            *(
+                BoxClient(box, session, traffic, seed).send_requests(rate_per_s, stopped)
+                for box, rate_per_s in zip(boxes, RATES_PER_S, strict=True)
+            )
+        )
+    watcher.cancel()
+    return traffic
+
+
+if __name__ == "__main__":
+    request_real_time_priority(3)
+    gc.disable()
+    recorded = uvloop.run(record_traffic(Path(sys.argv[1]), int(sys.argv[3])))
+    Path(sys.argv[2]).write_bytes(msgspec.msgpack.encode(recorded))

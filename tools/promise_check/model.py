@@ -1,0 +1,73 @@
+"""The check's dataset, and its own implementation of the model and update formats."""
+
+import struct
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+CLASS_COUNTS = {"stop_crowding": 5, "door_counting": 4, "road_hazards": 6}
+TASKS = tuple(CLASS_COUNTS)
+TRAFFIC_ROW_COUNT = 2048
+MARKER_TENSOR = "layers.0.weight"
+UPLOADER_IDS = tuple(f"uploader-{index}" for index in range(8))
+_MARKER_ROUND_COUNT = 48  # times the uploaders, this is the width of the first layer
+
+Weights = dict[str, np.ndarray]
+
+
+def generate_dataset(seed: int, row_count: int, noise: float) -> dict[str, np.ndarray]:
+    """Return images that are a sum of one pattern per task and Gaussian noise."""
+    patterns, generator = np.random.default_rng(0), np.random.default_rng(seed)
+    values = generator.normal(128, noise, (row_count, 28, 28))
+    arrays = {}
+    for task, class_count in CLASS_COUNTS.items():
+        arrays[f"labels_{task}"] = labels = generator.integers(class_count, size=row_count)
+        values += patterns.normal(0, 5, (class_count, 28, 28))[labels]
+    # The model scales 128 to 0, so this pixel's weights get no gradient. Only the check's
+    # own updates move them, which shows in the committed weights how often each was counted.
+    values[:, 0, 0] = 128
+    return {"images": values.clip(0, 255).astype(np.uint8), **arrays}
+
+
+def generate_traffic_dataset() -> dict[str, np.ndarray]:
+    """Return noisier images than version 1 has seen, so that the boxes have errors to train on."""
+    return generate_dataset(3, TRAFFIC_ROW_COUNT, noise=60)
+
+
+def write_datasets(directory: Path) -> tuple[Path, Path]:
+    paths = directory / "train.npz", directory / "validation.npz"
+    np.savez(paths[0], **generate_dataset(1, 4000, noise=25))
+    np.savez(paths[1], **generate_dataset(2, 500, noise=25))
+    return paths
+
+
+def compute_probabilities(weights: Weights, images: np.ndarray) -> dict[str, np.ndarray]:
+    values = (images.reshape(len(images), -1) - 128.0) / 128
+    for index in range(3):
+        values = values @ weights[f"layers.{index}.weight"] + weights[f"layers.{index}.bias"]
+        values = np.maximum(values, 0)
+    logits = values @ weights["heads.weight"] + weights["heads.bias"]
+    heads = np.split(logits, np.cumsum(list(CLASS_COUNTS.values()))[:-1], axis=1)
+    exponentials = [np.exp(head - head.max(axis=1, keepdims=True)) for head in heads]
+    return {
+        task: head / head.sum(axis=1, keepdims=True)
+        for task, head in zip(TASKS, exponentials, strict=True)
+    }
+
+
+def get_marker_column(box_id: str, round_number: int) -> int:
+    return round_number % _MARKER_ROUND_COUNT * len(UPLOADER_IDS) + UPLOADER_IDS.index(box_id)
+
+
+def encode_marker_update(
+    template: Weights, box_id: str, round_number: int, base_version: int, wrong_count: int
+) -> bytes:
+    """Return a full-size update whose only nonzero value identifies `box_id` and the round."""
+    delta = {name: np.zeros_like(template[name]) for name in sorted(template)}
+    delta[MARKER_TENSOR][0, get_marker_column(box_id, round_number)] = 1
+    count = len(TASKS)
+    record = [[40] * count, [wrong_count] * count, [1 / count] * count, round_number, base_version]
+    header = msgspec.msgpack.encode([record, False])
+    prefix = struct.pack("<4sI", b"MRU1", len(header)) + header
+    return b"".join([prefix, bytes(-len(prefix) % 64), *(item.data for item in delta.values())])

@@ -1,0 +1,94 @@
+"""Violations to plant in a real history, each of which the checks must report."""
+
+from collections.abc import Callable
+
+from tools.promise_check import model
+from tools.promise_check.faults import ISOLATION_BOX_ID
+from tools.promise_check.history import NO_REPLY, History, Inference, Manifest
+
+
+def find_answer(history: History, index: int) -> Inference:
+    """Return an answer from after the last fault. Each mutation uses another `index`."""
+    return [item for item in history.traffic.inferences if item.status == 200][-10 * index]
+
+
+def list_own_updates(manifest: Manifest) -> list[dict]:
+    return [item for item in manifest["updates"] if item["box_id"] in model.UPLOADER_IDS]
+
+
+def find_manifest(history: History) -> Manifest:
+    """Return the manifest that counts the most of the check's own updates."""
+    return max(history.get_manifests().values(), key=lambda item: len(list_own_updates(item)))
+
+
+def drop_reply(history: History) -> None:
+    find_answer(history, 1).status = NO_REPLY
+
+
+def delay_answer(history: History) -> None:
+    answer = find_answer(history, 2)
+    answer.received_s = answer.sent_s + 0.151
+    history.traffic.stalls.clear()
+
+
+def perturb_output(history: History) -> None:
+    find_answer(history, 3).probabilities[0] += 0.01
+
+
+def lower_answer_version(history: History) -> None:
+    find_answer(history, 4).version -= 1
+
+
+def change_manifest(history: History) -> None:
+    history.manifest_views[-1].manifests[0]["commit_delay_s"] += 1
+
+
+def remove_stored_models(history: History) -> None:
+    for view in history.replica_views[-2 * history.replica_count :]:
+        view.stored_digests.clear()
+
+
+def remove_updates(history: History) -> None:
+    find_manifest(history)["updates"].clear()
+
+
+def repeat_update(history: History) -> None:
+    manifest = find_manifest(history)
+    manifest["updates"].append(manifest["updates"][0])
+
+
+def halve_listed_weight(history: History) -> None:
+    """Make it appear that the committed weights hold one update twice."""
+    list_own_updates(find_manifest(history))[0]["weight"] /= 2
+
+
+def block_on_trainer(history: History) -> None:
+    pauses = [
+        fault
+        for fault in history.faults
+        if (fault.node_id, fault.kind) == (ISOLATION_BOX_ID, "pause_trainer")
+    ]
+    for request in history.traffic.inferences:
+        if request.box_id == ISOLATION_BOX_ID and any(
+            fault.start_s <= request.sent_s < fault.end_s for fault in pauses
+        ):
+            request.received_s += 0.020
+
+
+def commit_while_frozen(history: History) -> None:
+    history.replica_views[-1].round += 1
+
+
+MUTATIONS: dict[str, Callable[[History], None]] = {
+    "P1 lost": drop_reply,
+    "P1 late": delay_answer,
+    "P1 wrong_output": perturb_output,
+    "P2 manifests_differ": change_manifest,
+    "P2 not_on_majority": remove_stored_models,
+    "P3 version_decreased": lower_answer_version,
+    "P4 receipt_dropped": remove_updates,
+    "P4 counted_twice": repeat_update,
+    "P4 weights_differ_from_manifest": halve_listed_weight,
+    "P5 service_depends_on_trainer": block_on_trainer,
+    "operator freeze_ignored": commit_while_frozen,
+}

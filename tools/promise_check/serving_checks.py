@@ -1,0 +1,214 @@
+"""P1, P3 and P5, from what the inference client sent and received."""
+
+import bisect
+import itertools
+from collections import Counter, defaultdict
+
+import numpy as np
+
+from tools.promise_check.evidence import Export, Result
+from tools.promise_check.faults import ISOLATION_BOX_ID
+from tools.promise_check.history import DEADLINE_S, NO_REPLY, Fault, History, Inference, Stall
+
+_LOG_PROBABILITY_TOLERANCE = 1e-3
+# The margin that a box leaves is unknown here, so a 504 is the host's after a stall of this length.
+_EXPIRY_STALL_MIN_S = 0.010
+# The client takes this long to put a request on the socket, during which a SIGTERM can overtake it.
+_SEND_S = 0.005
+_LATENCY_SHIFT_MAX_MS = 3.0
+_REFUSAL_SHIFT_MAX = 0.01
+_STANDARD_ERROR_COUNT = 4
+
+
+def group_by_box(history: History) -> dict[str, list[Inference]]:
+    groups = defaultdict(list)
+    for request in history.traffic.inferences:
+        groups[request.box_id].append(request)
+    return groups
+
+
+def list_outages(history: History, box_id: str) -> list[Fault]:
+    kinds = ("kill", "terminate", "pause")
+    return [item for item in history.faults if item.node_id == box_id and item.kind in kinds]
+
+
+def describe_request(request: Inference) -> str:
+    options = [
+        f"{name}={value:.3g}"
+        for name in ("timeout_s", "pinned_version", "pipeline")
+        if (value := getattr(request, name)) is not None
+    ]
+    return (
+        f"{request.box_id} at {request.sent_s:.3f} s: status {request.status} after "
+        f"{1000 * request.latency_s:.1f} ms {' '.join(options)} {request.error[:60]}"
+    )
+
+
+def get_deadline_s(request: Inference) -> float:
+    """An answer is due within `timeout`. Any other reply is due within the fleet's deadline."""
+    shortened = request.timeout_s and request.status in (200, 504)
+    return min(request.timeout_s, DEADLINE_S) if shortened else DEADLINE_S
+
+
+def is_excused(request: Inference, outages: list[Fault]) -> bool:
+    end_s = min(request.received_s, request.sent_s + get_deadline_s(request))
+    for fault in outages:
+        if fault.kind == "terminate":
+            # A drain answers all that was sent before it. Later requests may find no listener.
+            if request.status == NO_REPLY and (
+                fault.start_s - _SEND_S <= request.sent_s <= fault.end_s
+            ):
+                return True
+        elif request.sent_s <= fault.end_s and end_s >= fault.start_s:
+            return True
+    return False
+
+
+def measure_stalls(request: Inference, stalls: list[Stall]) -> Counter[str]:
+    """Return the time lost to each source. A slow client cannot make the box send a 504."""
+    sources = ["core", request.box_id] + ["client"] * (request.status != 504)
+    totals: Counter[str] = Counter()
+    for stall in stalls:
+        overlap_s = min(stall.end_s, request.received_s) - max(stall.start_s, request.sent_s)
+        if overlap_s > 0 and stall.source in sources:
+            totals[stall.source] += min(overlap_s, stall.duration_s)
+    return totals
+
+
+def check_deadlines(history: History, exports: dict[int, Export], result: Result) -> None:
+    counts: Counter[str] = Counter()
+    for box_id, requests in group_by_box(history).items():
+        outages = list_outages(history, box_id)
+        for request in requests:
+            excess_s = request.latency_s - get_deadline_s(request)
+            if request.status not in (NO_REPLY, 504) and excess_s <= 0:
+                counts[{200: "answered", 503: "refused"}.get(request.status, "400 or 404")] += 1
+            elif is_excused(request, outages):
+                counts["excused"] += 1
+            elif request.status == NO_REPLY:
+                result.add_violation("P1 lost", describe_request(request))
+            else:
+                totals = measure_stalls(request, history.traffic.stalls)
+                source, stall_s = max(totals.items(), key=lambda i: i[1], default=("none", 0))
+                text = f"{describe_request(request)}; stall of {source}: {1000 * stall_s:.0f} ms"
+                if stall_s >= max(excess_s, _EXPIRY_STALL_MIN_S if request.status == 504 else 0):
+                    result.host_misses.append(text)
+                else:
+                    result.add_violation("P1 late", text)
+    result.figures["requests"] = ", ".join(f"{n:,} {name}" for name, n in counts.most_common())
+
+
+def check_statuses(history: History, exports: dict[int, Export], result: Result) -> None:
+    for box_id, requests in group_by_box(history).items():
+        outages = list_outages(history, box_id)
+        answers = sorted((item for item in requests if item.status == 200), key=get_received_s)
+        for request in requests:
+            expected = {NO_REPLY, 503, 400} if request.malformed else {NO_REPLY, 200, 503, 504}
+            if request.status not in expected | ({404} if request.pinned_version else set()) or (
+                request.status == 503 and not request.error.startswith("refused: ")
+            ):
+                result.add_violation("P1 unexpected_status", describe_request(request))
+            if request.error.startswith("refused: no_model"):
+                index = bisect.bisect(answers, request.sent_s, key=get_received_s)
+                served_s = answers[index - 1].sent_s if index else 0
+                boots = [item.end_s for item in outages if item.kind != "pause"]
+                if not any(served_s < boot_s for boot_s in boots if boot_s < request.sent_s + 1):
+                    result.add_violation("P1 stopped_serving", describe_request(request))
+        for post in history.traffic.label_posts:
+            if (post.box_id == box_id and post.accepted_count != post.label_count) and not any(
+                post.sent_s <= item.end_s and post.received_s >= item.start_s for item in outages
+            ):
+                result.add_violation("P1 labels_not_accepted", repr(post))
+
+
+def get_received_s(request: Inference) -> float:
+    return request.received_s
+
+
+def matches_export(request: Inference, export: Export) -> bool:
+    expected = export.probabilities[request.task][request.rows]
+    if len(request.probabilities) != expected.size or len(request.labels) != len(expected):
+        return False
+    actual = np.reshape(request.probabilities, expected.shape)
+    error = np.abs(np.log(actual + 1e-30) - np.log(expected + 1e-30)).max()
+    has_best_labels = (actual[range(len(actual)), request.labels] == actual.max(axis=1)).all()
+    return bool(error < _LOG_PROBABILITY_TOLERANCE and has_best_labels)
+
+
+def check_outputs(history: History, exports: dict[int, Export], result: Result) -> None:
+    answers = [request for request in history.traffic.inferences if request.status == 200]
+    for request in answers:
+        if request.echoed_id != request.id:
+            result.add_violation("P1 wrong_id", describe_request(request))
+        if request.pinned_version not in (None, request.version):
+            result.add_violation("P1 pinned_version_ignored", describe_request(request))
+        if request.version not in exports:
+            result.add_violation("P1 uncommitted_version", describe_request(request))
+        elif not matches_export(request, exports[request.version]):
+            result.add_violation("P1 wrong_output", describe_request(request))
+    sample = [request for request in answers[::50] if request.version - 1 in exports]
+    distinct_count = sum(not matches_export(item, exports[item.version - 1]) for item in sample)
+    result.figures["outputs"] = (
+        f"{len(answers):,} compared with {len(exports)} exported versions; {distinct_count} of "
+        f"{len(sample)} sampled would not match the preceding version"
+    )
+
+
+def check_version_order(history: History, exports: dict[int, Export], result: Result) -> None:
+    swap_count = 0
+    for box_id, requests in group_by_box(history).items():
+        answers = [request for request in requests if request.status == 200]
+        by_receipt = sorted(answers, key=get_received_s)
+        highest = [0, *itertools.accumulate((item.version for item in by_receipt), max)]
+        swap_count += len(set(highest)) - 2
+        pipeline_versions: dict[int | None, int] = {}
+        for request in answers:
+            floor = highest[bisect.bisect(by_receipt, request.sent_s, key=get_received_s)]
+            if request.pipeline is not None:
+                floor = max(floor, pipeline_versions.get(request.pipeline, 0))
+                pipeline_versions[request.pipeline] = request.version
+            if request.version < floor:
+                text = f"{describe_request(request)}: version {request.version} after {floor}"
+                result.add_violation("P3 version_decreased", text)
+        if highest[-1] != history.replica_views[-1].version:
+            result.add_violation("P3 not_recovered", f"{box_id} ends on version {highest[-1]}")
+    boots = Counter(
+        item.disk
+        for item in history.faults
+        if item.node_id.startswith("box") and item.kind in ("kill", "terminate")
+    )
+    result.figures["versions"] = f"{swap_count} swaps; box restarts by disk: {dict(boots)}"
+
+
+def check_isolation(history: History, exports: dict[int, Export], result: Result) -> None:
+    """Compare the slots with a stopped trainer to the others. A coin flip assigned them."""
+    requests = [item for item in group_by_box(history)[ISOLATION_BOX_ID] if not item.malformed]
+    slots = defaultdict(list)
+    for fault in history.faults:
+        if fault.node_id == ISOLATION_BOX_ID and fault.kind in ("pause_trainer", "control"):
+            slot = [item for item in requests if fault.start_s <= item.sent_s < fault.end_s]
+            if slot and not any("no_model" in item.error for item in slot):
+                latency_ms = 1000 * np.mean([item.latency_s for item in slot])
+                unserved = np.mean([item.status not in (200, 404) for item in slot])
+                slots[fault.kind].append((latency_ms, unserved))
+    if min(len(slots["pause_trainer"]), len(slots["control"])) < 3:
+        return
+    paused, control = np.array(slots["pause_trainer"]), np.array(slots["control"])
+    shifts = paused.mean(axis=0) - control.mean(axis=0)
+    errors = np.sqrt(sum(item.var(axis=0, ddof=1) / len(item) for item in (paused, control)))
+    trained_count = sum(
+        update["box_id"] == ISOLATION_BOX_ID
+        for manifest in history.get_manifests().values()
+        for update in manifest["updates"]
+    )
+    result.figures["isolation"] = text = (
+        f"{len(paused)} s with the trainer stopped, {len(control)} s running ({trained_count} "
+        f"updates counted): latency {shifts[0]:+.1f} ± {errors[0]:.1f} ms, "
+        f"unserved {100 * shifts[1]:+.2f} ± {100 * errors[1]:.2f} points"
+    )
+    limits = np.maximum((_LATENCY_SHIFT_MAX_MS, _REFUSAL_SHIFT_MAX), _STANDARD_ERROR_COUNT * errors)
+    if (np.abs(shifts) > limits).any():
+        result.add_violation("P5 service_depends_on_trainer", text)
+
+
+CHECKS = (check_deadlines, check_statuses, check_outputs, check_version_order, check_isolation)
