@@ -112,13 +112,19 @@ class OperatorClient:
         return msgspec.json.decode(self.send_with_failover(method, path), type=reply_type)
 
     def send_with_failover(self, method: str, path: str) -> bytes:
-        """Every operation is safe to repeat: a repeated rollback commits the same weights again."""
+        """Every operation is safe to repeat: a repeated rollback commits the same weights again.
+
+        A POST carries a revision, so an attempt that timed out cannot take effect after its retry.
+        """
         deadline = time.monotonic() + self._timeout_s
         while True:
             errors = []
             for url in self.config.coordinator_urls:
                 try:
-                    return self.send_request(url, method, path)
+                    query = ""
+                    if method == "POST":
+                        query = f"?revision={int(self.send_request(url, 'GET', path))}"
+                    return self.send_request(url, method, path + query)
                 except ReplicaUnavailableError as error:
                     errors.append(error)
             if time.monotonic() > deadline or not any(error.request_sent for error in errors):

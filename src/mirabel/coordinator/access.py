@@ -53,21 +53,37 @@ class AccessControl:
         if not self._is_valid(identity):
             raise AuthenticationError(f"the credential of {identity.name} was revoked or replaced")
 
-    async def enroll(self, name: str, role: Role = "box") -> str:
-        """Return a new credential for `name`, which replaces every earlier one."""
+    async def read_revision(self, name: str, role: Role = "box") -> int:
+        """Return a number that changes whenever `name` is enrolled or revoked."""
+        entry = await self._store.read_key(_get_key(role, name))
+        return entry.revision if entry else 0
+
+    async def enroll(
+        self, name: str, role: Role = "box", expected_revision: int | None = None
+    ) -> str:
+        """Return a new credential for `name`, which replaces every earlier one.
+
+        `expected_revision` stops a delayed request from replacing the credential of its own retry.
+        """
         generation = 1 + secrets.randbits(48)
         credential = issue_credential(self._secret, Identity(role, name, generation))
         key = _get_key(role, name)
         while True:
-            entry = await self._store.read_key(key)
-            revision = entry.revision if entry else 0
+            revision = await self.read_revision(name, role)
+            if expected_revision not in (None, revision):
+                raise MetadataUnavailableError(
+                    f"another command came first: the revision is {revision}, "
+                    f"expected {expected_revision}"
+                )
             if await self._store.compare_and_swap(key, revision, b"%d" % generation) is not None:
                 await self.refresh_cache()
                 return credential
 
-    async def revoke(self, name: str, role: Role = "box") -> None:
+    async def revoke(
+        self, name: str, role: Role = "box", expected_revision: int | None = None
+    ) -> None:
         """Replace the credential of `name` with one that nobody receives."""
-        await self.enroll(name, role)
+        await self.enroll(name, role, expected_revision)
 
     async def refresh_periodically(self) -> None:
         """Keep the cache fresh until cancelled."""

@@ -57,6 +57,31 @@ async def test_a_rollback_commits_old_weights_under_a_new_version(replica):
         await asyncio.to_thread(replica.operator.roll_back, 9)
 
 
+async def test_a_delayed_attempt_does_not_take_effect_after_its_retry(replica, monkeypatch):
+    operator, attempts = replica.operator, []
+    send_request = operator.send_request
+
+    def record_request(url, method, path):
+        attempts.append((method, path))
+        return send_request(url, method, path)
+
+    monkeypatch.setattr(operator, "send_request", record_request)
+    await commit_round(replica)  # resumes and freezes
+    await asyncio.to_thread(operator.revoke_box, "box-a")
+    credential = (await asyncio.to_thread(operator.enroll_box, "box-a")).credential
+    await asyncio.to_thread(operator.roll_back, 1)
+    paths = [path for method, path in attempts if method == "POST"]
+    expected = await asyncio.to_thread(operator.get_replica_status, replica.urls[0])
+
+    for path in paths:  # as a paused replica finds them in its socket buffers
+        await replica.send_request("POST", path)
+        status = await asyncio.to_thread(operator.get_replica_status, replica.urls[0])
+        assert status.fleet == expected.fleet
+
+    headers = {"Authorization": f"Bearer {credential}"}
+    assert (await replica.send_request("GET", "/v1/model", headers=headers))[0] == 200
+
+
 async def test_a_frozen_fleet_keeps_its_round_and_receipts_across_a_restart(replica):
     await replica.send_upload(replica.create_upload("box-a"))
     await replica.stop()

@@ -12,7 +12,7 @@ from aiohttp import hdrs, web
 
 from mirabel.coordinator.access import GENERATIONS_PREFIX
 from mirabel.coordinator.api.bodies import send_content
-from mirabel.coordinator.api.replies import create_json_reply
+from mirabel.coordinator.api.replies import create_json_reply, parse_revision
 from mirabel.coordinator.backup import BackupIndex
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.storage.blobs import BlobKey
@@ -29,6 +29,7 @@ class MaintenanceRoutes:
         return [
             web.get("/v1/backup", self._get_index),
             web.get("/v1/backup/{round}/{digest}/{kind}", self._get_blob, allow_head=False),
+            web.get("/v1/replica/operator-credential", self._get_operator_revision),
             web.post("/v1/replica/operator-credential", self._post_operator_credential),
         ]
 
@@ -52,10 +53,15 @@ class MaintenanceRoutes:
         key = msgspec.convert(fields, BlobKey, strict=False)
         return await send_content(request, await self._node.replica.archive.read_uncached_blob(key))
 
+    async def _get_operator_revision(self, request: web.Request) -> web.Response:
+        await self._authenticate(request, "replica")
+        return create_json_reply(await self._node.access.read_revision(OPERATOR_NAME, "operator"))
+
     async def _post_operator_credential(self, request: web.Request) -> web.Response:
         """This takes a replica's credential, so that a lost reply cannot lock the operator out."""
         await self._authenticate(request, "replica")
-        credential = await self._node.access.enroll(OPERATOR_NAME, "operator")
+        revision = parse_revision(request)
+        credential = await self._node.access.enroll(OPERATOR_NAME, "operator", revision)
         logger.warning("operator_credential_replaced")
         return web.Response(text=credential)
 

@@ -7,7 +7,12 @@ import msgspec
 from aiohttp import hdrs, web
 
 from mirabel.common.structs import Identifier, NonNegativeInt, PositiveInt
-from mirabel.coordinator.api.replies import RequestError, create_json_reply, parse_parameter
+from mirabel.coordinator.api.replies import (
+    RequestError,
+    create_json_reply,
+    parse_parameter,
+    parse_revision,
+)
 from mirabel.coordinator.explanation import explain_decided_round
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.node import Node
@@ -30,6 +35,9 @@ class OperatorRoutes:
             web.get("/v1/status", self._get_status),
             web.get("/v1/manifests", self._get_manifests),
             web.get("/v1/boxes/{box_id}", self._get_explanation),
+            web.get("/v1/admin/{action:freeze|resume}", self._get_fleet_revision),
+            web.get("/v1/admin/rollback/{version}", self._get_fleet_revision),
+            web.get("/v1/admin/{action:enroll|revoke}/{box_id}", self._get_box_revision),
             web.post("/v1/admin/{action:freeze|resume}", self._post_freeze_or_resume),
             web.post("/v1/admin/rollback/{version}", self._post_rollback),
             web.post("/v1/admin/enroll/{box_id}", self._post_enrollment),
@@ -93,25 +101,36 @@ class OperatorRoutes:
         )
         return create_json_reply(explanation)
 
+    async def _get_fleet_revision(self, request: web.Request) -> web.Response:
+        await self._authenticate(request)
+        head, _ = await self._replica.head_store.read_existing_head()
+        return create_json_reply(head.command_count)
+
+    async def _get_box_revision(self, request: web.Request) -> web.Response:
+        await self._authenticate(request)
+        return create_json_reply(await self._node.access.read_revision(_parse_box_id(request)))
+
     async def _post_freeze_or_resume(self, request: web.Request) -> web.Response:
         await self._authorize_change(request)
-        await self._replica.transitions.set_frozen(request.match_info["action"] == "freeze")
+        frozen = request.match_info["action"] == "freeze"
+        await self._replica.transitions.set_frozen(frozen, parse_revision(request))
         return create_json_reply(self._node.get_fleet_state())
 
     async def _post_rollback(self, request: web.Request) -> web.Response:
         await self._authorize_change(request)
         version = parse_parameter("version", request.match_info["version"], PositiveInt)
-        await self._replica.transitions.roll_back(version)
+        await self._replica.transitions.roll_back(version, parse_revision(request))
         return create_json_reply(self._node.get_fleet_state())
 
     async def _post_enrollment(self, request: web.Request) -> web.Response:
         await self._authorize_change(request)
         box_id = _parse_box_id(request)
-        return create_json_reply(Enrollment(box_id, await self._node.access.enroll(box_id)))
+        credential = await self._node.access.enroll(box_id, "box", parse_revision(request))
+        return create_json_reply(Enrollment(box_id, credential))
 
     async def _post_revocation(self, request: web.Request) -> web.Response:
         await self._authorize_change(request)
-        await self._node.access.revoke(_parse_box_id(request))
+        await self._node.access.revoke(_parse_box_id(request), "box", parse_revision(request))
         return web.Response(status=204)
 
     async def _authenticate(self, request: web.Request) -> Identity:

@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
+from mirabel.common.structs import NonNegativeInt
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.protocol.messages import RefusalError, UnavailableError
 from mirabel.coordinator.protocol.replica import UploadRefusedError
@@ -69,6 +70,12 @@ def create_error_reply(error: Exception) -> web.Response:
 def create_json_reply(value: object, status: int = 200) -> web.Response:
     body = msgspec.json.encode(value)
     return web.Response(status=status, body=body, content_type="application/json")
+
+
+def parse_revision(request: web.Request) -> int | None:
+    """Return the precondition of a command, if it has one; see `mirabel.wire.operator`."""
+    text = request.query.get("revision")
+    return None if text is None else int(parse_parameter("revision", text, NonNegativeInt))
 
 
 def parse_parameter(name: str, text: str | None, expected_type: Any) -> Any:

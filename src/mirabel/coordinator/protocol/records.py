@@ -78,3 +78,4 @@ class Head(Message, frozen=True, kw_only=True):
     frozen: bool
     remaining_s: float  # of the open round, when this record was written
     task_weights: dict[str, float] | None = None  # of the last committed round
+    command_count: int = 0  # the freezes, resumes and rollbacks so far

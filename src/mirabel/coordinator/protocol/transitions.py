@@ -98,14 +98,14 @@ class Transitions:
             remaining_s = self._round_period_s
         await self._commit_rounds(head, revision, [manifest], version, blobs, remaining_s)
 
-    async def roll_back(self, old_version: int) -> None:
+    async def roll_back(self, old_version: int, command_count: int | None = None) -> None:
         """Commit the weights of `old_version` under a new version.
 
         The open round's updates were trained on other weights, so it is skipped. The next round,
         which is never open and so has no receipts, records the new version.
         """
         for _ in range(SWAP_CONFLICTS_MAX):
-            head, revision = await self._store.read_existing_head()
+            head, revision = await self._begin_command(command_count)
             old = (await self._archive.read_catalog(head)).find_version(old_version)
             if old is None:
                 raise UnknownVersionError(f"version {old_version} is not stored")
@@ -128,16 +128,30 @@ class Transitions:
                 return
         raise UnavailableError("the fleet's state kept changing during the rollback")
 
-    async def set_frozen(self, frozen: bool) -> None:
+    async def set_frozen(self, frozen: bool, command_count: int | None = None) -> None:
         """Freeze or resume. A close that is in progress fails its swap."""
         for _ in range(SWAP_CONFLICTS_MAX):
-            head, revision = await self._store.read_existing_head()
+            head, revision = await self._begin_command(command_count)
             changed = replace(
                 head, sequence=head.sequence + 1, frozen=frozen, remaining_s=self._round_period_s
             )
             if head.frozen == frozen or await self._store.swap_head(revision, changed):
                 return
         raise UnavailableError("the fleet's state kept changing")
+
+    async def _begin_command(self, expected_count: int | None) -> tuple[Head, int]:
+        """Return the head with the command counted, and its revision.
+
+        `expected_count` stops a replica that was paused from executing a command that the operator
+        has since repeated on another replica, and perhaps undone.
+        """
+        head, revision = await self._store.read_existing_head()
+        if expected_count not in (None, head.command_count):
+            raise UnavailableError(
+                f"another command came first: the revision is {head.command_count}, "
+                f"expected {expected_count}"
+            )
+        return replace(head, command_count=head.command_count + 1), revision
 
     async def _fence_round(self, round_number: int) -> dict[str, HeldUpload]:
         replies = await self._replicas.write_majority(Fence(round_number), linger_s=FENCE_LINGER_S)
