@@ -81,7 +81,7 @@ class LayerPreconditioner:
         self._batches: deque[FloatArray] = deque(maxlen=_REFRESH_BATCH_COUNT)
         self._step_count = 0  # since the last refresh
         self._mean_leverage = 1.0
-        self._output_energies = np.square(gradient.output_gradients).sum(axis=0)
+        self._output_energies = np.zeros(gradient.output_gradients.shape[1], np.float32)
 
     def whiten_inputs(self, inputs: FloatArray) -> FloatArray:
         self._batches.append(inputs)

@@ -1,0 +1,130 @@
+import numpy as np
+import pytest
+
+from mirabel.learning.learner import LocalLearner
+from mirabel.learning.policies import get_policy
+from mirabel.learning.store import ExampleStore
+from mirabel.learning.updates import decode_update
+from mirabel.scheduling.costs import ComputeCosts
+from mirabel.scheduling.demand import TaskGuidance
+from tests.support.learning import create_data, load_small_model, serve_examples
+
+MODEL = load_small_model()
+WEIGHTS = MODEL.deserialize(MODEL.serialize(MODEL.initialize_weights(0)))
+
+
+def create_examples(count, task_index=0, seed=0):
+    return serve_examples(MODEL, WEIGHTS, create_data(count, seed), task_index)
+
+
+def create_learner(policy_name="dpp", overrides=None, example_count=100):
+    learner = LocalLearner(MODEL, get_policy(policy_name, overrides), ComputeCosts(), seed=0)
+    learner.start_round(WEIGHTS, 1, 0.0)
+    learner.add_examples(create_examples(example_count), 0.0)
+    return learner
+
+
+def run_steps(learner, now_s=1.0, count_max=1000):
+    steps = []
+    while len(steps) < count_max and (step := learner.plan_step(now_s, 60.0)):
+        learner.run_step(step)
+        steps.append(step)
+    return steps
+
+
+def test_an_update_is_deterministic_and_building_it_has_no_side_effect():
+    first, second = create_learner(), create_learner()
+    run_steps(first, count_max=5)
+    checkpoint = first.build_update(compress=True)
+    for learner in (first, second):
+        run_steps(learner)
+    assert first.build_update(compress=True) == second.build_update(compress=True) != checkpoint
+
+
+def test_plain_steps_cost_the_list_price_and_whitened_steps_more():
+    for policy_name, has_surcharge in (("lazy-fedavg", False), ("dpp", True)):
+        for step in run_steps(create_learner(policy_name))[1:]:
+            surcharge = step.units - (2 + 3 * len(step.batch.labels))
+            assert surcharge > 0 if has_surcharge else surcharge == 0
+
+
+def test_training_stops_after_its_epochs_and_resumes_with_new_labels():
+    learner = create_learner(overrides={"training.epoch_count_max": 3, "training.batch_size": 10})
+    assert len(run_steps(learner)) == 30
+    learner.add_examples(create_examples(10, seed=1), 2.0)
+    assert len(run_steps(learner, now_s=3.0)) == 3
+
+
+@pytest.mark.parametrize(
+    ("policy_name", "example_count", "now_s"), [("dpp", 0, 1), ("dpp", 99, 500), ("frozen", 99, 1)]
+)
+def test_without_training_only_a_forced_upload_is_built(policy_name, example_count, now_s):
+    learner = create_learner(policy_name, example_count=example_count)
+    assert run_steps(learner, now_s) == []
+    assert learner.build_update(compress=True) is None
+    first = learner.build_update(compress=False)
+    assert len(first) > 4 * MODEL.parameter_count
+    learner.start_round(WEIGHTS, 2, now_s)
+    assert learner.build_update(compress=False) != first
+
+
+def test_a_box_with_no_wrong_answer_sends_its_counts_and_no_change():
+    examples = create_examples(300)
+    correct = examples.select_rows(examples.probabilities.argmax(axis=1) == examples.labels)
+    learner = create_learner(example_count=0)
+    learner.add_examples(correct, 0.0)
+    assert run_steps(learner)
+    payload = learner.build_update(compress=True)
+    record, delta = decode_update(MODEL, payload)
+    assert record.example_counts == (len(correct), 0, 0)
+    assert not delta.any()
+    assert len(payload) < 200
+
+
+def test_labels_after_the_last_step_count_in_the_next_round():
+    learner = create_learner()
+    run_steps(learner)
+    learner.add_examples(create_examples(30, task_index=1), 110.0)
+    assert decode_update(MODEL, learner.build_update(True))[0].example_counts == (100, 0, 0)
+    learner.start_round(WEIGHTS, 2, 120.0)
+    run_steps(learner, now_s=121.0)
+    assert decode_update(MODEL, learner.build_update(True))[0].example_counts == (0, 30, 0)
+
+
+@pytest.mark.parametrize(("next_version", "is_carried"), [(2, True), (1, False)])
+def test_the_quantisation_error_is_carried_over_if_the_round_committed(next_version, is_carried):
+    tiny_rates = {"training.learning_rate": 1e-12, "training.whitening.learning_rate": 1e-12}
+    learner = create_learner(overrides=tiny_rates)
+    run_steps(learner)
+    # Any difference between the box's progress, here none, and what it sent is the residual.
+    other = create_learner()
+    run_steps(other)
+    sent = other.build_update(compress=True)
+    learner.start_round(WEIGHTS, next_version, 120.0, sent)
+    learner.add_examples(create_examples(20), 120.0)
+    run_steps(learner, now_s=121.0)
+    _, delta = decode_update(MODEL, learner.build_update(compress=False))
+    np.testing.assert_allclose(delta, -decode_update(MODEL, sent)[1] * is_carried, atol=1e-5)
+
+
+def test_tasks_are_sampled_by_labels_times_weight_over_demand():
+    learner = create_learner(overrides={"training.replay_fraction": 0}, example_count=600)
+    learner.add_examples(create_examples(200, task_index=1), 0.0)
+    learner.set_guidance(TaskGuidance((0.45, 0.45, 0.1), (300.0, 100.0, 0.0)))
+    tasks = np.concatenate([step.batch.task_indices for step in run_steps(learner)])
+    assert np.mean(tasks == 1) == pytest.approx(0.5, abs=0.04)
+
+
+def test_a_surge_neither_grows_the_store_nor_displaces_what_came_before():
+    settings = get_policy("dpp", {"training.store_bytes_max": 48 * 900}).training
+    store, before = ExampleStore(MODEL, settings, seed=0), create_examples(1, task_index=1)
+    for now_s in range(0, 180, 2):
+        store.add_examples(before, now_s)
+    surge = create_examples(700)
+    for now_s in range(180, 600, 2):
+        store.add_examples(surge, now_s)
+    slots = store.find_recent_slots(600)
+    assert len(slots) == 600
+    batches = [store.draw_batch(slots, np.ones(3, np.float32), 600) for _ in range(200)]
+    old_share = np.mean([batch.task_indices == 1 for batch in batches])
+    assert settings.replay_fraction / 2 < old_share < settings.replay_fraction
