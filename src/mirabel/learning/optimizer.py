@@ -11,6 +11,9 @@ from mirabel.learning.model import HEAD_WEIGHT
 from mirabel.learning.settings import TrainingSettings
 from mirabel.learning.whitening import LayerPreconditioner
 
+# A dense layer is updated in blocks, so that the temporary product stays in the cache.
+_BLOCK_BYTES = 120_000
+
 
 class LocalOptimizer:
     def __init__(self, settings: TrainingSettings) -> None:
@@ -76,6 +79,9 @@ def _subtract_directions(
     for name, direction in directions.items():
         tensor = weights[name]
         if isinstance(direction, FactoredGradient):
-            tensor -= direction.inputs.T @ (scale * direction.output_gradients)
+            inputs, outputs = direction.inputs.T, scale * direction.output_gradients
+            row_count = max(1, _BLOCK_BYTES // outputs[0].nbytes)
+            for start in range(0, len(tensor), row_count):
+                tensor[start : start + row_count] -= inputs[start : start + row_count] @ outputs
         else:
             tensor -= scale * direction

@@ -108,5 +108,4 @@ class LayerPreconditioner:
         relative = energies * (len(energies) / (float(energies.sum()) + _TINY))
         gains = (relative + _OUTPUT_DAMPING) ** -exponent
         gains *= len(gains) / max(float(relative @ gains), 1.0)
-        equalized: FloatArray = gradients * gains
-        return equalized
+        return gradients * gains.astype(np.float32)
