@@ -29,14 +29,14 @@ def read_model_pointer(cluster, credential):
     return client.send_with_failover("GET", "/v1/model")
 
 
-def restart_one_by_one(cluster, replica_count=3):
+def restart_one_by_one(cluster):
     """Stop each replica with SIGTERM, and wait until all are ready before the next."""
 
     def are_all_ready():
         statuses = cluster.create_operator_client().get_statuses().values()
         return all(getattr(status, "ready", False) for status in statuses)
 
-    for node in cluster.read_nodes().coordinators[:replica_count]:
+    for node in cluster.read_nodes().coordinators:
         os.kill(node.pids[0], signal.SIGTERM)
         wait_until(lambda node=node: not cluster.read_nodes().get_node(node.id).pids)
         cluster.restart_node(node.id)
@@ -102,7 +102,7 @@ def test_secret_and_authority_rotate_through_rolling_restarts(tmp_path):
         rotate_keys("add")
         with pytest.raises(InputError, match="run the step 'promote'"):
             rotate_keys("retire")
-        restart_one_by_one(cluster, replica_count=1)  # clients try this one first
+        restart_one_by_one(cluster)
         rotate_keys("promote")
         rotate_keys("promote")
         restart_one_by_one(cluster)
