@@ -33,17 +33,32 @@ class Policy(Settings, frozen=True):
 _FEDAVG: dict[str, Any] = {
     "training.whitening.enabled": False,
     "training.extrapolation": 0.0,
-    "training.learning_rate": 0.1,
+    "training.learning_rate": 0.12,
     "training.gradient_norm_max": 2.0,
-    "training.batch_size": 16,
+    "training.batch_size": 8,
     "training.epoch_count_max": 8.0,
     "training.use_task_weights": False,
     "training.replay_fraction": 0.0,
     "aggregation.weighting": "examples",
-    "aggregation.server_learning_rate": 2.0,
+    "aggregation.server_learning_rate": 1.7,
     "aggregation.spectral_gain_max": 1.0,
     "aggregation.half_rate_update_count": 0.0,
     "aggregation.gate_tolerance": 0.15,
+}
+
+# journal/baseline-tuning.md has the search for each baseline and for the oracle.
+_SERVE_FIRST = {
+    "serving.batching": "greedy",
+    "training.learning_rate": 0.1,
+    "training.batch_size": 3,  # a surging box has only a few units a second
+    "aggregation.server_learning_rate": 2.0,
+}
+
+_STATIC = {
+    "serving.batching": "greedy",
+    "serving.serving_share": 0.93,
+    "training.learning_rate": 0.1,
+    "aggregation.server_learning_rate": 1.8,
 }
 
 _ORACLE_TRAINING = {
@@ -56,8 +71,8 @@ _ORACLE_TRAINING = {
 # Each policy's differences from the default settings.
 _POLICY_OVERRIDES: dict[str, dict[str, Any]] = {
     "dpp": {},
-    "serve-first": _FEDAVG | {"serving.batching": "greedy"},
-    "static": _FEDAVG | {"serving.batching": "greedy", "serving.serving_share": 0.85},
+    "serve-first": _FEDAVG | _SERVE_FIRST,
+    "static": _FEDAVG | _STATIC,
     "lazy-fedavg": _FEDAVG,
     "frozen": {"training.enabled": False},
     "oracle": {"training.enabled": False, "central": _ORACLE_TRAINING},

@@ -6,7 +6,6 @@ before any learning, and cached for every policy that has the same serving setti
 
 import functools
 import math
-import sys
 from pathlib import Path
 from typing import NamedTuple
 
@@ -36,17 +35,20 @@ from mirabel.scheduling.report_timing import get_tick_interval_s
 from mirabel.scheduling.scheduler import BatchScheduler
 from mirabel.scheduling.settings import ServingSettings
 
-# A change to any of these modules invalidates the cached traces.
-_SOURCE_MODULES = (
-    __name__,
-    "mirabel.harness.conditions",
-    "mirabel.harness.events",
-    "mirabel.harness.traffic",
-    "mirabel.scheduling.fairness",
-    "mirabel.scheduling.latency",
-    "mirabel.scheduling.meter",
-    "mirabel.scheduling.scheduler",
-)
+# A change to any of these files invalidates the cached traces. They are read on import, so that the
+# digests describe the code that is running.
+_SOURCE_DIGESTS = [
+    compute_digest(path.read_bytes())
+    for pattern in (
+        "scheduling/*.py",
+        "harness/conditions.py",
+        "harness/events.py",
+        "harness/scenario.py",
+        "harness/traffic.py",
+        "harness/simulation/serving.py",
+    )
+    for path in sorted(Path(__file__).parents[2].glob(pattern))
+]
 _GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 
 
@@ -213,9 +215,3 @@ def prepare_traces(
 def read_trace(directory: Path, box_index: int) -> ServingTrace:
     with np.load(directory / f"{box_index}.npz") as arrays:
         return ServingTrace(**arrays)
-
-
-# Read on import, so that they describe the code that is running.
-_SOURCE_DIGESTS = [
-    compute_digest(Path(str(sys.modules[name].__file__)).read_bytes()) for name in _SOURCE_MODULES
-]
