@@ -49,3 +49,13 @@ glibc kept freed model-sized buffers. Fixing its mmap threshold in the agent too
 13.1 to 10.2 MB of private memory. Trimming the trainer's heap after each checkpoint took it from 9.5
 to 8.7 MB (10 boxes; the second run had 12 s rounds). Of the agent's remainder, 7 MB are interpreter
 pages that it copies after the fork.
+
+The target of 40 MB PSS is missed. In `mirabel run stadium_exit --boxes 200`, at 580 s, one quiet box
+had 49 MB (supervisor 4.3, server 18.0, agent 11.0, trainer 16.2) and one surging box 61 MB (server
+27.3, trainer 17.6). About 20 MB are pages that reference counting copies in the four processes.
+
+| Tried | Result |
+| --- | --- |
+| Fill the allocators' free slots before the fork, so that children allocate on new pages | 0.2 MB a process; dropped |
+| Python 3.14, whose interned strings are immortal | The agent and the trainer gained 0.5 MB or less |
+| Trim the trainer's heap whenever it runs out of work | 1.8 MB on a quiet box; dropped, since each burst of steps would fault the pages in again, and CPU is scarcer |

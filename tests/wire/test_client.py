@@ -13,6 +13,9 @@ from mirabel.wire.client import (
 from tests.support.fake_coordinator import BOX_ID, serve_fake_fleet, wait_for_condition
 from tests.support.learning import load_small_model
 
+# The client's timeouts are real.
+pytestmark = pytest.mark.cluster
+
 PAYLOAD = bytes(range(256)) * 4000
 UPLOAD = Upload(1, BOX_ID, 1, compute_digest(PAYLOAD), PAYLOAD)
 

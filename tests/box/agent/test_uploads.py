@@ -20,6 +20,7 @@ async def test_final_checkpoint_is_stored_and_uploaded(box, fleet):
     assert (await box.receive_assignment()).sent_digest == compute_digest(b"final")
 
 
+@pytest.mark.cluster
 async def test_early_checkpoint_is_uploaded_when_the_trainer_is_starved(box, fleet):
     await box.boot()
     await box.send_checkpoint(b"early", is_final=False)

@@ -132,6 +132,7 @@ class Trainer:
         self._checkpoint_count = 0
         self._final_compress = None
         self._checkpoint_digests.clear()
+        release_free_memory()
 
     def _read_sent_update(self, digest: str | None) -> Bytes | None:
         """Return the checkpoint of the previous round that got a receipt, for error feedback."""
