@@ -1,0 +1,94 @@
+# Tuning the oracle and the baselines
+
+## The problem
+
+`dpp` is judged by its excess over `oracle`, relative to the best baseline's. A weak baseline
+inflates that ratio, and so does a weak oracle, which lowers both excesses by the same amount. So
+the oracle was tuned and fixed first, and then each baseline.
+
+Each policy has one setting for all workloads, as `dpp` has. The objective is the mean bad-answer
+rate, in per cent, over `stadium_exit`, `storm`, `drift_only` and `surge_only` on both data sets.
+We used seeds 1 to 3 only, 60 boxes to explore and 100 to confirm, with
+`benchmarks/policies/evaluate.py --rank`. Figures from different tables are not comparable.
+
+## Oracle
+
+It continues from the current version with AdamW in each round. Half of its sample is that round's
+labels and half is all labels so far; we did not vary that split. On `stadium_exit`, 400 steps of 128
+gave 16.4 and 1,000 steps 13.2 to 15.1, so we took 3,000. More may gain a little.
+
+| learning rate | weight decay | seed 1 | seed 2 |
+| --- | --- | --- | --- |
+| 0.0015 | 0.03 | 13.68 | |
+| 0.003 | 0.03 | 13.49 | |
+| 0.0015 | 0.2 | 13.30 | |
+| **0.003** | **0.2** | **12.98** | **12.62** |
+| 0.005 | 0.2 | | 12.77 |
+| 0.003 | 0.4 | | 12.92 |
+| 0.005 | 0.4 | | 13.07 |
+
+The step count is fixed, so a fleet of a few boxes has too few labels for it and it overfits.
+
+## lazy-fedavg
+
+Client rate against server rate (seed 1, batch 16, 8 epochs; `frozen` has 34.55):
+
+| client rate | server 1 | server 1.5 | server 2 |
+| --- | --- | --- | --- |
+| 0.03 | 24.06 | 22.69 | 22.24 |
+| 0.1 | 21.87 | 20.62 | 20.38 |
+| 0.3 | 22.79 | 22.89 | 22.83 |
+
+One change at a time from client 0.1 and server 2 (seed 2, 20.35):
+
+| change | mean |
+| --- | --- |
+| batch 4, 8, 32 | 20.03, 20.19, 20.79 |
+| client rate 0.06, 0.15, 0.2 | 20.59, 20.14, 21.12 |
+| server rate 2.5, 3 | 22.86, 24.65 |
+| 24 epochs | 20.18 |
+| at most 60 steps a round | 21.86 |
+| label window 60 s, 400 s | 20.53, 20.53 |
+| gradient norm at most 1, 5 | 20.74, 20.63 |
+| uploads of 4 bits instead of 2 | 20.35 |
+| no validation gate | 21.03 |
+| always lazy (`lazy_refusal_fraction_max = 1`) | 19.63 |
+
+We expected the gate to hold FedAvg back, since it forgets. It helps: its shorter steps rescue rounds
+that overshoot. Staying lazy on boxes near capacity is the largest gain, most of it on `storm`.
+It is not adopted, because `lazy-fedavg` has `dpp`'s serving side by definition, and
+that side may refuse at most 0.1 point more than greedy batching.
+
+## Confirmation
+
+100 boxes, seeds 1 to 3, with the final sampling of labels. The oracle has 12.14.
+
+| policy | share | client rate | batch | server rate | mean |
+| --- | --- | --- | --- | --- | --- |
+| **lazy-fedavg** | | **0.12** | **8** | **1.7** | **19.53** |
+| the same, 20 epochs | | 0.12 | 8 | 1.7 | 19.52 |
+| lazy-fedavg | | 0.12 | 5 | 1.6 | 19.79 |
+| lazy-fedavg | | 0.1 | 8 | 2 | 19.80 |
+| lazy-fedavg | | 0.17 | 8 | 1.5 | 19.84 |
+| lazy-fedavg | | 0.15 | 16 | 2 | 19.88 |
+| lazy-fedavg | | 0.06 | 8 | 2 | 20.06 |
+| lazy-fedavg | | 0.1 | 16 | 2 | 20.09 |
+| **static** | **0.93** | **0.1** | **8** | **1.8** | **20.28** |
+| static | 0.92 | 0.11 | 5 | 1.6 | 20.29 |
+| static | 0.92 | 0.14 | 8 | 1.6 | 20.33 |
+| static | 0.89 | 0.1 | 8 | 1.8 | 20.52 |
+| **serve-first** | | **0.1** | **3** | **2** | **25.25** |
+| serve-first | | 0.12 | 4 | 1.6 | 25.37 |
+
+Earlier passes tried 18 more settings of `static`, with shares from 0.8 (24.2 on seed 1, against 21.7
+for 0.93) to 0.96, and 11 of `serve-first`. For the latter, small batches matter most: a surging box
+has a few units a second, and batch 4 instead of 16 gains 1.8 points.
+
+## What is not tuned away
+
+- The objective is a mean, so a baseline tuned for one workload alone does better there. In the
+  confirmation table the best row for a single workload beats the chosen one by at most 0.6 point
+  (`lazy-fedavg`) and 0.6 (`static`).
+- Tuning used 60 and 100 boxes, and the comparison uses 200.
+- The baselines use plain SGD and plain averaging. `dpp`'s optimiser is not tied to its scheduling,
+  and a baseline could be given it with overrides.
