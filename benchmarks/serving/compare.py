@@ -30,7 +30,6 @@ PEER_SETTINGS = {
     "mosec": ((64, 5), (128, 10), (256, 10), (256, 20)),
     "mlserver": ((0, 0), (32, 10), (128, 20)),
 }
-BISECTION_STEP_COUNT = 4
 SERVED_FRACTION_MIN = 0.99
 PIPELINE = {"connection_count": 32, "depth": 256}
 
@@ -87,18 +86,15 @@ def measure_peak(offer_load, name, case):
 
 
 def find_highest_rate(offer_load, peak):
-    low, high = 0.4 * peak, 1.2 * peak
-    best = 0
-    for _ in range(BISECTION_STEP_COUNT):
-        rate = (low + high) / 2
+    """Step down from above the closed-loop peak. One noisy step would mislead a bisection."""
+    for percentage in range(115, 30, -7):
+        rate = round(peak * percentage / 100)
         outcomes = offer_load(rate, min(8000, max(64, int(0.15 * rate))))
         total = outcomes["on_time"] + outcomes["refused"] + outcomes["late"]
         if outcomes["on_time"] >= SERVED_FRACTION_MIN * total:
-            best = low = rate
-        else:
-            high = rate
-            time.sleep(1)  # a peer may still be working through its queue
-    return round(best)
+            return rate
+        time.sleep(1)  # a peer may still be working through its queue
+    return 0
 
 
 def measure_overload(offer_load, rate, connection_count, depth=1):

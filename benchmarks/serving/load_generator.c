@@ -43,7 +43,7 @@ static int sample_count, depth, epoll;
 static Connection **free_slots; /* a stack with one entry for each request that may be sent */
 static int free_count;
 static double count_from_s;
-static long on_time, refused, late, wrong, in_flight, latency_counts[BUCKET_COUNT];
+static long on_time, refused, late, wrong, unanswered, in_flight, latency_counts[BUCKET_COUNT];
 
 static void exit_with_error(const char *operation) {
     perror(operation);
@@ -94,6 +94,7 @@ static double send_requests(double due_s, double now_s, double rate) {
         connection->flights[index] = (Flight){rate ? due_s : now_s, sample};
         parts[message.msg_iovlen++] = (struct iovec){sample->request.bytes, sample->request.length};
         free_count--, in_flight++;
+        unanswered += connection->flights[index].scheduled_s >= count_from_s;
         if (rate) due_s -= log(1 - drand48()) / rate;
     }
     if (sendmsg(connection->descriptor, &message, MSG_NOSIGNAL) < 0) exit_with_error("sendmsg");
@@ -103,6 +104,7 @@ static double send_requests(double due_s, double now_s, double rate) {
 static void record_reply(Flight flight, const char *reply, const char *body, size_t body_bytes,
                          double now_s) {
     if (flight.scheduled_s < count_from_s) return;
+    unanswered--;
     double latency_s = now_s - flight.scheduled_s;
     int status = atoi(reply + strlen("HTTP/1.1 "));
     Text expected = flight.sample->expected;
@@ -173,13 +175,14 @@ int main(int argument_count, char **arguments) {
         double limit_s = fmin(now_s, end_s);
         for (int count = 0; is_sending && free_count && due_s <= limit_s && count < 64; count++)
             due_s = send_requests(due_s, limit_s, rate);
-        double wait_s = is_sending && free_count ? fmax(0, due_s - read_clock()) : 0.01;
-        struct timespec timeout = {(time_t)wait_s, (long)(fmod(wait_s, 1) * 1e9)};
         struct epoll_event events[64];
-        int event_count = epoll_pwait2(epoll, events, 64, &timeout, NULL);
+        int event_count = epoll_wait(epoll, events, 64, 0);
+        /* Blocking in epoll would charge the server for waking this process, which a client on
+         * another machine would not. */
+        if (!event_count && !(is_sending && free_count && due_s <= now_s)) usleep(100);
         for (int index = 0; index < event_count; index++) read_replies(events[index].data.ptr);
     }
-    late += in_flight + (long)(rate * fmax(0, end_s - fmax(due_s, count_from_s)));
+    late += unanswered + (long)(rate * fmax(0, end_s - fmax(due_s, count_from_s)));
     printf("{\"on_time\": %ld, \"refused\": %ld, \"late\": %ld, \"wrong\": %ld, \"p50_ms\": %.1f, "
            "\"p99_ms\": %.1f, \"max_ms\": %.1f}\n", on_time, refused, late, wrong,
            get_percentile_ms(0.5), get_percentile_ms(0.99), get_percentile_ms(1));
