@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from mirabel.box.config import DeviceSettings
+from mirabel.box.serving.settings import ServerSettings
 from mirabel.wire.fleet import FleetSettings
 
 LOOPBACK_HOST = "127.0.0.1"
@@ -39,6 +40,7 @@ class CoordinatorPlan:
 class BoxPlan:
     port: int
     device: DeviceSettings = field(default_factory=DeviceSettings)
+    server: ServerSettings = field(default_factory=ServerSettings)
     seed: int = 0
     # Set this if the box connects through proxies: one loopback port for each coordinator.
     coordinator_proxy_ports: tuple[int, ...] | None = None

@@ -157,6 +157,7 @@ class _Provisioner:
             ca_file=self._ca_file,
             seed=box.seed,
             device=box.device,
+            server=box.server,
             fleet=self._plan.fleet,
         )
 

@@ -106,30 +106,33 @@ def test_client_that_resets_does_not_affect_others(server):
     wait_until(lambda: sum(server.shared_state.backlog) == 0)
 
 
-def send_until_blocked(client, request):
-    """Pipeline `request` without reading, and return how many were sent whole."""
-    pending, sent_bytes = b"", 0
-    while select.select([], [client.socket], [], 0.3)[1]:
-        pending = pending or request * 100
-        count = client.socket.send(pending)
-        pending, sent_bytes = pending[count:], sent_bytes + count
+def send_until_blocked(server, client, request):
+    """Pipeline `request` until the server stops reading, and return how many were sent whole."""
+    client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 18)
+    pending, sent_bytes, offered = b"", 0, None
+    while offered != (offered := server.shared_state.offered[0]):
+        while select.select([], [client.socket], [], 0.3)[1]:
+            pending = pending or request * 100
+            count = client.socket.send(pending)
+            pending, sent_bytes = pending[count:], sent_bytes + count
+        # A server that was merely slow reads more of the pipeline before it answers this.
+        assert server.send_request(encode_inference(IMAGE, "/v2/models/doors/infer")).status == 200
     return sent_bytes // len(request)
 
 
 def test_client_that_does_not_read_is_not_read_either_and_loses_nothing(server):
     client = server.connect()
-    count = send_until_blocked(client, LARGE_REPLY_REQUEST)
-    assert server.send_request(LIVE).status == 200
+    count = send_until_blocked(server, client, LARGE_REPLY_REQUEST)
     assert {client.read_reply().status for _ in range(count)} == {200}
 
 
 def test_swap_disconnects_a_client_that_holds_replies_of_the_old_version(tmp_path):
     with run_server_process(tmp_path) as server:
         client = server.connect()
-        send_until_blocked(client, LARGE_REPLY_REQUEST)
+        send_until_blocked(server, client, LARGE_REPLY_REQUEST)
         server.serve_model(2)
         with pytest.raises(ConnectionError):
-            client.socket.send(b"x")
+            client.socket.sendall(LARGE_REPLY_REQUEST * 1000)
 
 
 def test_slow_and_idle_clients_are_disconnected(tmp_path):

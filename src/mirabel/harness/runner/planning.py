@@ -8,6 +8,7 @@ import secrets
 import psutil
 
 from mirabel.box.config import DeviceSettings
+from mirabel.box.serving.settings import ServerSettings
 from mirabel.cluster.local import plan_local_coordinator
 from mirabel.cluster.plan import BoxPlan, CoordinatorPlan, FleetPlan
 from mirabel.cluster.ports import PortReservation
@@ -28,6 +29,9 @@ SHARED_HOST_KEY = "serving.shared_host"
 _DENSE_BOXES_PER_CORE = 10
 _BOX_MEMORY_BYTES_MIN = 25 << 20
 _BOXES_PER_PROXY = 250
+# Boxes keep requests for as long as labels take, and the size limit does not cut that short.
+_LABEL_SLACK_S = 5.0
+_LABEL_STORE_BYTES_MAX = 256 << 20
 
 
 def count_boxes_in_memory() -> int:
@@ -117,6 +121,10 @@ def _plan_box(scenario: Scenario, box_index: int, ports: PortReservation) -> Box
     return BoxPlan(
         port=ports.reserve_port(),
         device=DeviceSettings("metered", conditions.budget_units_per_s, scenario.compute.costs),
+        server=ServerSettings(
+            label_timeout_s=scenario.traffic.label_delay_s + _LABEL_SLACK_S,
+            label_store_bytes_max=_LABEL_STORE_BYTES_MAX,
+        ),
         seed=box_index,
         coordinator_proxy_ports=proxy_ports,
     )
