@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import random
+import signal
 import sys
 import tempfile
 from functools import partial
@@ -90,6 +91,8 @@ def main() -> int:
     add_option("--only", default="", metavar="TEXT", help="the faults whose names contain TEXT")
     add_option("--repeats", type=int, default=1, help="of each fault")
     options = parser.parse_args()
+    # Like SIGINT, this unwinds the recorder, which stops the processes that it started.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     output_directory = options.output_dir or Path(tempfile.mkdtemp(prefix="promise-check-"))
     print(f"Seed {options.seed}. Histories and logs are in {output_directory}.", flush=True)
     has_passed = True

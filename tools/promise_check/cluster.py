@@ -142,11 +142,14 @@ class Cluster:
                 raise OSError(f"cannot copy {source} to {target}")
 
     async def end_fault_when_listening(self, fault: Fault) -> None:
+        """A box's socket listens before its server runs, so this waits for any reply."""
         address = urlsplit(self.get_node(fault.node_id)["url"])
         while True:
             with contextlib.suppress(OSError):
-                _, writer = await asyncio.open_connection(address.hostname, address.port)
-                writer.close()
-                fault.end_s = time.monotonic()
-                return
+                reader, writer = await asyncio.open_connection(address.hostname, address.port)
+                with contextlib.closing(writer):
+                    writer.write(b"GET /v2/health/live HTTP/1.1\r\nHost: node\r\n\r\n")
+                    if await reader.read(1):
+                        fault.end_s = time.monotonic()
+                        return
             await asyncio.sleep(0.01)

@@ -54,8 +54,8 @@ def is_excused(request: Inference, outages: list[Fault]) -> bool:
     end_s = min(request.received_s, request.sent_s + get_deadline_s(request))
     for fault in outages:
         if fault.kind == "terminate":
-            # A drain answers all that was sent before it. Later requests may find no listener.
-            if request.status == NO_REPLY and (
+            # A drain answers all that it admitted. Later requests may find no server.
+            if request.status in (NO_REPLY, 503) and (
                 fault.start_s - _SEND_S <= request.sent_s <= fault.end_s
             ):
                 return True

@@ -12,6 +12,7 @@ from tools.promise_check.history import Stall
 
 _INTERVAL_S = 0.002
 _CLIENT_INTERVAL_S = 0.005
+_SERVER_INTERVAL_S = 0.05
 STALL_MIN_S = 0.003
 
 
@@ -20,25 +21,29 @@ def request_real_time_priority(priority: int) -> None:
         os.sched_setscheduler(0, os.SCHED_RR | os.SCHED_RESET_ON_FORK, os.sched_param(priority))
 
 
-async def watch_client_and_servers(nodes_file: Path, stalls: list[Stall]) -> None:
-    """Record the lag of this event loop, and the time that each server waits in the run queue."""
-    waited_s: dict[int, float] = {}
-    previous_s = time.monotonic()
+async def watch_client(stalls: list[Stall]) -> None:
+    """Record the lag of this event loop, which delays the client's timestamps."""
     while True:
-        slept_at_s = time.monotonic()
+        start_s = time.monotonic()
         await asyncio.sleep(_CLIENT_INTERVAL_S)
-        now_s = time.monotonic()
-        if (lag_s := now_s - slept_at_s - _CLIENT_INTERVAL_S) > STALL_MIN_S:
-            stalls.append(Stall("client", slept_at_s, now_s, lag_s))
+        end_s = time.monotonic()
+        if (lag_s := end_s - start_s - _CLIENT_INTERVAL_S) > STALL_MIN_S:
+            stalls.append(Stall("client", start_s, end_s, lag_s))
+
+
+async def watch_servers(nodes_file: Path, stalls: list[Stall]) -> None:
+    """Record the time that the threads of each box's server wait in the kernel's run queue."""
+    waited_s: dict[str, float] = {}
+    while True:
+        start_s = time.monotonic()
+        await asyncio.sleep(_SERVER_INTERVAL_S)
         with contextlib.suppress(OSError):
             for box in json.loads(nodes_file.read_bytes())["boxes"]:
-                if box["pids"]:
-                    pid = box["server_pid"]
-                    total_s = int(Path(f"/proc/{pid}/schedstat").read_text().split()[1]) / 1e9
-                    if (wait_s := total_s - waited_s.get(pid, total_s)) > STALL_MIN_S:
-                        stalls.append(Stall(box["id"], previous_s - wait_s, now_s, wait_s))
-                    waited_s[pid] = total_s
-        previous_s = now_s
+                for thread in os.scandir(f"/proc/{box['server_pid']}/task") if box["pids"] else ():
+                    total_s = int(Path(thread, "schedstat").read_bytes().split()[1]) / 1e9
+                    if (wait_s := total_s - waited_s.get(thread.name, total_s)) > STALL_MIN_S:
+                        stalls.append(Stall(box["id"], start_s - wait_s, time.monotonic(), wait_s))
+                    waited_s[thread.name] = total_s
 
 
 def watch_core(core: int) -> None:
