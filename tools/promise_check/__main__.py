@@ -6,6 +6,7 @@ import random
 import signal
 import sys
 import tempfile
+from collections import Counter
 from functools import partial
 from pathlib import Path
 
@@ -70,6 +71,8 @@ def report_stage(stage: str, directory: Path) -> bool:
         print_cases(
             "late, with a stall of the host or the client that explains it", result.host_misses
         )
+        if sources := Counter(case.split()[-3] for case in result.host_misses):
+            print(f"    by source: {', '.join(f'{key} {n}' for key, n in sources.items())}")
         for rule, cases in sorted(result.violations.items()):
             print_cases(f"VIOLATION {rule}", cases)
         if result.violations or stage != "3":

@@ -25,7 +25,7 @@ import uvloop
 
 from tools.promise_check import model
 from tools.promise_check.history import Inference, LabelPost, Traffic
-from tools.promise_check.stalls import request_real_time_priority, watch_client, watch_servers
+from tools.promise_check.stalls import request_real_time_priority, watch_client
 
 # Requests per second of 1.2 rows each: two surging boxes, an overloaded one and a quiet one.
 RATES_PER_S = (200, 200, 450, 20)
@@ -194,9 +194,7 @@ async def record_traffic(nodes_file: Path, seed: int) -> Traffic:
     traffic, stopped = Traffic(), asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopped.set)
     boxes = json.loads(nodes_file.read_bytes())["boxes"]
-    watchers = asyncio.gather(
-        watch_client(traffic.stalls), watch_servers(nodes_file, traffic.stalls)
-    )
+    watcher = asyncio.create_task(watch_client(traffic.stalls))
     async with aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout(_REPLY_TIMEOUT_S)
     ) as session:
@@ -207,9 +205,7 @@ async def record_traffic(nodes_file: Path, seed: int) -> Traffic:
                 for box, rate_per_s in zip(boxes, RATES_PER_S, strict=True)
             )
         )
-    watchers.cancel()
-    with contextlib.suppress(asyncio.CancelledError):
-        await watchers
+    watcher.cancel()
     return traffic
 
 

@@ -70,7 +70,8 @@ async def run_load(cluster: Cluster, directory: Path, seed: int) -> AsyncIterato
         words = ["-m", f"tools.promise_check.{name}", *map(str, arguments)]
         return await asyncio.create_subprocess_exec(sys.executable, *words, stdout=PIPE)
 
-    watchers = [await start_module("stalls", core) for core in os.sched_getaffinity(0)]
+    subjects = [*os.sched_getaffinity(0), cluster.nodes_file]
+    watchers = [await start_module("stalls", subject) for subject in subjects]
     outputs = asyncio.gather(*(watcher.communicate() for watcher in watchers))
     traffic_file = directory / "traffic.msgpack"
     load = await start_module("load", cluster.nodes_file, traffic_file, seed)
@@ -86,5 +87,5 @@ async def run_load(cluster: Cluster, directory: Path, seed: int) -> AsyncIterato
     cluster.history.traffic = msgspec.msgpack.decode(traffic_file.read_bytes(), type=Traffic)
     traffic_file.unlink()
     for output, _ in await outputs:
-        for line in output.splitlines():
-            cluster.history.traffic.stalls.append(Stall("core", *map(float, line.split())))
+        for source, *times_s in map(str.split, output.decode().splitlines()):
+            cluster.history.traffic.stalls.append(Stall(source, *map(float, times_s)))

@@ -70,7 +70,7 @@ def measure_stalls(request: Inference, stalls: list[Stall]) -> Counter[str]:
     totals: Counter[str] = Counter()
     for stall in stalls:
         overlap_s = min(stall.end_s, request.received_s) - max(stall.start_s, request.sent_s)
-        if overlap_s > 0 and stall.source in sources:
+        if overlap_s > 0 and stall.source.partition(":")[0] in sources:
             totals[stall.source] += min(overlap_s, stall.duration_s)
     return totals
 
