@@ -3,14 +3,14 @@
     python -m benchmarks.rounds.flood --boxes 100 300 1000 3000 6000
 
 A round closes on a timer, so the flood is aimed to end inside the grace period, when the close
-follows the last upload at once. An unreported first round measures the flood's length for that.
+follows the last upload at once. Two unreported rounds first measure the flood's length for that.
 """
 
 from benchmarks.rounds.fleet import run_fleet
 from benchmarks.rounds.measurement import create_parser, print_result
 
 # The flood should outlast the round by this much. The grace period is 2 s.
-OVERRUN_S = 0.8
+OVERRUN_S = 1.0
 
 
 def measure_floods(options, box_count, round_count, tls=False, replica_count=3, down_count=0):
@@ -19,7 +19,8 @@ def measure_floods(options, box_count, round_count, tls=False, replica_count=3, 
     with run_fleet(options, box_count, period_s, replica_count, tls) as fleet:
         for index in range(down_count):
             fleet.kill_replica(f"coordinator-{replica_count - 1 - index}")
-        figures = fleet.play_round((period_s - 0.5,) * 2)
+        for _ in range(2):
+            figures = fleet.play_round((period_s - 0.5,) * 2)
         for _ in range(round_count):
             lead_s = min(max(figures["uploads_s"] - OVERRUN_S, 0.02), period_s - 0.5)
             figures = fleet.play_round((lead_s, lead_s))
