@@ -19,7 +19,12 @@ REPLICA_IDS = [f"coordinator-{index}" for index in range(3)]
 
 @contextlib.asynccontextmanager
 async def run_replicas(directory, **options):
-    options |= {"box_count": 0, "coordinator_count": 3, "round_period_s": 0.5, "start_frozen": True}
+    options |= {
+        "box_count": 0,
+        "coordinator_count": 3,
+        "round_period_s": 1000,
+        "start_frozen": True,
+    }
     with run_cluster(directory, **options) as cluster:
         fleet = FleetAccess(directory)
         async with fleet.session:

@@ -9,8 +9,10 @@ from mirabel.cluster.ports import PortReservation
 from mirabel.cluster.provisioning import provision_fleet
 from mirabel.common.files import compute_digest
 from mirabel.common.toml_files import read_toml
+from mirabel.coordinator.api.peer_client import CALL_PATH, encode_frame_header
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.main import serve_replica
+from mirabel.coordinator.protocol.messages import Fence
 from mirabel.learning.model import load_model
 from mirabel.learning.updates import create_random_update
 from mirabel.security.credentials import Identity, issue_credential, read_secret
@@ -69,13 +71,20 @@ class FleetAccess:
         async with self.session.request(method, url + path, headers=headers, **options) as response:
             return response.status, await response.read()
 
-    async def decide_round(self, round_number):
-        """Resume the fleet until `round_number` is decided, and return its manifest."""
+    async def decide_round(self, round_number, waits_for_deadline=False):
+        """Resume the fleet until `round_number` is decided, and return its manifest.
+
+        A fenced round is due at once. So the period can be long, and the next round stays open
+        however slow the machine is.
+        """
 
         async def read_manifests():
             return await asyncio.to_thread(self.operator.list_manifests, round_number - 1)
 
         await asyncio.to_thread(self.operator.resume_fleet)
+        if not waits_for_deadline:
+            frame = encode_frame_header(Fence(round_number))
+            await self.send_request("POST", CALL_PATH, "peer", "replica", data=frame)
         manifest = (await wait_until_true(read_manifests))[0]
         await asyncio.to_thread(self.operator.freeze_fleet)
         return manifest
@@ -108,7 +117,7 @@ class EmbeddedReplica(FleetAccess):
 
 
 @contextlib.asynccontextmanager
-async def run_embedded_replica(directory, round_period_s=0.1, **options):
+async def run_embedded_replica(directory, round_period_s=1000.0, **options):
     with PortReservation() as ports:
         plan = create_plan(
             directory,

@@ -82,14 +82,16 @@ async def test_a_delayed_attempt_does_not_take_effect_after_its_retry(replica, m
     assert (await replica.send_request("GET", "/v1/model", headers=headers))[0] == 200
 
 
-async def test_a_frozen_fleet_keeps_its_round_and_receipts_across_a_restart(replica):
-    await replica.send_upload(replica.create_upload("box-a"))
-    await replica.stop()
-    await replica.start()
-    await asyncio.sleep(3 * replica.config.fleet.round_period_s)
-    directive = await replica.create_client("box-a").send_report(create_report("box-a"))
-    assert (directive.round, directive.frozen, directive.guidance.weights) == (1, True, (0.5, 0.5))
-    assert len((await replica.decide_round(1)).updates) == 1
+async def test_a_frozen_fleet_keeps_its_round_and_receipts_across_a_restart(tmp_path):
+    async with run_embedded_replica(tmp_path, round_period_s=0.1) as replica:
+        await replica.send_upload(replica.create_upload("box-a"))
+        await replica.stop()
+        await replica.start()
+        await asyncio.sleep(0.3)
+        directive = await replica.create_client("box-a").send_report(create_report("box-a"))
+        assert (directive.round, directive.frozen) == (1, True)
+        assert directive.guidance.weights == (0.5, 0.5)
+        assert len((await replica.decide_round(1, waits_for_deadline=True)).updates) == 1
 
 
 async def test_old_versions_and_uploads_are_pruned(replica, monkeypatch):
@@ -136,10 +138,10 @@ async def test_only_the_operator_changes_anything_and_only_replicas_call_replica
 
 
 async def test_an_early_commit_shortens_the_open_round(tmp_path, monkeypatch):
-    async with run_embedded_replica(tmp_path, round_period_s=1000.0) as replica:
+    async with run_embedded_replica(tmp_path) as replica:
         await replica.stop()
         fleet = replace(replica.config.fleet, policy_overrides={"early_commits": {"enabled": True}})
         replica.config = replace(replica.config, fleet=fleet)
         monkeypatch.setattr(EarlyCommitRule, "limit_round_end", lambda _, end_s, now_s: now_s)
         await replica.start()
-        assert (await replica.decide_round(1)).reason == "no_updates"
+        assert (await replica.decide_round(1, waits_for_deadline=True)).reason == "no_updates"

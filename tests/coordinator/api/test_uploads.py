@@ -165,7 +165,7 @@ async def test_the_close_waits_for_an_upload_in_flight_but_not_for_a_silent_one(
         (reader, writer), (_, silent_writer) = [
             await start_upload(replica, upload, 100) for upload in (slow, silent)
         ]
-        decision = asyncio.create_task(replica.decide_round(1))
+        decision = asyncio.create_task(replica.decide_round(1, waits_for_deadline=True))
         await asyncio.sleep(2.3)
         writer.write(slow.payload[100:])
         assert await reader.readline() == b"HTTP/1.1 200 OK\r\n"
