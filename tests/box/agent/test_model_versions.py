@@ -188,3 +188,14 @@ async def test_revoked_box_recovers_when_its_credential_file_is_replaced(box, fl
     fleet.commit_version()
     box.config.credential_file.write_text(fleet.credential)
     await box.wait_for_version(2)
+
+
+async def test_traffic_of_each_round_is_logged(box, fleet, caplog):
+    caplog.set_level("INFO")
+    await box.boot()
+    await box.wait_for_version(1)
+    await box.receive_assignment()
+    await box.wait_for_version(fleet.commit_version().version)
+    (record,) = [record for record in caplog.records if record.msg == "round_traffic"]
+    assert record.round == 1
+    assert record.received_bytes > fleet.model.file_bytes > record.sent_bytes > 0

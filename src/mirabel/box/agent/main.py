@@ -1,10 +1,12 @@
 """The agent's process: connects the reporter, the installer, the uploader and the trainer."""
 
 import asyncio
+import logging
 import random
 import signal
 import ssl
 import time
+from collections import Counter
 
 from mirabel.box.agent.byte_budget import ByteBudget
 from mirabel.box.agent.concurrency import DiskThread
@@ -28,6 +30,8 @@ from mirabel.security.credentials import read_credential
 from mirabel.security.tls import check_url, create_client_context
 from mirabel.wire.boxes import Directive, Report
 from mirabel.wire.client import CoordinatorClient, create_session
+
+logger = logging.getLogger(__name__)
 
 # A tick saves the labels once this many are waiting.
 FLUSH_LABEL_COUNT = 16
@@ -57,6 +61,7 @@ class Agent:
         self._unsaved_labels: LabelRecord | None = None
         self._flush_time_s = 0.0
         self._flushed_label_count = 0
+        self._round_bytes: Counter[str] = Counter()
         self._label_failures = FailureLog("label_log_write")
         self._usage_failures = FailureLog("traffic_file_write")
 
@@ -113,11 +118,19 @@ class Agent:
         if self._round is not None and self._round.key == key:
             self._round.accept_directive(directive)
         else:
-            if self._round_task is not None:
-                self._round_task.cancel()
+            self._finish_round()
             self._round = RoundUpload(self._uploader, directive, self._has_base)
             self._round_task = self._tasks.create_task(self._round.run())
         self._flush_state()
+
+    def _finish_round(self) -> None:
+        if self._round is not None and self._round_task is not None:
+            self._round_task.cancel()
+            self._count_traffic()
+            logger.info(
+                "round_traffic", extra={"round": self._round.key.round, **self._round_bytes}
+            )
+            self._round_bytes.clear()
 
     def _finish_install(self) -> None:
         self._flush_state()
@@ -168,6 +181,7 @@ class Agent:
         context = self._context
         sent_bytes, received_bytes = self._meter.collect_bytes()
         if sent_bytes or received_bytes:
+            self._round_bytes.update(sent_bytes=sent_bytes, received_bytes=received_bytes)
             context.budget.add_bytes(sent_bytes + received_bytes)
             context.hooks.on_bytes_transferred(sent_bytes, received_bytes)
 
