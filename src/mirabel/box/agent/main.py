@@ -164,15 +164,19 @@ class Agent:
 
     def _save_labels(self) -> None:
         # While the disk is full, newer labels wait in the server's bounded ring.
-        if self._unsaved_labels is None:
-            examples = self._context.shared_state.read_examples()
-            if len(examples) == 0:
-                return
-            self._unsaved_labels = LabelRecord(time.time(), examples)
+        if self._unsaved_labels is not None:
+            self._append_labels(self._unsaved_labels)
+        if self._unsaved_labels is None and (
+            examples := self._context.shared_state.read_examples()
+        ):
+            self._append_labels(LabelRecord(time.time(), examples))
+
+    def _append_labels(self, record: LabelRecord) -> None:
         try:
-            self._label_log.append_record(self._unsaved_labels)
+            self._label_log.append_record(record)
         except OSError as error:
             self._label_failures.record_failure(error)
+            self._unsaved_labels = record
         else:
             self._label_failures.record_success()
             self._unsaved_labels = None
