@@ -26,7 +26,8 @@ def main():
             outcomes = simulate_box(*arrivals, **settings)
             cost_us = (time.process_time() - started_at_s) / len(arrivals[0]) * 1e6
             print(
-                f"{rate + 12:7} {clump_size:5} {name:12} {100 * outcomes.get_refused_fraction():9.2f}"
+                f"{rate + 12:7} {clump_size:5} {name:12} "
+                f"{100 * outcomes.get_refused_fraction():9.2f}"
                 f"{100 * outcomes.get_refused_fraction(outcomes.task_indices == 2):17.2f}"
                 f"{1000 * np.nanmedian(outcomes.latencies_s):8.0f}"
                 f"{outcomes.leftover_units_per_s:12.0f}{cost_us:12.1f}"

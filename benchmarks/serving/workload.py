@@ -23,8 +23,8 @@ WEIGHTS = MODEL.initialize_weights(VERSION)
 
 
 def predict_rows(rows):
-    features, probabilities = MODEL.predict(WEIGHTS, rows, np.zeros(len(rows), np.intp))
-    return BatchResult(VERSION, rows, features, probabilities, probabilities.argmax(1).tolist())
+    _, probabilities = MODEL.predict(WEIGHTS, rows, np.zeros(len(rows), np.intp))
+    return BatchResult(VERSION, rows, probabilities, probabilities.argmax(1).tolist())
 
 
 def tune_garbage_collector():

@@ -13,8 +13,8 @@ MODEL = load_model(SPEC)
 
 
 def append_example(state, version):
-    features, probabilities = np.ones(MODEL.feature_count), np.ones(MODEL.class_count_max)
-    return state.append_example((np.full((28, 28), 9), 1, 2, features, probabilities, version))
+    probabilities = np.ones(MODEL.class_count_max)
+    return state.append_example((np.full((28, 28), 9), 1, 2, probabilities, version))
 
 
 def test_full_ring_drops_new_examples_and_wraps_after_a_read():

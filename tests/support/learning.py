@@ -36,4 +36,6 @@ def serve_examples(model, weights, data, task_index, version=1):
     task_indices = np.full(len(data), task_index)
     prediction = model.predict(weights, data.inputs, task_indices)
     versions = np.full(len(data), version)
-    return Examples(data.inputs, task_indices, data.labels[task_index], *prediction, versions)
+    return Examples(
+        data.inputs, task_indices, data.labels[task_index], prediction.probabilities, versions
+    )

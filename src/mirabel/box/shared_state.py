@@ -70,7 +70,6 @@ class _ExampleRing:
                 ("inputs", model.input_dtype, model.spec.input_shape),
                 ("task_indices", np.int64),
                 ("labels", np.int64),
-                ("features", np.float32, (model.feature_count,)),
                 ("probabilities", np.float32, (model.class_count_max,)),
                 ("versions", np.int64),
             ]

@@ -15,7 +15,6 @@ class Examples:
     task_indices: Array
     labels: Array
     # What serving computed, which training reuses at no cost.
-    features: FloatArray  # as in `Prediction`
     probabilities: FloatArray  # as in `Prediction`
     versions: Array  # the model version that answered
 

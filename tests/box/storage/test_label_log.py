@@ -35,7 +35,7 @@ def test_reader_yields_each_record_once_across_writer_restarts(tmp_path, example
         assert read_times(reader) == [start, start + 1]
     records = list(LabelLogReader(tmp_path).read_records())
     assert len(records) == 40
-    np.testing.assert_array_equal(records[0].examples.features, examples.features)
+    np.testing.assert_array_equal(records[0].examples.probabilities, examples.probabilities)
 
 
 def test_log_keeps_the_newest_records_within_its_limit(tmp_path, examples):

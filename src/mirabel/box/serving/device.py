@@ -146,10 +146,8 @@ class Device:
         model = self._model
         rows = np.ndarray((len(task_indices), *model.spec.input_shape), model.input_dtype, inputs)
         try:
-            features, probabilities = model.predict(loaded.weights, rows, np.array(task_indices))
+            _, probabilities = model.predict(loaded.weights, rows, np.array(task_indices))
         except Exception:
             logger.exception("inference_failed", extra={"version": loaded.version})
             return None
-        return BatchResult(
-            loaded.version, rows, features, probabilities, probabilities.argmax(1).tolist()
-        )
+        return BatchResult(loaded.version, rows, probabilities, probabilities.argmax(1).tolist())

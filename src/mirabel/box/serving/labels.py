@@ -71,7 +71,6 @@ class RequestStore:
             + _REQUEST_OVERHEAD_BYTES * len(requests)
             + sum(map(len, requests))
             + result.inputs.nbytes
-            + result.features.nbytes
             + result.probabilities.nbytes
         )
         generations[0].requests.update(requests)
@@ -183,9 +182,9 @@ class LabelEndpoint:
         for row, label in enumerate(values, first_row):
             shared_state.labelled[task_index] += 1
             shared_state.wrong[task_index] += label != result.labels[row]
-            features, probabilities = result.features[row], result.probabilities[row]
+            probabilities = result.probabilities[row]
             has_room &= shared_state.append_example(
-                (result.inputs[row], task_index, label, features, probabilities, result.version)
+                (result.inputs[row], task_index, label, probabilities, result.version)
             )
         return has_room
 

@@ -69,7 +69,6 @@ _DEFAULT_PARAMETERS = _RequestParameters()
 class BatchResult(msgspec.Struct, frozen=True, gc=False):
     version: int
     inputs: Array
-    features: FloatArray
     probabilities: FloatArray
     labels: list[int]
 

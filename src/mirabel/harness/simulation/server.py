@@ -29,7 +29,6 @@ class Labels(NamedTuple):
     task_indices: Array
     labels: Array
     versions: Array
-    features: Array
     probabilities: Array
 
     def select_rows(self, rows: Array | slice) -> "Labels":
@@ -115,15 +114,14 @@ class SimulatedServer:
         self, version: int, reply_times_s: Array, rows: Array, task_indices: Array, labels: Array
     ) -> Labels:
         context, model = self._context, self._context.model
-        features = np.empty((0, model.feature_count), np.float32)
         probabilities = np.empty((0, model.class_count_max), np.float32)
         if len(rows):
             weights = self._versions.weights[version]
             prediction = model.predict(weights, context.pools.inputs[rows], task_indices)
-            features, probabilities = prediction.features, prediction.probabilities
+            probabilities = prediction.probabilities
         times_s = reply_times_s + context.scenario.traffic.label_delay_s
         versions = np.full(len(rows), version)
-        return Labels(times_s, rows, task_indices, labels, versions, features, probabilities)
+        return Labels(times_s, rows, task_indices, labels, versions, probabilities)
 
     def _take_labels(self, parts: list[Labels], end_s: float) -> Labels:
         """Return the labels that arrive before `end_s`, and keep the others for later."""
