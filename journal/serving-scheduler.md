@@ -1,0 +1,62 @@
+# Admission and the just-enough reservation
+
+## Problem
+
+A surging box gets 262 requests/s on a device that does 350 units/s, with 2 units of overhead per
+batch. Greedy batching spends all of it (1 unit/s left), so the boxes that see the new scene cannot
+train. Waiting frees compute, but it must refuse at most 0.1 point more than greedy batching, survive
+overload, and never make a request late. Figures are from one box in virtual time (the driver is
+`tests/support/scheduling.py`) unless they name a real run.
+
+## Each rule by itself
+
+| Rule | Load | Without | With |
+| --- | --- | --- | --- |
+| Lazy start | 262/s | 1 unit/s left, 0.00% refused | 52 units/s, 0.03% |
+| Batch-size protection | 462/s, clumps of 3 | 63.8% refused | 31.9% (bound 30.3%) |
+| Priority for light tasks | the same | light tasks 19.5% refused | 0.0% and 0.4% |
+| 5% reserve for light tasks | 2,012/s, clumps of 3 | 5.0% and 5.0% | 0.2% and 4.4% (noisy: 240 requests) |
+| Thinning | 900/s and 250/s on two tasks | 243 and 68 answers/s | 158 and 151 |
+| Headroom that follows refusals | 262/s, clumps of 3 | 2.36% refused (greedy 0.93%) | 0.94% |
+| Greedy above capacity | 462/s, clumps of 3 | 32.3% refused, 5 units/s | 31.5%, 0 units/s |
+
+## Headroom
+
+A fixed headroom was the first design. It met the target only for Poisson arrivals at 262/s:
+
+| Headroom | 262/s | 262/s, clumps of 3 | 302/s |
+| --- | --- | --- | --- |
+| 0 ms | 0.11% refused, 59 units/s | 2.6%, 63 | 3.0%, 23 |
+| 10 ms | 0.06%, 58 | 2.1%, 62 | 2.5%, 22 |
+| 30 ms | 0.02%, 53 | 1.6%, 59 | 1.8%, 18 |
+| greedy | 0.00%, 1 | 0.7%, 22 | not run |
+
+No constant suits every burstiness, so the headroom is proportional to the recent refused fraction.
+The fraction at which batching turns greedy decides the worst excess over greedy in a sweep of 13
+loads: 0.10 point at 0.002, 0.13 at 0.004, 0.20 at 0.008, and 2.0 with no feedback. The default is
+0.002. It has a price: a box at 292/s keeps 2 units/s where it could keep 29 for 0.8 point more
+refusals. `serving.lazy_refusal_fraction_max = 1` selects that side of the trade.
+
+Requiring room for 1.5 or 2 times the sustaining batch size, in place of 1, only added refusals at
+262/s (0.08% and 0.16% against 0.06%). Capping the room at 30%, 40% and 50% of the window refused
+35.7%, 33.2% and 32.7% at 462/s.
+
+## What the real cluster showed and virtual time did not
+
+- **The onset of an overload.** The rate estimate lags by about a second, so protection was off
+  while the plan filled with batches of one or two rows. Each started 1-3 ms after its predecessor
+  ended, and the sum exceeded the 20 ms margin: 35-65 late requests per fault-injection run. The plan
+  now charges the measured gap per batch, and a plan of three batches turns full protection on. The
+  two changes went in together. Backdating a batch's start to its planned time would also have
+  worked, and was rejected: the meter would then credit work that had not begun.
+- **A stall is not a slowdown.** Timing a metered batch by the wake-up that ends it would multiply
+  the estimate after every stall. The device reports its own duration, and timer lateness feeds the
+  margin.
+- **A spiral under CPU shortage.** Lateness raised the headroom, which shrank batches from 17 rows to
+  9, which raised the CPU time per request. The headroom is now capped while the host is contended.
+- **The margin cannot replace priority.** With the adaptive margin at its 45 ms limit, 1,000 boxes
+  at normal priority still had tens of thousands of late requests. See
+  [serving-request-path.md](serving-request-path.md).
+
+The margin is cheap in compute and dear in refusals: going from 20 to 30 ms on real surging boxes
+raised refusals from 0.08% to 0.22%.
