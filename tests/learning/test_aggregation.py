@@ -64,10 +64,10 @@ def test_dpp_weights_by_the_squared_error_rate():
 
 
 def test_only_labels_that_a_box_had_compute_for_count():
-    step_count = 96 // DPP.training.batch_size
+    step_count = 60 // DPP.training.batch_size
     starved = create_summary((960, 0, 0), (96, 0, 0), step_count)
     actual, _ = plan_weights(starved, create_summary((960, 0, 0), (96, 0, 0), 1000))
-    assert actual == pytest.approx([1 / 11, 10 / 11])
+    assert actual == pytest.approx([0.2, 0.8])
 
 
 def test_each_head_is_averaged_over_the_boxes_with_labels_for_it():

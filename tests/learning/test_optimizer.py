@@ -5,6 +5,7 @@ from mirabel.learning.backbone import FactoredGradient
 from mirabel.learning.gradients import Batch, compute_gradients, expand_gradient
 from mirabel.learning.optimizer import LocalOptimizer
 from mirabel.learning.policies import get_policy
+from mirabel.learning.settings import WhiteningSettings
 from mirabel.learning.spectrum import flatten_spectrum
 from mirabel.learning.trajectory import Trajectory
 from mirabel.learning.whitening import InputMoment
@@ -46,7 +47,8 @@ def create_offset_rows(generator, row_count):
 
 
 def test_whitening_removes_a_dominant_direction():
-    generator, moment = np.random.default_rng(0), InputMoment(100, rank=4, memory_rows=300)
+    generator = np.random.default_rng(0)
+    moment = InputMoment(100, WhiteningSettings(rank=4, damping=1))
     for _ in range(10):
         moment.add_rows(create_offset_rows(generator, 48))
     rows = create_offset_rows(generator, 5000)

@@ -83,6 +83,8 @@ class LocalLearner:
         if previous and sent_update and is_counted and self._policy.codec.error_feedback:
             residual = self._compute_delta(previous)
             residual -= decode_update(model, sent_update)[1]
+        if previous and previous.trajectory.step_count == 0:
+            self._pending_counts[:] = 0  # they describe a model that is no longer the base
         self._round = previous = None  # frees two copies of the model before the next are made
         trajectory = Trajectory(model, base_weights, self._settings.extrapolation, residual)
         counts = np.zeros_like(self._pending_counts)

@@ -14,11 +14,12 @@ class WhiteningSettings(Settings, frozen=True):
     """The preconditioned step of dense layers. It does not depend on the scale of their inputs."""
 
     enabled: bool = True
-    rank: Annotated[int, msgspec.Meta(ge=1, le=256)] = 24
-    learning_rate: PositiveFloat = 35.0
-    head_rate_factor: NonNegativeFloat = 0.2
-    loss_decrease_max: PositiveFloat = 1.0  # longer steps are shortened
-    output_exponent: Fraction = 0.5  # how far the step is equalised over a layer's output units
+    rank: Annotated[int, msgspec.Meta(ge=1, le=256)] = 16
+    learning_rate: PositiveFloat = 28.0
+    damping: PositiveFloat = 3.0  # the top eigenvalues shrink to this multiple of the others' mean
+    head_rate_factor: NonNegativeFloat = 0.1
+    loss_decrease_max: PositiveFloat = 0.7  # longer steps are shortened
+    output_exponent: Fraction = 0.3  # how far the step is equalised over a layer's output units
     memory_rows: PositiveInt = 300  # the inputs' second moment covers about this many rows
 
 
@@ -34,7 +35,7 @@ class TrainingSettings(Settings, frozen=True):
     # The update overshoots the last iterate by this multiple of its distance from the mean iterate.
     extrapolation: NonNegativeFloat = 1.0
     step_count_max: PositiveInt = 1000  # per round
-    epoch_count_max: PositiveFloat = 2.0  # samples trained on per label received
+    epoch_count_max: PositiveFloat = 1.6  # samples trained on per label received
     use_task_weights: bool = True  # false: each box trains on its own label mix
     window_s: PositiveFloat = 120.0  # an example is recent for this long
     replay_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = 0.2
@@ -46,6 +47,8 @@ class AggregationSettings(Settings, frozen=True):
     """How the coordinators combine the updates of a round."""
 
     weighting: Literal["errors", "examples"] = "errors"
+    # An update's weight is discounted by this power of the share of its labels that it trained on.
+    coverage_exponent: Fraction = 0.5
     server_learning_rate: PositiveFloat = 1.1
     # The largest gain for a weak singular direction of the averaged update. 1 turns it off.
     spectral_gain_max: Annotated[float, msgspec.Meta(ge=1, le=1000)] = 20.0

@@ -18,8 +18,6 @@ WEIGHTED_NORM_RATIO_MAX = 3.0
 UNWEIGHTED_NORM_RATIO_MAX = 10.0
 # Added to the squared error rate, so that labels with no wrong answer have some weight.
 _LABEL_CREDIT = 0.02
-# 0 would give each task exactly its task weight in the backbone, however few labels it has.
-_TASK_SCORE_EXPONENT = 0.7
 
 
 class RoundPlan(Message, frozen=True):
@@ -40,46 +38,48 @@ def plan_round(model: Model, policy: Policy, summaries: Mapping[str, UpdateSumma
         return RoundPlan({}, {}, tuple(task_weights.tolist()))
 
     counts = np.array([record.example_counts for record in records], float)
-    wrong_counts = np.array([record.wrong_counts for record in records], float)
-    error_rates = np.minimum(wrong_counts / np.maximum(counts, 1), 1)
+    scores = _clip_scores(np.array([compute_scores(policy, record) for record in records]))
     if policy.aggregation.weighting == "errors":
-        sample_counts = policy.training.batch_size * np.array([r.step_count for r in records])
-        scores = _clip_scores(_compute_scores(counts, error_rates, sample_counts))
         head_weights = _normalize(scores)
-        task_shares = task_weights * scores.sum(axis=0) ** _TASK_SCORE_EXPONENT
+        # With the task weights alone, their floor would hold surging boxes below their demand.
+        task_shares = task_weights * _clip_scores(counts).sum(axis=0)
         backbone_weights = _normalize(head_weights @ task_shares)
     else:
-        backbone_weights = _normalize(_clip_scores(counts).sum(axis=1))
-        head_weights = backbone_weights[:, None] * counts.any(axis=0)
+        backbone_weights = _normalize(scores.sum(axis=1))
+        head_weights = backbone_weights[:, None] * scores.any(axis=0)
 
     norms = np.array([summaries[box_id].norm for box_id in box_ids])
     coefficients = np.column_stack([backbone_weights, head_weights])
     coefficients *= _compute_clip_factors(norms, backbone_weights)[:, None]
     contributions = _normalize(coefficients[:, 0] * norms)
-    box_error_rates = (error_rates.T * _normalize(counts.T)).sum(axis=0)
+    wrong_counts = np.minimum([record.wrong_counts for record in records], counts)
+    error_rates = wrong_counts.sum(axis=1) / np.maximum(counts.sum(axis=1), 1)
     return RoundPlan(
         dict(zip(box_ids, map(tuple, coefficients.tolist()), strict=True)),
         dict(zip(box_ids, backbone_weights.tolist(), strict=True)),
         tuple(task_weights.tolist()),
-        float(backbone_weights @ box_error_rates),
+        float(backbone_weights @ error_rates),
         1 / float(contributions @ contributions) if contributions.any() else 1.0,
     )
+
+
+def compute_scores(policy: Policy, record: TrainingRecord) -> Array:
+    """Return a box's score for each task. Until clipping, its coefficients are linear in them."""
+    counts = np.array(record.example_counts, float)
+    if policy.aggregation.weighting == "examples":
+        return counts
+    error_rates = np.minimum(record.wrong_counts / np.maximum(counts, 1), 1)
+    # A saturated box may have a thousand labels and compute for a dozen, so its update is short.
+    coverage = min(record.step_count * policy.training.batch_size / max(counts.sum(), 1), 1)
+    # The square favours boxes that see a drift over those that have only the irreducible error.
+    scores: Array = counts * (error_rates**2 + _LABEL_CREDIT)
+    scores *= coverage**policy.aggregation.coverage_exponent
+    return scores
 
 
 def _average_task_weights(model: Model, records: Sequence[TrainingRecord]) -> Array:
     sums = np.sum([record.task_weights for record in records], axis=0)
     return _normalize(sums if sums.any() else np.ones(model.task_count))
-
-
-def _compute_scores(counts: Array, error_rates: Array, sample_counts: Array) -> Array:
-    """Score each box and task by the labels trained on, times the squared error rate.
-
-    The square favours boxes that see a drift over those that have only the irreducible error. A
-    saturated box may have a thousand labels and compute for a dozen; only the dozen count.
-    """
-    coverage = np.minimum(sample_counts / np.maximum(counts.sum(axis=1), 1), 1)
-    scores: Array = coverage[:, None] * counts * (error_rates**2 + _LABEL_CREDIT)
-    return scores
 
 
 def _normalize(values: Array) -> Array:

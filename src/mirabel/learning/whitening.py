@@ -29,9 +29,10 @@ _OUTPUT_DAMPING = 0.1
 class InputMoment:
     """The top eigenvectors of the inputs' second moment, tracked by incremental PCA."""
 
-    def __init__(self, width: int, rank: int, memory_rows: int) -> None:
-        self._rank = rank
-        self._memory_rows = memory_rows
+    def __init__(self, width: int, settings: WhiteningSettings) -> None:
+        self._rank = settings.rank
+        self._memory_rows = settings.memory_rows
+        self._damping = settings.damping
         self._row_count = 0
         # Orthogonal rows, such that `basis.T @ basis` approximates the moment.
         self._basis = np.zeros((0, width), np.float32)
@@ -41,7 +42,7 @@ class InputMoment:
         self.operation_count = 0  # cumulative multiply-adds
 
     def whiten_rows(self, rows: FloatArray) -> FloatArray:
-        """Shrink the top directions to the level of the others, and divide by the energy left.
+        """Shrink the top directions toward the level of the others, and divide by the energy left.
 
         The product of a typical row with its result, its leverage, is then about 1.
         """
@@ -69,14 +70,14 @@ class InputMoment:
         self._energy = decay * self._energy + float(np.vdot(rows, rows))
         top_energy = (1 - _RESIDUAL_FLOOR) * float(values.sum())
         self._residual_energy = max(self._energy - top_energy, _TINY)
-        self._inverse_eigenvalues = 1 / (values + self._residual_energy / width)
+        self._inverse_eigenvalues = 1 / (values + self._damping * self._residual_energy / width)
 
 
 class LayerPreconditioner:
     """Keeps its statistics across rounds, since a commit changes them little."""
 
     def __init__(self, gradient: FactoredGradient, settings: WhiteningSettings) -> None:
-        self.moment = InputMoment(gradient.inputs.shape[1], settings.rank, settings.memory_rows)
+        self.moment = InputMoment(gradient.inputs.shape[1], settings)
         self.moment.add_rows(gradient.inputs)
         self._batches: deque[FloatArray] = deque(maxlen=_REFRESH_BATCH_COUNT)
         self._step_count = 0  # since the last refresh
