@@ -139,3 +139,4 @@ def test_parts_merge_and_only_a_declared_crash_is_excused(tmp_path):
     run_command("merge", *parts, "--output-dir", merged, *options)
     receipts = [event.receipt for event in read_events(merged).get_events(ReceiptObservation)]
     assert {receipt.box_id for receipt in receipts} == {"box-0000", "box-0001"}
+    assert json.loads((merged / "summary.json").read_text())["bytes_per_box_per_round"]["up"] > 0

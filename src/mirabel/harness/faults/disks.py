@@ -47,12 +47,12 @@ class Snapshot:
         if draft.is_file() and source.stat().st_ctime_ns < self._draft_time_ns:
             os.link(draft, destination_name)
         else:
-            _copy_sparse_file(source, Path(destination_name))
+            copy_sparse_file(source, destination_name)
 
 
-def _copy_sparse_file(source: Path, destination: Path) -> None:
+def copy_sparse_file(source: str | Path, destination: str | Path) -> None:
     """Skip holes. Reading etcd's preallocated log zeroes pages for long enough to stall servers."""
-    with source.open("rb") as reader, destination.open("wb") as writer:
+    with Path(source).open("rb") as reader, Path(destination).open("wb") as writer:
         # Pages that are read ahead would count as data.
         os.posix_fadvise(reader.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
         size = os.fstat(reader.fileno()).st_size

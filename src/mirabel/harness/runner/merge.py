@@ -14,7 +14,13 @@ from mirabel.cluster.plan import format_coordinator_id
 from mirabel.common.errors import InputError
 from mirabel.common.structs import Digest, Identifier, NonNegativeFloat, Settings
 from mirabel.common.toml_files import read_toml
-from mirabel.harness.history.events import Event, EventWriter, Injection, ReceiptObservation
+from mirabel.harness.history.events import (
+    Event,
+    EventWriter,
+    Injection,
+    ReceiptObservation,
+    Transfer,
+)
 from mirabel.harness.history.run import (
     RunInfo,
     create_history,
@@ -42,11 +48,22 @@ class _FaultFile(Settings, frozen=True):
     faults: tuple[ExternalFault, ...] = ()
 
 
-class _UploadLogEntry(msgspec.Struct):
+class _LogEntry(msgspec.Struct, tag_field="event"):
     time: datetime
     node: Identifier
+
+
+class _UploadEntry(_LogEntry, tag="upload_result"):
     round: int
     digest: Digest
+
+
+class _TrafficEntry(_LogEntry, tag="round_traffic"):
+    sent_bytes: int = 0
+    received_bytes: int = 0
+
+
+_LOG_DECODER = msgspec.json.Decoder(_UploadEntry | _TrafficEntry)
 
 
 def merge_parts(
@@ -67,8 +84,9 @@ def merge_parts(
     events: list[Event] = [describe_event(part.scenario, event) for event in part.scenario.events]
     if fault_file is not None:
         events += _read_faults(fault_file, run, part.start_time)
+    box_indices = {box_id: index for index, box_id in enumerate(run.box_ids)}
     for path in box_log_files:
-        events += _read_receipts(path, part.start_time)
+        events += _read_box_log(path, box_indices, part.start_time)
     create_history(directory, run)
     for part_directory in parts:
         for pattern in ("*.requests", "*.events"):
@@ -127,18 +145,26 @@ def _read_faults(path: Path, run: RunInfo, start_time: float) -> Iterator[Inject
             yield msgspec.structs.replace(injection, target="coordinator", replica_ids=replicas)
 
 
-def _read_receipts(path: Path, start_time: float) -> Iterator[ReceiptObservation]:
+def _read_box_log(path: Path, box_indices: dict[str, int], start_time: float) -> Iterator[Event]:
     try:
         lines = path.read_bytes().split(b"\n")[:-1]  # a power loss can cut the last line
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from None
     for line_number, line in enumerate(lines, 1):
-        if b'"event":"upload_result"' in line and b'"result":"uploaded"' in line:
-            try:
-                entry = msgspec.json.decode(line[line.rfind(b'{"time"') :], type=_UploadLogEntry)
-            except msgspec.DecodeError as error:
-                raise InputError(f"{path}: line {line_number}: {error}") from None
-            yield ReceiptObservation(
-                time_s=entry.time.timestamp() - start_time,
-                receipt=Receipt(entry.round, entry.node, entry.digest),
+        if b'"result":"uploaded"' not in line and b'"event":"round_traffic"' not in line:
+            continue
+        try:
+            entry = _LOG_DECODER.decode(line[line.rfind(b'{"time"') :])
+        except msgspec.DecodeError as error:
+            raise InputError(f"{path}: line {line_number}: {error}") from None
+        time_s = entry.time.timestamp() - start_time
+        if isinstance(entry, _UploadEntry):
+            receipt = Receipt(entry.round, entry.node, entry.digest)
+            yield ReceiptObservation(time_s=time_s, receipt=receipt)
+        elif entry.node in box_indices:
+            yield Transfer(
+                time_s=time_s,
+                box_index=box_indices[entry.node],
+                up_bytes=entry.sent_bytes,
+                down_bytes=entry.received_bytes,
             )
