@@ -8,13 +8,27 @@ import numpy as np
 from mirabel.common.errors import InputError
 from mirabel.common.files import Bytes
 from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.coordinator.protocol.messages import Sum, SumTerm
+from mirabel.coordinator.running_sums import RunningSums
+from mirabel.coordinator.storage.segments import UploadEntry
 from mirabel.learning import aggregation
 from mirabel.learning.aggregation import Candidate, RoundPlan, Skip
 from mirabel.learning.datasets import read_dataset_for_model
 from mirabel.learning.gate import ValidationGate
 from mirabel.learning.model import InvalidModelError, load_model
 from mirabel.learning.policies import get_policy
-from mirabel.learning.updates import UpdateSummary, get_update_bytes_max, inspect_update
+from mirabel.learning.updates import (
+    TrainingRecord,
+    UpdateSummary,
+    decode_update,
+    encode_update,
+    get_update_bytes_max,
+    inspect_update,
+)
+from mirabel.learning.weighting import compute_scores
+
+# Presumming costs one pass over the update for each task. Beyond this, reading it again is cheaper.
+PRESUMMED_TASK_COUNT_MAX = 8
 
 _SUMMARY_DECODER = msgspec.msgpack.Decoder(UpdateSummary)
 
@@ -38,6 +52,7 @@ class ModelAggregator:
             validation = read_dataset_for_model(config.validation_file, fleet.model)
         tolerance = self.policy.aggregation.gate_tolerance
         self._gate = ValidationGate(self._model, reference_weights, validation, tolerance)
+        self._running_sums: RunningSums | None = None
 
     def summarize_update(self, payload: Bytes) -> bytes:
         """Return the `UploadEntry.summary` of `payload`, or raise `InvalidUpdateError`."""
@@ -49,6 +64,38 @@ class ModelAggregator:
 
     def sum_updates(self, items: Iterable[tuple[Bytes, Sequence[float]]]) -> Bytes:
         return aggregation.compute_partial_sum(self._model, items).view(np.uint8).data
+
+    def presum_update(self, entry: UploadEntry, payload: Bytes) -> None:
+        model, sums = self._model, self._running_sums
+        if model.task_count > PRESUMMED_TASK_COUNT_MAX or (sums and sums.round > entry.round):
+            return
+        if sums is None or sums.round < entry.round:
+            sums = RunningSums(entry.round, model.task_count, model.parameter_count)
+            self._running_sums = sums
+        record, delta = decode_update(model, payload)
+        norm = _SUMMARY_DECODER.decode(entry.summary).norm
+        sums.add_update(
+            (entry.box_id, entry.digest), delta, compute_scores(self.policy, record), norm
+        )
+
+    def list_presummed(self, round_number: int) -> tuple[str, ...]:
+        sums = self._running_sums
+        return sums.list_box_ids() if sums and sums.round == round_number else ()
+
+    def reduce_terms(self, request: Sum) -> tuple[Bytes, list[SumTerm]] | None:
+        sums = self._running_sums
+        reduction = (
+            sums.reduce_terms(request.terms) if sums and sums.round == request.round else None
+        )
+        if reduction is None:
+            return None
+        zeros = (0,) * self._model.task_count
+        record = TrainingRecord(zeros, zeros, zeros, 0)
+        items = (
+            (encode_update(self._model, record, vector), coefficients.tolist())
+            for vector, coefficients in reduction.vectors
+        )
+        return self.sum_updates(items), reduction.terms
 
     def add_sums(self, partial_sums: Sequence[Bytes]) -> Bytes:
         total = aggregation.compute_partial_sum(self._model, ())

@@ -18,7 +18,7 @@ from mirabel.wire.fleet import FleetSettings
 # For each peer. Counters are cumulative, so dropping the oldest reports loses nothing.
 UNSENT_REPORTS_MAX = 8192
 # Pacing spreads a round's uploads so that they arrive at no more than these rates, which two
-# replicas sustain on half a core each. A longer window costs the earliest boxes training time.
+# replicas sustain on one core each. A longer window costs the earliest boxes training time.
 PACED_BYTES_PER_S = 200e6
 PACED_UPLOADS_PER_S = 100
 

@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections.abc import Iterator, Mapping, Sequence
 
-import msgspec
+from msgspec.structs import replace
 
 from mirabel.common.files import Bytes
 from mirabel.coordinator.protocol.aggregator import Aggregator
@@ -20,6 +20,7 @@ from mirabel.coordinator.protocol.messages import (
     Request,
     StoreBlob,
     Sum,
+    SumTerm,
 )
 from mirabel.coordinator.storage.blobs import BlobStore
 from mirabel.coordinator.storage.disk import CorruptDataError
@@ -84,8 +85,7 @@ class Acceptor:
                 content = await asyncio.to_thread(self._uploads.read_upload, upload)
             case Fence(round_number):
                 await self._uploads.fence_round(round_number)
-                entries = tuple(self._uploads.list_entries(round_number))
-                return msgspec.structs.replace(self._create_reply(), entries=entries), b""
+                return self._list_round(round_number), b""
             case Sum():
                 return await self._sum_updates(request)
             case Recover():
@@ -94,6 +94,13 @@ class Acceptor:
 
     def _create_reply(self) -> Reply:
         return Reply(incarnations=dict(self._incarnations))
+
+    def _list_round(self, round_number: int) -> Reply:
+        return replace(
+            self._create_reply(),
+            entries=tuple(self._uploads.list_entries(round_number)),
+            presummed_box_ids=self._aggregator.list_presummed(round_number),
+        )
 
     def _list_contents(self, request: Recover) -> Reply:
         # Without yielding: a write is either in this list or acknowledged with the new incarnation.
@@ -109,9 +116,24 @@ class Acceptor:
         )
 
     async def _sum_updates(self, request: Sum) -> tuple[Reply, Bytes]:
+        sums: list[Bytes] = []
+        unreadable: list[str] = []
+        if reduction := await asyncio.to_thread(self._aggregator.reduce_terms, request):
+            sums, unreadable = await self._sum_from_disk(request.round, reduction[1])
+            sums.append(reduction[0])
+        # The reply must omit an unreadable update entirely, and the reduction has a part of it.
+        if not reduction or unreadable:
+            sums, unreadable = await self._sum_from_disk(request.round, request.terms)
+        total = await asyncio.to_thread(self._aggregator.add_sums, sums)
+        return replace(self._create_reply(), unreadable_box_ids=tuple(unreadable)), total
+
+    async def _sum_from_disk(
+        self, round_number: int, terms: Sequence[SumTerm]
+    ) -> tuple[list[Bytes], list[str]]:
+        """Return partial sums, and the boxes whose updates they omit."""
         uploads = [
-            (term, self._uploads.get_uploads(request.round, term.box_id).get(term.digest))
-            for term in request.terms
+            (term, self._uploads.get_uploads(round_number, term.box_id).get(term.digest))
+            for term in terms
         ]
         unreadable = [term.box_id for term, upload in uploads if upload is None]
 
@@ -130,6 +152,4 @@ class Acceptor:
                 for index in range(min(SUM_THREAD_COUNT, len(uploads)))
             )
         )
-        total = await asyncio.to_thread(self._aggregator.add_sums, sums)
-        reply = msgspec.structs.replace(self._create_reply(), unreadable_box_ids=tuple(unreadable))
-        return reply, total
+        return sums, unreadable

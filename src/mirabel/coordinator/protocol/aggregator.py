@@ -1,9 +1,11 @@
-"""What the protocol needs from the learning code. Every method blocks, and runs in a thread."""
+"""What the protocol needs from the learning code. Methods that block run in a thread."""
 
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Protocol
 
 from mirabel.common.files import Bytes
+from mirabel.coordinator.protocol.messages import Sum, SumTerm
+from mirabel.coordinator.storage.segments import UploadEntry
 from mirabel.learning.aggregation import Candidate, RoundPlan, Skip
 
 
@@ -15,6 +17,15 @@ class Aggregator(Protocol):
 
     def sum_updates(self, items: Iterable[tuple[Bytes, Sequence[float]]]) -> Bytes:
         """Return the sum of the payloads, each scaled by its coefficients."""
+
+    def presum_update(self, entry: UploadEntry, payload: Bytes) -> None:
+        """Optionally do part of the summation now, for an update that is on this replica's disk."""
+
+    def list_presummed(self, round_number: int) -> tuple[str, ...]:
+        """Return the boxes whose updates this replica can sum cheaply. It does not block."""
+
+    def reduce_terms(self, request: Sum) -> tuple[Bytes, list[SumTerm]] | None:
+        """Return a partial sum and the fewer terms that complete it, if presumming helped."""
 
     def add_sums(self, partial_sums: Sequence[Bytes]) -> Bytes: ...
 

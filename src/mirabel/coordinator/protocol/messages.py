@@ -73,6 +73,7 @@ class Reply(Message, frozen=True, kw_only=True, omit_defaults=True):
     # request had taken effect.
     incarnations: dict[str, int]
     entries: tuple[UploadEntry, ...] = ()  # Fence and Recover
+    presummed_box_ids: tuple[str, ...] = ()  # Fence; a hint for assigning the summation
     unreadable_box_ids: tuple[str, ...] = ()  # Sum
     # The rest answers Recover.
     ready: bool = True

@@ -68,7 +68,8 @@ class Replica:
     def __init__(self, settings: ReplicaSettings, environment: Environment) -> None:
         self._settings = settings
         self._metadata = environment.metadata
-        aggregator = environment.aggregator
+        aggregator = self._aggregator = environment.aggregator
+        self._presum_queue = asyncio.Lock()  # so that waiting uploads occupy no thread
         self.uploads = UploadLog(environment.upload_disk)
         self.blobs = BlobStore(environment.blob_disk)
         self.view = HeadView()
@@ -187,6 +188,9 @@ class Replica:
                 ) from None
             # A fence is not final for the box: a copy from an earlier attempt may be counted.
             raise
+        if entry.digest in self.uploads.get_uploads(entry.round, entry.box_id):
+            async with self._presum_queue:
+                await asyncio.to_thread(self._aggregator.presum_update, entry, payload)
 
     async def get_upload_status(self, round_number: int, box_id: str) -> UploadStatus:
         """Return the manifest's verdict, or for an undecided round what this replica holds."""

@@ -13,7 +13,7 @@ from mirabel.coordinator.storage.segments import UploadEntry
 
 class HeldUpload(NamedTuple):
     entry: UploadEntry
-    holders: list[str]
+    holders: list[str]  # only those that have presummed it, if any has
 
 
 class PartialSums(NamedTuple):
@@ -31,9 +31,11 @@ def merge_inventories(inventories: Mapping[str, Reply]) -> dict[str, HeldUpload]
     for replica_id, reply in inventories.items():
         for entry in reply.entries:
             holders[entry].append(replica_id)
+    presummed = {key: set(reply.presummed_box_ids) for key, reply in inventories.items()}
     uploads: dict[str, HeldUpload] = {}
     for entry in sorted(holders, key=lambda item: (item.box_id, -len(holders[item]), item.digest)):
-        uploads.setdefault(entry.box_id, HeldUpload(entry, holders[entry]))
+        preferred = [key for key in holders[entry] if entry.box_id in presummed[key]]
+        uploads.setdefault(entry.box_id, HeldUpload(entry, preferred or holders[entry]))
     return uploads
 
 

@@ -1,0 +1,106 @@
+"""Sums of a round's updates that are built as they arrive, so that the close reads few of them.
+
+An update's coefficients are unknown until the round closes. But apart from clipping they are a
+linear function, the same for every box, of per-task scores that are known on arrival:
+
+    c_i = M s_i + r_i        so        sum_i c_i u_i = M (sum_i s_i u_i) + sum_i r_i u_i
+
+A replica keeps `sum_i s_i u_i`, one vector per task. At the close it fits `M`, and reads from disk
+only the updates whose residual `r_i` is not zero. The identity holds for any `M`, so a change of
+the weighting can make this slower but not wrong. See journal/running-sums.md.
+"""
+
+import threading
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from mirabel.coordinator.protocol.messages import SumTerm
+from mirabel.learning.backbone import Array, FloatArray
+
+# A residual below this fraction of the coefficients is less than float32's rounding error.
+RESIDUAL_RATIO_MIN = 1e-8
+# Subtracting an update loses precision in proportion to its size. Above this multiple of the
+# result's size, the running sums are not used.
+CANCELLATION_RATIO_MAX = 100.0
+FIT_ITERATION_COUNT = 4
+
+
+class Reduction(NamedTuple):
+    vectors: list[tuple[FloatArray, Array]]  # each with its coefficients
+    terms: list[SumTerm]  # what must still be read
+
+
+class _Member(NamedTuple):
+    scores: Array
+    norm: float
+
+
+class RunningSums:
+    """The sums of one round. Every method is thread-safe."""
+
+    def __init__(self, round_number: int, task_count: int, parameter_count: int) -> None:
+        self.round = round_number
+        self._lock = threading.Lock()
+        self._sums = np.zeros((task_count, parameter_count), np.float32)
+        self._term = np.empty(parameter_count, np.float32)
+        self._members: dict[tuple[str, str], _Member] = {}  # by box and digest
+
+    def list_box_ids(self) -> tuple[str, ...]:
+        return tuple(box_id for box_id, _ in list(self._members))
+
+    def add_update(
+        self, key: tuple[str, str], delta: FloatArray, scores: Array, norm: float
+    ) -> None:
+        with self._lock:
+            if key in self._members:
+                return
+            for total, score in zip(self._sums, scores, strict=True):
+                if score:
+                    total += np.multiply(delta, np.float32(score), out=self._term)
+            self._members[key] = _Member(scores, norm)
+
+    def reduce_terms(self, terms: Sequence[SumTerm]) -> Reduction | None:
+        """Return a shorter way to sum `terms`, or `None` if there is none that is accurate."""
+        with self._lock:
+            members, sums = dict(self._members), self._sums.copy()
+        by_key = {(term.box_id, term.digest): term for term in terms}
+        is_requested = np.array([key in by_key for key in members])
+        if not is_requested.any() or not np.isfinite(sums).all():
+            return None
+        zeros = (0.0,) * len(terms[0].coefficients)
+        coefficients = np.array(
+            [by_key[key].coefficients if key in by_key else zeros for key in members]
+        )
+        scores = np.array([member.scores for member in members.values()])
+        norms = np.array([member.norm for member in members.values()])
+
+        matrix = _fit_matrix(scores[is_requested], coefficients[is_requested], norms[is_requested])
+        residuals = coefficients - scores @ matrix
+        sizes = np.abs(coefficients).sum(axis=1)
+        has_residual = np.abs(residuals).sum(axis=1) > RESIDUAL_RATIO_MIN * sizes
+        remaining = [term for key, term in by_key.items() if key not in members] + [
+            SumTerm(*key, tuple(residual.tolist()))
+            for key, residual, is_needed in zip(members, residuals, has_residual, strict=True)
+            if is_needed
+        ]
+        gross_size = (scores @ np.abs(matrix)).sum(axis=1) @ norms
+        if len(remaining) >= len(terms) or gross_size > CANCELLATION_RATIO_MAX * (sizes @ norms):
+            return None
+        return Reduction(list(zip(sums, matrix, strict=True)), remaining)
+
+
+def _fit_matrix(scores: Array, coefficients: Array, norms: Array) -> Array:
+    """Fit `M` to the boxes that were not clipped.
+
+    Those with the smaller norms were not. One whose score was clipped fits worst, and is dropped.
+    """
+    scale = np.maximum(scores.sum(axis=1, keepdims=True), np.finfo(float).tiny)
+    scores, coefficients = scores / scale, coefficients / scale
+    selected = norms <= np.median(norms)
+    for _ in range(FIT_ITERATION_COUNT):
+        matrix: Array = np.linalg.lstsq(scores[selected], coefficients[selected], rcond=1e-9)[0]
+        errors = np.abs(coefficients - scores @ matrix).sum(axis=1)
+        selected &= errors <= np.quantile(errors[selected], 0.9)
+    return matrix

@@ -1,0 +1,91 @@
+"""The shortcut through running sums must equal the plain weighted sum, whatever the round holds."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from mirabel.common.files import compute_digest
+from mirabel.coordinator.aggregation import ModelAggregator
+from mirabel.coordinator.protocol.messages import Sum, SumTerm
+from mirabel.coordinator.storage.segments import UploadEntry
+from mirabel.learning.model import load_model
+from mirabel.learning.updates import TrainingRecord, encode_update
+from mirabel.wire.fleet import FleetSettings
+from tests.support.clusters import SMALL_SPEC
+
+BOX_COUNT = 60
+
+
+def create_aggregator(directory, policy):
+    model, model_file = load_model(SMALL_SPEC), directory / "model"
+    model_file.write_bytes(model.serialize(model.initialize_weights(1)))
+    fleet = FleetSettings(fleet_id="test", model=SMALL_SPEC, policy=policy)
+    return ModelAggregator(
+        SimpleNamespace(fleet=fleet, initial_model_file=model_file, validation_file=None)
+    )
+
+
+def create_update(random, scale=1.0, count_factor=1):
+    model = load_model(SMALL_SPEC)
+    counts = random.integers(20, 400, 2) * (random.random(2) < 0.9) * count_factor
+    wrong_counts = (counts * random.random(2) / 2).astype(int)
+    step_count = int(random.integers(5, 60)) * count_factor
+    record = TrainingRecord(counts.tolist(), wrong_counts.tolist(), (0.7, 0.3), step_count)
+    delta = random.standard_normal(model.parameter_count) * 1e-3 * random.uniform(0.7, 1.4) * scale
+    return encode_update(model, record, delta.astype(np.float32), random.choice([None, 3.0]))
+
+
+def count_reads(aggregator, payloads, presummed_ids, requested_ids):
+    """Check the sum of `requested_ids`, and return how many updates had to be read for it."""
+    summaries = {key: aggregator.summarize_update(item) for key, item in payloads.items()}
+    digests = {key: compute_digest(item) for key, item in payloads.items()}
+    for key in presummed_ids:
+        entry = UploadEntry(1, key, digests[key], len(payloads[key]), summaries[key])
+        aggregator.presum_update(entry, payloads[key])
+    coefficients = aggregator.plan_round(summaries).coefficients
+    terms = [SumTerm(key, digests[key], coefficients[key]) for key in requested_ids]
+
+    def sum_terms(terms):
+        return aggregator.sum_updates((payloads[term.box_id], term.coefficients) for term in terms)
+
+    reduction = aggregator.reduce_terms(Sum(1, terms))
+    if reduction is None:
+        return len(terms)
+    expected = np.frombuffer(sum_terms(terms), np.float32)
+    actual = np.frombuffer(aggregator.add_sums([reduction[0], sum_terms(reduction[1])]), np.float32)
+    assert np.abs(actual - expected).max() <= 1e-4 * np.abs(expected).max()
+    return len(reduction[1])
+
+
+def create_payloads(seed, **first_box_options):
+    random = np.random.default_rng(seed)
+    options = [first_box_options] + [{}] * (BOX_COUNT - 1)
+    return {f"box-{index}": create_update(random, **item) for index, item in enumerate(options)}
+
+
+@pytest.mark.parametrize("policy", ["dpp", "lazy-fedavg"])
+def test_an_ordinary_round_reads_nothing_even_after_duplicates(tmp_path, policy):
+    payloads = create_payloads(1)
+    box_ids = list(payloads)
+    assert count_reads(create_aggregator(tmp_path, policy), payloads, box_ids * 2, box_ids) == 0
+
+
+def test_only_the_difference_between_presummed_and_requested_is_read(tmp_path):
+    payloads = create_payloads(2)
+    box_ids = list(payloads)
+    assert count_reads(create_aggregator(tmp_path, "dpp"), payloads, box_ids[4:], box_ids[:-3]) == 7
+
+
+@pytest.mark.parametrize("options", [{"scale": 30.0}, {"count_factor": 500}])
+def test_a_clipped_update_is_corrected_from_its_own_bytes(tmp_path, options):
+    payloads = create_payloads(3, **options)
+    assert count_reads(create_aggregator(tmp_path, "dpp"), payloads, payloads, payloads) == 1
+
+
+@pytest.mark.parametrize("scale", [1e6, 1e18])
+def test_a_huge_update_does_not_drown_the_others_in_rounding_error(tmp_path, scale):
+    payloads = create_payloads(4, scale=scale)
+    assert (
+        count_reads(create_aggregator(tmp_path, "dpp"), payloads, payloads, payloads) == BOX_COUNT
+    )
