@@ -27,7 +27,7 @@ from mirabel.learning.updates import (
 )
 from mirabel.learning.weighting import compute_scores
 
-# Presumming costs one pass over the update for each task. Beyond this, reading it again is cheaper.
+# Presumming takes time and memory for each task. Beyond this, updates are read again at the close.
 PRESUMMED_TASK_COUNT_MAX = 8
 
 _SUMMARY_DECODER = msgspec.msgpack.Decoder(UpdateSummary)

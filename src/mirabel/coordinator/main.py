@@ -7,6 +7,7 @@ import gc
 import logging
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from typing import cast
 
 import uvloop
@@ -34,6 +35,8 @@ DATA_FORMAT = ("mirabel-coordinator", 1)
 KEEPALIVE_TIMEOUT_S = 330.0  # longer than a box keeps an idle connection
 LISTEN_BACKLOG = 8192
 SHUTDOWN_TIMEOUT_S = 0.5
+# For disk I/O, hashing and sums. Each thread's malloc arena retains memory, so more cost RSS.
+THREAD_COUNT = 8
 
 
 def run_coordinator(config: CoordinatorConfig) -> None:
@@ -52,6 +55,7 @@ def run_coordinator(config: CoordinatorConfig) -> None:
 
 
 async def _run_until_signal(config: CoordinatorConfig) -> None:
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(THREAD_COUNT))
     task = asyncio.create_task(serve_replica(config))
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(

@@ -25,6 +25,8 @@ RESIDUAL_RATIO_MIN = 1e-8
 # result's size, the running sums are not used.
 CANCELLATION_RATIO_MAX = 100.0
 FIT_ITERATION_COUNT = 4
+# One matrix product over a batch moves a third of the bytes that separate additions do.
+BATCH_SIZE = 8
 
 
 class Reduction(NamedTuple):
@@ -44,7 +46,9 @@ class RunningSums:
         self.round = round_number
         self._lock = threading.Lock()
         self._sums = np.zeros((task_count, parameter_count), np.float32)
-        self._term = np.empty(parameter_count, np.float32)
+        self._product = np.empty_like(self._sums)
+        self._batch = np.empty((BATCH_SIZE, parameter_count), np.float32)
+        self._batch_scores: list[Array] = []
         self._members: dict[tuple[str, str], _Member] = {}  # by box and digest
 
     def list_box_ids(self) -> tuple[str, ...]:
@@ -56,14 +60,16 @@ class RunningSums:
         with self._lock:
             if key in self._members:
                 return
-            for total, score in zip(self._sums, scores, strict=True):
-                if score:
-                    total += np.multiply(delta, np.float32(score), out=self._term)
+            self._batch[len(self._batch_scores)] = delta
+            self._batch_scores.append(scores)
             self._members[key] = _Member(scores, norm)
+            if len(self._batch_scores) == BATCH_SIZE:
+                self._add_batch()
 
     def reduce_terms(self, terms: Sequence[SumTerm]) -> Reduction | None:
         """Return a shorter way to sum `terms`, or `None` if there is none that is accurate."""
         with self._lock:
+            self._add_batch()
             members, sums = dict(self._members), self._sums.copy()
         by_key = {(term.box_id, term.digest): term for term in terms}
         is_requested = np.array([key in by_key for key in members])
@@ -89,6 +95,13 @@ class RunningSums:
         if len(remaining) >= len(terms) or gross_size > CANCELLATION_RATIO_MAX * (sizes @ norms):
             return None
         return Reduction(list(zip(sums, matrix, strict=True)), remaining)
+
+    def _add_batch(self) -> None:
+        if self._batch_scores:
+            scores = np.array(self._batch_scores, np.float32)
+            with np.errstate(over="ignore", invalid="ignore"):
+                self._sums += np.dot(scores.T, self._batch[: len(scores)], out=self._product)
+            self._batch_scores.clear()
 
 
 def _fit_matrix(scores: Array, coefficients: Array, norms: Array) -> Array:
