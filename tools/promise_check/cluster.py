@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import json
 import os
 import shutil
@@ -19,6 +20,7 @@ from tools.promise_check.history import Command, Fault, History
 
 ROUND_PERIOD_S = 3.0
 RECOVERY_TIMEOUT_S = 45.0
+_CHUNK_BYTES = 256 << 10
 _EXECUTABLE = Path(sys.executable).with_name("mirabel")
 
 
@@ -46,6 +48,20 @@ def has_exited(pid: int) -> bool:
         return psutil.Process(pid).status() == psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return True
+
+
+def copy_extents(source: str, target: str) -> None:
+    """Copy without readahead or holes. With `cp`, the kernel holds a core for 50 ms per etcd log."""
+    with Path(source).open("rb", 0) as reader, Path(target).open("wb", 0) as writer:
+        os.posix_fadvise(reader.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+        writer.truncate(os.fstat(reader.fileno()).st_size)
+        try:
+            while True:
+                writer.seek(reader.seek(reader.tell(), os.SEEK_DATA))
+                writer.write(reader.read(_CHUNK_BYTES))
+        except OSError as error:
+            if error.errno != errno.ENXIO:  # no data follows
+                raise
 
 
 class Cluster:
@@ -137,9 +153,9 @@ class Cluster:
             await asyncio.to_thread(shutil.rmtree, target)
         target.mkdir(parents=True, mode=0o700)
         if disk != "empty":
-            arguments = ["-aT", "--sparse=always", source, target]
-            if await (await asyncio.create_subprocess_exec("cp", *arguments)).wait():
-                raise OSError(f"cannot copy {source} to {target}")
+            await asyncio.to_thread(
+                shutil.copytree, source, target, copy_function=copy_extents, dirs_exist_ok=True
+            )
 
     async def end_fault_when_listening(self, fault: Fault) -> None:
         """A box's socket listens before its server runs, so this waits for any reply."""

@@ -10,7 +10,7 @@ from tools.promise_check.cluster import ROUND_PERIOD_S, Cluster, send_signal, wa
 from tools.promise_check.fleet_client import FleetClient
 from tools.promise_check.model import UPLOADER_IDS
 
-# This box gets only trainer faults, in slots that are assigned at random, which tests P5.
+# This box gets only trainer faults, in pairs of slots in random order, which tests P5.
 ISOLATION_BOX_ID = "box-0000"
 ISOLATION_SLOT_S = 1.0
 _DISKS = ("kept", "empty", "old")
@@ -233,6 +233,8 @@ class FaultSchedule:
         cluster = self._cluster
         while not stopped.is_set():
             async with self._trainer_lock:
-                pids = [cluster.get_node(ISOLATION_BOX_ID)["trainer_pid"]]
-                kind, pids = self._random.choice((("pause_trainer", pids), ("control", [])))
-                await cluster.pause_processes(ISOLATION_BOX_ID, kind, pids, ISOLATION_SLOT_S)
+                pid = cluster.get_node(ISOLATION_BOX_ID)["trainer_pid"]
+                for kind, pids in self._random.sample(
+                    [("pause_trainer", [pid]), ("control", [])], 2
+                ):
+                    await cluster.pause_processes(ISOLATION_BOX_ID, kind, pids, ISOLATION_SLOT_S)

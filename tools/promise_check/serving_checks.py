@@ -18,6 +18,7 @@ _SEND_S = 0.005
 _LATENCY_SHIFT_MAX_MS = 3.0
 _REFUSAL_SHIFT_MAX = 0.01
 _STANDARD_ERROR_COUNT = 4
+_SLOT_PAIR_COUNT_MIN = 10
 
 
 def group_by_box(history: History) -> dict[str, list[Inference]]:
@@ -180,29 +181,37 @@ def check_version_order(history: History, exports: dict[int, Export], result: Re
     result.figures["versions"] = f"{swap_count} swaps; box restarts by disk: {dict(boots)}"
 
 
+def measure_service(requests: list[Inference]) -> np.ndarray:
+    """Return the mean latency in milliseconds, and the share of requests that were not served."""
+    values = [(1000 * item.latency_s, item.status not in (200, 404)) for item in requests]
+    return np.mean(values, axis=0)
+
+
 def check_isolation(history: History, exports: dict[int, Export], result: Result) -> None:
-    """Compare the slots with a stopped trainer to the others. A coin flip assigned them."""
+    """Compare each slot with a stopped trainer to its neighbour. A coin flip set their order."""
     requests = [item for item in group_by_box(history)[ISOLATION_BOX_ID] if not item.malformed]
     slots = defaultdict(list)
     for fault in history.faults:
         if fault.node_id == ISOLATION_BOX_ID and fault.kind in ("pause_trainer", "control"):
             slot = [item for item in requests if fault.start_s <= item.sent_s < fault.end_s]
-            if slot and not any("no_model" in item.error for item in slot):
-                latency_ms = 1000 * np.mean([item.latency_s for item in slot])
-                unserved = np.mean([item.status not in (200, 404) for item in slot])
-                slots[fault.kind].append((latency_ms, unserved))
-    if min(len(slots["pause_trainer"]), len(slots["control"])) < 3:
+            slots[fault.kind].append(slot)
+    differences = [
+        measure_service(paused) - measure_service(control)
+        for paused, control in zip(slots["pause_trainer"], slots["control"], strict=False)
+        if paused and control and not any("no_model" in item.error for item in paused + control)
+    ]
+    if len(differences) < _SLOT_PAIR_COUNT_MIN:
+        result.figures["isolation"] = f"untested: only {len(differences)} pairs of slots"
         return
-    paused, control = np.array(slots["pause_trainer"]), np.array(slots["control"])
-    shifts = paused.mean(axis=0) - control.mean(axis=0)
-    errors = np.sqrt(sum(item.var(axis=0, ddof=1) / len(item) for item in (paused, control)))
+    shifts = np.mean(differences, axis=0)
+    errors = np.std(differences, axis=0, ddof=1) / np.sqrt(len(differences))
     trained_count = sum(
         update["box_id"] == ISOLATION_BOX_ID
         for manifest in history.get_manifests().values()
         for update in manifest["updates"]
     )
     result.figures["isolation"] = text = (
-        f"{len(paused)} s with the trainer stopped, {len(control)} s running ({trained_count} "
+        f"{len(differences)} s each with the trainer stopped and running ({trained_count} "
         f"updates counted): latency {shifts[0]:+.1f} ± {errors[0]:.1f} ms, "
         f"unserved {100 * shifts[1]:+.2f} ± {100 * errors[1]:.2f} points"
     )

@@ -1,0 +1,41 @@
+import ast
+import os
+from pathlib import Path
+
+import numpy as np
+
+from mirabel.learning.datasets import read_dataset
+from mirabel.learning.model import load_model
+from mirabel.learning.updates import inspect_update
+from tools.promise_check import model as checker_model
+from tools.promise_check.cluster import copy_extents
+
+
+def test_the_check_imports_nothing_from_the_product():
+    for path in Path(checker_model.__file__).parent.glob("*.py"):
+        for node in ast.walk(ast.parse(path.read_text())):
+            if isinstance(node, ast.Import | ast.ImportFrom):
+                assert "mirabel" not in ast.unparse(node), path
+
+
+def test_its_own_formats_and_forward_pass_agree_with_the_product(tmp_path):
+    spec, data = read_dataset(checker_model.write_datasets(tmp_path)[1])
+    model = load_model(spec)
+    weights, images = model.initialize_weights(1), data.inputs[:4]
+    for index, actual in enumerate(checker_model.compute_probabilities(weights, images).values()):
+        expected = model.predict(weights, images, np.full(4, index)).probabilities
+        np.testing.assert_allclose(actual, expected[:, : actual.shape[1]], rtol=1e-4)
+    payload = checker_model.encode_marker_update(weights, "uploader-1", 7, 3, wrong_count=9)
+    summary = inspect_update(model, payload)
+    assert (summary.norm, summary.record.base_version) == (1, 3)
+
+
+def test_a_sparse_file_is_copied_exactly(tmp_path):
+    source, target = tmp_path / "source", tmp_path / "target"
+    with source.open("wb") as file:
+        for offset in (0, 3 << 20):
+            file.seek(offset)
+            file.write(os.urandom(300_000))
+        file.truncate(8 << 20)
+    copy_extents(source, target)
+    assert target.read_bytes() == source.read_bytes()
