@@ -51,7 +51,7 @@ def has_exited(pid: int) -> bool:
 
 
 def copy_extents(source: str, target: str) -> None:
-    """Copy without readahead or holes. With `cp`, the kernel holds a core for 50 ms per etcd log."""
+    """Copy without readahead or holes. With `cp`, each etcd log holds a core for 50 ms."""
     with Path(source).open("rb", 0) as reader, Path(target).open("wb", 0) as writer:
         os.posix_fadvise(reader.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
         writer.truncate(os.fstat(reader.fileno()).st_size)
