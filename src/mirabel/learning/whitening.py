@@ -24,6 +24,8 @@ _REFRESH_LEVERAGE_RATIO = 2.0
 _LEVERAGE_SMOOTHING = 0.2
 _OUTPUT_SMOOTHING = 0.03
 _OUTPUT_DAMPING = 0.1
+# Charged for scaling the rows, their leverages, and the equalisation of the output gradients.
+_ELEMENTWISE_PASS_COUNT = 8
 
 
 class InputMoment:
@@ -46,7 +48,7 @@ class InputMoment:
 
         The product of a typical row with its result, its leverage, is then about 1.
         """
-        self.operation_count += 2 * len(rows) * self._basis.size
+        self.operation_count += rows.size * (2 * len(self._basis) + _ELEMENTWISE_PASS_COUNT)
         whitened: FloatArray = ((rows @ self._basis.T) * self._inverse_eigenvalues) @ self._basis
         np.subtract(rows, whitened, out=whitened)
         whitened /= self._residual_energy
