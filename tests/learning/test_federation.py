@@ -13,7 +13,7 @@ from tests.support.learning import create_data, load_small_model, serve_examples
 
 
 def train_for_units(learner, now_s, units):
-    while units > 0 and (step := learner.plan_step(now_s, 60.0)):
+    while units > 0 and (step := learner.plan_step(now_s)):
         learner.run_step(step)
         units -= step.units
 
@@ -31,7 +31,7 @@ def test_rounds_restore_accuracy_after_a_drift():
         payloads = {}
         for index, learner in enumerate(learners):
             now_s = 120.0 * version
-            learner.start_round(weights, version, now_s)
+            learner.start_round(weights, version)
             for task_index in range(3):
                 is_drifted = task_index == 0 and index < 3
                 data = create_data(100, [version, index, task_index], int(is_drifted))

@@ -19,14 +19,14 @@ def create_examples(count, task_index=0, seed=0):
 
 def create_learner(policy_name="dpp", overrides=None, example_count=100):
     learner = LocalLearner(MODEL, get_policy(policy_name, overrides), ComputeCosts(), seed=0)
-    learner.start_round(WEIGHTS, 1, 0.0)
+    learner.start_round(WEIGHTS, 1)
     learner.add_examples(create_examples(example_count), 0.0)
     return learner
 
 
 def run_steps(learner, now_s=1.0, count_max=1000):
     steps = []
-    while len(steps) < count_max and (step := learner.plan_step(now_s, 60.0)):
+    while len(steps) < count_max and (step := learner.plan_step(now_s)):
         learner.run_step(step)
         steps.append(step)
     return steps
@@ -64,7 +64,7 @@ def test_without_training_only_a_forced_upload_is_built(policy_name, example_cou
     assert learner.build_update(compress=True) is None
     first = learner.build_update(compress=False)
     assert len(first) > 4 * MODEL.parameter_count
-    learner.start_round(WEIGHTS, 2, now_s)
+    learner.start_round(WEIGHTS, 2)
     assert learner.build_update(compress=False) != first
 
 
@@ -86,7 +86,7 @@ def test_labels_after_the_last_step_count_in_the_next_round():
     run_steps(learner)
     learner.add_examples(create_examples(30, task_index=1), 110.0)
     assert decode_update(MODEL, learner.build_update(True))[0].example_counts == (100, 0, 0)
-    learner.start_round(WEIGHTS, 2, 120.0)
+    learner.start_round(WEIGHTS, 2)
     run_steps(learner, now_s=121.0)
     assert decode_update(MODEL, learner.build_update(True))[0].example_counts == (0, 30, 0)
 
@@ -100,7 +100,7 @@ def test_the_quantisation_error_is_carried_over_if_the_round_committed(next_vers
     other = create_learner()
     run_steps(other)
     sent = other.build_update(compress=True)
-    learner.start_round(WEIGHTS, next_version, 120.0, sent)
+    learner.start_round(WEIGHTS, next_version, sent)
     learner.add_examples(create_examples(20), 120.0)
     run_steps(learner, now_s=121.0)
     _, delta = decode_update(MODEL, learner.build_update(compress=False))

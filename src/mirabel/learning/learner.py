@@ -66,11 +66,7 @@ class LocalLearner:
         self._pending_counts[1] += np.bincount(tasks[is_wrong], minlength=task_count)
 
     def start_round(
-        self,
-        base_weights: Weights,
-        base_version: int,
-        now_s: float,
-        sent_update: Bytes | None = None,
+        self, base_weights: Weights, base_version: int, sent_update: Bytes | None = None
     ) -> None:
         """Train from `base_weights`, which must stay valid until the next call returns.
 
@@ -100,7 +96,7 @@ class LocalLearner:
             priorities = self._task_weights / np.maximum(demand / demand.sum(), _DEMAND_SHARE_MIN)
             self._task_priorities = np.maximum(priorities, _PRIORITY_MIN).astype(np.float32)
 
-    def plan_step(self, now_s: float, remaining_s: float) -> Step | None:
+    def plan_step(self, now_s: float) -> Step | None:
         """Return the next step, or `None` if there is nothing to train on until more arrives."""
         settings, costs = self._settings, self._costs
         if self._round is None or self._sample_credit < settings.batch_size:

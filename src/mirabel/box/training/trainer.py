@@ -99,11 +99,11 @@ class Trainer:
             self._send_checkpoint(assignment, is_final=False)
             return 0.0
         next_time_s = [*times_s, assignment.stop_time_s][passed_count]
-        return min(self._advance_step(now_s, assignment.stop_time_s), next_time_s - now_s)
+        return min(self._advance_step(now_s), next_time_s - now_s)
 
-    def _advance_step(self, now_s: float, stop_time_s: float) -> float:
+    def _advance_step(self, now_s: float) -> float:
         if self._step is None:
-            self._step = self._learner.plan_step(now_s, stop_time_s - now_s)
+            self._step = self._learner.plan_step(now_s)
             if self._step is None:
                 self._device.stop_training()
                 return math.inf
@@ -126,7 +126,7 @@ class Trainer:
             weights = self._model.deserialize(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))
         self._stop_training()
         sent_update = self._read_sent_update(assignment.sent_digest)
-        self._learner.start_round(weights, assignment.key.base_version, now_s, sent_update)
+        self._learner.start_round(weights, assignment.key.base_version, sent_update)
         self._round_key = assignment.key
         self._start_time_s = now_s
         self._checkpoint_count = 0

@@ -38,7 +38,7 @@ class SimulatedTrainer:
     def start_round(
         self, weights: Weights, version: int, now_s: float, stop_s: float, sent_update: bytes | None
     ) -> None:
-        self.learner.start_round(weights, version, now_s, sent_update)
+        self.learner.start_round(weights, version, sent_update)
         self._now_s, self._stop_s, self._step = now_s, stop_s, None
 
     def skip_to(self, time_s: float) -> None:
@@ -49,7 +49,7 @@ class SimulatedTrainer:
         """Run the steps that complete by `until_s`. A step that the round's stop cuts is lost."""
         while self._now_s < self._stop_s:
             if self._step is None:
-                self._step = self.learner.plan_step(self._now_s, self._stop_s - self._now_s)
+                self._step = self.learner.plan_step(self._now_s)
                 if self._step is None:
                     break
                 self._step_end_s = self._find_completion_time(self._step.units)
