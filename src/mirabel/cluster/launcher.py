@@ -20,7 +20,7 @@ from collections import deque
 from pathlib import Path
 
 from mirabel.box.config import BoxConfig
-from mirabel.box.serving.priority import raise_priority
+from mirabel.box.serving.priority import SERVER_REAL_TIME_PRIORITY, raise_priority
 from mirabel.box.supervisor import run_box
 from mirabel.cluster import control
 from mirabel.cluster.layout import BoxNode, ClusterNodes, FleetLayout, Node
@@ -154,8 +154,7 @@ class Launcher:
         if isinstance(config, BoxConfig):
             run_box(config, hooks, self._send_box_pids)
         else:
-            # Otherwise a replica gets the same share of a busy host as each of 1,000 box agents.
-            raise_priority(niceness=-15, real_time_priority=None)
+            _raise_coordinator_priority(len(self._cluster.boxes))
             run_coordinator(config)
 
     def _send_box_pids(self, server_pid: int, agent_pid: int, trainer_pid: int) -> None:
@@ -242,6 +241,16 @@ def _kill_descendants() -> None:
             os.kill(pid, signal.SIGKILL)
         for pid in children:
             os.waitpid(pid, 0)
+
+
+def _raise_coordinator_priority(box_count: int) -> None:
+    """Stand in for the machine of its own that a replica has in a deployment.
+
+    Hundreds of real-time servers preempt a normal thread most of the time, even while cores are
+    idle. On a small host, a real-time replica would instead take every core from the servers.
+    """
+    is_large = box_count >= 300 and len(os.sched_getaffinity(0)) >= 16
+    raise_priority(-15, SERVER_REAL_TIME_PRIORITY if is_large else None)
 
 
 def main() -> None:
