@@ -18,7 +18,7 @@ overload, and never make a request late. Figures are from one box in virtual tim
 | 5% reserve for light tasks | 2,012/s, clumps of 3 | 5.0% and 5.0% | 0.2% and 4.4% (noisy: 240 requests) |
 | Thinning | 900/s and 250/s on two tasks | 243 and 68 answers/s | 158 and 151 |
 | Headroom that follows refusals | 262/s, clumps of 3 | 2.36% refused (greedy 0.93%) | 0.94% |
-| Greedy above capacity | 462/s, clumps of 3 | 32.3% refused, 5 units/s | 31.5%, 0 units/s |
+| Greedy above capacity (reverted, see below) | 462/s, clumps of 3 | 32.3% refused, 5 units/s | 31.5%, 0 units/s |
 
 ## Headroom
 
@@ -36,6 +36,12 @@ The fraction at which batching turns greedy decides the worst excess over greedy
 loads: 0.10 point at 0.002, 0.13 at 0.004, 0.20 at 0.008, and 2.0 with no feedback. The default is
 0.002. It has a price: a box at 292/s keeps 2 units/s where it could keep 29 for 0.8 point more
 refusals. `serving.lazy_refusal_fraction_max = 1` selects that side of the trade.
+
+Batching greedily above capacity (27efc62) saved 0.8 point of refusals there, and was reverted: the
+last few units a second are all that an overloaded box has for learning. On `budget_280`, seed 1, the
+bad-answer rate was 49.9% with it (30 boxes) and 39.2% without (100 boxes), against 56.9% frozen. With
+`lazy_refusal_fraction_max = 1` it was 32.9% (30 boxes). So the 0.1-point limit now binds only under
+capacity, and its test case at 450/s became a separate test with a limit of one point.
 
 Requiring room for 1.5 or 2 times the sustaining batch size, in place of 1, only added refusals at
 262/s (0.08% and 0.16% against 0.06%). Capping the room at 30%, 40% and 50% of the window refused

@@ -77,9 +77,7 @@ class MarginEstimator:
         )
         is_contended = self._settings.shared_host or self._mean_lateness_s > _CONTENDED_LATENESS_S
         # Waiting uses up room that a burst might need, so refusals make batches start earlier.
-        excess_fraction = 1.0 - capacity_rows_per_s / rate if rate > capacity_rows_per_s else 0.0
-        refused_fraction = max(load.refused_fraction, excess_fraction)
-        burst_fraction = min(1.0, refused_fraction / self._settings.lazy_refusal_fraction_max)
+        burst_fraction = min(1.0, load.refused_fraction / self._settings.lazy_refusal_fraction_max)
         headroom_s = self._settings.headroom_ms / 1000 + burst_fraction * window_s
         if is_contended:
             contended_headroom_s = window_s - _CONTENDED_DEADLINE_FRACTION * self._deadline_s
