@@ -39,11 +39,13 @@ from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.main import run_coordinator
 from mirabel.learning.model import load_model
+from mirabel.learning.policies import get_policy
 
 _POLL_INTERVAL_S = 0.1
 _START_TIMEOUT_S = 180.0
 _EXIT_TIMEOUT_S = 3.0
 _STOP_TIMEOUT_S = 10.0
+_COORDINATOR_NICENESS = -15
 # A box's supervisor, server, agent and trainer. A pipe write of this size is atomic.
 _BOX_PIDS = struct.Struct("4i")
 
@@ -233,6 +235,17 @@ class Launcher:
                 for pid in node.pids:
                     os.kill(pid, signal.SIGCONT)
         self._wait_for_exit(nodes, _STOP_TIMEOUT_S)
+
+
+def _raise_coordinator_priority(config: CoordinatorConfig) -> None:
+    """Stand in for the replica's own machine: it yields to the servers, and to nothing else.
+
+    Among 1,000 real-time servers, a normal process spends 70% of its time in a run queue even
+    while cores are idle: journal/full-size-runs.md.
+    """
+    serving = get_policy(config.fleet.policy, config.fleet.policy_overrides).serving
+    real_time_priority = SERVER_REAL_TIME_PRIORITY - 1 if serving.shared_host else None
+    raise_priority(_COORDINATOR_NICENESS, real_time_priority)
 
 
 def _kill_descendants() -> None:

@@ -7,7 +7,7 @@ import os
 
 import numpy as np
 
-SERVER_REAL_TIME_PRIORITY = 1
+SERVER_REAL_TIME_PRIORITY = 2
 
 _MCL_CURRENT = 1
 _MCL_ONFAULT = 4
