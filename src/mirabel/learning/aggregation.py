@@ -86,7 +86,8 @@ def _propose_steps(
     step = total * np.float32(rate)
     if settings.spectral_gain_max > 1:
         # A model that is mostly wrong is far from the optimum, where extrapolation is unreliable.
-        exponent = (1 - plan.error_rate) * count / (count + settings.half_gain_update_count)
+        exponent = settings.spectral_exponent * (1 - plan.error_rate)
+        exponent *= count / (count + settings.half_gain_update_count)
         flattened = step.copy()
         for name, tensor in model.view_parameters(flattened).items():
             if tensor.ndim == 2 and name != HEAD_WEIGHT and min(tensor.shape) <= SIDE_MAX:
