@@ -9,9 +9,9 @@ from mirabel.common.structs import PositiveFloat, Settings
 
 
 class EarlyCommitSettings(Settings, frozen=True):
-    # Shorter rounds after an onset remove a large part of the bad answers that precede the first
-    # useful commit. It is off because every extra round costs each box another upload and
-    # download. Turn it on where bytes are cheap. See journal/early-commits.md.
+    # Shorter rounds after an onset lower a surge scenario's bad-answer rate by 1.5 to 2 points. It
+    # is off because every extra round costs each box another upload and download. Turn it on where
+    # bytes are cheap. See journal/early-commits.md.
     enabled: bool = False
     # An onset is a rise of the fleet's wrong answers per second to this multiple of their average.
     onset_ratio: Annotated[float, msgspec.Meta(gt=1, le=1000)] = 2.0

@@ -50,10 +50,10 @@ class AggregationSettings(Settings, frozen=True):
     # An update's weight is discounted by this power of the share of its labels that it trained on.
     coverage_exponent: Fraction = 0.5
     server_learning_rate: PositiveFloat = 1.05
-    # The largest gain for a weak singular direction of the averaged update. 1 turns it off.
+    # Bounds the ratio of singular values that the spectral step corrects. 1 turns the step off.
     spectral_gain_max: Annotated[float, msgspec.Meta(ge=1, le=1000)] = 10.0
     spectral_exponent: Fraction = 0.7  # 1 would make all singular values equal
-    # Averaging few updates leaves noise. With this many, the step is half of the above.
+    # Averaging few updates leaves noise. With this many, the rate and the exponent are halved.
     half_rate_update_count: NonNegativeFloat = 1.0
     half_gain_update_count: NonNegativeFloat = 4.0
     gate_tolerance: Fraction = 0.15  # the largest loss of accuracy on any task's validation data

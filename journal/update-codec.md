@@ -1,0 +1,36 @@
+# Quantised updates and deltas
+
+## The problem
+2 MB each way is 4 MB a round, and the target is 400 kB with about 20 kB of reports. In `storm` the
+surging boxes upload at 0.5 Mbit/s, so a full update takes 32 s and often misses its round.
+
+## Design
+One quantiser serves both directions: a uniform step per tensor, one int8 per parameter, and
+Zstandard for entropy coding. It decodes in about 1 ms, and the declared size bounds the allocation.
+The coordinators add the dequantised step to the base and commit that, so a box gets the same bytes
+from one float32 product and one sum per parameter.
+
+Simulator, 100 boxes; bad answers in percent, and kB per box and round on `stadium_exit`:
+
+| Bits up, down | kB | `stadium_exit`, seeds 1 and 3 | `storm`, seed 3 | `drift_only`, seed 1 |
+| --- | --- | --- | --- | --- |
+| 32, 32 | 3,765 | 21.0, 19.3 | 29.2 | 14.8 |
+| **2.5, 3.4** | 354 | 20.8, 19.5 | 16.0 | 14.8 |
+| 2.5, 3.4, no error feedback | 354 | 20.9, 19.5 | 16.1 | 14.8 |
+| 1.5, 2 | 216 | 21.2, 19.6 | 16.1 | 15.0 |
+
+The default costs nothing measurable, and gains 13 points on poor links. I had expected whitened
+updates to suffer, since they are large along weak input directions and the rounding noise is
+isotropic. They do not.
+
+## Error feedback
+The residual is added to the next round's starting point, so it needs no third copy of the model. It
+gains nothing measurable here. It stays on because it also carries over the steps taken after the
+last checkpoint, when a starved trainer's checkpoint is what was sent. It is dropped after a skipped
+round: otherwise a part of an update that the gate refused would return in every later round.
+
+## Not done
+Zstandard is inefficient near 2 bits, where it spends bytes on accidental matches: the error at 2 bits
+is 47% of a Gaussian vector's norm, where an ideal coder of the same quantiser has 30%. It also needs
+several attempts to meet the size, about 7 ms in all. Low-rank and sparse codes were not tried, since
+the budget is met.
