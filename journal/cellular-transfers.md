@@ -24,6 +24,9 @@ had recorded 25 receipts: they were abandoning uploads that had been stored, and
 attempt now continues beside the next one, and after every replica has failed, only probes are sent.
 The coordinators' pacing was widened at the same time, so this change has no fleet figure of its own.
 
+A box first returned to its own replica 5 minutes after a failover. In a 1,000-box flood, a restarted
+replica then took no uploads while the other two were bound by CPU. It is now tried every 30 s.
+
 aiohttp repeats a PUT by itself after a dropped connection, from the first byte. A middleware
 disables that, or no upload would resume.
 

@@ -3,6 +3,8 @@ import asyncio
 import pytest
 
 from mirabel.common.files import compute_digest
+from mirabel.scheduling.demand import DemandReport
+from mirabel.wire.boxes import Report
 from mirabel.wire.client import (
     CoordinatorClient,
     RefusedError,
@@ -37,6 +39,17 @@ async def test_client_fails_over_and_stays_with_the_healthy_replica(fleet, clien
     fleet.replicas[0].mode = mode
     assert [await client.read_current_model() for _ in range(2)] == fleet.pointers * 2
     assert len(fleet.replicas[0].paths) == 1
+
+
+async def test_reports_return_to_the_first_replica_once_it_answers(fleet, client, monkeypatch):
+    monkeypatch.setattr("mirabel.wire.client.REBALANCE_INTERVAL_S", 0.0)
+    report = Report(BOX_ID, DemandReport(1, 1, 1.0, *[(0, 0, 0)] * 5), 1, 0.0, 0.0)
+    current_urls = []
+    for mode in ("unavailable", "unavailable", "healthy"):
+        fleet.replicas[0].mode = mode
+        await client.send_report(report)
+        current_urls.append(client.current_url)
+    assert current_urls == [fleet.urls[1], fleet.urls[1], fleet.urls[0]]
 
 
 async def test_request_fails_when_no_replica_is_available(fleet, client):

@@ -35,8 +35,8 @@ REPLY_BYTES_MAX = 1 << 16
 CHUNK_BYTES = 1 << 18
 # A TLS handshake costs as many bytes as three reports, so an idle connection stays open.
 KEEPALIVE_S = 240.0
-# After a failover, a client returns to its first replica this much later, to rebalance the load.
-REBALANCE_INTERVAL_S = 300.0
+# After a failover, a client tries its first replica this often, to rebalance the load.
+REBALANCE_INTERVAL_S = 30.0
 TIMEOUT_FACTOR_MAX = 8
 # A replica needs this long to notice a cut connection and record what it has received.
 RESUME_DELAY_S = 0.02
@@ -131,14 +131,19 @@ class CoordinatorClient:
             self._failover_time_s = time.monotonic()
 
     async def send_report(self, report: Report) -> Directive:
-        if time.monotonic() > self._failover_time_s + REBALANCE_INTERVAL_S:
-            self._replica_index = 0
         body = msgspec.msgpack.encode(report)
 
         async def post_report(url: str) -> Directive:
             async with self._request("POST", f"{url}/v1/reports", data=body) as response:
                 return msgspec.msgpack.decode(await _read_reply(response), type=Directive)
 
+        if self._replica_index and time.monotonic() > self._failover_time_s + REBALANCE_INTERVAL_S:
+            self._failover_time_s = time.monotonic()
+            # Concurrent transfers stay on the current replica until the first one has answered.
+            with contextlib.suppress(UnavailableError):
+                directive = await post_report(self.urls[0])
+                self._replica_index = 0
+                return directive
         return await self._try_replicas(post_report)
 
     async def read_current_model(self) -> ModelPointer:
