@@ -1,0 +1,56 @@
+# The round protocol and recovery
+
+**Problem.** A receipt must be in its round's manifest exactly once, and a committed version must
+survive, although any replica may be killed, paused or restarted from an old or empty disk. etcd
+holds only one small record, so uploads and models need replication of their own.
+
+## Decisions
+
+**One record, one compare-and-swap.** The head names a catalog, which names every retained manifest,
+model and delta. A chain in which each manifest names its predecessor was considered first. Catch-up
+and pruning would then decode up to 720 manifests of 700 kB; with a catalog each is a set difference.
+
+**No leader in the safety argument.** Any replica may close any round. That makes failover a question
+of speed alone: when the leader misses a heartbeat, the first responsive replica stands in without
+waiting for a lease. A flag in the heartbeat keeps a second replica from duplicating a close.
+
+**Acknowledgements from an earlier boot.** Replica B acknowledges a write, loses its disk, and
+recovers from A and C before A has the write. A then acknowledges: a "majority" with one copy.
+
+| Option | Verdict |
+| --- | --- |
+| The entry replica writes first, then forwards | Enough for 3 replicas, not for 5, and it serialises two fsyncs |
+| Wait out every timeout before recovering | Rests on clocks, and a paused process outlasts any timeout |
+| Random boot ids | Unordered, so a reply cannot say which is newer |
+| Incarnation numbers from etcd, echoed in every reply (crash vectors) | Chosen: about 30 lines, and no extra round trip or fsync per upload |
+
+**Who may vouch for a disk.** "A majority of the others" is too weak for 5 replicas: two wiped ones
+would each count the other's empty answer. Only recovered peers count, unless every peer answers.
+
+**A fenced replica refuses duplicates too.** It may have got the upload through recovery after its
+inventory was taken. The box's retry instead waits for the manifest, and gets its receipt from that.
+
+**Rollback takes two round numbers.** A committed round must count its receipts, and a rollback
+cannot. So one swap skips the open round and commits the next, which was never open.
+
+**A corrupt update.** If an unreachable replica may hold a good copy, waiting would stall the fleet
+and dropping it would break the receipt. The round is skipped.
+
+## The deterministic simulation
+
+It runs the product's `Replica` on an event loop with virtual time. Checking only the final manifests
+would need a second fault to turn a missing copy into a loss, so the checker also counts durable
+copies at every receipt, commit and recovery.
+
+It found two defects in its first 400 seeds. A blob write whose caller was cancelled left a file that
+was never pruned. And `close_round` relied on its caller to check that the fleet was not frozen.
+
+SIMRESULTS
+
+Two planted bugs survived 1,000 general seeds: committing without an unreadable update, and trusting
+peers that are still recovering. Each needs two particular faults close together. Faults now come in
+bursts, and the search for those two is restricted to the relevant kinds.
+
+The simulation does not cover the HTTP layer, and missed a bug there that a check on a real cluster
+found: a paused replica executed an operator's abandoned rollback when it woke up. Commands now carry
+the count of earlier commands.
