@@ -53,9 +53,12 @@ share one queue. The two runs with late requests were those in which the guest's
 and 39 s in total for the host, against 5 s. More than half of their stalls were under 30 ms, so
 `shared_host` raises the least margin from 20 to 30 ms.
 
-Other stalls, each removed but not measured by itself:
+Other causes of stalls, each removed:
 
 - Major page faults on weights and library code (83-85 ms on a slow disk): both are locked.
+- Garbage collection. A threshold of 50,000 made collections rare but long: one took 61 ms to free
+  32,000 objects, from a reference cycle in each parsed head. The cycle is gone, young collections
+  are small (at most 2 ms measured), and full ones never run.
 - Log writes, and the growth of the descriptor table in a process with threads.
 - After a 3.9 s pause, new requests waited up to 247 ms behind 1,700 expired connections. With the
   newest read first, the first request after a backlog of 3,500 took 32 ms.
@@ -67,11 +70,15 @@ JSON adds 14-24 µs for 784 numbers. Nothing tried beat msgspec followed by `byt
 pysimdjson with a buffer took 14.4 µs, and an unvalidated NumPy parser 12.2 µs. A shortcut for a read
 that holds exactly one request, with a few smaller changes, gained less than the noise.
 
-Overload is bounded by the cost of a refusal. With one request per connection that is about 22 µs,
-more than two thirds of it in the kernel, against 50 µs for an answer. At twice the peak, refusals
-alone fill the core. Keeping 80% of the peak would take a refusal of 8 µs, which is less than its two
+Overload is bounded by the cost of a refusal. With one request per connection that is about 20 µs,
+two thirds of it in the kernel, against 50 µs for an answer. At twice the peak, refusals
+alone nearly fill the core. Keeping 80% of the peak would take a refusal of 8 µs, which is less than its two
 system calls. Pipelined and multi-row requests do not have this limit to the same degree.
 
 Stale requests were first refused at one fixed age. At 75 ms the backlog left no slack, and at 50 ms
 a short stall cost refusals below capacity. The limit is now 70% of the deadline, and 30% while the
 box is already refusing.
+
+The comparison with mosec first showed 2.0-2.1x for one binary row. Two corrections to the benchmark
+lowered that to 1.3-2.0x: a bisection had let one noisy step understate a server's rate, and the
+generators' blocking in epoll had charged each server for waking them. The corrected figures stand.

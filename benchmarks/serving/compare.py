@@ -69,6 +69,15 @@ class Comparison:
         return max(PEER_SETTINGS[name], key=measure_settings)
 
     def measure_server(self, name, case, settings):
+        try:
+            return self.measure_rates(name, case, settings)
+        except ConnectionError:
+            if name == "mirabel":
+                raise
+            print(f"{name} stopped listening under load; starting it again", file=sys.stderr)
+            return self.measure_rates(name, case, settings)
+
+    def measure_rates(self, name, case, settings):
         with self.start_server(name, case, settings) as offer_load:
             peak = measure_peak(offer_load, name, case)
             result = {"server": name, "case": case, "rate": find_highest_rate(offer_load, peak)}

@@ -28,7 +28,7 @@ def predict_rows(rows):
 
 
 def tune_garbage_collector():
-    """Give a peer the settings that Mirabel's server uses."""
+    """Keep collections from limiting a peer's throughput."""
     gc.freeze()
     gc.set_threshold(50_000)
 

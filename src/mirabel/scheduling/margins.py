@@ -54,7 +54,8 @@ class MarginEstimator:
 
     def record_lateness(self, lateness_s: float) -> None:
         if lateness_s < self._deadline_s:  # anything longer is a pause, which no margin covers
-            self._mean_lateness_s += _LATENESS_GAIN * (lateness_s - self._mean_lateness_s)
+            sample_s = min(lateness_s, 10 * _CONTENDED_LATENESS_S)  # one stall is not contention
+            self._mean_lateness_s += _LATENESS_GAIN * (sample_s - self._mean_lateness_s)
             if lateness_s > self._peak_lateness_s:
                 self._peak_lateness_s = lateness_s
 

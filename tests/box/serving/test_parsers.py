@@ -1,6 +1,7 @@
 """The HTTP framing and the inference decoder, without sockets."""
 
 import contextlib
+import gc
 import json
 
 import numpy as np
@@ -64,6 +65,13 @@ def test_any_split_of_a_pipeline_gives_the_same_requests(requests, piece_bytes):
     ]
     stream = b"".join(encoders[kind](body) for body, kind in requests)
     assert read_bodies(stream, piece_bytes) == ([body for body, _ in requests], False)
+
+
+def test_parsing_leaves_no_reference_cycle():
+    """The server never runs a full collection, so a cycle that lives long enough would leak."""
+    gc.collect()
+    read_bodies(encode_chunked(b"complete") + encode_chunked(b"incomplete")[:-3], 1000)
+    assert gc.collect() == 0
 
 
 @FUZZ

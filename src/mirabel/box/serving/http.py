@@ -58,7 +58,7 @@ class RequestHead:
     plain_bytes: int = -1  # the whole request's size, if it needs no decoding and keeps alive
 
 
-class _MessageParser:
+class _Message:
     """Collects the callbacks of httptools for one request."""
 
     def __init__(self) -> None:
@@ -66,8 +66,9 @@ class _MessageParser:
         self.headers: dict[bytes, bytes] = {}
         self.body = bytearray()
         self.is_complete = False
-        self._parser = httptools.HttpRequestParser(self)
-        self._request_line: tuple[bytes, str, bool] | None = None
+        self.request_line: tuple[bytes, str, bool] | None = None
+        # Set only during a callback, because the parser refers to this object.
+        self.parser: httptools.HttpRequestParser | None = None
 
     def on_url(self, url: bytes) -> None:
         self.url += url
@@ -76,12 +77,9 @@ class _MessageParser:
         self.headers[name.lower()] = value.strip()
 
     def on_headers_complete(self) -> None:
-        parser = self._parser
-        self._request_line = (
-            parser.get_method(),
-            parser.get_http_version(),
-            parser.should_keep_alive(),
-        )
+        if parser := self.parser:
+            version = parser.get_http_version()
+            self.request_line = (parser.get_method(), version, parser.should_keep_alive())
 
     def on_body(self, body: bytes) -> None:
         self.body += body
@@ -89,26 +87,35 @@ class _MessageParser:
     def on_message_complete(self) -> None:
         self.is_complete = True
 
+
+class _MessageParser:
+    def __init__(self) -> None:
+        self.message = _Message()
+        self._parser = httptools.HttpRequestParser(self.message)
+
     def feed_bytes(self, data: bytes | bytearray) -> None:
+        self.message.parser = self._parser
         try:
             self._parser.feed_data(data)
         except httptools.HttpParserUpgrade:
             # A server may ignore an offer to upgrade, but the parser has then skipped the body.
-            if b"transfer-encoding" in self.headers:
+            if b"transfer-encoding" in self.message.headers:
                 raise HttpError(400, "a chunked request cannot offer an upgrade") from None
         except _PARSER_ERRORS as error:
             raise HttpError(400, f"malformed HTTP request: {error}") from None
+        finally:
+            self.message.parser = None
 
     def parse_head(self, data: bytes) -> RequestHead:
         self.feed_bytes(data)
-        if self._request_line is None:
+        if self.message.request_line is None:
             raise HttpError(400, "malformed HTTP request: no request line")
-        method, version, keep_alive = self._request_line
+        method, version, keep_alive = self.message.request_line
         try:
-            path = httptools.parse_url(self.url).path or b"/"
+            path = httptools.parse_url(self.message.url).path or b"/"
         except _PARSER_ERRORS:
             raise HttpError(400, "malformed HTTP request: invalid target") from None
-        headers = self.headers
+        headers = self.message.headers
         transfer_coding = headers.get(b"transfer-encoding")
         if transfer_coding is not None and transfer_coding.lower() != b"chunked":
             raise HttpError(501, "Transfer-Encoding must be chunked")
@@ -269,10 +276,10 @@ class RequestReader(Generic[H]):
             self._scanned_bytes = end - self._offset
             self._cache.check_body_size(self._scanned_bytes)
             parser.feed_bytes(self._buffer[start:end])
-            if parser.is_complete:
+            if parser.message.is_complete:
                 self._take_bytes(self._scanned_bytes)
                 self._chunk_parser, self._scanned_bytes = None, 0
-                return bytes(parser.body)
+                return bytes(parser.message.body)
         return None
 
     def _decompress_body(self, body: bytes) -> bytes:

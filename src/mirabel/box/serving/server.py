@@ -54,7 +54,9 @@ _SWAP_TIMEOUT_S = 1.0
 _DRAIN_MIN_S = 0.2
 _DRAIN_MAX_S = 2.0
 _RETRY_INTERVAL_S = 0.02
-_GC_THRESHOLD = 50_000
+# A collection blocks the loop, for tens of milliseconds if it visits the whole label store.
+# Young ones stay small and full ones never run, so nothing long-lived may be in a cycle.
+_GC_THRESHOLDS = (500, 2, 2**31 - 1)
 _NICENESS = -5
 
 
@@ -89,9 +91,8 @@ def run_server(
         _NICENESS, SERVER_REAL_TIME_PRIORITY if config.device.kind == "metered" else None
     )
     server = _Server(config, model, shared_state, hooks, listener)
-    # Requests create few cycles, and a collection pauses every request.
     gc.freeze()
-    gc.set_threshold(_GC_THRESHOLD)
+    gc.set_threshold(*_GC_THRESHOLDS)
     gc.enable()
     lock_mapped_memory()
     with BackgroundLogging():
