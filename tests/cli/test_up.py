@@ -66,7 +66,8 @@ def test_restart_and_resume_keep_addresses_and_versions(tmp_path, model_options)
         box = layout.read_nodes().boxes[0]
         run_command("rollback", 1, *target)
         os.kill(box.trainer_pid, signal.SIGKILL)
-        wait_until(lambda: layout.read_nodes().boxes[0].trainer_pid not in (0, box.trainer_pid))
+        wait_until(lambda: layout.read_nodes().boxes[0].trainer_pid != box.trainer_pid)
+        assert layout.read_nodes().boxes[0].trainer_pid > 0
         assert layout.read_nodes().boxes[0].server_pid == box.server_pid
         kill_node(layout, box.id)
         assert box.url in run_command("restart", box.id, *target).stdout

@@ -37,7 +37,7 @@ async def wait_until(condition: Callable[[], object], description: str) -> None:
 
 
 def send_signal(pids: Iterable[int], signal_number: int) -> None:
-    # `cluster.json` lists 0 for a process that is being restarted, and 0 means the process group.
+    # A pid of 0 would signal the caller's process group.
     for pid in (pid for pid in pids if pid > 0):
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, signal_number)

@@ -169,7 +169,10 @@ class Launcher:
             for pids in _BOX_PIDS.iter_unpack(messages):
                 if isinstance(box := self._nodes_by_pid.get(pids[0]), BoxNode):
                     box.pids = [pid for pid in pids if pid > 0]
-                    _, box.server_pid, box.agent_pid, box.trainer_pid = pids
+                    # A dead process keeps its pid: a script that signals 0 hits its own group.
+                    box.server_pid = pids[1] or box.server_pid
+                    box.agent_pid = pids[2] or box.agent_pid
+                    box.trainer_pid = pids[3] or box.trainer_pid
                     self._changed = True
         with contextlib.suppress(ChildProcessError):
             while pid := os.waitpid(-1, os.WNOHANG)[0]:
