@@ -39,7 +39,6 @@ from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.main import run_coordinator
 from mirabel.learning.model import load_model
-from mirabel.learning.policies import get_policy
 
 _POLL_INTERVAL_S = 0.1
 _START_TIMEOUT_S = 180.0
@@ -240,17 +239,6 @@ class Launcher:
         self._wait_for_exit(nodes, _STOP_TIMEOUT_S)
 
 
-def _raise_coordinator_priority(config: CoordinatorConfig) -> None:
-    """Stand in for the replica's own machine: it yields to the servers, and to nothing else.
-
-    Among 1,000 real-time servers, a normal process spends 70% of its time in a run queue even
-    while cores are idle: journal/full-size-runs.md.
-    """
-    serving = get_policy(config.fleet.policy, config.fleet.policy_overrides).serving
-    real_time_priority = SERVER_REAL_TIME_PRIORITY - 1 if serving.shared_host else None
-    raise_priority(_COORDINATOR_NICENESS, real_time_priority)
-
-
 def _kill_descendants() -> None:
     while children := list_child_pids(os.getpid()):
         for pid in children:
@@ -260,13 +248,14 @@ def _kill_descendants() -> None:
 
 
 def _raise_coordinator_priority(box_count: int) -> None:
-    """Stand in for the machine of its own that a replica has in a deployment.
+    """Stand in for the replica's own machine: it yields to the servers, and to nothing else.
 
-    Hundreds of real-time servers preempt a normal thread most of the time, even while cores are
-    idle. On a small host, a real-time replica would instead take every core from the servers.
+    Among 1,000 real-time servers, a normal thread spends 70% of its time in a run queue even while
+    cores are idle (journal/full-size-runs.md). On a small host, real-time replicas would starve
+    the agents.
     """
     is_large = box_count >= 300 and len(os.sched_getaffinity(0)) >= 16
-    raise_priority(-15, SERVER_REAL_TIME_PRIORITY if is_large else None)
+    raise_priority(_COORDINATOR_NICENESS, SERVER_REAL_TIME_PRIORITY - 1 if is_large else None)
 
 
 def main() -> None:
