@@ -267,7 +267,7 @@ async def test_malformed_requests_get_a_client_error(replica):
         status, _ = await replica.send_request("POST", "/v1/reports", "box-a", "box", data=body)
         assert status == 400
         frame = len(body).to_bytes(4, "little") + body
-        for path in ("/v1/replica/calls", "/v1/replica/heartbeats"):
+        for path in ("/v1/replica/calls", "/v1/replica/appends", "/v1/replica/heartbeats"):
             for data in (body, frame):
                 status, _ = await replica.send_request("POST", path, "peer", "replica", data=data)
                 assert status == 400

@@ -5,6 +5,7 @@ MessagePack, and the payload.
 """
 
 import asyncio
+import functools
 import math
 import struct
 from collections.abc import AsyncIterator
@@ -15,14 +16,22 @@ import aiohttp
 import msgspec
 
 from mirabel.common.files import Bytes
+from mirabel.coordinator.api.append_batches import AppendBatcher, AppendResult
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.heartbeat import Heartbeat
-from mirabel.coordinator.protocol.messages import RefusalError, Reply, Request, UnavailableError
+from mirabel.coordinator.protocol.messages import (
+    Append,
+    RefusalError,
+    Reply,
+    Request,
+    UnavailableError,
+)
 from mirabel.security.credentials import Identity, issue_credential
 from mirabel.security.tls import create_client_context
 from mirabel.wire.boxes import ErrorReply
 
 CALL_PATH = "/v1/replica/calls"
+APPEND_PATH = "/v1/replica/appends"  # a list of `Append`, and their payloads in that order
 HEARTBEAT_PATH = "/v1/replica/heartbeats"
 FRAME_BYTES_MAX = 1 << 30
 
@@ -67,6 +76,10 @@ class PeerState:
 class PeerClient:
     def __init__(self, config: CoordinatorConfig, secret: bytes) -> None:
         self.states = {peer.id: PeerState(peer.url.rstrip("/")) for peer in config.peers}
+        self._batchers = {
+            peer_id: AppendBatcher(functools.partial(self._send_appends, peer_id))
+            for peer_id in self.states
+        }
         credential = issue_credential(secret, Identity("replica", config.id))
         context = create_client_context(config.tls.ca_file) if config.tls else True
         self._session = aiohttp.ClientSession(
@@ -87,16 +100,9 @@ class PeerClient:
     async def call(
         self, replica_id: str, request: Request, payload: Bytes = b""
     ) -> tuple[Reply, Bytes]:
-        state = self.states[replica_id]
-        timeout = asyncio.timeout(CALL_TIMEOUT_S)
-        try:
-            async with timeout:
-                state.call_timeouts.add(timeout)
-                return await self._post_frame(replica_id, CALL_PATH, request, payload, Reply)
-        except TimeoutError:
-            raise UnavailableError(f"{replica_id} did not answer in time") from None
-        finally:
-            state.call_timeouts.discard(timeout)
+        if isinstance(request, Append):
+            return await self._batchers[replica_id].send_append(request, payload), b""
+        return await self._post_call(replica_id, CALL_PATH, request, [payload], Reply)
 
     async def exchange_heartbeats(self, replica_id: str, heartbeat: Heartbeat) -> Heartbeat | None:
         """Return the peer's heartbeat. If there is none, abort the calls to that peer."""
@@ -105,7 +111,7 @@ class PeerClient:
         try:
             async with asyncio.timeout(HEARTBEAT_TIMEOUT_S):
                 state.heartbeat, _ = await self._post_frame(
-                    replica_id, HEARTBEAT_PATH, heartbeat, b"", Heartbeat
+                    replica_id, HEARTBEAT_PATH, heartbeat, [], Heartbeat
                 )
             state.answered_at = loop.time()
         except (UnavailableError, TimeoutError):
@@ -115,20 +121,44 @@ class PeerClient:
                     timeout.reschedule(loop.time())
         return state.heartbeat
 
+    async def _send_appends(
+        self, replica_id: str, requests: list[Append], payloads: list[Bytes]
+    ) -> list[AppendResult]:
+        results, _ = await self._post_call(
+            replica_id, APPEND_PATH, requests, payloads, list[AppendResult]
+        )
+        return list(results)
+
+    async def _post_call(
+        self, replica_id: str, path: str, message: object, payloads: list[Bytes], reply_type: Any
+    ) -> tuple[Any, Bytes]:
+        state = self.states[replica_id]
+        timeout = asyncio.timeout(CALL_TIMEOUT_S)
+        try:
+            async with timeout:
+                state.call_timeouts.add(timeout)
+                return await self._post_frame(replica_id, path, message, payloads, reply_type)
+        except TimeoutError:
+            raise UnavailableError(f"{replica_id} did not answer in time") from None
+        finally:
+            state.call_timeouts.discard(timeout)
+
     async def _post_frame(
-        self, replica_id: str, path: str, message: object, payload: Bytes, reply_type: Any
+        self, replica_id: str, path: str, message: object, payloads: list[Bytes], reply_type: Any
     ) -> tuple[Any, Bytes]:
         header = encode_frame_header(message)
+        payload_size = sum(map(len, payloads))
 
         async def generate_body() -> AsyncIterator[Bytes]:
             yield header
-            yield payload
+            for payload in payloads:
+                yield payload
 
         try:
             async with self._session.post(
                 self.states[replica_id].url + path,
-                data=generate_body() if payload else header,
-                headers={"Content-Length": str(len(header) + len(payload))},
+                data=generate_body() if payload_size else header,
+                headers={"Content-Length": str(len(header) + payload_size)},
                 allow_redirects=False,
             ) as response:
                 if response.status != 200:
