@@ -39,7 +39,7 @@ Apart from the server rates shown, the rows were not retuned, which understates 
 - **Replay is what protects the undrifted boxes**, and whitening halves what is left.
 - **Task weights gain 0 to 0.4 point**, at the edge of the noise, and here they did not protect the cold
   tasks either (+1.5 at worst with them, +1.0 without).
-- Extrapolation and error weighting gain nothing on top of plain SGD. They help only with whitening.
+- Extrapolation and error weighting gain little on top of plain SGD, and sometimes lose.
 
 The excess over the oracle, relative to `lazy-fedavg`'s, is 0.54, 0.52, 0.37 and 0.56 in these four runs.
 The held-out comparison is in [docs/policies.md](../docs/policies.md).

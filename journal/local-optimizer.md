@@ -57,7 +57,7 @@ rounds. Fractions from 0.1 to 0.4 moved the fleet's rate by under 0.7 point.
 | --- | --- |
 | Prefer examples that serving got wrong | 20.7 to 21.0 over five scenarios; the first commit was 3 points worse |
 | Distil replayed examples from the served probabilities | 16.32 without, 16.30 with |
-| Remove the drift's mean in closed form, with no gradient | 72 to 71, 66 to 39 and 72 to 61 on three drifts; a few whitened steps do more |
+| Remove the drift's mean in closed form, with no gradient | 72 to 71, 66 to 39 and 72 to 61 on three drifts; too uneven, so it was not combined with training |
 | Align the new covariance with the old (CORAL) | mostly worse than no training, and 1 to 67 points lost on old data |
 | Slow the units that old tasks use (diagonal Fisher) | prototype: cold tasks 14 to 5 for 0.8 more error; not needed after the leverage bound |
 | Local momentum, 0.6 or 0.85 | equal, or 0.4 worse, for 2 MB more |

@@ -31,12 +31,12 @@ boxes that let `p` grow, and a cold task lost 4.6 points. A constant factor of 0
 | Factor 0.5, server rate 1.05 | 20.7, 19.8, 19.1 | +0.8 |
 | **Factor 0.7, server rate 1.05** | 20.3, 19.6, 18.9 | +0.7 |
 
-Small fleets still need the damping. With 10 boxes and none, the cold tasks ended at 20% and 9% error,
+Small fleets still need the damping. With 10 boxes and none, the cold tasks averaged 20% and 9% error,
 against 17% and 6% with it. With 6 boxes and no drift, an hour of rounds cost 0.9 point against a frozen
 model (FedAvg: 3.6); stronger damping turned that into a gain of 0.7 but slowed recovery from a drift.
 
 ## Tried and dropped
-| Idea | Change over four scenarios | Why not |
+| Idea | Mean change in three or four runs | Why not |
 | --- | --- | --- |
 | Server momentum 0.5 | +0.6 | |
 | Momentum 0.4, with boxes starting from the look-ahead point | -0.2 | within noise, and the close would need the previous version |
