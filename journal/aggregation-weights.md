@@ -34,7 +34,9 @@ Their worst round in `storm`, seed 3, relative to their requests:
 The first rule, which was the design's, also missed on `stadium_exit` (-12). Once the drift is learnt,
 the floor of the task weights hands a third of the backbone to tasks with a tenth of the requests.
 The first two rows also differ in optimiser settings. Half of the surging boxes in `storm` complete no
-step and upload nothing, so the margin there is small.
+step and upload nothing, so the margin there is small. At 300 boxes it is -7, and it was -14 while
+overloaded boxes batched greedily. If more margin is needed, squaring the tasks' label totals gave -2
+at the same bad-answer rate (16.9% against 17.0%), in that one run.
 
 ## Boxes with nothing to teach
 The first rule was that a box with no wrong answer does not upload. In a six-box test, the boxes that
