@@ -1,0 +1,90 @@
+# An independent check of the promises
+
+The author of this check wrote none of the product. It is `tools/promise_check`, described in
+docs/promises.md, and it imports nothing from `mirabel`.
+
+## What is promised, and the rule that checks it
+
+| Source | Promise | Rule |
+| --- | --- | --- |
+| P1 | An answer or a refusal within 150 ms; nothing dropped, outside the box's own kill or pause | `late`, `lost` |
+| P1 | The answer names the version that it used | `uncommitted_version`, `wrong_output` |
+| box-api.md | `timeout` shortens the deadline; a pinned version is honoured or gets 404; `id` is echoed; a malformed request fails alone; labels are accepted | `late`, `pinned_version_ignored`, `wrong_id`, `unexpected_status`, `labels_not_accepted` |
+| box.md | SIGTERM answers what was admitted; a running box serves through any coordinator outage | `lost`, `stopped_serving` |
+| P2 | A commit is on a majority and survives; versions only rise | `not_on_majority`, `round_lost`, `export_differs`, `manifests_differ`, `broken_chain`, `version_decreased`, `version_reused` |
+| replicas.md | A minority of old or empty disks, or a restart of everything, needs no operator | `not_recovered` |
+| P3 | No older version after a newer one, across restarts and within a pipelined connection | `version_decreased` |
+| P4 | At most once; a receipt is honoured; task weights are recorded | `counted_twice`, `receipt_dropped`, `never_sent`, `invalid_weights`, `weights_differ_from_manifest` |
+| P5 | Service does not depend on the trainer | `service_depends_on_trainer`; trainer and agent faults excuse nothing under P1 |
+| coordinator.md, security.md | Freeze, rollback, revoke and enroll take effect, and a stale replica undoes none | `freeze_ignored`, `rollback_ignored`, `unrequested_rollback`, `revoke_ignored`, `enroll_ignored` |
+
+Not covered: power loss (a kill keeps the page cache), partitions, slow links, throttles, clock steps,
+full or corrupt disks, TLS, backup and restore, and fleets of more than four boxes.
+
+## Design
+
+- **A manifest is only a claim.** One pixel of every image is 128, which the model scales to 0, so its
+  weights get no gradient. Each of the check's updates is zero except for one of those weights, chosen
+  by box and round. The difference of two exported versions then shows how often each was summed. My
+  first rule required the other entries to be exactly zero, and failed on two that were one
+  quantisation step (0.001, against 0.1 for an update); the limit is now 0.01.
+- **P5 is a randomised experiment.** One surging box's trainer is stopped in one of each pair of 1 s
+  slots. Unpaired slots gave a standard error of 3 to 6 ms, because the batching mode persists.
+- **Stalls need evidence.** A process at real-time priority 50 on each core records when it could not
+  run. Another samples each server's run-queue wait and kernel state, and the client records its own
+  lag. A late reply counts against the product unless one of these is long enough to explain it.
+
+## Findings
+
+1. **A paused replica executed abandoned commands.** `rollback` and `enroll` timed out on it, failed over
+   and succeeded. When it resumed, it read them from its socket, rolled the fleet back again, discarding
+   later rounds, and invalidated the new credential. A stale `resume` could undo a freeze in the same
+   way. Each command now names the revision that it changes (036fb6d). Cancelling a handler when its
+   client disconnects would not cover a partition, in which the FIN does not arrive.
+2. **Garbage collection broke P1.** Single servers stalled for 65 to 76 ms while no core, run queue or
+   page fault explained it, always about 16,000 requests after boot. `gc.callbacks` showed collections
+   of 61 and 68 ms that freed 32,000 objects. Each HTTP head that missed the cache left a parser in a
+   reference cycle, and JSON bodies vary in length. The cycle is gone and collections are small
+   (62a112c). My first guess, a background thread holding the GIL at low priority, was wrong.
+3. **The harness's P5 check said "held" without the power to fail.** Its placebo standard errors are
+   sound, but they only widened the passing region. With the noise model of promise-checkers.md, a
+   planted wait of 25 ms passed in 40 of 40 runs with an 8 s trainer pause, and in 32 of 40 with 20 s.
+   A pass now needs the shift plus two standard errors to be within the limit (1fc1eab).
+4. **The harness's P4 check had another tie-break than the product** for a wiped box's two updates,
+   and excused that box in every round. It now accepts either update, only around the wipe (1fc1eab).
+   I reviewed the replacement tests of 3 and 4.
+5. **`cluster.json` listed a pid of 0** while a trainer or agent awaited its restart, so a script that
+   signalled it would hit its own process group. It now keeps the previous pid (9b3e0fb).
+6. **A test had been shortened until it failed.** The key rotation test restarted one replica of three
+   after the `add` step. It restarts all three again.
+
+Reading the commit, receipt, recovery, rejoin and swap code gave no other schedule that breaks P2, P3
+or P4. In the diffs of modified tests up to 1fc1eab, I found no limit that was loosened after a failure,
+apart from the P5 rule above. Fourteen cases of bad usage exit with status 2 and no traceback, and the
+result files, manifests and `cluster.json` have the documented fields.
+
+Two runs are not evidence about latency or recovery. They shared three cores with other programs, and
+in one a resumed replica did not report ready within 45 s. That run found the first defect. The same
+seed on four cores of its own recovered after every fault. Copying etcd's log with `cp` also stalled
+cores for 50 ms, so the check now copies without readahead.
+
+## Results
+
+`python -m tools.promise_check --seed 2` at 9b3e0fb, on 4 cores of a busy 32-core AMD EPYC virtual
+machine, in 6 min 15 s. It reported no violation.
+
+| Replicas | 1 | 3 | 5 |
+| --- | --- | --- | --- |
+| Coordinator fault steps; box restarts | 4; 10 | 16; 32 | 4; 10 |
+| Requests | 56,171 | 144,795 | 53,664 |
+| Excused by the box's kill, restart or pause | 4,546 | 11,161 | 4,797 |
+| Answers compared with exported weights | 39,034 | 102,790 | 37,604 |
+| Late answers within the client's own lag | 4 | 8 | 0 |
+| Model swaps | 48 | 164 | 60 |
+| Receipts held | 67 | 270 | 89 |
+| Latency with the trainer stopped, ms | +3.0 ± 3.1 | +1.6 ± 1.7 | +3.2 ± 2.0 |
+
+All 11 planted violations were reported, and the negative control broke 10 rules, of P1 to P4 and of
+the freeze. The client uses 60% of a core and stamps replies in user space, so it cannot tell whether
+the 12 late answers, none of them a 504, left the box in time. Only the run with three replicas is long
+enough to say much about P5: there, four standard errors are 7 ms.
