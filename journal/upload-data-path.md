@@ -51,11 +51,23 @@ because 700 at once delayed heartbeats by 1.5 s. That change was not measured by
 Pacing began at 500 uploads/s. With 1,000 real boxes on the same host that needed more cores than
 serving left, so it is now 100/s.
 
+An unpaced flood from 1,000 real boxes on the same host was then taken at only 45 uploads/s, with 29%
+of the CPU idle. `/proc/PID/schedstat` showed each replica's event loop running 27% of the time and
+waiting for a core 60%: the boxes' real-time servers preempt any normal thread. A niceness of -15 had
+not helped. With real-time priority for local replicas, a round counted 804 updates instead of 235-292.
+
+## Batched forwards
+
+Two of an upload's three HTTP exchanges were the forward to the peer. Uploads that queue behind two
+requests in flight now share the next one. With a replica down, on 4 cores, a flood of 1,000 took
+3.8-5.3 s against 4.9-6.4 s, and 11.4-13.9 CPU s against 13.3-16.1 (three rounds each, not
+alternated). That is less than the halving that the count of exchanges suggested.
+
 ## What limits it now
 
-Each replica's event loop, at 7-9 ms per update: two receives, one send, and three HTTP exchanges
-whose Python runs with cold caches. The kernel is 40% of the replicas' CPU time, the interpreter 34%
-and BLAKE3 10%. Not tried: forwarding from blocking threads, batching forwards, and several ingest
+Each replica's event loop. Before batching it took 7-9 ms per update: two receives, one send, and
+HTTP exchanges whose Python runs with cold caches. The kernel is 40% of the replicas' CPU time, the interpreter 34%
+and BLAKE3 10%. Not tried: forwarding from blocking threads, and several ingest
 processes per replica. The last is the only one that would scale with cores.
 
 With TLS, uvloop buffers up to 256 kB of ciphertext per waiting connection, which the layer above

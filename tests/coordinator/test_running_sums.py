@@ -36,12 +36,12 @@ def create_update(random, scale=1.0, count_factor=1):
     return encode_update(model, record, delta.astype(np.float32), random.choice([None, 3.0]))
 
 
-def count_reads(aggregator, payloads, presummed_ids, requested_ids):
+def count_reads(aggregator, payloads, presummed_ids, requested_ids, round_number=1):
     """Check the sum of `requested_ids`, and return how many updates had to be read for it."""
     summaries = {key: aggregator.summarize_update(item) for key, item in payloads.items()}
     digests = {key: compute_digest(item) for key, item in payloads.items()}
     for key in presummed_ids:
-        entry = UploadEntry(1, key, digests[key], len(payloads[key]), summaries[key])
+        entry = UploadEntry(round_number, key, digests[key], len(payloads[key]), summaries[key])
         aggregator.presum_update(entry, payloads[key])
     coefficients = aggregator.plan_round(summaries).coefficients
     terms = [SumTerm(key, digests[key], coefficients[key]) for key in requested_ids]
@@ -49,7 +49,7 @@ def count_reads(aggregator, payloads, presummed_ids, requested_ids):
     def sum_terms(terms):
         return aggregator.sum_updates((payloads[term.box_id], term.coefficients) for term in terms)
 
-    reduction = aggregator.reduce_terms(Sum(1, terms))
+    reduction = aggregator.reduce_terms(Sum(round_number, terms))
     if reduction is None:
         return len(terms)
     expected = np.frombuffer(sum_terms(terms), np.float32)
@@ -69,6 +69,13 @@ def test_an_ordinary_round_reads_nothing_even_after_duplicates(tmp_path, policy)
     payloads = create_payloads(1)
     box_ids = list(payloads)
     assert count_reads(create_aggregator(tmp_path, policy), payloads, box_ids * 2, box_ids) == 0
+
+
+def test_a_new_round_starts_from_empty_sums(tmp_path):
+    aggregator = create_aggregator(tmp_path, "dpp")
+    for round_number in (1, 2):
+        payloads = create_payloads(round_number)
+        assert count_reads(aggregator, payloads, payloads, payloads, round_number) == 0
 
 
 def test_only_the_difference_between_presummed_and_requested_is_read(tmp_path):

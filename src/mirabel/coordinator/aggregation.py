@@ -52,7 +52,9 @@ class ModelAggregator:
             validation = read_dataset_for_model(config.validation_file, fleet.model)
         tolerance = self.policy.aggregation.gate_tolerance
         self._gate = ValidationGate(self._model, reference_weights, validation, tolerance)
-        self._running_sums: RunningSums | None = None
+        self._running_sums = None
+        if self._model.task_count <= PRESUMMED_TASK_COUNT_MAX:
+            self._running_sums = RunningSums(self._model.task_count, self._model.parameter_count)
 
     def summarize_update(self, payload: Bytes) -> bytes:
         """Return the `UploadEntry.summary` of `payload`, or raise `InvalidUpdateError`."""
@@ -67,11 +69,10 @@ class ModelAggregator:
 
     def presum_update(self, entry: UploadEntry, payload: Bytes) -> None:
         model, sums = self._model, self._running_sums
-        if model.task_count > PRESUMMED_TASK_COUNT_MAX or (sums and sums.round > entry.round):
+        if sums is None or sums.round > entry.round:
             return
-        if sums is None or sums.round < entry.round:
-            sums = RunningSums(entry.round, model.task_count, model.parameter_count)
-            self._running_sums = sums
+        if sums.round < entry.round:
+            sums.start_round(entry.round)
         record, delta = decode_update(model, payload)
         norm = _SUMMARY_DECODER.decode(entry.summary).norm
         sums.add_update(
@@ -84,9 +85,7 @@ class ModelAggregator:
 
     def reduce_terms(self, request: Sum) -> tuple[Bytes, list[SumTerm]] | None:
         sums = self._running_sums
-        reduction = (
-            sums.reduce_terms(request.terms) if sums and sums.round == request.round else None
-        )
+        reduction = sums.reduce_terms(request.round, request.terms) if sums else None
         if reduction is None:
             return None
         zeros = (0,) * self._model.task_count

@@ -42,14 +42,22 @@ class _Member(NamedTuple):
 class RunningSums:
     """The sums of one round. Every method is thread-safe."""
 
-    def __init__(self, round_number: int, task_count: int, parameter_count: int) -> None:
-        self.round = round_number
+    def __init__(self, task_count: int, parameter_count: int) -> None:
+        self.round = 0
         self._lock = threading.Lock()
         self._sums = np.zeros((task_count, parameter_count), np.float32)
         self._product = np.empty_like(self._sums)
         self._batch = np.empty((BATCH_SIZE, parameter_count), np.float32)
         self._batch_scores: list[Array] = []
         self._members: dict[tuple[str, str], _Member] = {}  # by box and digest
+
+    def start_round(self, round_number: int) -> None:
+        """Empty the sums. The arrays are kept, because malloc would retain the freed ones."""
+        with self._lock:
+            self.round = round_number
+            self._sums.fill(0)
+            self._batch_scores.clear()
+            self._members = {}
 
     def list_box_ids(self) -> tuple[str, ...]:
         return tuple(box_id for box_id, _ in list(self._members))
@@ -66,9 +74,11 @@ class RunningSums:
             if len(self._batch_scores) == BATCH_SIZE:
                 self._add_batch()
 
-    def reduce_terms(self, terms: Sequence[SumTerm]) -> Reduction | None:
+    def reduce_terms(self, round_number: int, terms: Sequence[SumTerm]) -> Reduction | None:
         """Return a shorter way to sum `terms`, or `None` if there is none that is accurate."""
         with self._lock:
+            if round_number != self.round:
+                return None
             self._add_batch()
             members, sums = dict(self._members), self._sums.copy()
         by_key = {(term.box_id, term.digest): term for term in terms}

@@ -63,6 +63,7 @@ PLANTED_BUGS = {
         "value = msgspec.json.encode(head); _, expected_revision = await self.read_head()",
     ),
     "recovery_skips_uploads": (Recovery, "_find_missing", "reply.entries", "()"),
+    "recovery_skips_unreadable_item": (Recovery, "_copy_item", "not may_skip", "False"),
     "recovery_skips_blobs": (Recovery, "_find_missing", "reply.blobs", "()"),
     "recovery_skips_fence": (
         Recovery,

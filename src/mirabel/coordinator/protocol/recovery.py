@@ -85,9 +85,12 @@ class Recovery:
 
         missing = iter(self._find_missing(inventories).items())
 
+        # A holder may have lost its disk since it answered, and a silent peer may have a copy.
+        may_skip = disk_is_current or len(inventories) == len(self._replicas.peer_ids)
+
         async def copy_items() -> None:
             for item, holders in missing:
-                await self._copy_item(item, holders)
+                await self._copy_item(item, holders, may_skip)
 
         workers = [copy_items() for _ in range(COPY_CONCURRENCY)]
         for result in await asyncio.gather(*workers, return_exceptions=True):
@@ -124,8 +127,12 @@ class Recovery:
         # What a majority holds without this replica needs no further copy.
         return {item: ids for item, ids in holders.items() if len(ids) < self._replicas.majority}
 
-    async def _copy_item(self, item: BlobKey | UploadEntry, holders: Sequence[str]) -> None:
+    async def _copy_item(
+        self, item: BlobKey | UploadEntry, holders: Sequence[str], may_skip: bool
+    ) -> None:
         content = await self._read_item(item, holders)
+        if content is None and not may_skip:
+            raise UnavailableError(f"{', '.join(holders)} can no longer read {item.digest}")
         if content is None:
             logger.warning(
                 "recovery_item_skipped", extra={"round": item.round, "digest": item.digest}
@@ -136,7 +143,7 @@ class Recovery:
             await self._uploads.append_upload(item, content, recovered=True)
 
     async def _read_item(self, item: BlobKey | UploadEntry, holders: Sequence[str]) -> Bytes | None:
-        """Return the content, or `None` if every holder has pruned it or found it corrupt."""
+        """Return the content, or `None` if every holder has pruned or lost it."""
         request = ReadBlob(item) if isinstance(item, BlobKey) else ReadUpload(item)
         failure = None
         for replica_id in holders:
