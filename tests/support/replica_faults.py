@@ -84,6 +84,7 @@ class FaultInjector:
             self.kill_member: 1,
             self.pause_member: 1,
             self.restart_cluster: 1,
+            self.outvote_last_writes: 1,
         }
         [fault] = self._random.choices(list(faults), list(faults.values()))
         fault(self._random.choice(self._replicas))
@@ -101,12 +102,12 @@ class FaultInjector:
         wait_until_joined(self._replicas)
         self._damaged.clear()
 
-    def kill_replica(self, replica):
+    def kill_replica(self, replica, may_save_disk=True):
         if replica not in self._dead:
             self.counts["kill"] += 1
             replica.kill()
             self._dead.add(replica)
-            if replica not in self._damaged and self._random.random() < 0.3:
+            if may_save_disk and replica not in self._damaged and self._random.random() < 0.3:
                 replica.save_disk()
 
     def restart_replica(self, replica):
@@ -141,6 +142,28 @@ class FaultInjector:
             self._damage_disk(replica)
         for replica in order:
             self.restart_replica(replica)
+
+    def outvote_last_writes(self, _):
+        """Leave the last writes on one disk, and give the other replicas time to elect a leader."""
+        self.counts["outvote"] += 1
+        self.heal_replicas()
+        holder, *others = self._random.sample(self._replicas, len(self._replicas))
+        lagging, rolled_back = others[::2], others[1::2]
+        for replica in lagging:
+            self.kill_replica(replica)
+        for replica in rolled_back:
+            replica.send_signal(signal.SIGSTOP)
+            replica.save_disk()
+            replica.send_signal(signal.SIGCONT)
+        time.sleep(2)
+        for replica in (holder, *rolled_back):
+            self.kill_replica(replica, may_save_disk=False)
+        for replica in rolled_back:
+            self._damage_disk(replica)
+        for replica in others:
+            self.restart_replica(replica)
+        self._wait_until_serving()
+        time.sleep(2)
 
     def pause_replica(self, replica):
         if replica not in self._dead:

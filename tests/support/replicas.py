@@ -19,6 +19,7 @@ from mirabel.common.processes import exit_with_parent
 from mirabel.common.toml_files import encode_toml
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings, ReplicaAddress
 from mirabel.coordinator.consensus.membership import bootstrap_replica
+from mirabel.harness.faults.disks import copy_sparse_file
 from mirabel.security.credentials import generate_secret
 from mirabel.wire.fleet import FleetSettings
 from tests.support.clusters import SMALL_SPEC, wait_until
@@ -54,7 +55,7 @@ def create_configs(directory, ports, replica_count, election_timeout_ms=200):
 
 def copy_directory(source, destination):
     shutil.rmtree(destination, ignore_errors=True)
-    subprocess.run(["cp", "-a", "--sparse=always", source, destination], check=True)
+    shutil.copytree(source, destination, copy_function=copy_sparse_file)
 
 
 class Replica:
