@@ -5,6 +5,7 @@ See journal/serving-request-path.md.
 """
 
 import math
+import os
 import select
 import time
 from collections import deque
@@ -29,6 +30,8 @@ class EventLoop:
         self._emptied_at_s = time.monotonic()
         # The input that is being handled arrived no earlier than this, scheduling delay aside.
         self.unread_since_s = self._emptied_at_s
+        self._is_real_time = os.sched_getscheduler(0) == os.SCHED_RR
+        self._running_since_s = self._emptied_at_s
 
     def register(self, descriptor: int, handler: Callable[[int], None]) -> None:
         """Call `handler(event_mask)` when `descriptor` becomes ready, and possibly spuriously."""
@@ -64,6 +67,11 @@ class EventLoop:
                 handler(mask)
             if time.monotonic() > slice_end_s:
                 break
+        # SCHED_RR's own time slice is 100 ms, so a server with a backlog would make the other
+        # servers on its core late.
+        if self._is_real_time and time.monotonic() - self._running_since_s > _TIME_SLICE_S:
+            os.sched_yield()
+            self._running_since_s = time.monotonic()
 
     def _poll(self, wake_at_s: float, ignore_input: bool) -> None:
         before_s = time.monotonic()
@@ -73,6 +81,8 @@ class EventLoop:
             timeout_s = 0.0
         events = self._epoll.poll(min(timeout_s, 3600.0), _EVENT_COUNT_MAX)
         now_s = time.monotonic()
+        if now_s - before_s > _BLOCKED_POLL_S:
+            self._running_since_s = now_s
         has_blocked = timeout_s > 0 and now_s - before_s > _BLOCKED_POLL_S
         self.unread_since_s = now_s if has_blocked else self._emptied_at_s
         if len(events) < _EVENT_COUNT_MAX:
