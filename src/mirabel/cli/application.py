@@ -8,11 +8,28 @@ import importlib
 import io
 import pkgutil
 import sys
+from typing import Annotated
 
 import typer
 
 from mirabel.cli import commands
 from mirabel.common.errors import InputError, OperationError
+
+
+def _print_version(requested: bool) -> None:
+    if requested:
+        from importlib.metadata import version
+
+        print("mirabel", version("mirabel"))
+        raise typer.Exit
+
+
+def _declare_global_options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, help="Print the version and exit.")
+    ] = False,
+) -> None:
+    pass
 
 
 def create_application() -> typer.Typer:
@@ -23,6 +40,7 @@ def create_application() -> typer.Typer:
         add_completion=False,
         pretty_exceptions_enable=False,
     )
+    application.callback()(_declare_global_options)
     for module in pkgutil.iter_modules(commands.__path__, f"{commands.__name__}."):
         application.add_typer(importlib.import_module(module.name).application)
     return application
