@@ -17,6 +17,11 @@ def test_failed_write_keeps_the_old_content(tmp_path, monkeypatch):
     assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {"state": b"old"}
 
 
+def test_error_names_the_target_and_not_the_temporary_file(tmp_path):
+    with pytest.raises(FileNotFoundError, match=r"missing/state'$"):
+        write_atomically(tmp_path / "missing" / "state", b"")
+
+
 def test_data_directory_is_exclusive_and_versioned(tmp_path):
     descriptor = open_data_directory(tmp_path, "example", 2)
     with pytest.raises(OperationError, match="in use"):

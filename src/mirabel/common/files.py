@@ -52,7 +52,11 @@ def write_atomically(
 @contextlib.contextmanager
 def open_replacement(path: Path, *, durable: bool = True, mode: int = 0o644) -> Iterator[BinaryIO]:
     """Yield a file that replaces `path`, as `write_atomically` does, if the block succeeds."""
-    descriptor, name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.", suffix=".tmp")
+    try:
+        descriptor, name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.", suffix=".tmp")
+    except OSError as error:
+        error.filename = str(path)  # the temporary name means nothing to the user
+        raise
     temporary_path = Path(name)
     try:
         with os.fdopen(descriptor, "wb") as file:
