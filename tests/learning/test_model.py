@@ -15,6 +15,11 @@ def test_the_reference_model_is_2_mb():
     assert model.file_bytes == pytest.approx(2_000_000, rel=0.01)
 
 
+def test_the_reference_model_refuses_inputs_that_would_make_it_231_mb():
+    with pytest.raises(InputError, match=r"\[224, 224, 3\].*--model"):
+        load_model(ModelSpec(SMALL_SPEC.tasks, input_shape=(224, 224, 3)))
+
+
 @pytest.mark.parametrize("row_count", [1, 2, 3, 4, 33])
 def test_a_mixed_batch_matches_a_naive_forward_pass(row_count):
     model = load_small_model()

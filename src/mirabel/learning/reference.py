@@ -5,6 +5,7 @@ import math
 
 import numpy as np
 
+from mirabel.common.errors import InputError
 from mirabel.learning.backbone import (
     Array,
     FactoredGradient,
@@ -16,6 +17,7 @@ from mirabel.learning.backbone import (
 from mirabel.learning.spec import ModelSpec
 
 LAYER_WIDTHS = (384, 384, 128)
+INPUT_COUNT_MAX = 32_768  # each input adds 1.5 kB of weights, so this is a model of 51 MB
 
 # A matrix product packs the whole weight matrix first, which costs as much as three
 # vector-matrix products.
@@ -85,6 +87,11 @@ class Perceptron:
 
 
 def create_backbone(spec: ModelSpec) -> Perceptron:
+    if (input_count := math.prod(spec.input_shape)) > INPUT_COUNT_MAX:
+        raise InputError(
+            f"inputs of shape {list(spec.input_shape)} have {input_count} values, and the "
+            f"reference model takes at most {INPUT_COUNT_MAX}; downscale them or pass --model"
+        )
     return Perceptron(spec, LAYER_WIDTHS)
 
 
