@@ -3,7 +3,7 @@ from pathlib import Path
 import pytest
 
 from mirabel.common.errors import InputError
-from mirabel.common.structs import PositiveFloat, Settings
+from mirabel.common.structs import Identifier, PositiveFloat, Settings
 from mirabel.common.toml_files import FILE_BYTES_MAX, encode_toml, read_toml
 
 
@@ -14,7 +14,7 @@ class Link(Settings, frozen=True):
 class Example(Settings, frozen=True):
     data_dir: Path
     links: tuple[Link, ...] = ()
-    note: str | None = None
+    name: Identifier | None = None
 
 
 def read_example(directory, content):
@@ -40,6 +40,7 @@ def test_round_trip(tmp_path):
         (b'data_dir = "a"\n[[links]]\nrate = nan', "links[0].rate = nan"),
         (b'data_dir = "a"\n[[links]]\nraet = 3', "raet"),
         (b"data_dir = 4", "data_dir = 4"),
+        (b'data_dir = "a"\nname = "bus 17"', "name = 'bus 17': Expected 1 to 64 letters"),
         (b"", "data_dir"),
         (b"data_dir = ", "invalid TOML"),
         (b"a = " + b"[" * 5000, "invalid TOML"),

@@ -15,6 +15,7 @@ Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 
 # Identifiers are safe to use in paths, URLs, headers and metric labels without escaping.
 IDENTIFIER_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z"
+IDENTIFIER_DESCRIPTION = "1 to 64 letters, digits, '_' or '-', starting with a letter or digit"
 Identifier = Annotated[str, msgspec.Meta(pattern=IDENTIFIER_PATTERN)]
 Digest = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 

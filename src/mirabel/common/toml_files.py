@@ -10,6 +10,7 @@ import msgspec
 import tomli_w
 
 from mirabel.common.errors import InputError
+from mirabel.common.structs import IDENTIFIER_DESCRIPTION, IDENTIFIER_PATTERN
 
 T = TypeVar("T")
 
@@ -71,6 +72,8 @@ def _describe_error(document: dict[str, Any], message: str) -> str:
     if match is None:
         return message
     reason, location = match.groups()
+    if repr(IDENTIFIER_PATTERN) in reason:
+        reason = f"Expected {IDENTIFIER_DESCRIPTION}"
     value: Any = document
     for key in re.findall(r"\w+", location):
         value = value[int(key)] if isinstance(value, list) else value[key]

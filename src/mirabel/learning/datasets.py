@@ -14,7 +14,7 @@ import numpy as np
 
 from mirabel.common.errors import InputError
 from mirabel.common.files import write_atomically
-from mirabel.common.structs import IDENTIFIER_PATTERN
+from mirabel.common.structs import IDENTIFIER_DESCRIPTION, IDENTIFIER_PATTERN
 from mirabel.learning.backbone import Array
 from mirabel.learning.examples import LabelledData
 from mirabel.learning.spec import CLASS_COUNT_MAX, TASK_COUNT_MAX, ModelSpec, TaskSpec
@@ -108,7 +108,7 @@ def _normalize_key(key: str) -> str:
         raise InputError(f"unknown key {key[:80]!r}; expected images and labels_<task>")
     task_name = key[len(_LABEL_PREFIX) :]
     if not re.match(IDENTIFIER_PATTERN, task_name):
-        raise InputError(f"key {key[:80]!r}: a task name has 1 to 64 letters, digits, '_' or '-'")
+        raise InputError(f"key {key[:80]!r}: a task name has {IDENTIFIER_DESCRIPTION}")
     return _LABEL_PREFIX + task_name
 
 
