@@ -1,8 +1,10 @@
+import msgspec
 import pytest
 import safetensors.numpy
 
 from mirabel.box.config import BoxConfig
-from mirabel.common.toml_files import read_toml
+from mirabel.cluster.operator_client import OperatorConfig
+from mirabel.common.toml_files import encode_toml, read_toml
 from mirabel.security.credentials import read_credential
 from tests.support.clusters import kill_node, run_cluster, wait_until
 from tests.support.commands import run_command, run_json_command
@@ -69,6 +71,20 @@ def test_enroll_writes_a_complete_box_directory(target, tmp_path):
     run_command("revoke", "bus-17", *target)
     run_command("enroll", "bus-17", "--output-dir", tmp_path, *target)
     assert read_credential(config.credential_file) != first_credential
+
+
+def test_revoke_accepts_an_enrolled_box_and_reports_a_mistyped_id(target):
+    run_command("enroll", "bus-18", *target)
+    assert run_json_command("revoke", "bus-18", *target)["revoked"]
+    assert "check the id" in run_command("revoke", "bus18", *target, expected_status=1).stderr
+
+
+def test_coordinator_urls_may_end_with_a_slash(cluster, tmp_path):
+    config = read_toml(cluster.layout.operator_config_file, OperatorConfig)
+    urls = tuple(f"{url}/" for url in config.coordinator_urls)
+    config_file = tmp_path / "config.toml"
+    config_file.write_bytes(encode_toml(msgspec.structs.replace(config, coordinator_urls=urls)))
+    assert "leader" in run_command("status", "--config", config_file).stdout
 
 
 def test_box_id_with_a_path_is_refused(target):

@@ -1,4 +1,4 @@
-"""Write one node's files, and add a box to a running fleet."""
+"""Write one node's files, and enroll or revoke a box of a running fleet."""
 
 import os
 import zlib
@@ -9,7 +9,7 @@ import msgspec
 from mirabel.box.config import BoxConfig
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.operator_client import OperatorClient, validate_box_id
-from mirabel.common.errors import InputError
+from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import create_directory, write_atomically
 from mirabel.common.toml_files import encode_toml, read_toml
 
@@ -32,22 +32,45 @@ def enroll_and_write_files(client: OperatorClient, box_id: str, directory: Path 
 
     If the box already has a configuration in `directory`, only its credential is replaced.
     """
-    operator_directory = client.config_file.absolute().parent
-    layout = FleetLayout(operator_directory.parent)
-    config_file = layout.get_config_file(validate_box_id(box_id))
+    config_file = _locate_config_file(client, validate_box_id(box_id))
     if directory is not None:
         config_file = directory / config_file.name
-    elif not config_file.exists():
-        config_file = layout.directory / "enrolled" / box_id / config_file.name
     # The files are prepared first, because enrollment invalidates the box's current credential.
     if not config_file.exists():
-        _copy_template(operator_directory / BOX_TEMPLATE_NAME, box_id, config_file)
+        _copy_template(
+            client.config_file.absolute().with_name(BOX_TEMPLATE_NAME), box_id, config_file
+        )
     config = read_toml(config_file, BoxConfig)
     if config.id != box_id:
         raise InputError(f"{config_file}: id = {config.id!r}, expected {box_id!r}")
     credential = client.enroll_box(box_id).credential
     write_atomically(config.credential_file, f"{credential}\n".encode(), mode=PRIVATE_MODE)
     return config_file
+
+
+def revoke_and_check_id(client: OperatorClient, box_id: str) -> None:
+    """Revoke `box_id`, and then raise `OperationError` if nothing shows that such a box exists.
+
+    Coordinators have no record of the boxes that `init` created. An unknown id is revoked anyway,
+    because it may be a stolen box that has been offline for a long time.
+    """
+    was_enrolled = client.read_box_revision(box_id) != 0
+    client.revoke_box(box_id)
+    if was_enrolled or _locate_config_file(client, box_id).exists():
+        return
+    if client.explain_box(box_id).last_report_age_s is None:
+        raise OperationError(
+            f"revoked {box_id}, but no box with that id was enrolled, has reported or has files "
+            "in the fleet's directory; check the id"
+        )
+
+
+def _locate_config_file(client: OperatorClient, box_id: str) -> Path:
+    layout = FleetLayout(client.config_file.absolute().parent.parent)
+    config_file = layout.get_config_file(box_id)
+    if config_file.exists():
+        return config_file
+    return layout.directory / "enrolled" / box_id / config_file.name
 
 
 def _copy_template(template_file: Path, box_id: str, config_file: Path) -> None:

@@ -12,7 +12,7 @@ import msgspec
 
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import compute_digest
-from mirabel.common.structs import Identifier, Settings
+from mirabel.common.structs import IDENTIFIER_DESCRIPTION, Identifier, Settings
 from mirabel.common.toml_files import read_toml
 from mirabel.security.credentials import read_credential
 from mirabel.security.tls import check_url, create_client_context
@@ -105,6 +105,10 @@ class OperatorClient:
     def enroll_box(self, box_id: str) -> Enrollment:
         return self._call("POST", f"/v1/admin/enroll/{validate_box_id(box_id)}", Enrollment)
 
+    def read_box_revision(self, box_id: str) -> int:
+        """Return 0 unless `box_id` was ever enrolled or revoked."""
+        return self._call("GET", f"/v1/admin/revoke/{validate_box_id(box_id)}", int)
+
     def revoke_box(self, box_id: str) -> None:
         self.send_with_failover("POST", f"/v1/admin/revoke/{validate_box_id(box_id)}")
 
@@ -133,7 +137,8 @@ class OperatorClient:
 
     def send_request(self, url: str, method: str, path: str) -> bytes:
         """Send one request to one replica and return the body of its reply."""
-        request = urllib.request.Request(url + path, method=method, headers=self._headers)
+        target = url.rstrip("/") + path
+        request = urllib.request.Request(target, method=method, headers=self._headers)
         timeout_s = min(self._timeout_s, _READ_TIMEOUT_S) if method == "GET" else self._timeout_s
         try:
             with self._opener.open(request, timeout=timeout_s) as response:
@@ -153,9 +158,7 @@ def validate_box_id(box_id: str) -> str:
     try:
         return str(msgspec.convert(box_id, Identifier))
     except msgspec.ValidationError:
-        raise InputError(
-            f"box id {box_id!r} must be 1 to 64 letters, digits, hyphens or underscores"
-        ) from None
+        raise InputError(f"box id {box_id!r} must be {IDENTIFIER_DESCRIPTION}") from None
 
 
 def _describe_failure(error: urllib.error.HTTPError) -> str:

@@ -136,7 +136,9 @@ def revoke_box(
     json: JsonOption = False,
 ) -> None:
     """Revoke a box's credential. The box keeps serving the version that it holds."""
-    create_operator_client(data_dir, config).revoke_box(box_id)
+    from mirabel.cluster.enrollment import revoke_and_check_id
+
+    revoke_and_check_id(create_operator_client(data_dir, config), box_id)
     if json:
         print_json({"box_id": box_id, "revoked": True})
     else:
