@@ -34,3 +34,22 @@ disables that, or no upload would resume.
 Summing body lengths would miss most of a report's cost. `TCP_INFO` gives bytes and segments
 per socket, which is what an operator bills. Loopback's 64 KiB packets hide the headers of large
 transfers, so the storm runs use a network namespace with an MTU of 1,500.
+
+## The storm
+`mirabel run storm --boxes 10`, seed 1, one run each, side by side on four cores. The fixed start is a
+copy of the tree with `transfer_s = 0` in `UploadPlanner.plan_upload`.
+
+| Variant | kB per box and round | Slow boxes counted in rounds 2 to 7 | Their error on the last version served | Bad answers |
+| --- | --- | --- | --- | --- |
+| Uncompressed, fixed start | 3,878 | 0, 0, 0, 0, 0, 0 | 78.7% | 60.8% |
+| Uncompressed, start fitted to the link | 4,121 | 0, 2, 3, 3, 3, 3 | 16.1% | 34.6% |
+| Compressed, start fitted to the link (the default) | 387 | 3, 3, 3, 3, 3, 3 | 12.1% | 27.5% |
+
+With a fixed start, the only boxes that see the drift are never counted, and nothing is learned. The
+fitted start alone gains 26 points, but loses the first round after the link slows, because it only
+learns from uploads. Compression gains 7 more: a 150 kB update takes 2.5 s, which the margin and the
+grace period cover without any measurement.
+
+Two more variants, compressed with a fixed start and uncompressed without resuming, were stopped after
+four minutes because five runs and another job saturated the cores. So resuming has tests but no gain
+of its own. The first and third runs had 13 and 22 late answers while the cores were saturated.
