@@ -89,6 +89,9 @@ PLANTED_BUGS = {
 # These need a rare pair of faults, so the search uses only this replica count and these kinds.
 FOCUSED_SEARCHES = {
     "commit_omits_unreadable_update": (3, ["corrupt_file", "kill"]),
+    "recovery_skips_fence": (3, ["empty_disk", "lost_message_or_full_disk"]),
+    "superseded_acknowledgement_counts": (3, ["empty_disk"]),
+    "incarnation_repeats": (3, ["empty_disk"]),
     "recovery_trusts_recovering_peers": (5, ["empty_disk", "partition"]),
 }
 
