@@ -133,10 +133,6 @@ class UploadLog:
         append = _Append(entry, payload, asyncio.get_running_loop().create_future())
         self._pending[key] = append
         self._has_pending.set()
-        # Experiment: acknowledge from memory, and wait only if the disk has fallen behind.
-        queued_bytes = sum(item.entry.size for item in self._pending.values())
-        if not recovered and queued_bytes <= 4 * GROUP_BYTES_MAX:
-            return
         if error := await asyncio.shield(append.result):
             raise error
 
