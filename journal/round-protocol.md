@@ -45,11 +45,25 @@ copies at every receipt, commit and recovery.
 It found two defects in its first 400 seeds. A blob write whose caller was cancelled left a file that
 was never pruned. And `close_round` relied on its caller to check that the fleet was not frozen.
 
-SIMRESULTS
+Seed 1523 later found a real hole in recovery, with 5 replicas. A holder listed an upload and was
+wiped before it could send it. Its "not stored" looked like "pruned", so the recovering replica went
+on without a copy, and one more recovery could have lost the receipt. An item is now skipped only if
+every peer has answered. It was the only violation in 6,000 seeds, so the 200 seeds of the test suite
+would not have found it.
 
-Two planted bugs survived 1,000 general seeds: committing without an unreadable update, and trusting
-peers that are still recovering. Each needs two particular faults close together. Faults now come in
-bursts, and the search for those two is restricted to the relevant kinds.
+After that fix (8d0a065):
+
+| Run | Runs | Faults | Receipts checked | Violations |
+| --- | --- | --- | --- | --- |
+| `--seeds 3000` | 3,000 | 45,374 | 52,102 | 0 |
+| `--sweep`: 9 kinds at each of 872 steps | 7,848 | 7,848 | 121,521 | 0 |
+
+Each of the 17 planted bugs has been caught: eleven by seed 17, and the hardest at seed 1988.
+
+Five planted bugs survived 1,000 general seeds at some point, among them committing without an
+unreadable update and counting a superseded acknowledgement. Each needs particular faults close
+together. Faults now come in bursts, and the search for those five uses only the relevant kinds. Any
+change to the code reshuffles the schedules, so the hardest may need a higher `--seeds`.
 
 The simulation does not cover the HTTP layer, and missed a bug there that a check on a real cluster
 found: a paused replica executed an operator's abandoned rollback when it woke up. Commands now carry

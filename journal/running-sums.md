@@ -33,6 +33,12 @@ sums are ignored and the close reads everything. So a faulty box can slow a clos
 | One multiply and add per task and update (56dcb41) | 3.9-4.1 | 0.23-0.27 | 15.6-16.5 |
 | One matrix product per 8 updates (81ba307) | 3.1-3.6 | 0.25-0.33 | 12.9-15.3 |
 
+With 6,000 boxes and a replica down the commit now takes 0.91 s instead of 6.7 s, and after an
+unpaced flood of 6,000 it takes 0.52 s instead of 5.2-6.1 s (one round each).
+
+Allocating the arrays anew for each round made the replicas' RSS grow by about 115 MB a round in the
+benchmark; reusing them cut that to 10-40 MB over the three rounds measured.
+
 The cost is 28 MB per replica. Of what remains of the close, 0.14 s is the server step and the gate.
 
 **Limits.** The benchmark's updates have equal norms, so none is clipped; a real round reads its
