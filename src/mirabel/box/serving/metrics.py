@@ -15,6 +15,7 @@ from prometheus_client.core import (
 from prometheus_client.registry import Collector
 
 from mirabel.box.shared_state import SharedState
+from mirabel.common.metrics import create_family
 
 LATENCY_BOUNDS_S = (0.001, 0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.125, 0.15, 0.25, 1.0)
 
@@ -68,40 +69,33 @@ def encode_metrics(
     return generate_latest(registry)
 
 
-def _create_family(
-    name: str,
-    description: str,
-    label: str,
-    values: Iterable[tuple[str, int]],
-    family_type: type[CounterMetricFamily | GaugeMetricFamily] = CounterMetricFamily,
-) -> Metric:
-    family = family_type(f"mirabel_box_{name}", description, labels=[label])
-    for label_value, value in values:
-        family.add_metric([label_value], value)
-    return family
-
-
 def _describe_tasks(task_names: tuple[str, ...], state: SharedState) -> Iterator[Metric]:
     for name, description, counts in (
-        ("offered_rows", "Rows of well-formed inference requests.", state.offered),
-        ("refused_rows", "Rows refused at admission.", state.refused),
-        ("labelled_rows", "Answered rows whose label has arrived.", state.labelled),
-        ("wrong_rows", "Labelled rows that were answered wrongly.", state.wrong),
+        ("box_offered_rows_total", "Rows of well-formed inference requests.", state.offered),
+        ("box_refused_rows_total", "Rows refused at admission.", state.refused),
+        ("box_labelled_rows_total", "Answered rows whose label has arrived.", state.labelled),
+        ("box_wrong_rows_total", "Labelled rows that were answered wrongly.", state.wrong),
     ):
-        yield _create_family(name, description, "task", zip(task_names, counts, strict=True))
+        yield create_family(name, description, "task", zip(task_names, counts, strict=True))
     backlog = zip(task_names, state.backlog, strict=True)
     description = "Rows admitted and not yet answered."
-    yield _create_family("backlog_rows", description, "task", backlog, GaugeMetricFamily)
+    yield create_family("box_backlog_rows", description, "task", backlog)
 
 
 def _describe_requests(
     state: SharedState, counters: ServingCounters, label_counts: Mapping[str, int]
 ) -> Iterator[Metric]:
     refusals = ((reason, counters.refusals[reason]) for reason in REFUSAL_REASONS)
-    yield _create_family("refused_requests", "Requests refused at admission.", "reason", refusals)
+    yield create_family(
+        "box_refused_requests_total", "Requests refused at admission.", "reason", refusals
+    )
     late = ((cause, counters.late[cause]) for cause in LATE_CAUSES)
-    yield _create_family("late_requests", "Admitted requests answered with 504.", "cause", late)
-    yield _create_family("labels", "Entries posted to /v1/labels.", "result", label_counts.items())
+    yield create_family(
+        "box_late_requests_total", "Admitted requests answered with 504.", "cause", late
+    )
+    yield create_family(
+        "box_labels_total", "Entries posted to /v1/labels.", "result", label_counts.items()
+    )
     yield CounterMetricFamily("mirabel_box_batches", "Batches run.", counters.batch_count)
     yield CounterMetricFamily(
         "mirabel_box_serving_seconds", "Device time spent on batches.", state.get_serving_s()

@@ -1,10 +1,11 @@
 """A replica's Prometheus metrics. No label value comes from a box, so the series are bounded."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from mirabel.common.metrics import create_family
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
 
 VERSION_LAG_LABELS = ("0", "1", "2", "3+", "not_serving")
@@ -25,17 +26,6 @@ def get_lag_index(serving_version: int, version: int) -> int:
 
 def _create_gauge(name: str, documentation: str, value: float) -> Metric:
     return GaugeMetricFamily(f"mirabel_{name}", documentation, value)
-
-
-def _create_family(
-    name: str, documentation: str, label: str, values: Iterable[tuple[str, float]]
-) -> Metric:
-    """Create a counter if `name` ends in `_total`, and a gauge otherwise."""
-    family_type = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
-    family = family_type(f"mirabel_{name}", documentation, labels=[label])
-    for label_value, value in values:
-        family.add_metric([label_value], value)
-    return family
 
 
 class FleetCollector(Collector):
@@ -59,13 +49,13 @@ class FleetCollector(Collector):
             "1 if this replica is the leader.",
             status is not None and status.leader_id == monitor.replica_id,
         )
-        yield _create_family(
+        yield create_family(
             "coordinator_peer_ready",
             "1 if this replica sees the peer as ready.",
             "peer",
             ((name, peer is not None and peer.ready) for name, peer in monitor.replicas.items()),
         )
-        yield _create_family(
+        yield create_family(
             "coordinator_uploads_total",
             "Upload requests that this replica took from boxes.",
             "result",
@@ -79,7 +69,7 @@ class FleetCollector(Collector):
 
     def _collect_rounds(self) -> Iterator[Metric]:
         monitor, status = self._monitor, self._monitor.get_status()
-        yield _create_family(
+        yield create_family(
             "rounds_total",
             "Decided rounds that this replica has seen since it started.",
             "status",
@@ -94,7 +84,7 @@ class FleetCollector(Collector):
             )
             yield _create_gauge("frozen", "1 if an operator has frozen rounds.", state.frozen)
             yield _create_gauge("model_version", "The committed version.", state.model.version)
-            yield _create_family(
+            yield create_family(
                 "fleet_version_lag_boxes",
                 "Reporting boxes, by the number of versions that they are behind.",
                 "lag",
@@ -102,7 +92,7 @@ class FleetCollector(Collector):
             )
         if monitor.rounds:
             last = monitor.rounds[-1]
-            yield _create_family(
+            yield create_family(
                 "last_round_updates",
                 "Updates in the last decided round.",
                 "result",
@@ -118,7 +108,7 @@ class FleetCollector(Collector):
         monitor = self._monitor
         reporting_count = len(monitor.telemetry.list_reporting_boxes(monitor.clock()))
         silent_count = len(monitor.telemetry.boxes) - reporting_count
-        yield _create_family(
+        yield create_family(
             "fleet_boxes",
             "Boxes that this replica has heard from.",
             "state",
@@ -132,14 +122,14 @@ class FleetCollector(Collector):
             ("wrong", "Labelled answers that were wrong.", totals.wrong),
         ):
             by_task = zip(monitor.fleet.model.task_names, values.tolist(), strict=True)
-            yield _create_family(f"fleet_{name}_total", documentation, "task", by_task)
-        yield _create_family(
+            yield create_family(f"fleet_{name}_total", documentation, "task", by_task)
+        yield create_family(
             "fleet_device_seconds_total",
             "Device time, summed over boxes.",
             "activity",
             (("serving", totals.serving_s), ("training", totals.training_s)),
         )
-        yield _create_family(
+        yield create_family(
             "task_weight",
             "The task's share of leftover compute.",
             "task",
