@@ -11,6 +11,7 @@ from mirabel.box.config import DeviceSettings
 from mirabel.cluster.plan import BoxPlan, CoordinatorPlan, FleetPlan
 from mirabel.common.errors import InputError
 from mirabel.harness.data.assets import prepare_assets
+from mirabel.harness.data.sources import SYNTHETIC_SOURCE
 from mirabel.learning.policies import get_policy
 from mirabel.wire.fleet import FleetSettings
 
@@ -37,7 +38,7 @@ def plan_fleet(
         raise InputError(f"--policy {options.policy} exists only in `simulate`")
     with progress_console.status("Preparing version 1 of the model"):
         assets = prepare_assets(
-            options.dataset_file or "synthetic",
+            options.dataset_file or SYNTHETIC_SOURCE,
             options.seed,
             options.model_factory,
             options.validation_file,

@@ -13,6 +13,7 @@ from mirabel.cluster.plan import COORDINATOR_COUNTS
 from mirabel.common.errors import InputError
 from mirabel.common.structs import Fraction, NonNegativeInt, Settings
 from mirabel.common.toml_files import convert_settings, read_toml
+from mirabel.harness.data.sources import SYNTHETIC_SOURCE
 from mirabel.harness.events import (
     EVENT_KINDS,
     BaseEvent,
@@ -30,7 +31,6 @@ from mirabel.scheduling.costs import ComputeCosts
 E = TypeVar("E", bound=BaseEvent)
 
 BUNDLED_DIRECTORY = Path(__file__).with_name("scenarios")
-SYNTHETIC_SOURCE = "synthetic"
 DEFAULT_TASK_MIX = {"stop_crowding": 0.4, "door_counting": 0.4, "road_hazards": 0.2}
 BOX_COUNT_MAX = 60_000
 EVENT_COUNT_MAX = 10_000

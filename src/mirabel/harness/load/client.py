@@ -9,12 +9,12 @@ import errno
 import re
 import select
 import socket
-import struct
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
+from mirabel.box.serving.arrival import ANCILLARY_BYTES, SO_TIMESTAMPNS, TIMESPEC
 from mirabel.harness.history.requests import STATUS_NO_CONNECTION, STATUS_NO_REPLY
 
 STATUS_INVALID_REPLY = 502
@@ -22,9 +22,6 @@ STATUS_INVALID_REPLY = 502
 # Called exactly once per request, with its context, the status, the body and the monotonic time.
 Handler = Callable[[Any, int, bytes, int], None]
 
-_SO_TIMESTAMPNS = 35
-_TIMESPEC = struct.Struct("ll")
-_ANCILLARY_BYTES = socket.CMSG_SPACE(_TIMESPEC.size)
 # An answer fits the first size, which Python's small-object allocator serves.
 _FIRST_RECEIVE_BYTES = 448
 _RECEIVE_BYTES = 65_536
@@ -98,7 +95,7 @@ class HttpClient:
     def _connect(self, endpoint: Endpoint) -> _Connection:
         stream = socket.socket(endpoint.family, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        stream.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
+        stream.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         # Other failures appear on the first send. This one is the generator's, not the box's.
         if stream.connect_ex(endpoint.address) == errno.EADDRNOTAVAIL:
             raise OSError(errno.EADDRNOTAVAIL, f"no local port is free for {endpoint.address}")
@@ -124,7 +121,7 @@ class HttpClient:
     def _read(self, connection: _Connection) -> None:
         byte_count = _RECEIVE_BYTES if connection.received else _FIRST_RECEIVE_BYTES
         try:
-            data, ancillary, _, _ = connection.socket.recvmsg(byte_count, _ANCILLARY_BYTES)
+            data, ancillary, _, _ = connection.socket.recvmsg(byte_count, ANCILLARY_BYTES)
         except BlockingIOError:
             return
         except OSError:
@@ -146,7 +143,7 @@ class HttpClient:
             self._close(connection)
         arrival_ns = time.monotonic_ns()
         if ancillary:
-            seconds, nanoseconds = _TIMESPEC.unpack(ancillary[0][2])
+            seconds, nanoseconds = TIMESPEC.unpack(ancillary[0][2])
             stamp_ns = seconds * 1_000_000_000 + nanoseconds - self._wall_offset_ns
             if sent_ns < stamp_ns < arrival_ns:  # false after a step of the wall clock
                 arrival_ns = stamp_ns
