@@ -62,13 +62,14 @@ def test_box_uploads_only_as_itself(cluster, operator):
     credential = operator.enroll_box("sender").credential
     operator_credential = operator.config.credential_file.read_text().strip()
     for index in range(3):
-        assert upload_update(cluster, index, "victim", credential) == 403
-        assert upload_update(cluster, index, "victim", operator_credential) == 403
+        assert upload_update(cluster, index, "other-box", credential) == 403
+        assert upload_update(cluster, index, "other-box", operator_credential) == 403
         assert (
-            upload_update(cluster, index, "victim", credential.replace("sender", "victim")) == 401
+            upload_update(cluster, index, "other-box", credential.replace("sender", "other-box"))
+            == 401
         )
         _, body = send_request(
-            cluster, index, "GET", "/v1/rounds/1/updates/victim", operator_credential
+            cluster, index, "GET", "/v1/rounds/1/updates/other-box", operator_credential
         )
         assert json.loads(body)["state"] == "unknown"
     assert upload_update(cluster, 0, "sender", credential) == 200
@@ -110,12 +111,12 @@ async def test_no_route_changes_anything_without_the_right_credential(cluster, o
     assert len(changes) >= 12
     for method, template in changes:
         action = "remove" if "membership" in template else "freeze"
-        path = template.format(action=action, version=1, round=1, box_id="victim")
+        path = template.format(action=action, version=1, round=1, box_id="other-box")
         for credential in (None, forged_credential):
             assert send_request(cluster, 0, method, path, credential)[0] == 401, path
         if path != "/v1/reports" and "/updates/" not in path:
             assert send_request(cluster, 0, method, path, box_credential)[0] == 403, path
-    for path in ("/v1/status", "/v1/manifests", "/v1/backup", "/v1/boxes/victim"):
+    for path in ("/v1/status", "/v1/manifests", "/v1/backup", "/v1/boxes/other-box"):
         assert send_request(cluster, 0, "GET", path, box_credential)[0] == 403, path
     for status in operator.get_statuses().values():
         assert (status.ready, status.fleet.frozen, status.fleet.model.version) == (True, False, 1)

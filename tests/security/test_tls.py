@@ -8,7 +8,7 @@ from mirabel.security.certificates import create_authority, issue_certificate
 from mirabel.security.tls import check_url, create_client_context, create_server_context
 
 
-def shake_hands(directory, issuer, trusted_authority, hostname):
+def run_handshake(directory, issuer, trusted_authority, hostname):
     """Run a handshake in memory and return the client's protocol version."""
     pair = issue_certificate(issuer, "coordinator-0", ["coordinator.test", "127.0.0.1", "::1"])
     (directory / "pair.pem").write_bytes(pair.certificate_pem + pair.key_pem)
@@ -28,15 +28,15 @@ def shake_hands(directory, issuer, trusted_authority, hostname):
 @pytest.mark.parametrize("hostname", ["coordinator.test", "127.0.0.1", "::1"])
 def test_client_accepts_each_host_of_the_certificate(tmp_path, hostname):
     authority = create_authority("fleet")
-    assert shake_hands(tmp_path, authority, authority, hostname) == "TLSv1.3"
+    assert run_handshake(tmp_path, authority, authority, hostname) == "TLSv1.3"
 
 
 def test_client_refuses_another_host_or_authority(tmp_path):
     authority = create_authority("fleet")
     with pytest.raises(ssl.SSLCertVerificationError, match="mismatch"):
-        shake_hands(tmp_path, authority, authority, "other.test")
+        run_handshake(tmp_path, authority, authority, "other.test")
     with pytest.raises(ssl.SSLCertVerificationError):
-        shake_hands(tmp_path, create_authority("fleet"), authority, "coordinator.test")
+        run_handshake(tmp_path, create_authority("fleet"), authority, "coordinator.test")
 
 
 def test_unreadable_files_are_named(tmp_path):

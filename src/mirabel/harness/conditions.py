@@ -67,8 +67,8 @@ class BoxConditions:
         caps = (network, slow_link or network)
         return Link(
             is_online=self.find_active_event(Offline, time_s) is None,
-            uplink_bytes_per_s=min(_to_bytes_per_s(cap.uplink_mbit_s) for cap in caps),
-            downlink_bytes_per_s=min(_to_bytes_per_s(cap.downlink_mbit_s) for cap in caps),
+            uplink_bytes_per_s=min(_convert_to_bytes_per_s(cap.uplink_mbit_s) for cap in caps),
+            downlink_bytes_per_s=min(_convert_to_bytes_per_s(cap.downlink_mbit_s) for cap in caps),
             reset_probability=0.0 if slow_link is None else slow_link.reset_probability,
         )
 
@@ -113,5 +113,5 @@ class BoxConditions:
         return 0.0
 
 
-def _to_bytes_per_s(rate_mbit_s: float) -> float:
+def _convert_to_bytes_per_s(rate_mbit_s: float) -> float:
     return rate_mbit_s * 1e6 / 8 or math.inf

@@ -70,7 +70,7 @@ class Model:
         sizes = tuple(math.prod(shape) for shape in self.parameter_shapes.values())
         self.parameter_slices = dict(zip(self.parameter_shapes, _create_slices(sizes), strict=True))
         self.parameter_count = sum(sizes)
-        self._describe_file(template)
+        self._record_file_layout(template)
 
     def initialize_weights(self, seed: int) -> Weights:
         column_count = sum(self.class_counts)
@@ -155,7 +155,7 @@ class Model:
             for name, (dtype, shape, offset) in self._layouts.items()
         }
 
-    def _describe_file(self, template: Weights) -> None:
+    def _record_file_layout(self, template: Weights) -> None:
         """Record the header, which every version shares, so that loading parses nothing."""
         content = self.serialize(template)
         header_end = _LENGTH_BYTES + int.from_bytes(content[:_LENGTH_BYTES], "little")

@@ -40,18 +40,18 @@ def plan_round(model: Model, policy: Policy, summaries: Mapping[str, UpdateSumma
     counts = np.array([record.example_counts for record in records], float)
     scores = _clip_scores(np.array([compute_scores(policy, record) for record in records]))
     if policy.aggregation.weighting == "errors":
-        head_weights = _normalize(scores)
+        head_weights = _normalize_sum(scores)
         # With the task weights alone, their floor would hold surging boxes below their demand.
         task_shares = task_weights * _clip_scores(counts).sum(axis=0)
-        backbone_weights = _normalize(head_weights @ task_shares)
+        backbone_weights = _normalize_sum(head_weights @ task_shares)
     else:
-        backbone_weights = _normalize(scores.sum(axis=1))
+        backbone_weights = _normalize_sum(scores.sum(axis=1))
         head_weights = backbone_weights[:, None] * scores.any(axis=0)
 
     norms = np.array([summaries[box_id].norm for box_id in box_ids])
     coefficients = np.column_stack([backbone_weights, head_weights])
     coefficients *= _compute_clip_factors(norms, backbone_weights)[:, None]
-    contributions = _normalize(coefficients[:, 0] * norms)
+    contributions = _normalize_sum(coefficients[:, 0] * norms)
     wrong_counts = np.minimum([record.wrong_counts for record in records], counts)
     error_rates = wrong_counts.sum(axis=1) / np.maximum(counts.sum(axis=1), 1)
     return RoundPlan(
@@ -79,10 +79,10 @@ def compute_scores(policy: Policy, record: TrainingRecord) -> Array:
 
 def _average_task_weights(model: Model, records: Sequence[TrainingRecord]) -> Array:
     sums = np.sum([record.task_weights for record in records], axis=0)
-    return _normalize(sums if sums.any() else np.ones(model.task_count))
+    return _normalize_sum(sums if sums.any() else np.ones(model.task_count))
 
 
-def _normalize(values: Array) -> Array:
+def _normalize_sum(values: Array) -> Array:
     """Scale each column to sum to 1. A column of zeros stays zero."""
     sums = values.sum(axis=0)
     normalized: Array = values / np.where(sums > 0, sums, 1)

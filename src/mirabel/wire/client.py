@@ -124,7 +124,7 @@ class CoordinatorClient:
         doubling_count = min(self._failure_count // len(self.urls), TIMEOUT_FACTOR_MAX)
         return self._base_timeout_s * min(1 << doubling_count, TIMEOUT_FACTOR_MAX)
 
-    def leave_replica(self, url: str) -> None:
+    def fail_over_from(self, url: str) -> None:
         """Move to the next replica, unless a concurrent request has already left `url`."""
         if url == self.current_url:
             self._replica_index = (self._replica_index + 1) % len(self.urls)
@@ -317,7 +317,7 @@ class CoordinatorClient:
 
     def _record_failure(self, url: str) -> None:
         self._failure_count += 1
-        self.leave_replica(url)
+        self.fail_over_from(url)
 
     async def _get(self, url: str, reply_type: type[T]) -> T:
         async with self._request("GET", url) as response:

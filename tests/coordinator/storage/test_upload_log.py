@@ -97,18 +97,18 @@ async def test_damage_loses_only_the_records_that_it_touches(tmp_path):
         damage = b"" if is_truncated else random.randbytes(stop - start)
         path.write_bytes(original[:start] + damage + original[stop:])
 
-        survivors = read_payloads(load_log(tmp_path))
+        intact_payloads = read_payloads(load_log(tmp_path))
 
-        assert survivors.items() <= PAYLOADS.items()
+        assert intact_payloads.items() <= PAYLOADS.items()
         assert all(
-            box_id in survivors
+            box_id in intact_payloads
             for box_id, extent in extents.items()
             if extent.stop <= start or stop <= extent.start
         )
 
 
 async def test_a_payload_that_imitates_a_record_is_not_indexed(tmp_path):
-    header = encode_header("1-00.segment", create_entry("victim", b"forged"))
+    header = encode_header("1-00.segment", create_entry("other-box", b"forged"))
     async with run_log(tmp_path) as log:
         await append_payloads(log, {"box-a": header.ljust(BLOCK_BYTES, b"\0") + b"forged"})
     (path,) = tmp_path.glob("*.segment")

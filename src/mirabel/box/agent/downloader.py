@@ -41,7 +41,7 @@ class ModelDownloader:
         content = await self._download_file(path)
         if await self._context.disk.run(compute_digest, content) != target.digest:
             self.discard_downloads()
-            self._context.client.leave_replica(self._context.client.current_url)
+            self._context.client.fail_over_from(self._context.client.current_url)
             raise UnavailableError(f"the download of version {target.version} fails its digest")
         return content
 

@@ -53,7 +53,7 @@ class Agent:
         self._installer = ModelInstaller(context, self._finish_install)
         self._uploader = Uploader(context)
         self._reporter = Reporter(
-            context, self._create_report, self._accept_directive, self._uploader.unsettled
+            context, self._create_report, self._accept_directive, self._uploader.unresolved
         )
         self._round: RoundUpload | None = None
         self._round_task: asyncio.Task[None] | None = None

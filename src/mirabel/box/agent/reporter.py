@@ -79,7 +79,7 @@ class Reporter:
             return
         except RefusedError as error:
             self._failures.record_failure(error)
-            client.leave_replica(client.current_url)
+            client.fail_over_from(client.current_url)
             await asyncio.sleep(REFUSAL_INTERVAL_COUNT * self._interval_s)
             # After `mirabel enroll`, the operator replaces the file. No restart is needed.
             with contextlib.suppress(InputError):
@@ -98,7 +98,7 @@ class Reporter:
         is_overdue = not directive.frozen and directive.remaining_s < -self._interval_s / 2
         if is_stale or is_overdue:
             # The replica may be cut off from the others.
-            client.leave_replica(client.current_url)
+            client.fail_over_from(client.current_url)
         if not directive.frozen:
             # While the round is closing, the delay grows with the time since its end.
             poll_delay_s = get_poll_delay_s(self._round_period_s, random.random())

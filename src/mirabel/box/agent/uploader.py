@@ -39,7 +39,7 @@ class Uploader:
         self.sent_digest: str | None = None  # the stored update, if it got a receipt
         self._outbox = Outbox(context.config.data_dir)
         # The stored update, until the box knows its fate.
-        self.unsettled = self._outbox.read_upload()
+        self.unresolved = self._outbox.read_upload()
 
     async def store_update(self, key: RoundKey, payload: Bytes) -> Upload:
         def write_upload() -> Upload:
@@ -49,16 +49,16 @@ class Uploader:
             return upload
 
         self.sent_digest = None
-        self.unsettled = await self.context.disk.run(write_upload)
-        return self.unsettled
+        self.unresolved = await self.context.disk.run(write_upload)
+        return self.unresolved
 
     def record_result(self, round_number: int, result: str, **details: object) -> None:
         self.result = (round_number, result)
         logger.info("upload_result", extra={"round": round_number, "result": result, **details})
 
-    async def settle_closed_upload(self, upload: Upload) -> None:
+    async def resolve_closed_upload(self, upload: Upload) -> None:
         """Ask what became of an update whose round closed before a receipt arrived."""
-        self.unsettled = None
+        self.unresolved = None
         with contextlib.suppress(UnavailableError, RefusedError):
             status = await self.context.client.read_upload_status(upload)
             if status.state == "counted" and status.digest == upload.digest:
@@ -79,7 +79,7 @@ class RoundUpload:
         self._has_base = has_base
         self._signal = Signal()
         self._checkpoint: Checkpoint | None = None
-        stored = uploader.unsettled
+        stored = uploader.unresolved
         # False once the round's update is chosen, which may have been before a restart.
         self.is_training = stored is None or self.key != (stored.round, stored.base_version)
         self.accept_directive(directive)
@@ -106,9 +106,9 @@ class RoundUpload:
         return self._end_time_s - self._plan_upload().stop_lead_s
 
     async def run(self) -> None:
-        upload = self._uploader.unsettled
+        upload = self._uploader.unresolved
         if upload is not None and self.is_training:
-            await self._uploader.settle_closed_upload(upload)
+            await self._uploader.resolve_closed_upload(upload)
             upload = None
         if upload is None:
             payload = await self._wait_for_update()
@@ -197,7 +197,7 @@ class RoundUpload:
             raise
         duration_s = time.monotonic() - start_time_s
         uploader.planner.record_upload(byte_count, duration_s, completed=True)
-        uploader.unsettled, uploader.sent_digest = None, upload.digest
+        uploader.unresolved, uploader.sent_digest = None, upload.digest
         uploader.record_result(
             upload.round, "uploaded", digest=receipt.digest, bytes=byte_count, duration_s=duration_s
         )

@@ -71,7 +71,9 @@ class Device:
         inputs = np.zeros((row_count, *self._model.spec.input_shape), self._model.input_dtype)
         now_s = time.monotonic()
         metered_s = self._start_meter(row_count, now_s)
-        completion = self._compute(loaded, inputs.tobytes(), [0] * row_count, now_s, metered_s)
+        completion = self._compute_batch(
+            loaded, inputs.tobytes(), [0] * row_count, now_s, metered_s
+        )
         time.sleep(max(0.0, completion.completed_at_s - time.monotonic()))
         return completion.duration_s
 
@@ -81,10 +83,10 @@ class Device:
         row_count = len(task_indices)
         metered_s = self._start_meter(row_count, now_s)
         if self._compute_row_s * row_count <= _INLINE_COMPUTE_MAX_S:
-            self._completion = self._compute(loaded, inputs, task_indices, now_s, metered_s)
+            self._completion = self._compute_batch(loaded, inputs, task_indices, now_s, metered_s)
         else:
             compute = functools.partial(
-                self._compute, loaded, inputs, task_indices, now_s, metered_s
+                self._compute_batch, loaded, inputs, task_indices, now_s, metered_s
             )
             self._future = self._worker.submit(compute)
 
@@ -112,7 +114,7 @@ class Device:
         self._shared_state.publish_device(meter.busy_s, meter.idle_account)
         return duration_s
 
-    def _compute(
+    def _compute_batch(
         self,
         loaded: LoadedModel,
         inputs: bytes,

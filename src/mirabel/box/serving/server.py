@@ -172,7 +172,7 @@ class _Server:
                 self._try_swap(now_s)
             if engine.start_batch(time.monotonic()) and not self._device.is_metered:
                 engine.finish_batch(time.monotonic())
-            if now_s >= self._sweep_at_s and not self._sweep(now_s):
+            if now_s >= self._sweep_at_s and not self._run_sweep(now_s):
                 break
         for connection in list(pool.connections):
             connection.close()
@@ -230,7 +230,7 @@ class _Server:
         self._swap_by_s = math.inf
         self._engine.swap_model()
 
-    def _sweep(self, now_s: float) -> bool:
+    def _run_sweep(self, now_s: float) -> bool:
         """Enforce the timeouts, and return whether to keep running."""
         self._pool.check_timeouts(now_s)
         self._acceptor.accept_connections()

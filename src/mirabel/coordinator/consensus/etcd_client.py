@@ -65,7 +65,7 @@ class EtcdGateway:
         """Return whether the member is a voter that can complete a linearizable read."""
         try:
             # A peer that asks waits for one whole timeout.
-            await self.read_range({"key": _encode(b"quorum")}, self._timeout_s / 2)
+            await self.read_range({"key": _encode_base64(b"quorum")}, self._timeout_s / 2)
         except MetadataUnavailableError:
             return False
         return True
@@ -81,27 +81,27 @@ class EtcdStore:
         self._lease_id: str | None = None
 
     async def read_key(self, key: str) -> Entry | None:
-        records = await self._gateway.read_range({"key": _encode(key.encode())})
+        records = await self._gateway.read_range({"key": _encode_base64(key.encode())})
         return _decode_entry(records[0]) if records else None
 
     async def read_prefix(self, prefix: str, after_revision: int = 0) -> dict[str, Entry]:
         records = await self._gateway.read_range(
             {
-                "key": _encode(prefix.encode() or b"\0"),
-                "range_end": _encode(prefix.encode() + b"\xff"),  # UTF-8 never contains 0xff
+                "key": _encode_base64(prefix.encode() or b"\0"),
+                "range_end": _encode_base64(prefix.encode() + b"\xff"),  # UTF-8 never contains 0xff
                 "min_mod_revision": after_revision + 1,
             }
         )
         return {base64.b64decode(item["key"]).decode(): _decode_entry(item) for item in records}
 
     async def compare_and_swap(self, key: str, expected_revision: int, value: bytes) -> int | None:
-        encoded_key = _encode(key.encode())
+        encoded_key = _encode_base64(key.encode())
         comparison = {"target": "MOD", "result": "EQUAL", "mod_revision": expected_revision}
         reply = await self._gateway.call(
             "kv/txn",
             {
                 "compare": [{"key": encoded_key, **comparison}],
-                "success": [{"request_put": {"key": encoded_key, "value": _encode(value)}}],
+                "success": [{"request_put": {"key": encoded_key, "value": _encode_base64(value)}}],
             },
         )
         return int(reply["header"]["revision"]) if reply.get("succeeded") else None
@@ -140,15 +140,15 @@ class EtcdStore:
                 if "result" not in reply or int(reply["result"].get("TTL", 0)) > 0:
                     return
             lease = await self._gateway.call("lease/grant", {"TTL": CANDIDATE_TTL_S})
-            key = _encode(f"{CANDIDATES_PREFIX}{candidate_id}".encode())
-            member_id = _encode(lease["header"]["member_id"].encode())
+            key = _encode_base64(f"{CANDIDATES_PREFIX}{candidate_id}".encode())
+            member_id = _encode_base64(lease["header"]["member_id"].encode())
             await self._gateway.call(
                 "kv/put", {"key": key, "value": member_id, "lease": lease["ID"]}
             )
             self._lease_id = lease["ID"]
 
 
-def _encode(content: bytes) -> str:
+def _encode_base64(content: bytes) -> str:
     return base64.b64encode(content).decode()
 
 

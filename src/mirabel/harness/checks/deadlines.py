@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from mirabel.harness.checks.excuses import CAUSES, NO_CAUSE, Excuses
-from mirabel.harness.checks.findings import Finding, RequestTally
+from mirabel.harness.checks.findings import Finding, ViolationCounter
 from mirabel.harness.history.events import (
     EventLog,
     Injection,
@@ -39,11 +39,11 @@ class DeadlineChecker:
             sorted({1} | {item.version for item in manifests if item.status == "committed"})
         )
         self._unexcused = {
-            outcome: RequestTally("P1", outcome.name.lower())
+            outcome: ViolationCounter("P1", outcome.name.lower())
             for outcome in (Outcome.LATE, Outcome.LOST, Outcome.UNREACHABLE)
         }
-        self._unexpected = RequestTally("P1", "unexpected_status")
-        self._uncommitted = RequestTally("P1", "uncommitted_version")
+        self._unexpected = ViolationCounter("P1", "unexpected_status")
+        self._uncommitted = ViolationCounter("P1", "uncommitted_version")
         self._request_count = 0
         self._excused_counts = np.zeros((len(Outcome), NO_CAUSE + 1), np.int64)
 
@@ -63,11 +63,11 @@ class DeadlineChecker:
         return {cause: int(counts[index]) for index, cause in enumerate(CAUSES) if counts[index]}
 
     def build_finding(self) -> Finding:
-        tallies = (*self._unexcused.values(), self._unexpected, self._uncommitted)
+        counters = (*self._unexcused.values(), self._unexpected, self._uncommitted)
         evidence = f"{self._request_count:,} requests"
         for cause, count in self.count_excused(*self._unexcused).items():
             evidence += f", {count:,} excused by a {cause}"
-        violations = [item for tally in tallies for item in tally.list_violations(self._run)]
+        violations = [item for counter in counters for item in counter.list_violations(self._run)]
         return Finding("P1", evidence, violations, self._request_count > 0)
 
     def _observe_misses(self, requests: Requests, outcomes: NDArray[np.uint8]) -> None:
@@ -77,5 +77,5 @@ class DeadlineChecker:
         # A slower device still accepts connections.
         causes[(outcomes == Outcome.UNREACHABLE) & (causes == CAUSES.index("throttle"))] = NO_CAUSE
         np.add.at(self._excused_counts, (outcomes[expected], causes[expected]), 1)
-        for outcome, tally in self._unexcused.items():
-            tally.add_requests(requests, expected & (causes == NO_CAUSE) & (outcomes == outcome))
+        for outcome, counter in self._unexcused.items():
+            counter.add_requests(requests, expected & (causes == NO_CAUSE) & (outcomes == outcome))

@@ -47,7 +47,7 @@ def collect_violations(promise: str, cases: Sequence[Case]) -> list[Violation]:
     return [Violation(promise, rule, len(found), found[0]) for rule, found in by_rule.items()]
 
 
-class RequestTally:
+class ViolationCounter:
     """Counts the requests that break one rule, and keeps the earliest."""
 
     def __init__(self, promise: str, rule: str) -> None:

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from mirabel.harness.checks.excuses import CAUSES, Excuses
-from mirabel.harness.checks.findings import Finding, RequestTally, collect_violations
+from mirabel.harness.checks.findings import Finding, ViolationCounter, collect_violations
 from mirabel.harness.history.events import EventLog, Injection
 from mirabel.harness.history.histogram import DurationHistogram
 from mirabel.harness.history.requests import RequestFile, Requests
@@ -18,7 +18,7 @@ class GeneratorChecker:
     def __init__(self, run: RunInfo, events: EventLog) -> None:
         self._run = run
         self._excuses = Excuses(run, events.get_events(Injection))
-        self._overdue = RequestTally("load", "sent_after_deadline")
+        self._overdue = ViolationCounter("load", "sent_after_deadline")
         self.lags = DurationHistogram()
 
     def observe_requests(self, requests: Requests) -> None:

@@ -158,7 +158,7 @@ class FaultInjector:
             scope: Scope = "trainer" if event.target == "box" else "node"
             async with self._disk_lock:
                 await asyncio.to_thread(snapshot.copy_running)
-                async with self._processes.hold_still(node.id, scope):
+                async with self._processes.pause_temporarily(node.id, scope):
                     await asyncio.to_thread(snapshot.copy_stopped)
             snapshots[node.id] = snapshot
         return snapshots

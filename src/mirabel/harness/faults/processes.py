@@ -52,7 +52,7 @@ class ProcessController:
         self._apply_pauses(node_ids)
 
     @contextlib.asynccontextmanager
-    async def hold_still(self, node_id: str, scope: Scope) -> AsyncIterator[None]:
+    async def pause_temporarily(self, node_id: str, scope: Scope) -> AsyncIterator[None]:
         """Pause a node, and enter once the signal has taken effect."""
         await self.wait_for_restarts([node_id])
         self.pause([node_id], scope)

@@ -41,7 +41,7 @@ from mirabel.harness.runner.planning import (
     plan_proxies,
     resolve_policy,
 )
-from mirabel.harness.runner.recovery import settle_coordinators, wait_for_boxes
+from mirabel.harness.runner.recovery import freeze_after_last_round, wait_for_boxes
 from mirabel.harness.runner.resources import ResourceSampler
 from mirabel.harness.scenario import Scenario
 from mirabel.harness.workers import Workers
@@ -175,7 +175,7 @@ async def _play_scenario(
                 tasks.create_task(injector.play_events())
                 tasks.create_task(playback.wait_for_workers(shards))
             with observer.record_failure():
-                version = await settle_coordinators(client, observer, scenario.round_period_s)
+                version = await freeze_after_last_round(client, observer, scenario.round_period_s)
                 await wait_for_boxes(cluster.read_nodes().boxes, task_names[0], version)
             await observer.record_final_state()
         await playback.wait_for_threads()

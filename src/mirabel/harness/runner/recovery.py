@@ -23,7 +23,7 @@ class _ModelMetadata(msgspec.Struct):
     versions: tuple[str, ...] = ()
 
 
-async def settle_coordinators(
+async def freeze_after_last_round(
     client: OperatorClient, observer: ReplicaObserver, round_period_s: float
 ) -> int:
     """Close the last round, freeze the fleet and return its version."""

@@ -24,7 +24,7 @@ from mirabel.harness.load.shard import Workload
 from mirabel.harness.runner import playback
 from mirabel.harness.runner.live_view import LiveView
 from mirabel.harness.runner.observer import ReplicaObserver
-from mirabel.harness.runner.recovery import settle_coordinators
+from mirabel.harness.runner.recovery import freeze_after_last_round
 from mirabel.harness.scenario import NetworkSettings, Scenario
 from mirabel.harness.workers import Workers
 
@@ -127,6 +127,6 @@ async def _follow_part(
             await playback.wait_for_workers(shards)
             await clock.sleep_until(scenario.duration_s)
             with observer.record_failure():
-                await settle_coordinators(client, observer, scenario.round_period_s)
+                await freeze_after_last_round(client, observer, scenario.round_period_s)
             await observer.record_final_state()
         await playback.wait_for_threads()
