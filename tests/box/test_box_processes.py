@@ -21,8 +21,9 @@ from mirabel.common.files import open_data_directory
 from mirabel.common.toml_files import encode_toml
 from mirabel.learning.model import load_model
 from mirabel.learning.updates import inspect_update
-from tests.support.fake_coordinator import serve_fake_fleet, wait_for_condition
+from tests.support.fake_coordinator import serve_fake_fleet
 from tests.support.serving import INFER_PATH, SPEC, create_images, create_json_body
+from tests.support.waiting import wait_until_async
 
 pytestmark = pytest.mark.cluster
 
@@ -103,7 +104,7 @@ async def box(fleet, tmp_path):
 
 async def collect_update(fleet):
     fleet.set_remaining_s(2.0)
-    await wait_for_condition(lambda: fleet.uploads)
+    await wait_until_async(lambda: fleet.uploads)
     return inspect_update(MODEL, fleet.uploads[0][1]).record
 
 
@@ -171,7 +172,7 @@ async def test_box_serves_through_a_coordinator_outage_and_then_catches_up(box, 
         status, reply = await box.infer(create_images(1))
         assert (status, reply["model_version"]) == (200, "1")
     fleet.set_mode("healthy")
-    await wait_for_condition(lambda: fleet.reports[-1].serving_version == 2)
+    await wait_until_async(lambda: fleet.reports[-1].serving_version == 2)
 
 
 async def test_box_fails_and_leaves_no_process_when_its_server_dies(box):

@@ -6,22 +6,16 @@ import signal
 import zipfile
 
 import pytest
-from typer.testing import CliRunner
 
-from mirabel.cli.application import create_application
 from mirabel.cluster.local import LocalCluster
 from mirabel.cluster.operator_client import OperatorClient
 from mirabel.common.errors import InputError, OperationError
-from tests.support.clusters import run_cluster, wait_until
+from tests.support.clusters import run_cluster
+from tests.support.commands import invoke_command
 from tests.support.replicas import copy_directory
+from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.cluster
-
-
-def invoke_command(*arguments):
-    result = CliRunner().invoke(create_application(), map(str, arguments), catch_exceptions=False)
-    assert result.exit_code == 0, result.output
-    return result.output
 
 
 def read_model_pointer(cluster, credential):

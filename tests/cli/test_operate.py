@@ -6,8 +6,9 @@ from mirabel.box.config import BoxConfig
 from mirabel.cluster.operator_client import OperatorConfig
 from mirabel.common.toml_files import encode_toml, read_toml
 from mirabel.security.credentials import read_credential
-from tests.support.clusters import kill_node, run_cluster, wait_until
+from tests.support.clusters import kill_node, run_cluster
 from tests.support.commands import run_command, run_json_command
+from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.cluster
 

@@ -8,8 +8,9 @@ import psutil
 import pytest
 
 from mirabel.cluster.layout import FleetLayout
-from tests.support.clusters import kill_node, wait_until
-from tests.support.commands import COMMAND, run_command, run_json_command
+from tests.support.clusters import kill_node
+from tests.support.commands import COMMAND, is_running, run_command, run_json_command
+from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.cluster
 
@@ -51,13 +52,6 @@ def test_no_process_outlives_up(tmp_path, model_options, signal_number):
         process.send_signal(signal_number)
         assert process.wait(30) == (0 if signal_number == signal.SIGINT else -signal.SIGKILL)
         wait_until(lambda: not any(map(is_running, descendants)))
-
-
-def is_running(process):
-    try:
-        return process.status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return False
 
 
 def test_restart_and_resume_keep_addresses_and_versions(tmp_path, model_options):

@@ -10,7 +10,8 @@ import pytest
 from mirabel.wire.client import UnavailableError
 from mirabel.wire.operator import ReplicaStatus
 from tests.support.clusters import kill_node, run_cluster
-from tests.support.coordinators import FleetAccess, wait_until_true
+from tests.support.coordinators import FleetAccess
+from tests.support.waiting import wait_until_async
 
 pytestmark = pytest.mark.cluster
 
@@ -40,7 +41,7 @@ async def stop_replica(cluster, replica_id):
         return not cluster.read_nodes().get_node(replica_id).pids
 
     kill_node(cluster, replica_id)
-    await wait_until_true(has_exited)
+    await wait_until_async(has_exited)
 
 
 async def wait_for_statuses(fleet, condition):
@@ -48,7 +49,7 @@ async def wait_for_statuses(fleet, condition):
         statuses = (await asyncio.to_thread(fleet.operator.get_statuses)).values()
         return all(isinstance(item, ReplicaStatus) and condition(item) for item in statuses)
 
-    await wait_until_true(is_true_everywhere)
+    await wait_until_async(is_true_everywhere)
 
 
 async def send_uploads(fleet, count):

@@ -8,7 +8,7 @@ import pytest
 from mirabel.harness.history.requests import STATUS_NO_CONNECTION, STATUS_NO_REPLY
 from mirabel.harness.load.client import STATUS_INVALID_REPLY, Endpoint, HttpClient
 from mirabel.harness.load.messages import parse_reply
-from tests.support.clusters import wait_until
+from tests.support.waiting import wait_until
 
 REPLY = b"HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nhello"
 

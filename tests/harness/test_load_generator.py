@@ -19,9 +19,9 @@ from mirabel.harness.load.schedule import Schedule
 from mirabel.harness.results.summary import summarize_run
 from mirabel.harness.runner.playback import create_workload, describe_run
 from mirabel.harness.workers import Workers
-from tests.support.clusters import wait_until
 from tests.support.scenarios import create_scenario
 from tests.support.serving import SPEC, create_images, run_server_process
+from tests.support.waiting import wait_until
 
 ROW_COUNT = 200
 POOLS = ScenePools(

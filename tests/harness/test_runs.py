@@ -17,9 +17,10 @@ from mirabel.common.toml_files import encode_toml
 from mirabel.harness.data.pools import load_pools
 from mirabel.harness.history.events import Injection, ReceiptObservation, read_events
 from mirabel.harness.scenario import load_scenario
-from tests.support.clusters import kill_node, run_cluster, wait_until
-from tests.support.commands import COMMAND, run_command
+from tests.support.clusters import kill_node, run_cluster
+from tests.support.commands import COMMAND, is_running, run_command
 from tests.support.scenarios import create_event, create_scenario
+from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.cluster
 
@@ -30,12 +31,6 @@ def write_scenario(directory, scenario):
     path = directory / "scenario.toml"
     path.write_bytes(encode_toml(scenario))
     return path
-
-
-def is_running(process):
-    with contextlib.suppress(psutil.NoSuchProcess):
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-    return False
 
 
 @contextlib.contextmanager

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import signal
-import time
 
 from mirabel.box.config import DeviceSettings
 from mirabel.cluster.local import LocalCluster, plan_local_coordinator
@@ -60,13 +59,3 @@ def kill_node(cluster, node_id):
     for pid in cluster.read_nodes().get_node(node_id).pids:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, signal.SIGKILL)
-
-
-def wait_until(condition, timeout_s=30.0):
-    """Return the first true result of `condition`."""
-    deadline = time.monotonic() + timeout_s
-    while not (result := condition()):
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"{condition} was still false after {timeout_s} s")
-        time.sleep(0.05)
-    return result

@@ -1,8 +1,14 @@
 """Run the `mirabel` command as a user does."""
 
+import contextlib
 import json
 import subprocess
 import sys
+
+import psutil
+from typer.testing import CliRunner
+
+from mirabel.cli.application import create_application
 
 COMMAND = [sys.executable, "-m", "mirabel"]
 
@@ -18,3 +24,18 @@ def run_command(*arguments, expected_status=0, **options):
 
 def run_json_command(*arguments):
     return json.loads(run_command(*arguments, "--json").stdout)
+
+
+def invoke_command(*arguments):
+    """Run a command in this process, which is faster, and return its output."""
+    result = CliRunner().invoke(
+        create_application(), list(map(str, arguments)), catch_exceptions=False
+    )
+    assert result.exit_code == 0, result.output
+    return result.output
+
+
+def is_running(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    return False

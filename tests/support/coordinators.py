@@ -20,14 +20,7 @@ from mirabel.security.tls import create_client_context
 from mirabel.wire.boxes import BASE_VERSION_HEADER, DIGEST_HEADER
 from mirabel.wire.client import CoordinatorClient, Upload, create_session
 from tests.support.clusters import create_plan
-
-
-async def wait_until_true(condition, timeout_s=20.0):
-    """Return the first true result of the coroutine function `condition`."""
-    async with asyncio.timeout(timeout_s):
-        while not (result := await condition()):
-            await asyncio.sleep(0.02)
-    return result
+from tests.support.waiting import wait_until_async
 
 
 class FleetAccess:
@@ -85,7 +78,7 @@ class FleetAccess:
         if not waits_for_deadline:
             frame = encode_frame_header(Fence(round_number))
             await self.send_request("POST", CALL_PATH, "peer", "replica", data=frame)
-        manifest = (await wait_until_true(read_manifests))[0]
+        manifest = (await wait_until_async(read_manifests))[0]
         await asyncio.to_thread(self.operator.freeze_fleet)
         return manifest
 
@@ -106,7 +99,7 @@ class EmbeddedReplica(FleetAccess):
                 return (await self.send_request("GET", "/v1/health"))[0] == 200
 
         self._task = asyncio.create_task(serve_replica(self.config))
-        await wait_until_true(is_ready)
+        await wait_until_async(is_ready)
 
     async def stop(self):
         await self.session.close()

@@ -40,14 +40,6 @@ def create_error(status, code):
     return create_reply(ErrorReply(code, code), status)
 
 
-async def wait_for_condition(condition, timeout_s=20.0):
-    """`wait_until` for tests whose replicas share the event loop."""
-    async with asyncio.timeout(timeout_s):
-        while not (result := condition()):
-            await asyncio.sleep(0.01)
-    return result
-
-
 class FakeFleet:
     """The state that all replicas share. Rounds advance only when a test commits a version."""
 

@@ -11,8 +11,8 @@ import time
 
 import psutil
 
-from tests.support.clusters import wait_until
 from tests.support.replicas import UnavailableError, start_replicas, wait_until_joined
+from tests.support.waiting import wait_until
 
 FAULTS_PER_PHASE_MAX = 8
 

@@ -22,7 +22,8 @@ from mirabel.coordinator.consensus.membership import bootstrap_replica
 from mirabel.harness.faults.disks import copy_sparse_file
 from mirabel.security.credentials import generate_secret
 from mirabel.wire.fleet import FleetSettings
-from tests.support.clusters import SMALL_SPEC, wait_until
+from tests.support.clusters import SMALL_SPEC
+from tests.support.waiting import wait_until
 
 
 class UnavailableError(Exception):

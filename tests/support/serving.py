@@ -12,7 +12,6 @@ from dataclasses import dataclass
 
 import msgspec
 import numpy as np
-from prometheus_client.parser import text_string_to_metric_families
 
 from mirabel.box.config import BoxConfig, DeviceSettings
 from mirabel.box.hooks import BoxHooks
@@ -24,7 +23,8 @@ from mirabel.common.processes import fork_process
 from mirabel.learning.model import load_model
 from mirabel.learning.spec import ModelSpec, TaskSpec
 from mirabel.wire.fleet import FleetSettings
-from tests.support.clusters import wait_until
+from tests.support.metrics import parse_metrics
+from tests.support.waiting import wait_until
 
 SPEC = ModelSpec(
     tasks=(TaskSpec("crowding", 5), TaskSpec("doors", 4), TaskSpec("hazards", 3)),
@@ -201,11 +201,7 @@ class ServerProcess:
     def read_metrics(self):
         """Return each sample's value by its name and label values."""
         text = self.send_request(encode_request("/metrics")).body.decode()
-        return {
-            (sample.name.removeprefix("mirabel_box_"), *sample.labels.values()): sample.value
-            for family in text_string_to_metric_families(text)
-            for sample in family.samples
-        }
+        return parse_metrics(text, "mirabel_box_")
 
     @contextlib.contextmanager
     def pause(self, duration_s):

@@ -12,8 +12,9 @@ from mirabel.wire.client import (
     Upload,
     create_session,
 )
-from tests.support.fake_coordinator import BOX_ID, serve_fake_fleet, wait_for_condition
+from tests.support.fake_coordinator import BOX_ID, serve_fake_fleet
 from tests.support.learning import load_small_model
+from tests.support.waiting import wait_until_async
 
 # The client's timeouts are real.
 pytestmark = pytest.mark.cluster
@@ -123,7 +124,7 @@ async def test_receipt_from_an_overloaded_replica_is_not_lost_to_a_failover(flee
 async def test_update_is_not_sent_repeatedly_into_an_outage(fleet, client):
     fleet.set_mode("unavailable")
     task = asyncio.create_task(client.upload_update(UPLOAD))
-    await wait_for_condition(lambda: len(fleet.list_paths("/v1/health")) >= 2)
+    await wait_until_async(lambda: len(fleet.list_paths("/v1/health")) >= 2)
     assert len(fleet.list_paths("/v1/rounds/")) == len(fleet.replicas)
     fleet.set_mode("healthy")
     assert (await task).digest == UPLOAD.digest

@@ -6,8 +6,9 @@ from mirabel.box.agent.main import serve_agent
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
 from mirabel.box.training.channel import Checkpoint, CheckpointHeader, TrainerChannel
-from tests.support.fake_coordinator import serve_fake_fleet, wait_for_condition
+from tests.support.fake_coordinator import serve_fake_fleet
 from tests.support.learning import load_small_model
+from tests.support.waiting import wait_until_async
 
 
 class AgentDriver(BoxHooks):
@@ -46,17 +47,17 @@ class AgentDriver(BoxHooks):
         return announcement.version if announcement else 0
 
     async def wait_for_version(self, version):
-        await wait_for_condition(lambda: self.get_version() >= version)
+        await wait_until_async(lambda: self.get_version() >= version)
         announcement = self.state.get_announcement()
         assert announcement.version == version
         assert announcement.path.read_bytes() == self.fleet.get_model_bytes(version)
 
     async def wait_for_requests(self, path, count):
         total_count = len(self.fleet.list_paths(path)) + count
-        await wait_for_condition(lambda: len(self.fleet.list_paths(path)) >= total_count)
+        await wait_until_async(lambda: len(self.fleet.list_paths(path)) >= total_count)
 
     async def wait_for_result(self, round_number, result):
-        await wait_for_condition(
+        await wait_until_async(
             lambda: any(
                 (report.upload_round, report.upload_result) == (round_number, result)
                 for report in self.fleet.reports
@@ -66,7 +67,7 @@ class AgentDriver(BoxHooks):
     async def receive_assignment(self):
         """Return an assignment for the fleet's open round."""
         while True:
-            await wait_for_condition(lambda: self.channel.wait_for_assignment(0))
+            await wait_until_async(lambda: self.channel.wait_for_assignment(0))
             assignment = self.channel.receive_assignment()
             if assignment is not None and assignment.key.round == self.fleet.round:
                 return assignment

@@ -6,7 +6,8 @@ from pathlib import Path
 import pytest
 
 from mirabel.box.agent.downloader import DELTA_COUNT_MAX
-from tests.support.fake_coordinator import create_credential, wait_for_condition
+from tests.support.fake_coordinator import create_credential
+from tests.support.waiting import wait_until_async
 
 
 async def install_first_version(box, **options):
@@ -30,7 +31,7 @@ async def test_old_disk_announces_nothing_before_a_linearizable_read(box, fleet)
     await box.wait_for_requests("/v1/reports", 3)
     assert box.get_version() == 0
     fleet.has_quorum = True
-    await wait_for_condition(box.get_version)
+    await wait_until_async(box.get_version)
     assert box.get_version() == 3
 
 
@@ -135,7 +136,7 @@ async def test_full_disk_delays_the_swap_and_costs_one_download(box, fleet, monk
     with monkeypatch.context() as patch:
         patch.setattr(os, "fsync", fail_fsync)
         fleet.commit_version()
-        await wait_for_condition(lambda: len(failures) >= 2)
+        await wait_until_async(lambda: len(failures) >= 2)
         await box.wait_for_version(1)
     await box.wait_for_version(2)
     assert len(fleet.list_paths("/v1/deltas/")) == 1
@@ -184,7 +185,7 @@ async def test_revoked_box_recovers_when_its_credential_file_is_replaced(box, fl
     await box.boot()
     await box.wait_for_version(1)
     fleet.credential = create_credential()
-    await wait_for_condition(lambda: "report_failed" in caplog.messages)
+    await wait_until_async(lambda: "report_failed" in caplog.messages)
     fleet.commit_version()
     box.config.credential_file.write_text(fleet.credential)
     await box.wait_for_version(2)

@@ -6,7 +6,7 @@ import pytest
 
 from mirabel.box.storage.outbox import Outbox
 from mirabel.common.files import compute_digest
-from tests.support.fake_coordinator import wait_for_condition
+from tests.support.waiting import wait_until_async
 
 
 async def test_final_checkpoint_is_stored_and_uploaded(box, fleet):
@@ -25,7 +25,7 @@ async def test_early_checkpoint_is_uploaded_when_the_trainer_is_starved(box, fle
     await box.boot()
     await box.send_checkpoint(b"early", is_final=False)
     fleet.set_remaining_s(1.5)
-    await wait_for_condition(lambda: box.receipts)
+    await wait_until_async(lambda: box.receipts)
     assert fleet.uploads == [(1, b"early")]
 
 
@@ -42,10 +42,10 @@ async def test_restart_sends_the_stored_bytes_and_assigns_no_more_training(box, 
     fleet.accepts_uploads = False
     await box.boot()
     await box.send_checkpoint(b"first")
-    await wait_for_condition(lambda: fleet.uploads)
+    await wait_until_async(lambda: fleet.uploads)
     await box.boot()
     fleet.accepts_uploads = True
-    await wait_for_condition(lambda: box.receipts)
+    await wait_until_async(lambda: box.receipts)
     assert set(fleet.uploads) == {(1, b"first")}
     assert box.channel.wait_for_assignment(1.0)
     assert box.channel.receive_assignment() is None
@@ -55,12 +55,12 @@ async def test_stale_directive_after_a_restart_does_not_discard_the_stored_updat
     fleet.commit_version()
     await box.boot()
     await box.send_checkpoint(b"first")
-    await wait_for_condition(lambda: box.receipts)
+    await wait_until_async(lambda: box.receipts)
     fleet.stale_pointer = fleet.pointers[0]
     await box.boot()
     await box.wait_for_requests("/v1/reports", 2)
     fleet.stale_pointer = None
-    await wait_for_condition(lambda: len(box.receipts) == 2)
+    await wait_until_async(lambda: len(box.receipts) == 2)
     assert set(fleet.uploads) == {(2, b"first")}
 
 
@@ -68,7 +68,7 @@ async def test_box_learns_that_an_update_without_a_receipt_was_counted(box, flee
     fleet.set_mode("drop_receipt")
     await box.boot()
     await box.send_checkpoint(b"update")
-    await wait_for_condition(lambda: fleet.uploads)
+    await wait_until_async(lambda: fleet.uploads)
     await box.stop()
     fleet.commit_version()
     await box.boot()
@@ -79,7 +79,7 @@ async def test_box_learns_that_an_update_without_a_receipt_was_counted(box, flee
 async def test_corrupt_stored_update_is_not_sent(box, fleet, caplog):
     await box.boot()
     await box.send_checkpoint(b"first")
-    await wait_for_condition(lambda: box.receipts)
+    await wait_until_async(lambda: box.receipts)
     path = box.data_dir / "update"
     path.write_bytes(path.read_bytes().replace(b"first", b"frost"))
     await box.boot()
@@ -119,7 +119,7 @@ async def test_forced_upload_is_uncompressed_delayed_tampered_and_duplicated(box
     await box.wait_for_requests("/v1/reports", 2)
     assert not fleet.uploads
     fleet.set_remaining_s(59)
-    await wait_for_condition(lambda: len(box.receipts) == 7)
+    await wait_until_async(lambda: len(box.receipts) == 7)
     assert fleet.uploads == [(1, b"UPDATE")] * 7
 
 
@@ -129,7 +129,7 @@ async def test_delayed_reports_carry_old_counters(box, fleet):
     await box.wait_for_requests("/v1/reports", 1)
     box.state.offered[0] = 5
     change_time_s = time.monotonic()
-    await wait_for_condition(lambda: fleet.reports[-1].demand.offered[0] == 5)
+    await wait_until_async(lambda: fleet.reports[-1].demand.offered[0] == 5)
     assert time.monotonic() - change_time_s >= 0.8
 
 

@@ -11,7 +11,6 @@ from mirabel.box.serving.server import create_listener
 from mirabel.common.errors import InputError
 from mirabel.security.certificates import create_authority, issue_certificate
 from mirabel.security.tls import create_client_context
-from tests.support.clusters import wait_until
 from tests.support.serving import (
     INFER_PATH,
     create_config,
@@ -21,6 +20,7 @@ from tests.support.serving import (
     encode_request,
     run_server_process,
 )
+from tests.support.waiting import wait_until
 
 IMAGE = create_images(1)
 LIVE = encode_request("/v2/health/live")

@@ -11,7 +11,6 @@ import pytest
 
 from mirabel.learning.reference import Perceptron
 from mirabel.learning.spec import ModelSpec
-from tests.support.clusters import wait_until
 from tests.support.scheduling import DEADLINE_S, draw_arrivals
 from tests.support.serving import (
     SPEC,
@@ -21,6 +20,7 @@ from tests.support.serving import (
     encode_request,
     run_server_process,
 )
+from tests.support.waiting import wait_until
 
 IMAGE = create_images(1)
 READY = encode_request("/v2/health/ready")

@@ -11,7 +11,8 @@ from mirabel.learning.deltas import apply_delta
 from mirabel.learning.early_commits import EarlyCommitRule
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import Report
-from tests.support.coordinators import run_embedded_replica, wait_until_true
+from tests.support.coordinators import run_embedded_replica
+from tests.support.waiting import wait_until_async
 
 
 async def commit_round(replica, seed=0):
@@ -105,7 +106,7 @@ async def test_old_versions_and_uploads_are_pruned(replica, monkeypatch):
         patterns = ("blobs/*.model", "blobs/*.manifest", "blobs/*.catalog", "uploads/*.segment")
         return [len(list(data_dir.glob(pattern))) for pattern in patterns] == [3, 2, 1, 0]
 
-    await wait_until_true(is_pruned)
+    await wait_until_async(is_pruned)
     for version in (1, 5, 6):
         await asyncio.to_thread(replica.operator.download_model, version)
     with pytest.raises(OperationError, match="version 3 is no longer stored"):

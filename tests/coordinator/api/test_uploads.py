@@ -14,7 +14,8 @@ from mirabel.coordinator.storage import disk
 from mirabel.learning.updates import TrainingRecord, encode_update, scale_update
 from mirabel.wire.boxes import OFFSET_HEADER, Receipt
 from mirabel.wire.client import RefusedError, UnavailableError
-from tests.support.coordinators import run_embedded_replica, wait_until_true
+from tests.support.coordinators import run_embedded_replica
+from tests.support.waiting import wait_until_async
 
 
 def encode_head(replica, upload):
@@ -41,7 +42,7 @@ async def wait_for_partial(replica, upload, received_bytes):
         status = await replica.create_client(upload.box_id).read_upload_status(upload)
         return (status.state, status.received_bytes) == ("partial", received_bytes)
 
-    await wait_until_true(has_partial)
+    await wait_until_async(has_partial)
 
 
 async def get_refusal(replica, upload):

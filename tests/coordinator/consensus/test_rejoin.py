@@ -16,13 +16,13 @@ from mirabel.coordinator.consensus.etcd_storage import MemberStorage
 from mirabel.coordinator.consensus.membership import trust_disk
 from mirabel.coordinator.consensus.rejoin import get_restart_cluster
 from mirabel.security.credentials import read_secret
-from tests.support.clusters import wait_until
 from tests.support.replicas import (
     UnavailableError,
     create_replicas,
     start_replicas,
     wait_until_joined,
 )
+from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.cluster
 

@@ -11,8 +11,8 @@ import pytest
 
 from mirabel.security.certificates import create_authority, derive_authority, issue_certificate
 from mirabel.security.credentials import Identity, generate_secret, issue_credential, read_secret
-from tests.support.clusters import wait_until
 from tests.support.replicas import create_replicas, start_replicas, wait_until_joined
+from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.cluster
 

@@ -8,7 +8,8 @@ from pathlib import Path
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from tests.support.clusters import run_cluster, wait_until
+from tests.support.clusters import run_cluster
+from tests.support.waiting import wait_until
 
 RULES_PATH = Path(__file__).parents[3] / "deploy" / "alerts.yml"
 UP = 'up{job="mirabel-coordinator",instance="%s"}'

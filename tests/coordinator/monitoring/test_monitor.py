@@ -1,17 +1,12 @@
-from prometheus_client.parser import text_string_to_metric_families
-
 from mirabel.coordinator.monitoring.monitor import ROUND_COUNT_MAX, SAMPLE_COUNT_MAX
 from mirabel.coordinator.monitoring.telemetry import REPORT_AGE_MAX_S, RETENTION_S
 from tests.support.histories import create_manifest
+from tests.support.metrics import parse_metrics
 
 
 async def read_metrics(client):
     text = await (await client.get("/metrics")).text()
-    return {
-        (sample.name, *sample.labels.values()): sample.value
-        for family in text_string_to_metric_families(text)
-        for sample in family.samples
-    }
+    return parse_metrics(text)
 
 
 async def read_snapshot(client):

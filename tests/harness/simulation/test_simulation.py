@@ -5,9 +5,7 @@ import os
 
 import numpy as np
 import pytest
-from typer.testing import CliRunner
 
-from mirabel.cli.application import create_application
 from mirabel.common.errors import InputError, OperationError
 from mirabel.harness.comparison.experiments import parse_policy, read_results
 from mirabel.harness.conditions import BoxConditions
@@ -17,6 +15,7 @@ from mirabel.harness.scenario import load_scenario
 from mirabel.harness.simulation.faults import SimulatedLink
 from mirabel.harness.simulation.processes import run_in_processes
 from mirabel.harness.simulation.simulation import simulate_scenario
+from tests.support.commands import invoke_command
 
 SURGE = {"kind": "surge", "boxes": [0, 0.25], "task": "hot", "rate_per_s": 250}
 DRIFT = {"kind": "drift", "boxes": [0, 0.25], "task": "hot", "name": "crowd"}
@@ -31,14 +30,6 @@ def simulate(path, policy="dpp", output_directory=None, worker_count=2):
 def list_rounds_of_box(directory, box_id="box-0000"):
     manifests = [event.manifest for event in read_events(directory).get_first_manifests().values()]
     return [item.round for item in manifests if box_id in [u.box_id for u in item.updates]]
-
-
-def invoke_command(*arguments):
-    result = CliRunner().invoke(
-        create_application(), list(map(str, arguments)), catch_exceptions=False
-    )
-    assert result.exit_code == 0, result.output
-    return result.output
 
 
 def test_results_do_not_depend_on_the_worker_count_or_the_cache(
