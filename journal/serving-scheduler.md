@@ -43,6 +43,17 @@ bad-answer rate was 49.9% with it (30 boxes) and 39.2% without (100 boxes), agai
 `lazy_refusal_fraction_max = 1` it was 32.9% (30 boxes). So the 0.1-point limit now binds only under
 capacity, and its test case at 450/s became a separate test with a limit of one point.
 
+One point is not a bound at other loads. These are the extra refusals of lazy over greedy batching in
+points, as the range over seeds 0 to 2, from 240 s of `tests.support.scheduling.simulate_box`:
+
+| Offered, requests/s | Single arrivals | Clumps of 3 | Clumps of 5 | Clumps of 10 |
+| --- | --- | --- | --- | --- |
+| 342 | 0.3-0.7 | 0.0 | 0.0 | 0.0 |
+| 372 | 0.4 | 0.8-1.5 | 0.3-1.0 | 0.0 |
+| 392 | 0.2 | 1.2-1.4 | 0.8-1.6 | 0.0-0.2 |
+| 412 | 0.1 | 0.9-1.0 | 1.5-2.0 | 0.5-1.6 |
+| 462 | 0.0 | 0.4 | 1.0-1.2 | 2.2-2.3 |
+
 Requiring room for 1.5 or 2 times the sustaining batch size, in place of 1, only added refusals at
 262/s (0.08% and 0.16% against 0.06%). Capping the room at 30%, 40% and 50% of the window refused
 35.7%, 33.2% and 32.7% at 462/s.

@@ -37,8 +37,9 @@ def test_lazy_batching_refuses_at_most_a_tenth_of_a_point_more(rate, clump_size)
     assert lazy <= simulate_box(*arrivals, batching="greedy").get_refused_fraction() + 0.001
 
 
-def test_lazy_batching_above_capacity_refuses_at_most_one_point_more():
-    arrivals = draw_arrivals((450, 8, 4), 60, 3)
+@pytest.mark.parametrize("duration_s", [60, 240])
+def test_lazy_batching_at_462_per_s_refuses_at_most_one_point_more(duration_s):
+    arrivals = draw_arrivals((450, 8, 4), duration_s, 3)
     lazy = simulate_box(*arrivals).get_refused_fraction()
     assert lazy <= simulate_box(*arrivals, batching="greedy").get_refused_fraction() + 0.01
 
