@@ -55,7 +55,7 @@ class Stall(Struct):
 
 class Fault(Struct):
     node_id: str
-    kind: str  # "kill", "terminate", "pause", or "pause_" or "kill_" and a helper process
+    kind: str  # "kill", "terminate", "pause", or "pause_" or "kill_" and "agent" or "trainer"
     start_s: float
     end_s: float = NEVER_S  # the node runs and listens again
     disk: str = "kept"

@@ -1,4 +1,4 @@
-"""Forked helper processes of a run, which report readiness and failure to their parent."""
+"""Forked worker processes of a run, which report readiness and failure to their parent."""
 
 import os
 import signal
