@@ -92,3 +92,23 @@ has a few units a second, and batch 4 instead of 16 gains 1.8 points.
 - Tuning used 60 and 100 boxes, and the comparison uses 200.
 - The baselines use plain SGD and plain averaging. `dpp`'s optimiser is not tied to its scheduling,
   and a baseline could be given it with overrides.
+
+## What the held-out seeds showed
+
+Our conclusion about the gate, drawn from one seed, was wrong. On the held-out seeds with synthetic
+data it skipped 69 of `lazy-fedavg`'s 400 rounds and 93 of `static`'s, and none of `dpp`'s. On three of
+the five `stadium_exit` seeds FedAvg lost four or five of its eight rounds that way. A FedAvg that a
+user assembles has no such gate, so we ran both baselines again without it, and the comparison takes
+the better variant on each workload.
+
+| synthetic workload | ratio against gated `lazy-fedavg` | without the gate |
+| --- | --- | --- |
+| `stadium_exit` | 2.31 | 1.83 |
+| `storm` | 2.60 | 2.56 |
+| `two_surges` | 2.89 | 1.73 |
+| `scarce_labels` | 2.05 | 1.68 |
+| `budget_385` | 2.51 | 1.91 |
+
+This choice was made on the held-out seeds, but only in the baselines' favour. Their learning rates
+were not tuned again without the gate. The budget sweep was not among the tuning workloads, and it is
+where `dpp` does worst.

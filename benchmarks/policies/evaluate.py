@@ -41,6 +41,11 @@ SCENARIOS = (
     "surge_only",
 )
 DATA_NAMES = ("synthetic", "fashion-mnist")
+# FedAvg can forget enough for the validation gate to skip its rounds, and a user's would have none.
+UNGATED_BASELINES = (
+    "lazy-fedavg,aggregation.gate_tolerance=1",
+    "static,aggregation.gate_tolerance=1",
+)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -48,7 +53,7 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--output-dir", type=Path, required=True)
-    parser.add_argument("--policies", nargs="+", default=POLICY_NAMES)
+    parser.add_argument("--policies", nargs="+", default=(*POLICY_NAMES, *UNGATED_BASELINES))
     parser.add_argument("--scenarios", nargs="+", default=SCENARIOS)
     parser.add_argument("--data", nargs="+", choices=DATA_NAMES, default=DATA_NAMES)
     parser.add_argument("--seeds", nargs="+", type=int, default=range(101, 106))
@@ -99,6 +104,7 @@ def main() -> None:
         )
     if arguments.shard[1] > 1:
         return
+    results.sort(key=lambda result: result.data, reverse=True)
     results.sort(key=lambda result: (*SCENARIOS, result.scenario).index(result.scenario))
     if arguments.rank:
         print_ranking(results)

@@ -4,7 +4,7 @@ import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
-from mirabel.harness.comparison.experiments import Result
+from mirabel.harness.comparison.experiments import Result, split_policy
 from mirabel.harness.comparison.table import PolicyRow, format_number, summarize_policies
 from mirabel.harness.events import Drift
 from mirabel.harness.scenario import load_scenario
@@ -53,15 +53,23 @@ def print_goals(results: list[Result]) -> bool:
     return all_met
 
 
+def select_best_variant(rows: dict[str, PolicyRow], name: str) -> PolicyRow:
+    """Return the baseline `name`, or its variant with overrides if that does better here."""
+    variants = [row for text, row in rows.items() if split_policy(text)[0] == name]
+    return min(variants, key=lambda row: row.bad_answer_rate)
+
+
 def check_excess(scenario: str, rows: dict[str, PolicyRow]) -> Iterator[Line]:
     dpp = rows["dpp"]
     cells = [format_number(rows[name].bad_answer_rate) for name in ("frozen", "oracle", "dpp")]
     cells.append(f"{format_number(dpp.excess)} ({format_number(dpp.excess_deviation)})")
-    for name in BASELINES:
-        ratio = format_number(rows[name].compute_ratio(dpp), 1, 2)
-        cells.append(f"{format_number(rows[name].excess)} ({ratio})")
+    baselines = [select_best_variant(rows, name) for name in BASELINES]
+    for row in baselines:
+        mark = "" if row.policy in BASELINES else "*"
+        ratio = format_number(row.compute_ratio(dpp), 1, 2)
+        cells.append(f"{format_number(row.excess)}{mark} ({ratio})")
     ratio_min = EXCESS_RATIO_MIN if load_scenario(scenario).select_events(Drift) else 1.0
-    yield cells, ratio_min * dpp.excess <= min(rows[name].excess for name in BASELINES)
+    yield cells, ratio_min * dpp.excess <= min(row.excess for row in baselines)
 
 
 def check_recovery(scenario_name: str, rows: dict[str, PolicyRow]) -> Iterator[Line]:

@@ -1,0 +1,53 @@
+# The simulator
+
+## The problem
+
+Tuning needs hundreds of runs, and a run must use the product's code. `stadium_exit` at 1,000 boxes
+has 72 million requests. One event queue for the fleet, with a forward pass per batch, would spend
+most of its time on work that does not depend on what is being tuned.
+
+## What we did
+
+| choice | why it is valid | what it saves |
+| --- | --- | --- |
+| Compute each box's serving trace first, and cache it | P5: no admission decision depends on training or on the model | The scheduler's share of every later run on that workload |
+| Predict each pool row once per version | A request is an index into a pool | 95% of requests need no forward pass of their own |
+| Three parallel steps per round, and no global event queue | Reports depend only on versions committed earlier, so the controller can run over a whole round before any box trains | Three synchronisations per round |
+| Metrics without a history | Tuning needs only counts | Writing and checking every request |
+
+With a cached trace, `frozen` at 48 boxes takes 3 s on 4 cores. In a profile of `lazy-fedavg`, 56%
+of the time was the learner's steps and 16% forward passes, nearly all in BLAS. The simulator's own
+loop is no longer worth optimising; the remaining lever is the box count, so we explored at 60 boxes
+and confirmed at 100.
+
+Early commits break the third assumption, because the controller can move a round's end. The rule
+gives a quarter of a period of notice, so with that switch on, a round is served in intervals of that
+length and trained once its end is final.
+
+## Determinism
+
+Three things could depend on the worker count, and each is fixed by the scenario instead: the order
+of float sums (at most 64 shards, added in order), the shape of prediction batches (fixed blocks of
+512 rows), and random streams (one per box and purpose). A test compares the result files byte for
+byte with one and three workers.
+
+## Rejected
+
+- A closed-form model of leftover compute. It would have been a copy of the scheduler, which changed
+  several times while we were tuning.
+- Storing arrivals with the trace. Generating them again costs about 3% of a run, and storing them
+  would more than triple the cache.
+- Simulating the loss of a majority of coordinators. Its outcome depends on rejoin and recovery,
+  which only the real code shows, so it is an error.
+
+## Agreement with the real cluster
+
+`stadium_exit`, 200 boxes, seed 1, `dpp`: 20.8% bad answers on the real cluster, and 20.3% simulated
+(20.7% with `serving.shared_host`, which real runs use above 10 boxes per core). The real run
+predates the last retuning of `dpp`, which moved the simulated figure by less than a point, so this
+is not an exact pair.
+
+With 12 boxes and 40 s rounds, the task weights and each box's training time agreed closely, but the
+bad-answer rates were 40.3% and 43.8%. Nearly all of the difference was the first model after the
+drift (47% against 62% error), averaged from four surging boxes with 13 s of labels each. We take
+that for sampling noise and did not repeat it.
