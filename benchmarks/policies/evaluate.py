@@ -41,10 +41,11 @@ SCENARIOS = (
     "surge_only",
 )
 DATA_NAMES = ("synthetic", "fashion-mnist")
-# FedAvg can forget enough for the validation gate to skip its rounds, and a user's would have none.
-UNGATED_BASELINES = (
-    "lazy-fedavg,aggregation.gate_tolerance=1",
-    "static,aggregation.gate_tolerance=1",
+# The baselines have no validation gate by default, but its shorter steps sometimes help them.
+GATED_BASELINES = (
+    "lazy-fedavg,aggregation.gate_tolerance=0.15",
+    "static,aggregation.gate_tolerance=0.15",
+    "serve-first,aggregation.gate_tolerance=0.15",
 )
 
 
@@ -53,7 +54,7 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--output-dir", type=Path, required=True)
-    parser.add_argument("--policies", nargs="+", default=(*POLICY_NAMES, *UNGATED_BASELINES))
+    parser.add_argument("--policies", nargs="+", default=(*POLICY_NAMES, *GATED_BASELINES))
     parser.add_argument("--scenarios", nargs="+", default=SCENARIOS)
     parser.add_argument("--data", nargs="+", choices=DATA_NAMES, default=DATA_NAMES)
     parser.add_argument("--seeds", nargs="+", type=int, default=range(101, 106))
