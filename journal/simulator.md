@@ -42,10 +42,14 @@ byte with one and three workers.
 
 ## Agreement with the real cluster
 
-`stadium_exit`, 200 boxes, seed 1, `dpp`: 20.8% bad answers on the real cluster, and 20.3% simulated
-(20.7% with `serving.shared_host`, which real runs use above 10 boxes per core). The real run
-predates the last retuning of `dpp`, which moved the simulated figure by less than a point, so this
-is not an exact pair.
+`stadium_exit` at 200 boxes, seed 101, with the final learning defaults. The real runs used
+`serving.shared_host` and the simulated ones did not; on seed 1 it moved the result by 0.3-0.4.
+
+| Policy | Real | Simulated |
+| --- | --- | --- |
+| `dpp` | 22.00% | 22.01% |
+| `lazy-fedavg` | 30.85% | 30.31% |
+| `lazy-fedavg` with the validation gate, which skipped 5 of 8 real rounds | 39.57% | 38.79% |
 
 With 12 boxes and 40 s rounds, the task weights and each box's training time agreed closely, but the
 bad-answer rates were 40.3% and 43.8%. Nearly all of the difference was the first model after the

@@ -65,7 +65,7 @@ def check_excess(scenario: str, rows: dict[str, PolicyRow]) -> Iterator[Line]:
     cells.append(f"{format_number(dpp.excess)} ({format_number(dpp.excess_deviation)})")
     baselines = [select_best_variant(rows, name) for name in BASELINES]
     for row in baselines:
-        mark = "" if row.policy in BASELINES else "*"
+        mark = "*" if row.policy in BASELINES else ""  # better without the validation gate
         ratio = format_number(row.compute_ratio(dpp), 1, 2)
         cells.append(f"{format_number(row.excess)}{mark} ({ratio})")
     ratio_min = EXCESS_RATIO_MIN if load_scenario(scenario).select_events(Drift) else 1.0
