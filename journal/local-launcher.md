@@ -17,7 +17,7 @@ separate, and a supervisor that only sleeps restarts either.
 **Ports.** A killed node must come back at the same address while other clusters start beside it.
 Ports from `bind(0)` lie in the ephemeral range, where any outgoing connection can take one while
 its node is down. The launcher's caller instead holds a bound socket, not listening, for each port
-below that range. It sets `SO_REUSEADDR` after the bind: the node's listener can share the port, and
+outside that range, which it reads from the kernel. It sets `SO_REUSEADDR` after the bind: the node's listener can share the port, and
 another reservation cannot.
 
 **No process left behind.** Every node has `PR_SET_PDEATHSIG`, the launcher is a subreaper, and it

@@ -1,15 +1,22 @@
 """Loopback ports that stay reserved while the nodes that use them are dead."""
 
-import secrets
+import random
 import socket
-from collections.abc import Iterator
+from pathlib import Path
 from typing import Self
 
 from mirabel.cluster.plan import LOOPBACK_HOST
 from mirabel.common.errors import OperationError
 
-# Below Linux's ephemeral range, so that an outgoing connection never takes a stopped node's port.
-_PORTS = range(10_000, 32_000)
+_PORTS = range(10_000, 65_536)
+_EPHEMERAL_RANGE_FILE = Path("/proc/sys/net/ipv4/ip_local_port_range")
+
+
+def _list_candidate_ports() -> list[int]:
+    """Prefer ports that an outgoing connection cannot take while their node is stopped."""
+    first, last = map(int, _EPHEMERAL_RANGE_FILE.read_text().split())
+    shuffled = random.Random().sample(_PORTS, len(_PORTS))
+    return sorted(shuffled, key=lambda port: first <= port <= last)
 
 
 class PortReservation:
@@ -20,8 +27,7 @@ class PortReservation:
 
     def __init__(self) -> None:
         self._sockets: list[socket.socket] = []
-        start = secrets.randbelow(len(_PORTS))
-        self._candidates: Iterator[int] = iter([*_PORTS[start:], *_PORTS[:start]])
+        self._candidates = iter(_list_candidate_ports())
 
     def reserve_port(self) -> int:
         reservation = socket.socket()
