@@ -53,3 +53,10 @@ grace period cover without any measurement.
 Two more variants, compressed with a fixed start and uncompressed without resuming, were stopped after
 four minutes because five runs and another job saturated the cores. So resuming has tests but no gain
 of its own. The first and third runs had 13 and 22 late answers while the cores were saturated.
+
+## `storm` again, on idle cores
+
+The runs above shared saturated cores. Repeated at fbe528a on two cores each, with every promise held,
+the default gave 25.2% bad answers and counted 18 of the slow boxes' 18 updates. Uncompressed transfers
+gave 45.6% and counted 12, missing rounds 2 and 3. The uncompressed result thus varies widely with which
+rounds it misses.

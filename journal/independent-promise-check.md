@@ -88,3 +88,14 @@ All 11 planted violations were reported, and the negative control broke 10 rules
 the freeze. The client uses 60% of a core and stamps replies in user space, so it cannot tell whether
 the 12 late answers, none of them a 504, left the box in time. Only the run with three replicas is long
 enough to say much about P5: there, four standard errors are 7 ms.
+
+## The repeat after the last fixes
+
+`--seed 4419` at fbe528a failed with 3 and with 5 replicas. A restarted replica found its etcd peer port
+in use and exited, so those stages ended early, and the final lists lacked a round and a receipt. That
+machine's ephemeral ports were 16384-32767, and the launcher assumed that they begin at 32768. The
+same build and seed passed on a machine with the default range. The launcher now reads the range.
+
+With that fix, the same seed passed every stage on the first machine: 169,430 answers and 409 receipts,
+and the negative control failed as it should. Eight answers were late, each within a measured stall of
+the client or its core. We did not catch the connection that held the port.
