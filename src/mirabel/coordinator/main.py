@@ -24,6 +24,7 @@ from mirabel.coordinator.api.peer_routes import PeerRoutes
 from mirabel.coordinator.api.replies import convert_errors
 from mirabel.coordinator.backup import seed_from_backup
 from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.coordinator.event_loop import EventLoop
 from mirabel.coordinator.monitoring.routes import create_monitoring_routes
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.round_timer import RoundTimer
@@ -47,7 +48,7 @@ def run_coordinator(config: CoordinatorConfig) -> None:
     gc.freeze()
     gc.set_threshold(20_000, 20, 20)
     try:
-        uvloop.run(_run_until_signal(config))
+        uvloop.run(_run_until_signal(config), loop_factory=EventLoop)
     except* (InputError, OperationError, OSError) as group:
         raise group.exceptions[0] from None
     finally:
