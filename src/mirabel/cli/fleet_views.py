@@ -72,10 +72,19 @@ def print_status(summary: StatusSummary) -> None:
 
 def print_manifests(manifests: list[Manifest]) -> None:
     """Print aligned plain lines, which stay quick and searchable over thousands of rounds."""
-    print("round  status     version  counted  rejected  delay_s  digest    detail")
+    # A restore continues the rounds and versions at the Unix time, which has ten digits.
+    round_width = max(len(str(cell)) for cell in ["round", *(item.round for item in manifests)])
+    version_width = max(
+        len(str(cell)) for cell in ["version", *(item.version for item in manifests)]
+    )
+    print(
+        f"{'round':>{round_width}}  status     {'version':>{version_width}}"
+        "  counted  rejected  delay_s  digest    detail"
+    )
     for manifest in manifests:
         print(
-            f"{manifest.round:5}  {manifest.status:9}  {manifest.version:7}"
+            f"{manifest.round:{round_width}}  {manifest.status:9}"
+            f"  {manifest.version:{version_width}}"
             f"  {len(manifest.updates):7}  {len(manifest.rejected):8}"
             f"  {manifest.commit_delay_s:7.2f}  {manifest.model_digest[:8]}"
             f"  {manifest.reason or _format_weights(manifest.task_weights)}"

@@ -1,0 +1,32 @@
+import re
+
+import pytest
+
+from mirabel.cli.fleet_views import print_manifests
+from mirabel.wire.manifest import Manifest
+
+
+@pytest.mark.parametrize("numbers", [[], [2, 3], [2, 1_800_000_000]])
+def test_version_columns_align_also_after_a_restore(capsys, numbers):
+    print_manifests(
+        [
+            Manifest(
+                round=number,
+                status="committed",
+                version=number,
+                base_version=1,
+                model_digest="a" * 64,
+                task_weights={"hazards": 1.0},
+                commit_delay_s=0.2,
+            )
+            for number in numbers
+        ]
+    )
+    header, *rows = (
+        [match.span() for match in re.finditer(r"\S+", line)]
+        for line in capsys.readouterr().out.splitlines()
+    )
+    assert len(rows) == len(numbers)
+    for row in rows:
+        for (start, end), (header_start, header_end) in zip(row, header, strict=False):
+            assert start == header_start or end == header_end
