@@ -75,6 +75,13 @@ def test_box_refuses_until_it_has_a_model_and_never_goes_back(tmp_path):
         server.serve_model(6)
 
 
+def test_server_does_not_depend_on_the_model_file_after_a_swap(tmp_path):
+    with run_server_process(tmp_path) as server:
+        os.truncate(tmp_path / "1.safetensors", 0)
+        probabilities = server.send_request(encode_inference(IMAGE)).document["outputs"][1]["data"]
+        assert probabilities == pytest.approx(server.predict_probabilities(1, IMAGE)[0], abs=1e-5)
+
+
 def test_model_too_slow_for_the_deadline_is_reported(tmp_path):
     with run_server_process(tmp_path, version=None, device="metered", deadline_ms=10) as server:
         server.announce_model(1)

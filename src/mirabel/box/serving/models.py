@@ -3,6 +3,7 @@
 import functools
 import logging
 import mmap
+import os
 from concurrent.futures import Future
 
 from mirabel.box.serving.background import BackgroundWorker
@@ -45,14 +46,18 @@ class ModelLoader:
                     return None  # a repeated announcement retries
         latest = self._shared_state.get_announcement()
         if latest is not None and latest.version > self._loaded_version:
-            load = functools.partial(self._map_model, latest)
+            load = functools.partial(self._read_model, latest)
             self._loading = (latest, self._worker.submit(load))
         return loaded
 
-    def _map_model(self, announcement: Announcement) -> LoadedModel:
-        """Map and lock every page now, so that no batch takes a page fault."""
+    def _read_model(self, announcement: Announcement) -> LoadedModel:
+        """Copy the file into locked anonymous memory, so that nothing later waits for the disk.
+
+        Mapping the file would not do: `mmap` updates the access time, which can wait for the file
+        system's journal, and it holds the GIL and the address space's lock meanwhile.
+        """
         with announcement.path.open("rb") as file:
-            flags = mmap.MAP_SHARED | mmap.MAP_POPULATE
-            buffer = mmap.mmap(file.fileno(), 0, flags, mmap.PROT_READ)
+            buffer = mmap.mmap(-1, os.fstat(file.fileno()).st_size, mmap.MAP_PRIVATE)
+            file.readinto(buffer)
         lock_buffer(buffer)
         return LoadedModel(announcement.version, self._model.deserialize(buffer))

@@ -4,11 +4,14 @@ import contextlib
 import ctypes
 import mmap
 import os
+from pathlib import Path
 
 import numpy as np
 
 SERVER_REAL_TIME_PRIORITY = 2
 
+# Larger mappings are numerical kernels, mostly for other CPUs. Calibration runs the ones in use.
+_PRELOADED_BYTES_MAX = 16 << 20
 _MCL_CURRENT = 1
 _MCL_ONFAULT = 4
 _libc = ctypes.CDLL(None)
@@ -28,14 +31,23 @@ def raise_priority(niceness: int, real_time_priority: int | None) -> None:
 
 
 def lock_mapped_memory() -> None:
-    """Keep each page of the present mappings resident once it has been touched.
+    """Keep the present mappings resident, so that the process never waits for the disk.
 
-    Under memory pressure the kernel evicts library code, and reading it back blocks the process.
+    Library code is read in now, because a first request or a rare error runs code that nothing has
+    touched yet. Other pages are locked as they are touched, which keeps them shared after a fork.
     """
     _libc.mlockall(_MCL_CURRENT | _MCL_ONFAULT)
+    for line in Path("/proc/self/maps").read_bytes().splitlines():
+        address_range, permissions, _, _, inode, *_ = line.split()
+        start, end = (int(address, 16) for address in address_range.split(b"-"))
+        if permissions.startswith(b"r-") and int(inode) and end - start <= _PRELOADED_BYTES_MAX:
+            _lock_range(start, end - start)
 
 
 def lock_buffer(buffer: mmap.mmap) -> None:
     """Keep `buffer` resident until it is unmapped."""
-    address = np.frombuffer(buffer, np.uint8).ctypes.data
-    _libc.mlock(ctypes.c_void_p(address), ctypes.c_size_t(len(buffer)))
+    _lock_range(np.frombuffer(buffer, np.uint8).ctypes.data, len(buffer))
+
+
+def _lock_range(address: int, byte_count: int) -> None:
+    _libc.mlock(ctypes.c_void_p(address), ctypes.c_size_t(byte_count))

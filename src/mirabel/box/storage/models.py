@@ -60,7 +60,7 @@ class ModelStore:
     def write_model(self, version: int, digest: str, content: Bytes) -> StoredModel:
         """Make `content`, which the caller has verified, durable.
 
-        Only the newest earlier file is kept, because the server may not have mapped it yet. The
+        Only the newest earlier file is kept, because the server may not have read it yet. The
         others are deleted first, which bounds the directory at two files.
         """
         for model in self.list_models()[:-1]:

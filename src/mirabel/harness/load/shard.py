@@ -8,7 +8,11 @@ from collections import deque
 from dataclasses import dataclass
 from pathlib import Path
 
-from mirabel.box.serving.priority import SERVER_REAL_TIME_PRIORITY, raise_priority
+from mirabel.box.serving.priority import (
+    SERVER_REAL_TIME_PRIORITY,
+    lock_mapped_memory,
+    raise_priority,
+)
 from mirabel.common.errors import OperationError
 from mirabel.harness.clock import RunClock
 from mirabel.harness.data.pools import ScenePools
@@ -73,6 +77,7 @@ class Shard:
         self._client = HttpClient()
         for box_index, endpoint in endpoints.items():
             self._client.open_connections(endpoint, estimate_connection_count(workload, box_index))
+        lock_mapped_memory()
 
     def run(self) -> None:
         """Wait for the clock to start, play the schedule and finish the history files."""
