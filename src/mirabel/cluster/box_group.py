@@ -1,16 +1,13 @@
 """Run several boxes of a deployed fleet on one machine, as a test bench does."""
 
-import functools
-import gc
 import os
 import signal
 
 from mirabel.box.config import BoxConfig
 from mirabel.box.supervisor import run_box
+from mirabel.cluster.forking import fork_node
 from mirabel.common.errors import OperationError
 from mirabel.common.logs import configure_logging
-from mirabel.common.processes import fork_process
-from mirabel.learning.model import load_model
 
 _SIGNALS = {signal.SIGINT, signal.SIGTERM, signal.SIGCHLD}
 
@@ -22,10 +19,8 @@ def run_logged_box(config: BoxConfig) -> None:
 
 def run_box_group(configs: list[BoxConfig]) -> None:
     """Fork one box for each of `configs`, and return when all have exited."""
-    load_model(configs[0].fleet.model)
-    gc.freeze()
     signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS)
-    running = {fork_process(functools.partial(_run_child, item)): item.id for item in configs}
+    running = {fork_node(config, _run_child): config.id for config in configs}
     failed_ids = []
     while running:
         if signal.sigwait(_SIGNALS) != signal.SIGCHLD:

@@ -6,8 +6,6 @@ It stops the cluster on SIGTERM, or when its standard input closes.
 """
 
 import contextlib
-import functools
-import gc
 import os
 import pkgutil
 import select
@@ -23,22 +21,17 @@ from mirabel.box.config import BoxConfig
 from mirabel.box.serving.priority import SERVER_REAL_TIME_PRIORITY, raise_priority
 from mirabel.box.supervisor import run_box
 from mirabel.cluster import control
+from mirabel.cluster.forking import fork_node
 from mirabel.cluster.layout import BoxNode, ClusterNodes, FleetLayout, Node
 from mirabel.cluster.plan import LOOPBACK_HOST, format_url
 from mirabel.cluster.readiness import check_node_ready
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import lock_directory
 from mirabel.common.logs import configure_logging
-from mirabel.common.processes import (
-    adopt_orphans,
-    fork_process,
-    list_child_pids,
-    raise_open_file_limit,
-)
+from mirabel.common.processes import adopt_orphans, list_child_pids, raise_open_file_limit
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.main import run_coordinator
-from mirabel.learning.model import load_model
 
 _POLL_INTERVAL_S = 0.1
 _START_TIMEOUT_S = 180.0
@@ -102,8 +95,6 @@ class Launcher:
             self._cluster.boxes.append(BoxNode(id=box.id, url=url, pids=[], data_dir=data_dir))
         if not self._cluster.coordinators:
             raise InputError(f"{self._layout.directory} holds no coordinator configuration")
-        # Imports the model's module once, for every node to share.
-        load_model(self._configs[self._cluster.coordinators[0].id].fleet.model)
 
     def _start_nodes(self, nodes: list[Node] | list[BoxNode]) -> None:
         """Start `nodes` and wait until all are ready."""
@@ -134,9 +125,7 @@ class Launcher:
         return f"{path} ends with {last_line[-1000:]}"
 
     def _fork_node(self, node: Node) -> None:
-        # Without this, a collection in a child writes to, and so copies, every shared object.
-        gc.freeze()
-        pid = fork_process(functools.partial(self._run_node, self._configs[node.id]))
+        pid = fork_node(self._configs[node.id], self._run_node)
         node.pids = [pid]
         self._nodes_by_pid[pid] = node
         self._changed = True
