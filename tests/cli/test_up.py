@@ -1,7 +1,9 @@
 import contextlib
 import os
 import signal
+import socket
 import subprocess
+from urllib.parse import urlsplit
 
 import numpy as np
 import psutil
@@ -68,9 +70,17 @@ def test_restart_and_resume_keep_addresses_and_versions(tmp_path, model_options)
         assert "box-9" in run_command("restart", "box-9", *target, expected_status=2).stderr
         assert "in use" in run_command("up", *target, expected_status=1).stderr
     assert "--boxes is 5" in run_command("up", *target, "--boxes", 5, expected_status=2).stderr
+    box_address = ("127.0.0.1", urlsplit(box.url).port)
+    with socket.create_server(box_address):
+        assert f"port {box_address[1]}" in run_command("up", *target, expected_status=1).stderr
     with start_up_command(tmp_path):
         assert layout.read_nodes().boxes[0].url == box.url
         assert run_json_command("status", *target)["fleet"]["model"]["version"] == 2
+        kill_node(layout, box.id)
+        wait_until(lambda: not layout.read_nodes().boxes[0].pids)
+        with socket.socket() as other, pytest.raises(OSError, match="in use"):
+            other.bind(box_address)
+        assert box.url in run_command("restart", box.id, *target).stdout
 
 
 def test_replicas_without_etcd_are_an_error(tmp_path):

@@ -1,11 +1,13 @@
 """Start, inspect and stop a cluster of real processes on this machine."""
 
+import os
 import signal
 import subprocess
 import sys
 from pathlib import Path
 from typing import Self
 
+from mirabel.box.config import BoxConfig
 from mirabel.cluster import control
 from mirabel.cluster.layout import ClusterNodes, FleetLayout
 from mirabel.cluster.operator_client import OperatorClient
@@ -13,6 +15,9 @@ from mirabel.cluster.plan import CoordinatorPlan, FleetPlan
 from mirabel.cluster.ports import PortReservation
 from mirabel.cluster.provisioning import check_coordinator_count, is_etcd_installed, provision_fleet
 from mirabel.common.errors import InputError, OperationError
+from mirabel.common.files import lock_directory
+from mirabel.common.toml_files import read_toml
+from mirabel.coordinator.config import CoordinatorConfig
 
 
 def check_local_coordinator_count(count: int) -> None:
@@ -27,6 +32,20 @@ def plan_local_coordinator(ports: PortReservation) -> CoordinatorPlan:
         etcd_client_port=ports.reserve_port(),
         etcd_peer_port=ports.reserve_port(),
     )
+
+
+def reserve_stored_ports(layout: FleetLayout, ports: PortReservation) -> None:
+    """Reserve the port of every listener of the stopped cluster in `layout`."""
+    # If the cluster is running, the error should name its directory and not one of its ports.
+    os.close(lock_directory(layout.directory))
+    for path in layout.list_config_files("coordinator"):
+        replica = read_toml(path, CoordinatorConfig)
+        ports.reserve_stored_port(replica.port)
+        if replica.etcd is not None:
+            ports.reserve_stored_port(replica.etcd.client_port)
+            ports.reserve_stored_port(replica.etcd.peer_port)
+    for path in layout.list_config_files("box"):
+        ports.reserve_stored_port(read_toml(path, BoxConfig).port)
 
 
 class LocalCluster:

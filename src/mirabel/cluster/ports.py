@@ -22,7 +22,7 @@ def _list_candidate_ports() -> list[int]:
 class PortReservation:
     """Holds a bound socket that is not listening for each port.
 
-    A listener that sets SO_REUSEADDR can share the port, but another reservation cannot.
+    A listener that sets SO_REUSEADDR can share the port, but `reserve_port` never chooses it.
     """
 
     def __init__(self) -> None:
@@ -40,6 +40,17 @@ class PortReservation:
             reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             return port
         raise OperationError(f"no free port from {_PORTS.start} to {_PORTS.stop - 1}")
+
+    def reserve_stored_port(self, port: int) -> None:
+        """Reserve `port` again, for the node whose configuration names it."""
+        reservation = socket.socket()
+        self._sockets.append(reservation)
+        # Set before the bind, because the node's previous connections may be in TIME_WAIT.
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        try:
+            reservation.bind((LOOPBACK_HOST, port))
+        except OSError as error:
+            raise OperationError(f"port {port} cannot be reserved: {error.strerror}") from None
 
     def __enter__(self) -> Self:
         return self

@@ -45,7 +45,7 @@ def run_cluster(
 
     from mirabel.box.config import DeviceSettings
     from mirabel.cli.fleet_setup import FleetOptions, plan_fleet, progress_console
-    from mirabel.cluster.local import LocalCluster, plan_local_coordinator
+    from mirabel.cluster.local import LocalCluster, plan_local_coordinator, reserve_stored_ports
     from mirabel.cluster.ports import PortReservation
     from mirabel.common.processes import raise_open_file_limit
 
@@ -57,6 +57,7 @@ def run_cluster(
         plan = None
         if layout.operator_config_file.exists():
             _check_resume_options(context, layout)
+            reserve_stored_ports(layout, ports)
         else:
             fleet_options = FleetOptions(
                 dataset_file=dataset,
