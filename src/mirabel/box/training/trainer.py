@@ -54,6 +54,7 @@ class Trainer:
         self._outbox = Outbox(data_dir)
         self._assignment: Assignment | None = None
         self._round_key: RoundKey | None = None
+        self._base_file: mmap.mmap | None = None  # the learner holds views of it
         self._start_time_s = 0.0
         self._label_time_s = -math.inf
         self._step: Step | None = None
@@ -123,7 +124,8 @@ class Trainer:
 
     def _start_round(self, assignment: Assignment, now_s: float) -> None:
         with Path(assignment.base_path).open("rb") as file:
-            weights = self._model.deserialize(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))
+            self._base_file = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+        weights = self._model.deserialize(self._base_file)
         self._stop_training()
         sent_update = self._read_sent_update(assignment.sent_digest)
         self._learner.start_round(weights, assignment.key.base_version, sent_update)
@@ -132,7 +134,8 @@ class Trainer:
         self._checkpoint_count = 0
         self._final_compress = None
         self._checkpoint_digests.clear()
-        release_free_memory()
+        del sent_update
+        self._release_memory()
 
     def _read_sent_update(self, digest: str | None) -> Bytes | None:
         """Return the checkpoint of the previous round that got a receipt, for error feedback."""
@@ -154,6 +157,12 @@ class Trainer:
             self._checkpoint_digests.add(compute_digest(payload))
         self._channel.send_checkpoint(Checkpoint(header, payload))
         del payload
+        self._release_memory()
+
+    def _release_memory(self) -> None:
+        # Only a checkpoint reads the base. Until then its pages are ordinary page cache.
+        if self._base_file is not None:
+            self._base_file.madvise(mmap.MADV_DONTNEED)
         release_free_memory()
 
 
