@@ -1,4 +1,4 @@
-"""The parent of every node in a local cluster: `python -m mirabel.cluster.launcher DIR [HOOK]`.
+"""The parent of every node in a local cluster: `python -m mirabel.cluster.launcher DIR [HOOKS]`.
 
 Nodes are forked from this process, so they share its imported code. It prints one line when the
 cluster is ready or has failed, keeps `cluster.json` current, and restarts a dead node on request.
@@ -18,10 +18,12 @@ from collections import deque
 from pathlib import Path
 
 from mirabel.box.config import BoxConfig
+from mirabel.box.hooks import BoxHooks
 from mirabel.box.serving.priority import SERVER_REAL_TIME_PRIORITY, raise_priority
 from mirabel.box.supervisor import run_box
 from mirabel.cluster import control
 from mirabel.cluster.forking import fork_node
+from mirabel.cluster.hooks import ClusterHooks
 from mirabel.cluster.layout import BoxNode, ClusterNodes, FleetLayout, Node
 from mirabel.cluster.plan import LOOPBACK_HOST, format_url
 from mirabel.cluster.readiness import check_node_ready
@@ -43,9 +45,11 @@ _BOX_PIDS = struct.Struct("4i")
 
 
 class Launcher:
-    def __init__(self, layout: FleetLayout, node_hook: str | None = None) -> None:
+    def __init__(self, layout: FleetLayout, hooks_class: str | None = None) -> None:
         self._layout = layout
-        self._hook = pkgutil.resolve_name(node_hook) if node_hook else None
+        create_hooks = pkgutil.resolve_name(hooks_class) if hooks_class else ClusterHooks
+        self._hooks: ClusterHooks = create_hooks(layout.directory)
+        self._box_hooks: dict[str, BoxHooks] = {}
         self._configs: dict[str, BoxConfig | CoordinatorConfig] = {}
         self._cluster = ClusterNodes(coordinators=[], boxes=[])
         self._read_configs()
@@ -92,6 +96,7 @@ class Launcher:
             url = format_url(LOOPBACK_HOST, box.port, tls=False)
             data_dir = str(box.data_dir.resolve())
             self._configs[box.id] = box
+            self._box_hooks[box.id] = self._hooks.create_box_hooks(box)
             self._cluster.boxes.append(BoxNode(id=box.id, url=url, pids=[], data_dir=data_dir))
         if not self._cluster.coordinators:
             raise InputError(f"{self._layout.directory} holds no coordinator configuration")
@@ -140,10 +145,10 @@ class Launcher:
             for target, source in enumerate((null, log, log)):
                 os.dup2(source.fileno(), target)
         configure_logging(config.id, config.log_level)
-        hooks = self._hook(self._layout.directory, config.id) if self._hook else None
         if isinstance(config, BoxConfig):
-            run_box(config, hooks, self._send_box_pids)
+            run_box(config, self._box_hooks[config.id], self._send_box_pids)
         else:
+            self._hooks.on_coordinator_started(config)
             _raise_coordinator_priority(len(self._cluster.boxes))
             run_coordinator(config)
 
@@ -248,12 +253,12 @@ def _raise_coordinator_priority(box_count: int) -> None:
 
 
 def main() -> None:
-    directory, *node_hook = sys.argv[1:]
+    directory, *hooks_class = sys.argv[1:]
     sys.path.append(str(Path.cwd()))  # the model's module may be in the working directory
     adopt_orphans()
     raise_open_file_limit()
     try:
-        Launcher(FleetLayout(Path(directory)), *node_hook).run()
+        Launcher(FleetLayout(Path(directory)), *hooks_class).run()
     except (InputError, OperationError, OSError) as error:
         with contextlib.suppress(BrokenPipeError):
             print(error, flush=True)

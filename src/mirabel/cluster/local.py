@@ -51,17 +51,16 @@ def reserve_stored_ports(layout: FleetLayout, ports: PortReservation) -> None:
 class LocalCluster:
     """A context manager that runs the fleet in `directory`.
 
-    With a `plan`, the fleet is provisioned first; without one, it resumes. `node_hook` names a
-    function, as "module:function", that each node calls as `hook(directory, node_id)` before it
-    starts. For a box it may return `BoxHooks`.
+    With a `plan`, the fleet is provisioned first; without one, it resumes. `hooks_class` names a
+    subclass of `ClusterHooks`, as "module:class".
     """
 
     def __init__(
-        self, directory: Path, plan: FleetPlan | None = None, node_hook: str | None = None
+        self, directory: Path, plan: FleetPlan | None = None, hooks_class: str | None = None
     ) -> None:
         self.layout = FleetLayout(directory.absolute())
         self._plan = plan
-        self._node_hook = node_hook
+        self._hooks_class = hooks_class
         self._launcher: subprocess.Popen[bytes] | None = None
 
     def start(self) -> None:
@@ -72,7 +71,7 @@ class LocalCluster:
             self._plan = None
         # A fresh interpreter, so that the nodes inherit none of this process's memory or sockets.
         # Its own process group keeps Ctrl-C from reaching the nodes out of order.
-        arguments = [str(self.layout.directory), *filter(None, [self._node_hook])]
+        arguments = [str(self.layout.directory), *filter(None, [self._hooks_class])]
         self._launcher = subprocess.Popen(
             [sys.executable, "-P", "-m", "mirabel.cluster.launcher", *arguments],
             stdin=subprocess.PIPE,

@@ -11,8 +11,8 @@ from numpy.typing import NDArray
 
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
-from mirabel.cluster.layout import FleetLayout
-from mirabel.common.toml_files import read_toml
+from mirabel.cluster.hooks import ClusterHooks
+from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.harness.clock import RunClock
 from mirabel.harness.conditions import BoxConditions
 from mirabel.harness.events import ClockSkew, Throttle
@@ -23,7 +23,7 @@ from mirabel.learning.model import Model, load_model
 from mirabel.learning.updates import scale_update
 from mirabel.wire.boxes import Receipt
 
-NODE_HOOK = f"{__name__}:create_node_hooks"
+HOOKS_CLASS = f"{__name__}:ScenarioClusterHooks"
 _UPDATE_FACTORS = {"nan": math.nan, "scaled": 1000.0}
 _DUPLICATE_COUNT = 3
 
@@ -114,18 +114,26 @@ class ScenarioHooks(BoxHooks):
             )
 
 
-def create_node_hooks(cluster_directory: Path, node_id: str) -> BoxHooks | None:
-    """The launcher calls this in each node's process, before the node starts."""
-    files = RunFiles(cluster_directory)
-    scenario = files.read_scenario()
-    kind, _, number = node_id.rpartition("-")
-    if kind == "coordinator":
-        _skew_wall_clock(files.open_clock_offsets(scenario.coordinator_count), int(number))
-        return None
-    config = read_toml(FleetLayout(cluster_directory).get_config_file(node_id), BoxConfig)
-    writer = EventWriter(cluster_directory.parent, "boxes")
-    model = load_model(config.fleet.model)
-    return ScenarioHooks(scenario, int(number), model, files.open_clock(), writer)
+class ScenarioClusterHooks(ClusterHooks):
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory)
+        self._files = RunFiles(directory)
+        self._scenario = self._files.read_scenario()
+        self._clock = self._files.open_clock()
+        self._writer = EventWriter(directory.parent, "boxes")
+
+    def create_box_hooks(self, config: BoxConfig) -> BoxHooks:
+        model = load_model(config.fleet.model)
+        box_index = _parse_node_index(config.id)
+        return ScenarioHooks(self._scenario, box_index, model, self._clock, self._writer)
+
+    def on_coordinator_started(self, config: CoordinatorConfig) -> None:
+        offsets_s = self._files.open_clock_offsets(self._scenario.coordinator_count)
+        _skew_wall_clock(offsets_s, _parse_node_index(config.id))
+
+
+def _parse_node_index(node_id: str) -> int:
+    return int(node_id.rpartition("-")[2])
 
 
 def _skew_wall_clock(offsets_s: NDArray[np.float64], index: int) -> None:

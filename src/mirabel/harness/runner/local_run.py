@@ -21,7 +21,7 @@ from mirabel.common.files import lock_directory
 from mirabel.common.processes import raise_open_file_limit
 from mirabel.harness.data.assets import prepare_assets
 from mirabel.harness.data.pools import load_pools
-from mirabel.harness.faults.hooks import NODE_HOOK, RunFiles
+from mirabel.harness.faults.hooks import HOOKS_CLASS, RunFiles
 from mirabel.harness.faults.injector import FaultInjector
 from mirabel.harness.faults.partitions import Partitions
 from mirabel.harness.faults.proxy import prepare_proxy
@@ -134,7 +134,7 @@ def _record_run(
         for routes in plan_proxies(scenario, plan, workload.clock, partitions):
             proxies.fork_worker("a proxy", functools.partial(prepare_proxy, routes))
         proxies.wait_until_ready()
-        with LocalCluster(cluster_directory, plan, NODE_HOOK) as cluster, Workers() as shards:
+        with LocalCluster(cluster_directory, plan, HOOKS_CLASS) as cluster, Workers() as shards:
             nodes = cluster.read_nodes()
             console.print(
                 f"Ready after {time.monotonic() - start_s:.1f} s. "
