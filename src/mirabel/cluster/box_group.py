@@ -5,7 +5,7 @@ import signal
 
 from mirabel.box.config import BoxConfig
 from mirabel.box.supervisor import run_box
-from mirabel.cluster.forking import fork_node
+from mirabel.cluster.forking import NodeForker
 from mirabel.common.errors import OperationError
 from mirabel.common.logs import configure_logging
 
@@ -19,8 +19,9 @@ def run_logged_box(config: BoxConfig) -> None:
 
 def run_box_group(configs: list[BoxConfig]) -> None:
     """Fork one box for each of `configs`, and return when all have exited."""
+    forker = NodeForker(configs[0].fleet)
     signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS)
-    running = {fork_node(config, _run_child): config.id for config in configs}
+    running = {forker.fork_node(config, _run_child): config.id for config in configs}
     failed_ids = []
     while running:
         if signal.sigwait(_SIGNALS) != signal.SIGCHLD:

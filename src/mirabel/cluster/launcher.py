@@ -22,7 +22,7 @@ from mirabel.box.hooks import BoxHooks
 from mirabel.box.serving.priority import SERVER_REAL_TIME_PRIORITY, raise_priority
 from mirabel.box.supervisor import run_box
 from mirabel.cluster import control
-from mirabel.cluster.forking import fork_node
+from mirabel.cluster.forking import NodeForker
 from mirabel.cluster.hooks import ClusterHooks
 from mirabel.cluster.layout import BoxNode, ClusterNodes, FleetLayout, Node
 from mirabel.cluster.plan import LOOPBACK_HOST, format_url
@@ -61,6 +61,7 @@ class Launcher:
         os.set_blocking(self._pids_reader, False)
         self._changed = False
         self._stop_requested = False
+        self._forker = NodeForker(self._configs[self._cluster.coordinators[0].id].fleet)
 
     def run(self) -> None:
         for signal_number in (signal.SIGINT, signal.SIGTERM):
@@ -130,7 +131,7 @@ class Launcher:
         return f"{path} ends with {last_line[-1000:]}"
 
     def _fork_node(self, node: Node) -> None:
-        pid = fork_node(self._configs[node.id], self._run_node)
+        pid = self._forker.fork_node(self._configs[node.id], self._run_node)
         node.pids = [pid]
         self._nodes_by_pid[pid] = node
         self._changed = True
