@@ -96,6 +96,9 @@ def open_data_directory(directory: Path, format_name: str, format_version: int) 
     if actual != expected:
         os.close(descriptor)
         raise OperationError(f"{format_path}: format is {actual[:80]!r}, expected {expected!r}")
-    for temporary_path in directory.rglob(".*.tmp"):
-        temporary_path.unlink()
+    # `rglob` would compile its pattern in every forked box: journal/box-memory.md.
+    for parent, _, names in os.walk(directory):
+        for name in names:
+            if name.startswith(".") and name.endswith(".tmp"):
+                Path(parent, name).unlink()
     return descriptor

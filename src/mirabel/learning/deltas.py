@@ -16,6 +16,9 @@ class _Delta(msgspec.Struct, frozen=True, array_like=True):
     step: QuantizedVector
 
 
+_decode_delta = msgspec.msgpack.Decoder(_Delta).decode
+
+
 def encode_delta(model: Model, step: FloatArray, bits: float) -> bytes:
     return msgspec.msgpack.encode(_Delta(1, quantize_vector(model, step, bits)))
 
@@ -23,7 +26,7 @@ def encode_delta(model: Model, step: FloatArray, bits: float) -> bytes:
 def add_delta(model: Model, base_weights: Weights, delta_bytes: Bytes) -> Weights:
     """Return the next version. The coordinator commits this result, so boxes rebuild it exactly."""
     try:
-        vector = dequantize_vector(model, msgspec.msgpack.decode(delta_bytes, type=_Delta).step)
+        vector = dequantize_vector(model, _decode_delta(delta_bytes).step)
     except (msgspec.DecodeError, ValueError) as error:
         raise InvalidModelError(f"invalid model delta: {error}") from None
     for name, tensor in model.view_parameters(vector).items():

@@ -50,6 +50,10 @@ class _Header(Message, frozen=True, array_like=True):
     quantized: bool
 
 
+_decode_header = msgspec.msgpack.Decoder(_Header).decode
+_decode_quantized = msgspec.msgpack.Decoder(QuantizedVector).decode
+
+
 def get_update_bytes_max(model: Model) -> int:
     return _HEADER_BYTES_MAX + 4 * model.parameter_count + 16 * len(model.parameter_slices)
 
@@ -76,12 +80,11 @@ def decode_update(model: Model, payload: Bytes) -> tuple[TrainingRecord, FloatAr
         header_end = _PREFIX.size + header_length
         if header_end > _HEADER_BYTES_MAX:
             raise ValueError(f"the header has {header_end} bytes, at most {_HEADER_BYTES_MAX}")
-        header = msgspec.msgpack.decode(view[_PREFIX.size : header_end], type=_Header)
+        header = _decode_header(view[_PREFIX.size : header_end])
         _check_record(model, header.record)
         body = view[header_end + -header_end % _ALIGNMENT :]
         if header.quantized:
-            quantized = msgspec.msgpack.decode(body, type=QuantizedVector)
-            return header.record, dequantize_vector(model, quantized)
+            return header.record, dequantize_vector(model, _decode_quantized(body))
         if len(body) != 4 * model.parameter_count:
             raise ValueError(
                 f"the body has {len(body)} bytes, expected {4 * model.parameter_count}"

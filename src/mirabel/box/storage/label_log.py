@@ -7,6 +7,7 @@ disk within the kernel's writeback interval.
 
 import contextlib
 import dataclasses
+import re
 import struct
 import zlib
 from collections.abc import Iterator
@@ -24,6 +25,7 @@ SEGMENT_COUNT_MAX = 256
 
 _HEADER = struct.Struct("<II")  # the record's length and CRC-32
 _TIME_KEY = "wall_time_s"
+_SEGMENT_PATTERN = re.compile("[0-9]{12}")
 
 
 class LabelRecord(NamedTuple):
@@ -36,7 +38,12 @@ def _get_directory(data_dir: Path) -> Path:
 
 
 def _list_segments(directory: Path) -> list[Path]:
-    return sorted(directory.glob("[0-9]" * 12))
+    # `glob` would compile its pattern in every forked process: journal/box-memory.md.
+    try:
+        paths = list(directory.iterdir())
+    except (FileNotFoundError, NotADirectoryError, PermissionError):
+        return []
+    return sorted(path for path in paths if _SEGMENT_PATTERN.fullmatch(path.name))
 
 
 class LabelLogWriter:

@@ -21,6 +21,9 @@ class _Record(msgspec.Struct, frozen=True):
     payload: memoryview
 
 
+_decode_record = msgspec.msgpack.Decoder(_Record).decode
+
+
 class Outbox:
     def __init__(self, data_dir: Path) -> None:
         self._path = data_dir / "update"
@@ -39,7 +42,7 @@ class Outbox:
     def read_upload(self) -> Upload | None:
         """Return the stored update, or `None` if there is none or it is corrupt."""
         try:
-            record = msgspec.msgpack.decode(self._path.read_bytes(), type=_Record)
+            record = _decode_record(self._path.read_bytes())
             if compute_digest(record.payload) != record.digest:
                 raise ValueError("the payload does not match its digest")
         except FileNotFoundError:

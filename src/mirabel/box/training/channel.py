@@ -70,7 +70,7 @@ class TrainerChannel:
         for descriptor in descriptors:
             payload = memoryview(mmap.mmap(descriptor, 0, prot=mmap.PROT_READ))
             os.close(descriptor)
-        return Checkpoint(msgspec.msgpack.decode(message, type=CheckpointHeader), payload)
+        return Checkpoint(_header_decoder.decode(message), payload)
 
     # Called in the trainer.
 
@@ -107,6 +107,7 @@ def _create_memory_file() -> int:
     return descriptor
 
 
+_header_decoder = msgspec.msgpack.Decoder(CheckpointHeader)
 _assignment_decoder: msgspec.msgpack.Decoder[Assignment | None] = msgspec.msgpack.Decoder(
     Assignment | None
 )
