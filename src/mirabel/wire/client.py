@@ -14,6 +14,7 @@ from typing import Any, NamedTuple, TypeVar
 import aiohttp
 import msgspec
 
+from mirabel.common.connection_pool import LifoConnector
 from mirabel.common.files import Bytes
 from mirabel.wire.boxes import (
     BASE_VERSION_HEADER,
@@ -69,7 +70,7 @@ def create_session(
 ) -> aiohttp.ClientSession:
     """Create a session that sends no optional header. Several clients may share it."""
     return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(
+        connector=LifoConnector(
             ssl=ssl_context or True,
             limit=0,
             keepalive_timeout=KEEPALIVE_S,

@@ -15,6 +15,7 @@ from typing import Any
 import aiohttp
 import msgspec
 
+from mirabel.common.connection_pool import LifoConnector
 from mirabel.common.files import Bytes
 from mirabel.coordinator.api.append_batches import AppendBatcher, AppendResult
 from mirabel.coordinator.config import CoordinatorConfig
@@ -83,7 +84,7 @@ class PeerClient:
         credential = issue_credential(secret, Identity("replica", config.id))
         context = create_client_context(config.tls.ca_file) if config.tls else True
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=240),
+            connector=LifoConnector(ssl=context, limit=0, keepalive_timeout=240),
             headers={"Authorization": f"Bearer {credential}"},
             cookie_jar=aiohttp.DummyCookieJar(),
             timeout=aiohttp.ClientTimeout(),

@@ -13,6 +13,7 @@ from typing import Any
 import aiohttp
 import msgspec
 
+from mirabel.common.connection_pool import LifoConnector
 from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
 
 RETRY_DELAY_S = 0.02
@@ -26,7 +27,7 @@ class EtcdGateway:
     def __init__(self, url: str, tls_context: ssl.SSLContext, timeout_s: float) -> None:
         self._timeout_s = timeout_s
         self._url = url
-        self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=tls_context))
+        self._session = aiohttp.ClientSession(connector=LifoConnector(ssl=tls_context))
 
     async def call(self, method: str, request: Json, timeout_s: float | None = None) -> Json:
         """Send `request` once. After `MetadataUnavailableError` its outcome is unknown."""
