@@ -13,6 +13,7 @@ from typing import cast
 import uvloop
 from aiohttp import hdrs, web
 
+from mirabel.common.allocator import use_single_arena
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import open_data_directory
 from mirabel.common.processes import raise_open_file_limit
@@ -25,6 +26,7 @@ from mirabel.coordinator.api.replies import convert_errors
 from mirabel.coordinator.backup import seed_from_backup
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.event_loop import EventLoop
+from mirabel.coordinator.memory import release_memory_after_rounds
 from mirabel.coordinator.monitoring.routes import create_monitoring_routes
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.round_timer import RoundTimer
@@ -36,13 +38,13 @@ DATA_FORMAT = ("mirabel-coordinator", 1)
 KEEPALIVE_TIMEOUT_S = 330.0  # longer than a box keeps an idle connection
 LISTEN_BACKLOG = 8192
 SHUTDOWN_TIMEOUT_S = 0.5
-# For disk I/O, hashing and sums. Each thread's malloc arena retains memory, so more cost RSS.
-THREAD_COUNT = 8
+THREAD_COUNT = 8  # for disk I/O, hashing and sums
 
 
 def run_coordinator(config: CoordinatorConfig) -> None:
     """Run one replica until SIGTERM or SIGINT."""
     raise_open_file_limit()
+    use_single_arena()
     lock_descriptor = open_data_directory(config.data_dir, *DATA_FORMAT)
     # Collections would otherwise keep traversing every module and thousands of connections.
     gc.freeze()
@@ -122,6 +124,8 @@ async def _run_tasks(node: Node) -> None:
         tasks.create_task(node.follow_leader())
         tasks.create_task(node.follow_manifests())
         tasks.create_task(RoundTimer(node).close_rounds())
+        period_s = node.config.fleet.round_period_s
+        tasks.create_task(release_memory_after_rounds(replica.view, period_s))
 
 
 def _create_application(node: Node) -> web.Application:

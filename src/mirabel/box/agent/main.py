@@ -16,12 +16,12 @@ from mirabel.box.agent.installer import ModelInstaller
 from mirabel.box.agent.reporter import Reporter
 from mirabel.box.agent.traffic import TrafficMeter
 from mirabel.box.agent.uploader import RoundUpload, Uploader
-from mirabel.box.allocator import release_free_memory, release_large_blocks_on_free
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.label_log import LabelLogWriter, LabelRecord
 from mirabel.box.training.channel import Assignment, RoundKey, TrainerChannel
+from mirabel.common.allocator import release_free_memory, release_large_blocks_on_free
 from mirabel.learning.model import Model
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.report_timing import get_report_interval_s, get_tick_interval_s

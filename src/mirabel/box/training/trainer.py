@@ -11,7 +11,6 @@ import time
 import zlib
 from pathlib import Path
 
-from mirabel.box.allocator import release_free_memory
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
@@ -25,6 +24,7 @@ from mirabel.box.training.channel import (
     TrainerChannel,
 )
 from mirabel.box.training.device import MeteredDevice, NativeDevice
+from mirabel.common.allocator import release_free_memory
 from mirabel.common.files import Bytes, compute_digest
 from mirabel.learning.learner import LocalLearner, Step
 from mirabel.learning.model import Model

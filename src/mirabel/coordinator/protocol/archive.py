@@ -13,6 +13,7 @@ from mirabel.coordinator.storage.blobs import BlobKey, BlobStore
 from mirabel.wire.manifest import Manifest
 
 CACHE_BYTES_MAX = 16 << 20
+CACHE_BLOB_COUNT_MAX = 4  # the model and the delta of the current and the previous version
 # A replica beyond the majority that misses this fetches the blobs after the commit.
 STORE_LINGER_S = 0.05
 
@@ -37,7 +38,9 @@ class Archive:
                 raise UnavailableError(str(result))
             content = result
         self._cache[key] = content
-        while len(self._cache) > 2 and sum(map(len, self._cache.values())) > CACHE_BYTES_MAX:
+        while len(self._cache) > CACHE_BLOB_COUNT_MAX or (
+            len(self._cache) > 2 and sum(map(len, self._cache.values())) > CACHE_BYTES_MAX
+        ):
             del self._cache[next(iter(self._cache))]
         return content
 

@@ -24,20 +24,28 @@ def allocate_buffer(size: int) -> memoryview:
         start = -array.ctypes.data % BLOCK_BYTES
         return array.data[start : start + size]
     capacity = size + -size % _SIZE_CLASS_BYTES
-    idle_mappings = _get_idle_mappings(capacity)
     try:
-        mapping = idle_mappings.pop()
+        mapping = _get_idle_mappings(capacity).pop()
     except IndexError:
         mapping = mmap.mmap(-1, capacity, flags=mmap.MAP_PRIVATE)
         with contextlib.suppress(OSError):  # the kernel may lack transparent huge pages
             mapping.madvise(mmap.MADV_HUGEPAGE)
     array = np.frombuffer(mapping, np.uint8)
-    weakref.finalize(array, idle_mappings.append, mapping)
+    weakref.finalize(array, _recycle_mapping, mapping)
     return array.data[:size]
+
+
+def release_idle_buffers() -> None:
+    """Unmap the buffers that wait to be reused."""
+    _get_idle_mappings.cache_clear()
 
 
 def is_aligned(buffer: memoryview) -> bool:
     return np.frombuffer(buffer, np.uint8).ctypes.data % BLOCK_BYTES == 0
+
+
+def _recycle_mapping(mapping: mmap.mmap) -> None:
+    _get_idle_mappings(len(mapping)).append(mapping)
 
 
 @functools.lru_cache(maxsize=4)

@@ -20,6 +20,12 @@ def release_large_blocks_on_free() -> None:
     if hasattr(_libc, "mallopt"):
         _libc.mallopt(_M_MMAP_THRESHOLD, _THRESHOLD_BYTES)
         _libc.mallopt(_M_TRIM_THRESHOLD, _THRESHOLD_BYTES)
+    use_single_arena()
+
+
+def use_single_arena() -> None:
+    """Call this before starting threads. `malloc_trim` cannot shrink the other arenas' heaps."""
+    if hasattr(_libc, "mallopt"):
         _libc.mallopt(_M_ARENA_MAX, 1)
 
 

@@ -1,0 +1,27 @@
+"""Returns what a round has freed to the kernel, so that memory does not stay at its highest peak.
+
+See journal/coordinator-memory.md.
+"""
+
+import asyncio
+import gc
+
+from mirabel.common.allocator import release_free_memory
+from mirabel.coordinator.protocol.head import HeadView
+from mirabel.coordinator.storage.buffers import release_idle_buffers
+
+# By this fraction of a round the downloads have ended, and paced uploads have not started.
+RELEASE_PERIOD_FRACTION = 0.25
+
+
+async def release_memory_after_rounds(view: HeadView, round_period_s: float) -> None:
+    """Release once at the start and once after each decided round, forever."""
+    while True:
+        round_number = view.get_head().round
+        await asyncio.sleep(RELEASE_PERIOD_FRACTION * round_period_s)
+        # The collector counts objects, not bytes, and a cancelled call's traceback holds a model.
+        gc.collect()
+        release_idle_buffers()
+        await asyncio.to_thread(release_free_memory)
+        while view.get_head().round == round_number:
+            await view.wait_for_change(view.head, round_period_s)
