@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Literal
 
 import numpy as np
 import psutil
 
+from mirabel.box.serving.priority import SERVER_REAL_TIME_PRIORITY, raise_priority
 from mirabel.cluster.layout import Node
 from mirabel.cluster.local import LocalCluster
 from mirabel.harness.clock import RunClock
@@ -31,9 +33,13 @@ class ResourceSampler:
         self._processes: dict[int, psutil.Process] = {}  # each remembers its last CPU time
 
     async def sample_resources(self, duration_s: float) -> None:
-        while self._clock.get_time_s() < duration_s:
-            await asyncio.to_thread(self._record_samples)
-            await asyncio.sleep(max(duration_s / _SAMPLE_COUNT, _INTERVAL_S_MIN))
+        # Reading a process's PSS locks its address space. At normal priority the reader can lose
+        # its core meanwhile, and a server or a shard that maps memory then waits for it.
+        priority = (0, SERVER_REAL_TIME_PRIORITY - 1)
+        with ThreadPoolExecutor(1, "resources", raise_priority, priority) as executor:
+            while self._clock.get_time_s() < duration_s:
+                await asyncio.wrap_future(executor.submit(self._record_samples))
+                await asyncio.sleep(max(duration_s / _SAMPLE_COUNT, _INTERVAL_S_MIN))
 
     def _record_samples(self) -> None:
         nodes = self._cluster.read_nodes()
