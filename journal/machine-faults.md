@@ -29,7 +29,7 @@ on a machine whose disk was capped at 40 or 150 IOPS. Locking the weights and th
 between the two runs, did not remove them. Two came within a second of a model swap. We suspected
 the `mmap` of the new file, which can wait for the disk while it holds the address space's lock, and
 tried reading into anonymous memory. In two 60 s runs of each at 150 IOPS neither variant stalled,
-so the change was not kept and the cause is open.
+so the change was not kept. The suspicion was right: see [stalls.md](stalls.md).
 
 **Mid-swap.** The disk cap was meant to make a power loss land inside a swap, and the logs showed
 that it never did. So we stopped each of the 24 agents once its temporary model file existed, while
