@@ -1,6 +1,6 @@
 """One server on one core: Mirabel against mosec and MLServer, with the same model.
 
-    python benchmarks/serving/compare.py --work-dir DIR [--cores 0 1 2 3 4]
+    python benchmarks/serving/compare.py --work-dir DIR [--cores 0 1 2 3 4] [--baseline CHECKOUT]
 
 The first core runs the server and the others run load generators. Each peer is installed into its
 own virtual environment under DIR, and is tuned first. A server's rate is the highest open-loop rate
@@ -50,7 +50,12 @@ class Comparison:
         batch_size = settings[0] // int(row_count)
         variables = {"ENCODING": encoding, "BATCH_SIZE": batch_size, "WAIT_MS": settings[1]}
         server_core, *generator_cores = self.arguments.cores
-        with processes.run_server(name, server_core, self.directory, variables) as port:
+        options = (server_core, self.directory, variables)
+        if name == "baseline":
+            server = processes.run_server("mirabel", *options, self.arguments.baseline.absolute())
+        else:
+            server = processes.run_server(name, *options)
+        with server as port:
             yield functools.partial(
                 processes.generate_load,
                 self.generator,
@@ -72,7 +77,7 @@ class Comparison:
         try:
             return self.measure_rates(name, case, settings)
         except ConnectionError:
-            if name == "mirabel":
+            if name not in PEER_SETTINGS:
                 raise
             print(f"{name} stopped listening under load; starting it again", file=sys.stderr)
             return self.measure_rates(name, case, settings)
@@ -82,7 +87,7 @@ class Comparison:
             peak = measure_peak(offer_load, name, case)
             result = {"server": name, "case": case, "rate": find_highest_rate(offer_load, peak)}
             result["at_twice_the_rate"] = measure_overload(offer_load, result["rate"], 8000)
-            if name == "mirabel" and case.endswith("-1"):
+            if name not in PEER_SETTINGS and case.endswith("-1"):
                 result["pipelined"] = peak = round(offer_load(0, 16, depth=16)["on_time"])
                 result["pipelined_at_twice"] = measure_overload(offer_load, peak, **PIPELINE)
         return result
@@ -145,6 +150,7 @@ def main():
     parser.add_argument("--work-dir", type=Path, required=True)
     parser.add_argument("--cores", type=int, nargs="+", default=sorted(os.sched_getaffinity(0))[:5])
     parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES)
+    parser.add_argument("--baseline", type=Path, help="another checkout of Mirabel to measure too")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=3, help="of each load step")
     arguments = parser.parse_args()
@@ -155,7 +161,9 @@ def main():
     results = []
     for case in arguments.cases:
         peers = ("mosec", "mlserver") if case.startswith("json") else ("mosec",)
-        settings = {"mirabel": (0, 0)} | {name: comparison.tune_peer(name, case) for name in peers}
+        builds = ("mirabel", "baseline") if arguments.baseline else ("mirabel",)
+        settings = dict.fromkeys(builds, (0, 0))
+        settings |= {name: comparison.tune_peer(name, case) for name in peers}
         print(f"{case}: batch rows and wait {settings}", file=sys.stderr)
         for _ in range(arguments.repeats):
             for name in settings:

@@ -44,11 +44,12 @@ def install_peer(name, work_directory):
 
 
 @contextlib.contextmanager
-def run_server(name, core, work_directory, variables):
-    """Run a server with all of its processes on `core`. Yield its port."""
-    python = sys.executable if name == "mirabel" else install_peer(name, work_directory)
+def run_server(name, core, work_directory, variables, checkout=DIRECTORY.parents[1]):
+    """Run a server from `checkout` with all of its processes on `core`. Yield its port."""
+    python = install_peer(name, work_directory) if name in PEER_PACKAGES else sys.executable
+    script = checkout / "benchmarks" / "serving" / f"serve_{name}.py"
     environment = os.environ | {
-        "PYTHONPATH": f"{DIRECTORY}:{DIRECTORY.parents[1] / 'src'}",
+        "PYTHONPATH": f"{script.parent}:{checkout / 'src'}",
         "OPENBLAS_NUM_THREADS": "1",
         "OTEL_SDK_DISABLED": "true",
         **{key: str(value) for key, value in variables.items()},
@@ -60,7 +61,7 @@ def run_server(name, core, work_directory, variables):
             arguments = f"--address 127.0.0.1 --port {port} --log-level error".split()
         with (work_directory / f"{name}.log").open("w") as log:
             process = subprocess.Popen(
-                ["taskset", "-c", str(core), python, DIRECTORY / f"serve_{name}.py", *arguments],
+                ["taskset", "-c", str(core), python, script, *arguments],
                 cwd=directory,
                 env=environment,
                 stdout=log,
