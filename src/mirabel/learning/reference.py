@@ -25,7 +25,6 @@ _VECTOR_PRODUCT_ROWS_MAX = 3
 
 _PIXEL_CENTER = np.float32(128)
 _PIXEL_SCALE = np.float32(1 / 128)
-_ZERO = np.float32(0)
 
 
 class Perceptron:
@@ -41,6 +40,8 @@ class Perceptron:
         self._names = [
             (f"layers.{index}.weight", f"layers.{index}.bias") for index in range(len(layer_widths))
         ]
+        # NumPy's maximum is three times as fast against a vector as against a scalar.
+        self._zeros = [np.zeros(width, np.float32) for width in layer_widths]
 
     def initialize_weights(self, seed: int) -> Weights:
         generator = np.random.default_rng(seed)
@@ -77,11 +78,11 @@ class Perceptron:
             values *= _PIXEL_SCALE
         row_by_row = 1 < len(values) <= _VECTOR_PRODUCT_ROWS_MAX
         activations = [values]
-        for weight_name, bias_name in self._names:
+        for (weight_name, bias_name), zeros in zip(self._names, self._zeros, strict=True):
             matrix = weights[weight_name]
             values = (values[:, None] @ matrix)[:, 0] if row_by_row else values.dot(matrix)
             values += weights[bias_name]
-            np.maximum(values, _ZERO, out=values)
+            np.maximum(values, zeros, out=values)
             activations.append(values)
         return activations
 
