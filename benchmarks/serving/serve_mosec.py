@@ -9,6 +9,7 @@ import mosec
 import numpy as np
 import workload
 
+from mirabel.box.serving.inputs import join_inputs
 from mirabel.box.serving.protocol import RequestDecoder
 
 
@@ -25,7 +26,7 @@ class Classifier(mosec.Worker):
         return self.decoder.decode_request(data, json_bytes)
 
     def forward(self, requests):
-        inputs = b"".join([request[2] for request in requests])
+        inputs, _ = join_inputs([request[2] for request in requests])
         result = workload.predict_rows(np.frombuffer(inputs, np.uint8).reshape(-1, 28, 28))
         replies, first_row = [], 0
         for request_id, layout, _, _ in requests:

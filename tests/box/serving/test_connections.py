@@ -53,6 +53,24 @@ def test_pipelined_replies_are_in_order_and_only_malformed_requests_fail(server)
     assert client.read_reply() is None
 
 
+def test_invalid_json_values_fail_only_their_own_request_in_a_batch(server):
+    bodies = [create_json_body(create_images(2, index)) for index in range(8)]
+    bodies[3]["inputs"][0]["data"][-1] = 256
+    requests = [encode_request(INFER_PATH, body) for body in bodies]
+    requests[5] = encode_inference(create_images(2, 5))
+    client = server.connect()
+    with server.pause(0):
+        client.socket.sendall(b"".join(requests))
+    for index in range(8):
+        document = client.read_reply().document
+        if index == 3:
+            assert "0 to 255" in document["error"]
+        else:
+            expected = server.predict_probabilities(1, create_images(2, index))
+            assert document["outputs"][1]["data"] == pytest.approx(expected.ravel(), abs=1e-5)
+    wait_until(lambda: sum(server.shared_state.backlog) == 0)
+
+
 def test_raw_binary_request(server):
     request = encode_request(INFER_PATH, IMAGE.tobytes(), ["Inference-Header-Content-Length: 0"])
     reply = server.send_request(request)

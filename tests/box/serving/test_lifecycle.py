@@ -193,6 +193,19 @@ def test_pause_expires_admitted_requests_and_refuses_those_in_the_socket_buffer(
 
 
 @pytest.mark.cluster
+def test_long_stale_backlog_is_refused_and_later_requests_are_answered(tmp_path):
+    with run_server_process(tmp_path, deadline_ms=500) as server:
+        clients = [server.connect() for _ in range(200)]
+        assert {client.send_request(encode_inference(IMAGE)).status for client in clients} == {200}
+        with server.pause(0.4):
+            for client in clients:
+                client.socket.sendall(encode_inference(IMAGE))
+        assert all("refused: stale" in c.read_reply().document["error"] for c in clients)
+        assert {client.send_request(encode_inference(IMAGE)).status for client in clients} == {200}
+        assert server.read_metrics()["refused_requests_total", "stale"] == 200
+
+
+@pytest.mark.cluster
 def test_sigterm_answers_admitted_requests_and_refuses_new_ones(tmp_path):
     with run_server_process(tmp_path, device="metered", deadline_ms=2000) as server:
         admitted, other = server.connect(), server.connect()

@@ -10,6 +10,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from mirabel.box.serving.http import HeadCache, HttpError, RequestReader
+from mirabel.box.serving.inputs import join_inputs
 from mirabel.box.serving.protocol import RequestDecoder
 from mirabel.learning.model import load_model
 from mirabel.learning.spec import ModelSpec
@@ -28,6 +29,15 @@ json_values = st.recursive(
 def create_decoder(datatype="UINT8"):
     spec = ModelSpec(SPEC.tasks, SPEC.factory, input_shape=(2, 2), input_datatype=datatype)
     return RequestDecoder(load_model(spec), 0, row_count_max=4)
+
+
+def decode_rows(decoder, body, json_bytes=None):
+    """Decode as the server does, which finds some errors only when it forms the batch."""
+    _, layout, inputs, _ = decoder.decode_request(body, json_bytes)
+    rows, error_replies = join_inputs([inputs])
+    for reply in error_replies.values():
+        raise HttpError(int(reply.split()[1]), reply.decode())
+    return layout, rows
 
 
 def create_body(tensor=None, **fields):
@@ -113,8 +123,13 @@ def test_invalid_framing(stream, status):
 )
 def test_flat_and_nested_data_are_equal(datatype, data):
     body = create_body({"data": data, "datatype": datatype}, id=None, parameters={"camera": "rear"})
-    inputs = create_decoder(datatype).decode_request(json.dumps(body).encode(), None)[2]
+    inputs = decode_rows(create_decoder(datatype), json.dumps(body).encode())[1]
     assert inputs == np.arange(4, dtype=np.uint8 if datatype == "UINT8" else np.float32).tobytes()
+
+
+def test_another_array_named_data_is_not_taken_for_the_input():
+    body = {"parameters": {"data": [9, 9, 9, 9]}} | create_body()
+    assert decode_rows(create_decoder(), json.dumps(body).encode())[1] == bytes(range(4))
 
 
 @pytest.mark.parametrize(
@@ -141,7 +156,7 @@ def test_flat_and_nested_data_are_equal(datatype, data):
 )
 def test_invalid_request_names_the_cause(body, message):
     with pytest.raises(HttpError, match=message) as error:
-        create_decoder().decode_request(json.dumps(body).encode(), None)
+        decode_rows(create_decoder(), json.dumps(body).encode())
     assert error.value.status == 400
 
 
@@ -165,7 +180,7 @@ def test_non_finite_input_and_deep_nesting_are_refused():
 def test_decoder_returns_whole_rows_or_an_http_error(datatype, tensor, fields, tail, json_bytes):
     text = json.dumps(create_body({"datatype": datatype} | tensor, **fields)).encode()
     with contextlib.suppress(HttpError):
-        _, layout, inputs, _ = create_decoder(datatype).decode_request(
-            text + tail, len(text) if json_bytes == -1 else json_bytes
+        layout, inputs = decode_rows(
+            create_decoder(datatype), text + tail, len(text) if json_bytes == -1 else json_bytes
         )
         assert len(inputs) == layout.row_count * (4 if datatype == "UINT8" else 16)

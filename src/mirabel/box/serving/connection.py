@@ -6,7 +6,6 @@ import select
 import socket
 import ssl
 import time
-from collections import deque
 from collections.abc import Callable
 
 import msgspec
@@ -20,14 +19,17 @@ from mirabel.box.serving.http import (
     RequestReader,
     mark_last_reply,
 )
+from mirabel.box.serving.refusals import STALE_REPLY
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.serving.tls_session import TlsSession
 
 _READ_BYTES = 96 << 10  # below the size at which malloc would call mmap
-_HANGUP_MASK = select.EPOLLRDHUP | select.EPOLLHUP | select.EPOLLERR
+_READY_MASK = select.EPOLLIN | select.EPOLLOUT  # errors and hang-ups have higher bits
 # One connection's pipelined requests get this long before the other connections have a turn.
 _TURN_S = 0.002
 _QUEUED_REPLY_COUNT_MAX = 8192
+_LONG_BACKLOG_COUNT = 64  # ready sockets
+_UNTIMED_READ_COUNT = 15
 
 
 class PendingReply(msgspec.Struct, gc=False):
@@ -37,8 +39,8 @@ class PendingReply(msgspec.Struct, gc=False):
     content: bytes | None
 
 
-# Takes the connection, the body and the arrival time. It may raise `HttpError`.
-Handler = Callable[["Connection", bytes, float], bytes | PendingReply]
+# Takes the connection, the body, the arrival time and the current time. It may raise `HttpError`.
+Handler = Callable[["Connection", bytes, float, float], bytes | PendingReply]
 
 
 class Connection:
@@ -67,7 +69,7 @@ class Connection:
         self._socket = client
         self._tls = TlsSession(pool.tls_context) if pool.tls_context else None
         self._reader = RequestReader(pool.heads)
-        self._replies: deque[bytes | PendingReply] = deque()
+        self._replies: list[bytes | PendingReply] = []
         self._output = b""  # accepted for sending, and not yet taken by the kernel
         self._buffered_bytes = 0
         self._is_paused = False  # input is left unread until `_resume` runs
@@ -80,45 +82,56 @@ class Connection:
         self._arrivals_s = (0.0, 0.0)  # of the last read: its earlier requests, and its last one
 
     def handle_events(self, mask: int) -> None:
-        if self._output:
-            self._send_output(b"")
-            if self._output or self._is_closed:
-                return
-            self.flush()
-        if self._is_paused or self._is_closed:
+        if (self._output and not self._send_queued_output()) or self._is_paused:
             return
+        pool = self._pool
         try:
-            data, ancillary, _, _ = self._socket.recvmsg(_READ_BYTES, ANCILLARY_BYTES)
+            if is_untimed := pool.untimed_read_count > 0:
+                pool.untimed_read_count -= 1
+                data = self._socket.recv(_READ_BYTES)
+            else:
+                data, ancillary, _, _ = self._socket.recvmsg(_READ_BYTES, ANCILLARY_BYTES)
         except BlockingIOError:
             return
         except OSError:
             self.close()
             return
+        is_drained = len(data) < _READ_BYTES
         if not data:
             self._has_input_ended = self._is_closing = True
             self.flush()
-            return
-        pool = self._pool
-        is_drained = len(data) < _READ_BYTES
-        if not is_drained or mask & _HANGUP_MASK:
+        elif not is_drained or mask > _READY_MASK:
             pool.loop.rearm(self._socket.fileno())
         if self._is_closing:
             return
         previous_read_s = self._read_at_s
         now_s = self._read_at_s = time.monotonic()
-        arrival_s = unread_since_s = pool.loop.unread_since_s
-        if ancillary:
-            arrival_s = pool.clock.convert_timestamp(ancillary[0][2], unread_since_s, now_s)
+        if is_untimed:
+            arrival_s = pool.stale_arrival_s
+        elif ancillary:
+            arrival_s = pool.clock.convert_timestamp(
+                ancillary[0][2], pool.loop.unread_since_s, now_s
+            )
+        else:
+            arrival_s = pool.loop.unread_since_s
         if self._tls is not None:
             data = self._decrypt_input(self._tls, data)
         if is_drained and not self._replies and (request := self._reader.match_request(data)):
             self._unread_since_s = None
-            if type(self._call_handler(request[0], request[1], arrival_s)) is bytes:
-                self.flush()
+            try:
+                reply = request[0](self, request[1], arrival_s, now_s)
+            except HttpError as error:
+                reply = error.encode_reply()
+            if type(reply) is not bytes:
+                self._replies.append(reply)
+                return
+            self._send_output(reply if self._tls is None else self._tls.encrypt(reply))
+            if not is_untimed and reply is STALE_REPLY:
+                pool.skip_timestamps(arrival_s)
             return
         # The kernel stamps only the newest bytes of a read. Pipelined requests before them get the
         # earliest time at which they can have arrived.
-        oldest_arrival_s = self._unread_since_s or max(previous_read_s, unread_since_s)
+        oldest_arrival_s = self._unread_since_s or max(previous_read_s, pool.loop.unread_since_s)
         self._unread_since_s = None if is_drained else arrival_s
         self._arrivals_s = (min(oldest_arrival_s, arrival_s), arrival_s)
         self._reader.feed_bytes(data)
@@ -126,14 +139,20 @@ class Connection:
 
     def flush(self) -> None:
         """Send the replies that are complete and not behind an incomplete one."""
-        replies, contents = self._replies, []
-        while replies:
+        replies = self._replies
+        if len(replies) == 1 and not self._is_closing and self._tls is None:  # the usual case
             reply = replies[0]
+            if not isinstance(reply, bytes) and reply.content is not None:
+                replies.pop()
+                self._send_output(reply.content)
+                return
+        contents = []
+        for reply in replies:
             content = reply if isinstance(reply, bytes) else reply.content
             if content is None:
                 break
             contents.append(content)
-            replies.popleft()
+        del replies[: len(contents)]
         if self._is_closed:
             return
         is_finished = self._is_closing and not replies
@@ -167,21 +186,11 @@ class Connection:
 
     def close(self) -> None:
         if not self._is_closed:
-            self._is_closed = self._is_closing = True
+            self._is_closed = self._is_closing = self._is_paused = True
             self._output = b""
             self._discard_input()
             self._pool.remove_connection(self, self._socket.fileno())
             self._socket.close()
-
-    def _call_handler(
-        self, handler: Handler, body: bytes, arrival_s: float
-    ) -> bytes | PendingReply:
-        try:
-            reply = handler(self, body, arrival_s)
-        except HttpError as error:
-            reply = error.encode_reply()
-        self._replies.append(reply)
-        return reply
 
     def _decrypt_input(self, tls: TlsSession, data: bytes) -> bytes:
         try:
@@ -196,17 +205,20 @@ class Connection:
         return plaintext
 
     def _handle_requests(self, now_s: float) -> None:
-        reader, replies = self._reader, self._replies
+        reader, replies, turn_end_s = self._reader, self._replies, now_s + _TURN_S
         try:
             while not self._is_closing and (request := reader.read_request()):
                 head, handler, body = request
                 is_last = not reader.unparsed_bytes
-                self._call_handler(handler, body, self._arrivals_s[is_last])
+                try:
+                    replies.append(handler(self, body, self._arrivals_s[is_last], now_s))
+                except HttpError as error:
+                    replies.append(error.encode_reply())
                 self._is_closing = not head.keep_alive
                 self._transfer_started_at_s = math.inf
                 if is_last:
                     break
-                if time.monotonic() - now_s > _TURN_S:
+                if (now_s := time.monotonic()) > turn_end_s:
                     self._is_paused = True
                     self._pool.loop.defer(self._resume)
                     break
@@ -230,8 +242,8 @@ class Connection:
             self._replies.append(CONTINUE_REPLY)
 
     def _resume(self) -> None:
-        self._is_paused = False
         if not self._is_closed:
+            self._is_paused = False
             self._pool.loop.rearm(self._socket.fileno())
             self._handle_requests(time.monotonic())
 
@@ -250,24 +262,29 @@ class Connection:
 
     def _send_output(self, data: bytes) -> None:
         """Send or queue `data`. No input is read while output is queued, which bounds it."""
-        was_blocked = bool(self._output)
-        if was_blocked:
-            data = self._output + data
         try:
-            sent_bytes = self._socket.send(data)
+            sent_bytes = 0 if self._output else self._socket.send(data)
         except BlockingIOError:
             sent_bytes = 0
         except OSError:
             self.close()
             return
-        self._output = data[sent_bytes:]
-        if self._output:
+        if sent_bytes < len(data):
+            self._output += data[sent_bytes:]
             self._pool.blocked_connections.add(self)
             self._transfer_started_at_s = min(self._transfer_started_at_s, time.monotonic())
-        elif was_blocked:
-            self._pool.blocked_connections.discard(self)
-            self._transfer_started_at_s = math.inf
-            self._pool.loop.rearm(self._socket.fileno())
+
+    def _send_queued_output(self) -> bool:
+        """Return whether the kernel has taken all of it."""
+        data, self._output = self._output, b""
+        self._send_output(data)
+        if self._output or self._is_closed:
+            return False
+        self._pool.blocked_connections.discard(self)
+        self._transfer_started_at_s = math.inf
+        self._pool.loop.rearm(self._socket.fileno())
+        self.flush()
+        return True
 
     def _shut_down(self) -> None:
         """End the output, then discard input until the client closes.
@@ -306,9 +323,22 @@ class ConnectionPool:
         self.tls_context = tls_context
         self.connections: set[Connection] = set()
         self.blocked_connections: set[Connection] = set()  # with replies not yet in the kernel
+        # This many reads take `stale_arrival_s` as their arrival time; see `skip_timestamps`.
+        self.untimed_read_count = 0
+        self.stale_arrival_s = -math.inf
         self.buffered_bytes = 0
         # The last time at which a client could not continue until the server read or wrote.
         self.waited_on_at_s = -math.inf
+
+    def skip_timestamps(self, stale_arrival_s: float) -> None:
+        """Treat the next few reads of a long backlog as stale, like the one that was just refused.
+
+        Sockets are read in order of arrival, so these are nearly as old, and their timestamps
+        would be a tenth of the cost of refusing them.
+        """
+        if self.loop.count_events() >= _LONG_BACKLOG_COUNT:
+            self.untimed_read_count = _UNTIMED_READ_COUNT
+            self.stale_arrival_s = stale_arrival_s
 
     def check_timeouts(self, now_s: float) -> None:
         for connection in list(self.connections):
@@ -326,6 +356,7 @@ class ConnectionPool:
         self.loop.register(client.fileno(), connection.handle_events)
         if refusal is None:
             # The first request has usually arrived, and must not wait for another poll.
+            self.untimed_read_count = 0  # this read is not part of the backlog
             connection.handle_events(select.EPOLLIN)
         else:
             connection.refuse(refusal)

@@ -10,34 +10,30 @@ import msgspec
 from mirabel.box.serving.connection import Connection, PendingReply
 from mirabel.box.serving.device import Completion, Device, LoadedModel
 from mirabel.box.serving.http import HttpError
+from mirabel.box.serving.inputs import Inputs, join_inputs
 from mirabel.box.serving.labels import RequestStore, StoredRequest
-from mirabel.box.serving.metrics import (
-    LATE_CAUSES,
-    LATENCY_BOUNDS_S,
-    REFUSAL_REASONS,
-    ServingCounters,
-)
+from mirabel.box.serving.metrics import LATENCY_BOUNDS_S, ServingCounters
 from mirabel.box.serving.protocol import Layout, RequestDecoder
+from mirabel.box.serving.refusals import LATE_REPLIES, REFUSAL_REPLIES
 from mirabel.box.shared_state import SharedState
 from mirabel.learning.model import Model
 from mirabel.scheduling.scheduler import BatchScheduler
 
 logger = logging.getLogger(__name__)
 
-_REFUSAL_REPLIES = {
-    reason: HttpError(503, f"refused: {reason} ({description})").encode_reply()
-    for reason, description in REFUSAL_REASONS.items()
-}
-_LATE_REPLIES = {
-    cause: HttpError(504, f"late: {cause} ({description})").encode_reply()
-    for cause, description in LATE_CAUSES.items()
-}
 _FAILURE_REPLY = HttpError(500, "the model raised an exception; see the box's log").encode_reply()
 
 # A request that has waited this fraction of the deadline is refused without being decoded. The
 # first fraction tolerates a short stall. Once that has failed, the second keeps the backlog short.
 _STALE_FRACTION = 0.7
 _STALE_FRACTION_WHILE_REFUSING = 0.3
+# A native box that refuses many rows has a standing backlog. A shorter one keeps fewer sockets in
+# the cache and leaves more time for a stall. That limit expires, because clients that retry at
+# once would sustain the refusals that it causes.
+_STALE_FRACTION_IN_OVERLOAD = 0.1
+_OVERLOAD_REFUSED_FRACTION = 0.2
+_OVERLOAD_CHECK_INTERVAL_S = 0.2
+_OVERLOAD_DURATION_S = 1.0
 # A lazy box does not wake up on every arrival. It reads its sockets when a batch starts or ends,
 # and after this fraction of the deadline at the latest, which bounds the delay of a refusal.
 _READ_INTERVAL_FRACTION = 0.1
@@ -61,7 +57,7 @@ class InferenceRoute(msgspec.Struct, frozen=True):
 class _Inference(PendingReply, gc=False):
     id: str
     layout: Layout
-    inputs: bytes | bytearray
+    inputs: Inputs
     arrival_s: float
     deadline_s: float
     is_pinned: bool
@@ -90,7 +86,11 @@ class InferenceEngine:
         self._shared_state = shared_state
         self._store = store
         self._deadline_s = deadline_s
+        self._stale_s = _STALE_FRACTION * deadline_s
         self._stale_min_s = _STALE_FRACTION_WHILE_REFUSING * deadline_s
+        self._is_overloaded = False
+        self._overload_check_at_s = math.inf if device.is_metered else -math.inf
+        self._checked_row_counts = (0, 0)  # offered and refused, at the last check
         self._probe_row = bytes(math.prod(model.spec.input_shape) * model.input_dtype.itemsize)
         self._pinned_count = 0
         self._predicted_s = 0.0
@@ -127,11 +127,20 @@ class InferenceEngine:
             raise HttpError(404, f"version {version[:32]!r} is not served; the newest is {current}")
 
     def admit_request(
-        self, route: InferenceRoute, connection: Connection, body: bytes, arrival_s: float
+        self,
+        route: InferenceRoute,
+        connection: Connection,
+        body: bytes,
+        arrival_s: float,
+        now_s: float,
     ) -> bytes | PendingReply:
-        now_s = time.monotonic()
         scheduler, task_index = self.scheduler, route.task_index
-        if now_s - arrival_s > self._stale_min_s and self._is_stale(arrival_s, now_s):
+        if (
+            now_s - arrival_s > self._stale_min_s
+            and (now_s - self._refused_at_s < _REFUSING_S or now_s - arrival_s > self._stale_s)
+            and scheduler is not None
+            and not scheduler.is_lazy  # a lazy box leaves input unread on purpose
+        ):
             return self._refuse_request("stale", task_index, 1, now_s)
         request_id, layout, inputs, timeout_us = route.decoder.decode_request(
             body, route.json_bytes
@@ -229,7 +238,9 @@ class InferenceEngine:
             task_indices = []
             for request in requests:
                 task_indices += [request.layout.task_index] * request.layout.row_count
-        inputs = b"".join([request.inputs for request in requests])
+        inputs, error_replies = join_inputs([request.inputs for request in requests])
+        for index, reply in error_replies.items():
+            requests[index].content = reply
         self._running = requests
         self._predicted_s = scheduler.latency.predict_duration(row_count)
         self._batch_ready_at_s = min(self._batch_ready_at_s, now_s)
@@ -237,18 +248,29 @@ class InferenceEngine:
         self._device.start_batch(loaded, inputs or self._probe_row, task_indices or [0], now_s)
         return True
 
-    def _is_stale(self, arrival_s: float, now_s: float) -> bool:
-        if self.scheduler is None or self.scheduler.is_lazy:  # it leaves input unread on purpose
-            return False
-        is_refusing = now_s - self._refused_at_s < _REFUSING_S
-        return is_refusing or now_s - arrival_s > _STALE_FRACTION * self._deadline_s
-
     def _refuse_request(self, reason: str, task_index: int, row_count: int, now_s: float) -> bytes:
         self._shared_state.offered[task_index] += row_count
         self._shared_state.refused[task_index] += row_count
         self.counters.refusals[reason] += 1
         self._refused_at_s = now_s
-        return _REFUSAL_REPLIES[reason]
+        if now_s > self._overload_check_at_s:
+            self._check_overload(now_s)
+        return REFUSAL_REPLIES[reason]
+
+    def _check_overload(self, now_s: float) -> None:
+        """Choose the age of a stale request from the refusals since the last check."""
+        offered, refused = sum(self._shared_state.offered), sum(self._shared_state.refused)
+        offered_before, refused_before = self._checked_row_counts
+        self._checked_row_counts = (offered, refused)
+        self._is_overloaded = not self._is_overloaded and (
+            refused - refused_before > _OVERLOAD_REFUSED_FRACTION * (offered - offered_before)
+        )
+        if self._is_overloaded:
+            self._stale_min_s = _STALE_FRACTION_IN_OVERLOAD * self._deadline_s
+            self._overload_check_at_s = now_s + _OVERLOAD_DURATION_S
+        else:
+            self._stale_min_s = _STALE_FRACTION_WHILE_REFUSING * self._deadline_s
+            self._overload_check_at_s = now_s + _OVERLOAD_CHECK_INTERVAL_S
 
     def _answer_requests(
         self, requests: list[_Inference], completion: Completion, now_s: float
@@ -258,7 +280,9 @@ class InferenceEngine:
         first_row = 0
         for request in requests:
             layout = request.layout
-            if result is None:
+            if request.content is not None:
+                pass  # its input was invalid
+            elif result is None:
                 request.content = _FAILURE_REPLY
             elif now_s > request.deadline_s:
                 request.content = self._record_late_request(now_s)
@@ -290,4 +314,4 @@ class InferenceEngine:
             self._late_logged_at_s = now_s
             details = {"cause": cause, "margin_ms": round(1000 * self.scheduler.margin_s)}
             logger.warning("deadline_missed", extra=details)
-        return _LATE_REPLIES[cause]
+        return LATE_REPLIES[cause]

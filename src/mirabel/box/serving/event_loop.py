@@ -50,6 +50,10 @@ class EventLoop:
         """Run `callback` in a later iteration. Each iteration runs one."""
         self._deferred.append(callback)
 
+    def count_events(self) -> int:
+        """Return how many polled events still wait for their handlers."""
+        return len(self._events)
+
     def run_once(self, wake_at_s: float, ignore_input: bool) -> None:
         """Wait for input or `wake_at_s`, and handle one time slice of input.
 

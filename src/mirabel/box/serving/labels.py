@@ -11,6 +11,7 @@ import msgspec
 from mirabel.box.serving.connection import Connection, PendingReply
 from mirabel.box.serving.event_loop import EventLoop
 from mirabel.box.serving.http import HttpError, encode_reply
+from mirabel.box.serving.inputs import JSON_ERRORS
 from mirabel.box.serving.protocol import BatchResult, Layout, RequestId
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.shared_state import SharedState
@@ -111,13 +112,13 @@ class LabelEndpoint:
         self._jobs: deque[tuple[Generator[None, None, bytes], PendingReply]] = deque()
 
     def handle_request(
-        self, connection: Connection, body: bytes, arrival_s: float
+        self, connection: Connection, body: bytes, arrival_s: float, now_s: float
     ) -> bytes | PendingReply:
         if len(self._jobs) >= _JOB_COUNT_MAX:
             raise HttpError(503, f"refused: labels ({_JOB_COUNT_MAX} large bodies are waiting)")
         try:
             labels = _decode_labels(body).labels
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        except JSON_ERRORS as error:
             raise HttpError(400, f"invalid labels: {str(error)[:200]}") from None
         job = self._apply_labels(labels)
         if content := _run_time_slice(job):

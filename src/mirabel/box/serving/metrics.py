@@ -14,28 +14,16 @@ from prometheus_client.core import (
 )
 from prometheus_client.registry import Collector
 
+from mirabel.box.serving.refusals import LATE_CAUSES, REFUSAL_REASONS
 from mirabel.box.shared_state import SharedState
 from mirabel.common.metrics import create_family
 
 LATENCY_BOUNDS_S = (0.001, 0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.125, 0.15, 0.25, 1.0)
 
-REFUSAL_REASONS = {
-    "deadline": "the request cannot finish before its deadline",
-    "overload": "the box is offered more than it can serve",
-    "fair_share": "the task is over its fair share of an overloaded box",
-    "stale": "the request waited too long in the socket buffer",
-    "no_model": "the box does not yet hold the current model",
-    "draining": "the box is shutting down",
-}
-LATE_CAUSES = {
-    "stalled": "the server process was paused or not scheduled",
-    "slowdown": "the device became slower after admission",
-}
-
 
 @dataclass(slots=True)
 class ServingCounters:
-    refusals: Counter[str] = field(default_factory=Counter)
+    refusals: dict[str, int] = field(default_factory=lambda: dict.fromkeys(REFUSAL_REASONS, 0))
     late: Counter[str] = field(default_factory=Counter)
     batch_count: int = 0
     latency_counts: list[int] = field(default_factory=lambda: [0] * (len(LATENCY_BOUNDS_S) + 1))
@@ -85,7 +73,7 @@ def _describe_tasks(task_names: tuple[str, ...], state: SharedState) -> Iterator
 def _describe_requests(
     state: SharedState, counters: ServingCounters, label_counts: Mapping[str, int]
 ) -> Iterator[Metric]:
-    refusals = ((reason, counters.refusals[reason]) for reason in REFUSAL_REASONS)
+    refusals = counters.refusals.items()
     yield create_family(
         "box_refused_requests_total", "Requests refused at admission.", "reason", refusals
     )

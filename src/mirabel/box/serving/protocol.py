@@ -6,9 +6,10 @@ import struct
 from typing import Annotated, Any
 
 import msgspec
-import numpy as np
 
 from mirabel.box.serving.http import HttpError
+from mirabel.box.serving.inputs import JSON_ERRORS, Inputs, check_inputs, convert_data
+from mirabel.box.serving.pixel_text import PixelText, find_array
 from mirabel.common.structs import NonNegativeInt
 from mirabel.learning.backbone import Array, FloatArray
 from mirabel.learning.model import Model
@@ -20,6 +21,10 @@ JSON_LENGTH_HEADER = b"inference-header-content-length"
 RequestId = Annotated[str, msgspec.Meta(max_length=1024)]
 
 _LAYOUT_CACHE_COUNT_MAX = 256
+# Replaces the text of an array, to show whether that array is the input's data.
+_MARKER = -1
+# Per value. It bounds the memory and the conversion time of text that is admitted unvalidated.
+_PIXEL_TEXT_BYTES_MAX = len("255, ")
 _JSON_REPLY = b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%b"
 _BINARY_REPLY = (
     b"HTTP/1.1 200 OK\r\nContent-Type: application/octet-stream\r\nContent-Length: %d\r\n"
@@ -155,22 +160,25 @@ class RequestDecoder:
 
     def decode_request(
         self, body: bytes, json_bytes: int | None
-    ) -> tuple[str, Layout, bytes | bytearray, int]:
+    ) -> tuple[str, Layout, Inputs, int]:
         """Return the id, layout, input bytes and timeout in microseconds, or raise `HttpError`.
 
         `json_bytes` is the value of the Inference-Header-Content-Length header.
         """
+        dtype, split = self._model.input_dtype, None
         if json_bytes is None:
             json_bytes = len(body)
+            split = None if self._has_float_inputs else self._split_pixel_text(body)
         elif json_bytes == 0:
-            return "", self._raw_layout, self._check_inputs(body, self._raw_layout), 0
+            shape = (1, *self._model.spec.input_shape)
+            return "", self._raw_layout, check_inputs(body, shape, dtype), 0
         elif json_bytes > len(body):
             raise HttpError(
                 400, f"Inference-Header-Content-Length {json_bytes} exceeds the body ({len(body)})"
             )
         try:
-            request = _decode_request(body[:json_bytes])
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            request = split[0] if split else _decode_request(body[:json_bytes])
+        except JSON_ERRORS as error:
             raise HttpError(400, f"invalid inference request: {str(error)[:200]}") from None
         tensor = request.inputs[0]
         parameters = request.parameters or _DEFAULT_PARAMETERS
@@ -187,18 +195,21 @@ class RequestDecoder:
                 self._layouts.clear()
             layout = self._layouts[key] = self._create_layout(request, parameters)
 
-        inputs: bytes | bytearray = body[json_bytes:]
+        binary = body[json_bytes:]
         binary_bytes = tensor.parameters.binary_data_size if tensor.parameters else None
         if (binary_bytes is None) == (tensor.data is None):
             raise HttpError(400, "the input needs either data or parameters.binary_data_size")
-        if len(inputs) != (binary_bytes or 0):
+        if len(binary) != (binary_bytes or 0):
             raise HttpError(
-                400, f"{len(inputs)} bytes follow the JSON, but binary_data_size is {binary_bytes}"
+                400, f"{len(binary)} bytes follow the JSON, but binary_data_size is {binary_bytes}"
             )
-        if tensor.data is not None:
-            inputs = self._convert_data(tensor.data, tensor.shape)
-        if len(inputs) != layout.input_bytes or self._has_float_inputs:
-            self._check_inputs(inputs, layout)
+        inputs: Inputs = binary
+        if split:
+            inputs = PixelText(split[1], tensor.shape, layout.input_bytes)
+        elif tensor.data is not None:
+            inputs = convert_data(tensor.data, tensor.shape, dtype)
+        elif binary_bytes != layout.input_bytes or self._has_float_inputs:
+            check_inputs(binary, tensor.shape, dtype)
         return request.id or "", layout, inputs, parameters.timeout
 
     def _create_layout(self, request: _Request, parameters: _RequestParameters) -> Layout:
@@ -223,36 +234,21 @@ class RequestDecoder:
         outputs = _select_outputs(request.outputs, parameters.binary_data_output)
         return Layout(self._model, self._task_index, row_count, outputs)
 
-    def _convert_data(self, data: list[Any], shape: tuple[int, ...]) -> bytes | bytearray:
-        if not self._has_float_inputs:
-            try:
-                return bytearray(data)
-            except (TypeError, ValueError):
-                pass  # nested, not integers, or out of range
+    def _split_pixel_text(self, document: bytes) -> tuple[_Request, bytes] | None:
+        """Decode all of `document` except the input's data, and return that as text."""
+        if (span := find_array(document)) is None:
+            return None
+        start, end = span
         try:
-            values = np.array(data)
-        except ValueError:
-            raise HttpError(400, "input data is nested unevenly or too deeply") from None
-        if values.dtype.kind not in "biuf":
-            raise HttpError(400, "input data must hold only numbers")
-        if values.ndim > 1 and values.shape[0] != shape[0]:
-            raise HttpError(400, f"input data is nested as {values.shape}, but shape is {shape}")
-        with np.errstate(all="ignore"):
-            converted = values.astype(self._model.input_dtype)
-        if not self._has_float_inputs and not np.array_equal(converted, values):
-            raise HttpError(400, "UINT8 input data must hold integers from 0 to 255")
-        return converted.tobytes()
-
-    def _check_inputs(self, inputs: bytes | bytearray, layout: Layout) -> bytes | bytearray:
-        if len(inputs) != layout.input_bytes:
-            raise HttpError(
-                400,
-                f"the input holds {len(inputs) / self._model.input_dtype.itemsize:.10g} elements, "
-                f"which does not match shape {[layout.row_count, *self._model.spec.input_shape]}",
-            )
-        if self._has_float_inputs and not np.isfinite(np.frombuffer(inputs, np.float32)).all():
-            raise HttpError(400, "the input holds a value that is not a finite FP32")
-        return inputs
+            request = _decode_request(b"%b%d%b" % (document[:start], _MARKER, document[end:]))
+        except JSON_ERRORS:
+            return None
+        tensor = request.inputs[0]
+        if tensor.data != [_MARKER] or len(tensor.shape) != len(self._model.spec.input_shape) + 1:
+            return None
+        if end - start > _PIXEL_TEXT_BYTES_MAX * math.prod(tensor.shape):
+            return None
+        return request, document[start:end]
 
 
 def _select_outputs(outputs: tuple[_Output, ...] | None, is_binary: bool) -> dict[str, bool]:

@@ -137,7 +137,9 @@ class Router:
 
 
 def _create_handler(head: RequestHead, create_reply: Callable[[], bytes]) -> Handler:
-    def handle_request(connection: Connection, body: bytes, arrival_s: float) -> bytes:
+    def handle_request(
+        connection: Connection, body: bytes, arrival_s: float, now_s: float
+    ) -> bytes:
         try:
             reply = create_reply()
         except HttpError as error:

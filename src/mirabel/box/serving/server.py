@@ -44,6 +44,9 @@ from mirabel.security.tls import create_server_context, is_loopback
 logger = logging.getLogger(__name__)
 
 _LISTEN_BACKLOG = 4096
+# A pipeline's backlog must wait in this kernel, which timestamps it. Behind a full buffer it would
+# wait in the client's, and look young when it is already late. net.core.rmem_max caps the size.
+_RECEIVE_BUFFER_BYTES = 4 << 20
 _BODY_BYTES_DEFAULT = 2 << 20
 _JSON_BYTES_PER_ELEMENT_MAX = 32
 # After a transfer that takes several reads, input is read at once for this long.
@@ -74,6 +77,7 @@ def create_listener(config: BoxConfig) -> socket.socket:
     listener = socket.create_server(address, family=family, backlog=_LISTEN_BACKLOG)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     listener.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _RECEIVE_BUFFER_BYTES)
     return listener
 
 

@@ -1,0 +1,26 @@
+"""Why a request gets no answer, and the replies that say so."""
+
+from mirabel.box.serving.http import HttpError
+
+REFUSAL_REASONS = {
+    "deadline": "the request cannot finish before its deadline",
+    "overload": "the box is offered more than it can serve",
+    "fair_share": "the task is over its fair share of an overloaded box",
+    "stale": "the request waited too long in the socket buffer",
+    "no_model": "the box does not yet hold the current model",
+    "draining": "the box is shutting down",
+}
+LATE_CAUSES = {
+    "stalled": "the server process was paused or not scheduled",
+    "slowdown": "the device became slower after admission",
+}
+
+REFUSAL_REPLIES = {
+    reason: HttpError(503, f"refused: {reason} ({description})").encode_reply()
+    for reason, description in REFUSAL_REASONS.items()
+}
+LATE_REPLIES = {
+    cause: HttpError(504, f"late: {cause} ({description})").encode_reply()
+    for cause, description in LATE_CAUSES.items()
+}
+STALE_REPLY = REFUSAL_REPLIES["stale"]
