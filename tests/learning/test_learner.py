@@ -1,3 +1,5 @@
+import tracemalloc
+
 import numpy as np
 import pytest
 
@@ -128,3 +130,21 @@ def test_a_surge_neither_grows_the_store_nor_displaces_what_came_before():
     batches = [store.draw_batch(slots, np.ones(3, np.float32), 600) for _ in range(200)]
     old_share = np.mean([batch.task_indices == 1 for batch in batches])
     assert settings.replay_fraction / 2 < old_share < settings.replay_fraction
+
+
+def test_expired_examples_free_their_memory_and_recent_ones_stay():
+    settings = get_policy("dpp", {"training.replay_fraction": 0}).training
+    store, old = ExampleStore(MODEL, settings, seed=0), create_examples(2000)
+    recent = create_examples(1, seed=1)
+    tracemalloc.start()
+    try:
+        store.add_examples(old, 0.0)
+        full_bytes = tracemalloc.get_traced_memory()[0]
+        store.add_examples(recent, 1.0)
+        store.add_examples(recent, settings.window_s)
+        assert full_bytes - tracemalloc.get_traced_memory()[0] > old.inputs.nbytes
+    finally:
+        tracemalloc.stop()
+    slots = store.find_recent_slots(settings.window_s)
+    batch = store.draw_batch(slots, np.ones(3, np.float32), settings.window_s)
+    np.testing.assert_array_equal(batch.inputs, recent.inputs.repeat(2, axis=0))

@@ -23,6 +23,7 @@ class ExampleStore:
 
     def __init__(self, model: Model, settings: TrainingSettings, seed: int) -> None:
         self._settings = settings
+        self._input_dtype, self._input_shape = model.input_dtype, model.spec.input_shape
         self._generator = np.random.default_rng(seed)
         row_bytes = math.prod(model.spec.input_shape) * model.input_dtype.itemsize
         capacity = min(settings.store_bytes_max // row_bytes, _CAPACITY_MAX)
@@ -31,14 +32,15 @@ class ExampleStore:
         capacity = self._ring_capacity + self._history_capacity
         self._admission_due_s = [-math.inf] * model.task_count
         self._ring_count = self._history_count = 0
-        # Pages are resident only once written, so a quiet box uses a fraction of the limit.
-        self._inputs = np.zeros((capacity, *model.spec.input_shape), model.input_dtype)
+        # By slot. The ring's expired rows are dropped, so a quiet box uses a fraction of the limit.
+        self._inputs: dict[int, bytes] = {}
         self._labels = np.zeros(capacity, np.int16)
         self._task_indices = np.zeros(capacity, np.int16)
         self._use_counts = np.zeros(capacity, np.float32)
         self._times_s = np.full(capacity, -np.inf)
 
     def add_examples(self, examples: Examples, now_s: float) -> None:
+        self._drop_expired_rows(now_s)
         newest = examples.select_rows(slice(-self._ring_capacity, None))
         slots = (self._ring_count + np.arange(len(newest))) % self._ring_capacity
         self._ring_count += len(newest)
@@ -57,7 +59,16 @@ class ExampleStore:
         count = self._settings.batch_size - len(replay_slots)
         slots = self._draw_recent_slots(recent_slots, task_priorities, count)
         slots = np.concatenate([slots, replay_slots])
-        return Batch(self._inputs[slots], self._task_indices[slots], self._labels[slots])
+        content = bytearray().join([self._inputs[slot] for slot in slots.tolist()])
+        inputs = np.frombuffer(content, self._input_dtype).reshape(-1, *self._input_shape)
+        return Batch(inputs, self._task_indices[slots], self._labels[slots])
+
+    def _drop_expired_rows(self, now_s: float) -> None:
+        times_s = self._times_s[: self._ring_capacity]
+        slots = np.flatnonzero((times_s > -np.inf) & (times_s <= now_s - self._settings.window_s))
+        times_s[slots] = -np.inf
+        for slot in slots.tolist():
+            del self._inputs[slot]
 
     def _draw_recent_slots(self, slots: Array, task_priorities: Array, count: int) -> Array:
         """Take the examples that have been used least, in proportion to their task's priority."""
@@ -95,7 +106,8 @@ class ExampleStore:
         return rows
 
     def _write_rows(self, slots: Array, examples: Examples, now_s: float) -> None:
-        self._inputs[slots] = examples.inputs
+        rows = examples.inputs.astype(self._input_dtype, copy=False)
+        self._inputs.update(zip(slots.tolist(), (row.tobytes() for row in rows), strict=True))
         self._labels[slots] = examples.labels
         self._task_indices[slots] = examples.task_indices
         self._use_counts[slots] = 0
