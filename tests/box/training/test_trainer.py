@@ -1,6 +1,7 @@
 import time
 
 import msgspec
+import psutil
 import pytest
 
 from mirabel.box.shared_state import SharedState
@@ -70,6 +71,18 @@ def test_later_stop_time_resumes_training(trainer, channel, assignment):
     trainer.accept_assignment(msgspec.structs.replace(assignment, stop_time_s=300.0), 101.0)
     ((_, checkpoint),) = collect_checkpoints(trainer, channel, [101, 300])
     assert inspect_update(MODEL, checkpoint.payload).record.step_count == 2
+
+
+def test_base_is_resident_only_while_it_is_read(trainer, channel, assignment):
+    def get_resident_bytes():
+        mappings = psutil.Process().memory_maps()
+        return [mapping.rss for mapping in mappings if mapping.path == assignment.base_path]
+
+    trainer.accept_assignment(assignment, 0.0)
+    assert get_resident_bytes() == [0]
+    ((_, checkpoint),) = collect_checkpoints(trainer, channel, [0, 100])
+    assert checkpoint.payload is not None
+    assert get_resident_bytes() == [0]
 
 
 def test_pruned_base_makes_the_trainer_wait(trainer, assignment):
