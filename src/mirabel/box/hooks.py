@@ -1,5 +1,6 @@
 """The points at which a test harness injects faults into a box and observes it."""
 
+from mirabel.common.files import Bytes
 from mirabel.wire.boxes import Receipt
 
 
@@ -37,7 +38,7 @@ class BoxHooks:
         """
         return None
 
-    def tamper_update(self, round_number: int, payload: bytes) -> bytes:
+    def tamper_update(self, round_number: int, payload: Bytes) -> Bytes:
         """Return the bytes to store and upload in place of `payload`."""
         return payload
 

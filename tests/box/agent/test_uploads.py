@@ -111,7 +111,7 @@ async def test_byte_budget_skips_an_upload_and_keeps_downloads(box, fleet):
 
 async def test_forced_upload_is_uncompressed_delayed_tampered_and_duplicated(box, fleet):
     box.get_forced_upload_lead_s = lambda round_number, remaining_s: 60.0
-    box.tamper_update = lambda round_number, payload: payload.upper()
+    box.tamper_update = lambda round_number, payload: bytes(payload).upper()
     box.get_duplicate_count = lambda round_number: 2
     await box.boot()
     assert not (await box.receive_assignment()).compress

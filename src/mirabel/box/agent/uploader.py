@@ -153,7 +153,7 @@ class RoundUpload:
 
     async def _store_update(self, payload: Bytes) -> Upload | None:
         self.is_training = False
-        payload = self._context.hooks.tamper_update(self.key.round, bytes(payload))
+        payload = self._context.hooks.tamper_update(self.key.round, payload)
         byte_count = int(OVERHEAD_FACTOR * len(payload))
         if not self._context.budget.allows_transfer(Priority.UPLOAD, byte_count):
             self._uploader.record_result(self.key.round, "byte_budget")

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.cluster.hooks import ClusterHooks
+from mirabel.common.files import Bytes
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.harness.clock import RunClock
 from mirabel.harness.conditions import BoxConditions
@@ -89,7 +90,7 @@ class ScenarioHooks(BoxHooks):
         round_end_s = self._clock.get_time_s() + remaining_s
         return self._conditions.get_flood_lead_s(round_number, round_end_s)
 
-    def tamper_update(self, round_number: int, payload: bytes) -> bytes:
+    def tamper_update(self, round_number: int, payload: Bytes) -> Bytes:
         factor = _UPDATE_FACTORS.get(self._conditions.get_bad_update_mode(self._get_time_s()) or "")
         return payload if factor is None else scale_update(self._model, payload, factor)
 
