@@ -14,7 +14,7 @@ reported thousands of run-queue waits that were stale timestamps of its own.
 `mmap` updates the file's access time, which waits while the journal writes that inode's block. It
 holds the address space's lock and, in Python 3.11, the GIL, so loading in a thread did not help.
 
-We had suspected this and failed to reproduce it, and failed four more times on an ext4 loop device
+We had suspected this and failed to reproduce it, and failed five more times on an ext4 loop device
 whose writes took 25 ms. The wait needs a neighbouring inode that is being committed at that moment,
 and a fixed delay between the agent's `fsync` and the load kept the two out of phase. With a random
 delay, three servers at 250 requests/s, 25 s and about 45 swaps each:
@@ -38,7 +38,7 @@ error paths. So the server and the load generator read in and lock every library
 
 The runner samples PSS every 4 s. Reading `smaps_rollup` holds the target's `mmap_lock`, and the
 sampler ran at normal priority: when it lost its core, a server or a generator shard that mapped or
-unmapped memory waited for it. The trace showed such waits of up to 439 ms. In isolation, with a 100 MB
+unmapped memory waited for it. The trace showed waits for that lock of up to 439 ms. In isolation, with a 100 MB
 real-time process on two saturated cores, alternately:
 
 | Sampler | Longest `mmap`, three runs | Calls over 10 ms |
@@ -51,7 +51,7 @@ only 46 boxes. That run was not traced, so it is not proven.
 
 ## The host
 
-The remaining stalls are gaps. In 135 s at 1,000 boxes, single vCPUs stopped 28 times for 14-25 ms.
+The remaining stalls are gaps. In 135 s at 1,000 boxes, single vCPUs stopped 27 times for 14-25 ms.
 Longer gaps of 25-59 ms come in series, about 1.03 s apart, and hit idle vCPUs too. While 1,000 boxes
 start and touch 40 GB of fresh memory, gaps reach 5 s. Nothing in the guest can run a thread whose
 vCPU is stopped, and a busy box has 20-30 ms of slack until a first stall raises its margin to 45 ms.
