@@ -1,5 +1,6 @@
 """Start-up, model swaps, deadlines and shutdown of a real server."""
 
+import gc
 import os
 import signal
 import threading
@@ -51,6 +52,14 @@ def play_load(server, rate_per_s, duration_s, on_request=lambda index, time_s: N
         exchanges.append(Exchange(time_s, time.monotonic() - started_at_s - time_s, reply))
     sender.join()
     return exchanges
+
+
+@pytest.fixture(autouse=True)
+def disable_garbage_collection():
+    """A full collection pauses the test's client for 45-140 ms, which would count as latency."""
+    gc.disable()
+    yield
+    gc.enable()
 
 
 def get_statuses(exchanges, start_s=0.0, end_s=np.inf):
