@@ -1,6 +1,10 @@
 import asyncio
+import contextlib
 
 import pytest
+import uvloop
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
 from mirabel.common.files import compute_digest
 from mirabel.scheduling.demand import DemandReport
@@ -74,6 +78,50 @@ async def test_cut_download_resumes_without_repeating_bytes(fleet, client):
     await client.download_file(f"/v1/models/{fleet.pointers[0].digest}", content, len(expected))
     assert content == expected
     assert sum(replica.transferred_bytes for replica in fleet.replicas) == len(expected)
+
+
+@contextlib.asynccontextmanager
+async def serve_handler(handler):
+    async with RawTestServer(handler) as server, create_session() as session:
+        yield CoordinatorClient(session, [str(server.make_url(""))], "credential", timeout_s=0.2)
+
+
+def test_a_finished_download_leaves_no_timer_that_fails_the_next_request():
+    async def send_prefix(request):
+        return web.Response(body=PAYLOAD[: int(request.path[1:])])
+
+    async def download_twice(size):
+        async with serve_handler(send_prefix) as client:
+            for delay_s in (0.3, 0):
+                await client.download_file(f"/{size}", content := bytearray(), size)
+                assert content == PAYLOAD[:size]
+                await asyncio.sleep(delay_s)
+
+    async def download_sizes():
+        await asyncio.gather(*map(download_twice, range(100_000, len(PAYLOAD), 25_000)))
+
+    # aiohttp leaves its timer if the last bytes of a body are the ones that fill its buffer. Only
+    # uvloop reads enough in one iteration for that.
+    uvloop.run(download_sizes())
+
+
+async def test_a_download_times_out_in_a_pause_but_not_while_it_progresses():
+    offsets = []
+
+    async def send_slowly(request):
+        offsets.append(request.http_range.start)
+        if len(offsets) == 1:
+            response = web.StreamResponse(headers={"Content-Length": "100"})
+            await response.prepare(request)
+            for _ in range(8):
+                await response.write(b"x")
+                await asyncio.sleep(0.04)
+        await asyncio.Event().wait()
+
+    async with serve_handler(send_slowly) as client:
+        with pytest.raises(UnavailableError, match="timeout"):
+            await client.download_file("/file", bytearray(), 100)
+    assert offsets == [None, 8]
 
 
 async def test_download_above_the_limit_is_abandoned(fleet, client):

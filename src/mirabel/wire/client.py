@@ -42,6 +42,8 @@ TIMEOUT_FACTOR_MAX = 8
 # A replica needs this long to notice a cut connection and record what it has received.
 RESUME_DELAY_S = 0.02
 
+_NO_TIMEOUT = aiohttp.ClientTimeout()
+
 
 class UnavailableError(Exception):
     """No replica answered, or the outcome is unknown. The same request may succeed later."""
@@ -290,13 +292,24 @@ class CoordinatorClient:
 
     async def _append_download(self, url: str, content: bytearray, bytes_max: int) -> None:
         headers = {"Range": f"bytes={len(content)}-"} if content else {}
-        timeout = aiohttp.ClientTimeout(connect=self._timeout_s, sock_read=self._timeout_s)
-        async with self._request("GET", url, headers, timeout) as response:
-            if response.status != HTTPStatus.PARTIAL_CONTENT:
-                content.clear()
-            if len(content) + (response.content_length or 0) > bytes_max:
-                raise UnavailableError(f"{url} exceeds the limit of {bytes_max} bytes")
-            await _append_body(response, content, bytes_max)
+        # aiohttp 3.14 can leave its `sock_read` timer running after a large body. It then fails the
+        # next request on that connection, so the timeout for a pause is kept here.
+        pause = asyncio.timeout(self._timeout_s)
+
+        def restart_timeout() -> None:
+            if not pause.expired():
+                pause.reschedule(asyncio.get_running_loop().time() + self._timeout_s)
+
+        try:
+            async with pause, self._request("GET", url, headers, _NO_TIMEOUT) as response:
+                restart_timeout()
+                if response.status != HTTPStatus.PARTIAL_CONTENT:
+                    content.clear()
+                if len(content) + (response.content_length or 0) > bytes_max:
+                    raise UnavailableError(f"{url} exceeds the limit of {bytes_max} bytes")
+                await _append_body(response, content, bytes_max, restart_timeout)
+        except TimeoutError:
+            raise UnavailableError(f"GET {url}: timeout") from None
 
     async def _try_replicas(self, send: Callable[[str], Awaitable[T]]) -> T:
         """Call `send` on each replica in turn. A 404 is final only if no replica has the item."""
@@ -373,9 +386,13 @@ async def _prevent_automatic_retry(
 
 
 async def _append_body(
-    response: aiohttp.ClientResponse, content: bytearray, bytes_max: int
+    response: aiohttp.ClientResponse,
+    content: bytearray,
+    bytes_max: int,
+    on_chunk: Callable[[], None] = lambda: None,
 ) -> None:
     async for chunk in response.content.iter_any():
+        on_chunk()
         if len(content) + len(chunk) > bytes_max:
             content.clear()
             raise UnavailableError(f"{response.url} exceeds the limit of {bytes_max} bytes")
