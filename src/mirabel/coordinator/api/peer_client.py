@@ -5,11 +5,14 @@ MessagePack, and the payload.
 """
 
 import asyncio
+import contextlib
 import functools
 import math
 import struct
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass, field
+from http import HTTPStatus
+from http.client import HTTPException
 from typing import Any
 
 import aiohttp
@@ -17,7 +20,12 @@ import msgspec
 
 from mirabel.common.connection_pool import LifoConnector
 from mirabel.common.files import Bytes
-from mirabel.coordinator.api.append_batches import AppendBatcher, AppendResult
+from mirabel.coordinator.api.append_batches import (
+    BATCHES_IN_FLIGHT_MAX,
+    AppendBatcher,
+    AppendResult,
+)
+from mirabel.coordinator.api.blocking_client import BlockingClient
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.protocol.messages import (
@@ -32,7 +40,8 @@ from mirabel.security.tls import create_client_context
 from mirabel.wire.boxes import ErrorReply
 
 CALL_PATH = "/v1/replica/calls"
-APPEND_PATH = "/v1/replica/appends"  # a list of `Append`, and their payloads in that order
+# A frame with a list of `Append` and their payloads. The reply is a bare list of `AppendResult`.
+APPEND_PATH = "/v1/replica/appends"
 HEARTBEAT_PATH = "/v1/replica/heartbeats"
 FRAME_BYTES_MAX = 1 << 30
 
@@ -82,16 +91,25 @@ class PeerClient:
             for peer_id in self.states
         }
         credential = issue_credential(secret, Identity("replica", config.id))
-        context = create_client_context(config.tls.ca_file) if config.tls else True
+        context = create_client_context(config.tls.ca_file) if config.tls else None
+        headers = {"Authorization": f"Bearer {credential}"}
+        self._append_clients = {
+            peer_id: BlockingClient(
+                state.url, headers, context, BATCHES_IN_FLIGHT_MAX, HEARTBEAT_TIMEOUT_S
+            )
+            for peer_id, state in self.states.items()
+        }
         self._session = aiohttp.ClientSession(
-            connector=LifoConnector(ssl=context, limit=0, keepalive_timeout=240),
-            headers={"Authorization": f"Bearer {credential}"},
+            connector=LifoConnector(ssl=context or True, limit=0, keepalive_timeout=240),
+            headers=headers,
             cookie_jar=aiohttp.DummyCookieJar(),
             timeout=aiohttp.ClientTimeout(),
             auto_decompress=False,
         )
 
     async def close(self) -> None:
+        for client in self._append_clients.values():
+            client.close()
         await self._session.close()
 
     def is_responsive(self, replica_id: str) -> bool:
@@ -103,7 +121,8 @@ class PeerClient:
     ) -> tuple[Reply, Bytes]:
         if isinstance(request, Append):
             return await self._batchers[replica_id].send_append(request, payload), b""
-        return await self._post_call(replica_id, CALL_PATH, request, [payload], Reply)
+        async with self._bound_call(replica_id):
+            return await self._post_frame(replica_id, CALL_PATH, request, payload, Reply)
 
     async def exchange_heartbeats(self, replica_id: str, heartbeat: Heartbeat) -> Heartbeat | None:
         """Return the peer's heartbeat. If there is none, abort the calls to that peer."""
@@ -112,7 +131,7 @@ class PeerClient:
         try:
             async with asyncio.timeout(HEARTBEAT_TIMEOUT_S):
                 state.heartbeat, _ = await self._post_frame(
-                    replica_id, HEARTBEAT_PATH, heartbeat, [], Heartbeat
+                    replica_id, HEARTBEAT_PATH, heartbeat, b"", Heartbeat
                 )
             state.answered_at = loop.time()
         except (UnavailableError, TimeoutError):
@@ -125,48 +144,60 @@ class PeerClient:
     async def _send_appends(
         self, replica_id: str, requests: list[Append], payloads: list[Bytes]
     ) -> list[AppendResult]:
-        results, _ = await self._post_call(
-            replica_id, APPEND_PATH, requests, payloads, list[AppendResult]
-        )
-        return list(results)
+        client = self._append_clients[replica_id]
+        async with self._bound_call(replica_id):
+            with _convert_errors(replica_id):
+                status, body = await client.post(
+                    APPEND_PATH, [encode_frame_header(requests), *payloads]
+                )
+                if status != HTTPStatus.OK:
+                    raise _decode_refusal(body)
+                return msgspec.msgpack.decode(body, type=list[AppendResult])
 
-    async def _post_call(
-        self, replica_id: str, path: str, message: object, payloads: list[Bytes], reply_type: Any
-    ) -> tuple[Any, Bytes]:
+    @contextlib.asynccontextmanager
+    async def _bound_call(self, replica_id: str) -> AsyncIterator[None]:
         state = self.states[replica_id]
         timeout = asyncio.timeout(CALL_TIMEOUT_S)
         try:
             async with timeout:
                 state.call_timeouts.add(timeout)
-                return await self._post_frame(replica_id, path, message, payloads, reply_type)
+                yield
         except TimeoutError:
             raise UnavailableError(f"{replica_id} did not answer in time") from None
         finally:
             state.call_timeouts.discard(timeout)
 
     async def _post_frame(
-        self, replica_id: str, path: str, message: object, payloads: list[Bytes], reply_type: Any
+        self, replica_id: str, path: str, message: object, payload: Bytes, reply_type: Any
     ) -> tuple[Any, Bytes]:
         header = encode_frame_header(message)
-        payload_size = sum(map(len, payloads))
 
         async def generate_body() -> AsyncIterator[Bytes]:
             yield header
-            for payload in payloads:
-                yield payload
+            yield payload
 
-        try:
+        with _convert_errors(replica_id):
             async with self._session.post(
                 self.states[replica_id].url + path,
-                data=generate_body() if payload_size else header,
-                headers={"Content-Length": str(len(header) + payload_size)},
+                data=generate_body() if payload else header,
+                headers={"Content-Length": str(len(header) + len(payload))},
                 allow_redirects=False,
             ) as response:
-                if response.status != 200:
-                    reply = msgspec.json.decode(await response.read(), type=ErrorReply)
-                    raise RefusalError(reply.code, reply.error)
+                if response.status != HTTPStatus.OK:
+                    raise _decode_refusal(await response.read())
                 size = response.content_length or 0
                 message, _ = await read_frame_header(response.content, size, reply_type)
                 return message, await response.content.read()
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            raise UnavailableError(f"{replica_id} is unreachable: {error}") from None
+
+
+def _decode_refusal(body: bytes) -> RefusalError:
+    reply = msgspec.json.decode(body, type=ErrorReply)
+    return RefusalError(reply.code, reply.error)
+
+
+@contextlib.contextmanager
+def _convert_errors(replica_id: str) -> Iterator[None]:
+    try:
+        yield
+    except (aiohttp.ClientError, HTTPException, OSError, msgspec.DecodeError) as error:
+        raise UnavailableError(f"{replica_id} is unreachable: {error}") from None
