@@ -18,7 +18,8 @@ from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import open_data_directory
 from mirabel.common.processes import raise_open_file_limit
 from mirabel.coordinator.api.box_routes import BoxRoutes
-from mirabel.coordinator.api.connection import READ_BYTES, ConnectionLimit, DivertingProtocol
+from mirabel.coordinator.api.connection import READ_BYTES
+from mirabel.coordinator.api.listener import Listener
 from mirabel.coordinator.api.maintenance_routes import MaintenanceRoutes
 from mirabel.coordinator.api.operator_routes import OperatorRoutes
 from mirabel.coordinator.api.peer_routes import PeerRoutes
@@ -36,7 +37,6 @@ logger = logging.getLogger(__name__)
 
 DATA_FORMAT = ("mirabel-coordinator", 1)
 KEEPALIVE_TIMEOUT_S = 330.0  # longer than a box keeps an idle connection
-LISTEN_BACKLOG = 8192
 SHUTDOWN_TIMEOUT_S = 0.5
 THREAD_COUNT = 8  # for disk I/O, hashing and sums
 
@@ -82,21 +82,14 @@ async def serve_replica(config: CoordinatorConfig) -> None:
             auto_decompress=False,
             read_bufsize=READ_BYTES // 4,  # aiohttp stops reading at twice this
         )
-        await runner.setup()
-        stack.push_async_callback(runner.cleanup)
         tls = config.tls
         context = create_server_context(tls.certificate_file, tls.key_file) if tls else None
+        await runner.setup()
+        listener = Listener(cast(web.Server, runner.server), context)
+        stack.push_async_callback(listener.abort_connections)
+        stack.push_async_callback(runner.cleanup)
         # Peers need this replica's answers to recover, so it listens before it has joined.
-        create_http_protocol = cast(web.Server, runner.server)
-        connection_limit = ConnectionLimit()
-        listener = await asyncio.get_running_loop().create_server(
-            lambda: DivertingProtocol(create_http_protocol(), connection_limit),
-            config.host,
-            config.port,
-            ssl=context,
-            backlog=LISTEN_BACKLOG,
-        )
-        stack.callback(listener.close)
+        stack.enter_context(listener.listen(config.host, config.port))
         await _run_tasks(node)
 
 

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from mirabel.coordinator.api import connection, ingest
+from mirabel.coordinator.api import ingest, listener
 from mirabel.coordinator.storage import disk
 from mirabel.learning.updates import TrainingRecord, encode_update, scale_update
 from mirabel.wire.boxes import OFFSET_HEADER, Receipt
@@ -220,7 +220,7 @@ async def test_pipelined_uploads_in_arbitrary_pieces_are_all_stored(tmp_path, tl
 
 
 async def test_connections_beyond_the_limit_are_closed_at_once(tmp_path, monkeypatch):
-    monkeypatch.setattr(connection, "CONNECTIONS_MAX", 3)
+    monkeypatch.setattr(listener, "CONNECTIONS_MAX", 3)
     async with run_embedded_replica(tmp_path) as replica:
         connections = [await open_connection(replica) for _ in range(4)]
         assert await connections[-1][0].read() == b""

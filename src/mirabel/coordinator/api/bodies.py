@@ -1,24 +1,34 @@
 """Large request and response bodies, moved with bounded memory."""
 
 import asyncio
-import contextlib
+import socket
 from typing import cast
 
 from aiohttp import hdrs, web
 
 from mirabel.common.files import Bytes
-from mirabel.coordinator.api.connection import DivertingProtocol
+from mirabel.coordinator.api.connection import Connection
 from mirabel.coordinator.api.replies import RequestError
 
-# TLS encrypts a whole write into the connection's own buffer. Plaintext is sent without a copy.
-TLS_CHUNK_BYTES = 64 << 10
-PLAINTEXT_CHUNK_BYTES = 4 << 20
+WRITE_CHUNK_BYTES = 1 << 20
 # A download is cut if one chunk takes this long. The box resumes it.
 WRITE_TIMEOUT_S = 120.0
 # An upload that makes no progress for this long is cut. The box resumes it.
 STALL_TIMEOUT_S = 30.0
+# Linux doubles this. It allows an upload about 400 kB per round trip.
+RECEIVE_BUFFER_BYTES = 256 << 10
 
 _DISCARDED = memoryview(bytearray(1 << 20))
+
+
+def limit_receive_buffer(request: web.Request) -> None:
+    """Keep the bodies that wait on this connection at their sender. Call it before reading one.
+
+    The kernel would grow the buffer during one upload until it holds all of the next. Thousands of
+    those exceed `tcp_mem`, and the kernel then drops packets on every connection.
+    """
+    if (peer_socket := request.get_extra_info("socket")) is not None:
+        peer_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
 
 
 async def receive_body(request: web.Request, buffer: memoryview, timeout_s: float) -> int:
@@ -29,7 +39,7 @@ async def receive_body(request: web.Request, buffer: memoryview, timeout_s: floa
     received_bytes = 0
     if request.transport is None:
         raise ConnectionResetError("the connection was lost")
-    connection = cast(DivertingProtocol, request.transport.get_protocol())
+    connection = cast(Connection, request.transport)
     while received_bytes < len(buffer):
         chunk = request.content.read_nowait(len(buffer) - received_bytes)
         if not chunk:
@@ -42,13 +52,13 @@ async def receive_body(request: web.Request, buffer: memoryview, timeout_s: floa
 
 async def discard_body(request: web.Request, timeout_s: float) -> None:
     """Skip the rest of a refused body. aiohttp would do so too, but 16 kB at a time."""
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(timeout_s):
-            while not request.content.at_eof():
-                if not request.content.read_nowait():
-                    unread_bytes = (request.content_length or 0) - request.content.total_bytes
-                    if not await receive_body(request, _DISCARDED[:unread_bytes], timeout_s):
-                        return
+    loop = asyncio.get_running_loop()
+    deadline = loop.time() + timeout_s
+    while not request.content.at_eof() and (remaining_s := deadline - loop.time()) > 0:
+        if not request.content.read_nowait():
+            unread_bytes = (request.content_length or 0) - request.content.total_bytes
+            if not await receive_body(request, _DISCARDED[:unread_bytes], remaining_s):
+                return
 
 
 async def read_small_body(request: web.Request, bytes_max: int) -> bytes:
@@ -80,13 +90,12 @@ async def send_content(request: web.Request, content: Bytes) -> web.StreamRespon
         response.set_status(206)
         response.headers[hdrs.CONTENT_RANGE] = f"bytes {start}-{stop - 1}/{len(view)}"
         view = view[start:stop]
-    chunk_bytes = TLS_CHUNK_BYTES if request.secure else PLAINTEXT_CHUNK_BYTES
     response.content_length = len(view)
     await response.prepare(request)
     try:
-        for offset in range(0, len(view), chunk_bytes):
+        for offset in range(0, len(view), WRITE_CHUNK_BYTES):
             async with asyncio.timeout(WRITE_TIMEOUT_S):
-                await response.write(view[offset : offset + chunk_bytes])
+                await response.write(view[offset : offset + WRITE_CHUNK_BYTES])
     except (ConnectionError, TimeoutError):
         # The status has been sent, so closing the connection is the only way to report failure.
         if request.transport is not None:

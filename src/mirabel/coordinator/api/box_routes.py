@@ -10,6 +10,7 @@ from mirabel.common.structs import Digest, Identifier, NonNegativeInt, PositiveI
 from mirabel.coordinator.api.bodies import (
     discard_body,
     get_content_length,
+    limit_receive_buffer,
     read_small_body,
     send_content,
 )
@@ -154,6 +155,7 @@ class BoxRoutes:
 
     async def _put_update(self, request: web.Request) -> web.Response:
         node = self._node
+        limit_receive_buffer(request)
         try:
             identity = await self._authenticate(request, "box")
             claim = _parse_claim(request, node.aggregator.update_bytes_max)

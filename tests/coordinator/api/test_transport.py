@@ -1,0 +1,160 @@
+"""The replicas' server transport and blocking client, with bodies that fill socket buffers."""
+
+import asyncio
+import contextlib
+import socket
+import struct
+from random import Random
+
+import pytest
+from aiohttp import web
+
+from mirabel.cluster.ports import PortReservation
+from mirabel.common.files import compute_digest
+from mirabel.coordinator.api import connection
+from mirabel.coordinator.api.blocking_client import BlockingClient
+from mirabel.coordinator.api.bodies import receive_body, send_content
+from mirabel.coordinator.api.listener import Listener
+from mirabel.security.certificates import create_authority, issue_certificate
+from mirabel.security.tls import create_client_context, create_server_context
+from tests.support.waiting import wait_until_async
+
+# Larger than the kernel's socket buffers, and not a whole number of TLS records.
+CONTENT = Random(1).randbytes((12 << 20) + 1234)
+
+
+class Server:
+    def __init__(self, directory, tls, port):
+        self.port = port
+        self.url = f"{'https' if tls else 'http'}://127.0.0.1:{port}"
+        self.server_context = self.client_context = None
+        self.received_parts = []
+        self.hung_request_count = 0
+        if tls:
+            authority = create_authority("test")
+            pair = issue_certificate(authority, "server", ["127.0.0.1"])
+            pair_file, ca_file = directory / "pair.pem", directory / "ca.pem"
+            pair_file.write_bytes(pair.certificate_pem + pair.key_pem)
+            ca_file.write_bytes(authority.certificate_pem)
+            self.server_context = create_server_context(pair_file, pair_file)
+            self.client_context = create_client_context(ca_file)
+
+    @contextlib.asynccontextmanager
+    async def serve(self):
+        application = web.Application()
+        application.router.add_post("/halves", self._post_halves)
+        application.router.add_post("/hung", self._post_hung)
+        application.router.add_get("/content", self._get_content)
+        self.runner = web.AppRunner(application, shutdown_timeout=0.01, read_bufsize=4096)
+        await self.runner.setup()
+        listener = Listener(self.runner.server, self.server_context)
+        try:
+            with listener.listen("127.0.0.1", self.port):
+                yield
+        finally:
+            await self.runner.cleanup()
+            await listener.abort_connections()
+
+    def create_client(self):
+        return contextlib.closing(BlockingClient(self.url, {}, self.client_context, 1, 10.0))
+
+    async def open_connection(self, request):
+        reader, writer = await asyncio.open_connection(
+            "127.0.0.1", self.port, ssl=self.client_context
+        )
+        writer.write(request)
+        return reader, writer
+
+    async def _post_halves(self, request):
+        content = memoryview(bytearray(request.content_length))
+        for half in (content[: len(content) // 2], content[len(content) // 2 :]):
+            received_bytes = await receive_body(request, half, 30.0)
+            self.received_parts.append(half[:received_bytes])
+            if received_bytes < len(half):
+                break
+        return web.Response(text=compute_digest(content))
+
+    async def _post_hung(self, request):
+        self.hung_request_count += 1
+        await asyncio.Event().wait()
+
+    async def _get_content(self, request):
+        return await send_content(request, CONTENT)
+
+
+@pytest.fixture(params=[False, True], ids=["plaintext", "tls"])
+def server(request, tmp_path):
+    with PortReservation() as ports:
+        yield Server(tmp_path, request.param, ports.reserve_port())
+
+
+async def check_post(client, content):
+    reply = await client.post("/halves", [content[:7], memoryview(content)[7:]])
+    assert reply == (200, compute_digest(content).encode())
+
+
+async def test_bodies_of_any_size_arrive_intact_on_one_connection(server):
+    async with server.serve():
+        with server.create_client() as client:
+            for size in (len(CONTENT), 9, 16 << 10, 32 << 10, 300_001):
+                await check_post(client, CONTENT[:size])
+            assert len(server.runner.server.connections) == 1
+
+
+async def test_the_client_reconnects_to_a_restarted_server(server):
+    with server.create_client() as client:
+        for _ in range(2):
+            async with server.serve():
+                await check_post(client, CONTENT[:1000])
+        with pytest.raises(ConnectionRefusedError):
+            await check_post(client, CONTENT[:1000])
+
+
+@pytest.mark.parametrize("size", [10, len(CONTENT)], ids=["awaiting_reply", "sending"])
+async def test_cancelling_a_request_to_a_hung_server_frees_its_thread(server, size):
+    async with server.serve():
+        with server.create_client() as client:
+            request = asyncio.create_task(client.post("/hung", [CONTENT[:size]]))
+            await wait_until_async(lambda: server.hung_request_count)
+            request.cancel()
+            async with asyncio.timeout(10):
+                await check_post(client, CONTENT[:1000])
+
+
+async def test_a_cut_body_is_reported_up_to_its_last_byte(server):
+    head = b"POST /halves HTTP/1.1\r\nHost: test\r\nContent-Length: 4000000\r\n\r\n"
+    async with server.serve():
+        _, writer = await server.open_connection(head + CONTENT[:1_000_001])
+        writer.close()
+        await wait_until_async(lambda: server.received_parts)
+    assert server.received_parts == [CONTENT[:1_000_001]]
+
+
+async def test_a_blocked_download_continues_and_ends_before_the_close(server):
+    request = b"GET /content HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\r\n"
+    async with server.serve():
+        reader, writer = await server.open_connection(request)
+        await reader.readuntil(b"\r\n\r\n")
+        await asyncio.sleep(0.05)
+        assert compute_digest(await reader.read()) == compute_digest(CONTENT)
+        writer.close()
+
+
+async def test_a_reset_during_a_download_releases_the_connection(server):
+    async with server.serve():
+        reader, writer = await server.open_connection(b"GET /content HTTP/1.1\r\nHost: a\r\n\r\n")
+        await reader.readuntil(b"\r\n\r\n")
+        linger = struct.pack("ii", 1, 0)
+        writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
+        writer.transport.abort()
+        await wait_until_async(lambda: not server.runner.server.connections)
+
+
+async def test_a_handshake_that_never_starts_is_cut(tmp_path, monkeypatch):
+    monkeypatch.setattr(connection, "TLS_EXCHANGE_TIMEOUT_S", 0.05)
+    with PortReservation() as ports:
+        server = Server(tmp_path, True, ports.reserve_port())
+        async with server.serve(), asyncio.timeout(10):
+            reader, writer = await asyncio.open_connection("127.0.0.1", server.port)
+            assert await reader.read() == b""
+            writer.close()
