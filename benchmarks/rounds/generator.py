@@ -7,6 +7,7 @@ processes of one machine share.
 import asyncio
 import contextlib
 import gc
+import socket
 import time
 from dataclasses import dataclass, field
 from random import Random
@@ -39,6 +40,9 @@ MARKER = 0.01
 REPORT_INTERVAL_S = 10.0
 COMMIT_POLL_INTERVAL_S = 0.01
 ROUND_TIMEOUT_S = 300.0
+# Real boxes each have a kernel. These share one with the replicas, and 12 GB of unsent uploads
+# would exceed its `tcp_mem`, which makes it drop packets on every connection.
+UNSENT_BYTES_MAX = 128 << 10
 
 
 @dataclass(frozen=True)
@@ -64,6 +68,12 @@ class BoxOutcome:
     failed_report_count: int = 0
 
 
+def create_socket(address_info):
+    box_socket = socket.socket(*address_info[:3])
+    box_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES_MAX)
+    return box_socket
+
+
 class SimulatedBox:
     def __init__(self, index, target, context, model, shared_update):
         self.id = format_box_id(index)
@@ -73,7 +83,7 @@ class SimulatedBox:
         self._payload = bytearray(shared_update)
         np.asarray(decode_update(model, self._payload)[1])[index] += MARKER
         self._digest = compute_digest(self._payload)
-        self.session = create_session(context)
+        self.session = create_session(context, create_socket)
         first = index % len(target.urls)
         credential = issue_credential(target.secret, Identity("box", self.id))
         urls = target.urls[first:] + target.urls[:first]
