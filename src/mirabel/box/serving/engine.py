@@ -27,13 +27,6 @@ _FAILURE_REPLY = HttpError(500, "the model raised an exception; see the box's lo
 # first fraction tolerates a short stall. Once that has failed, the second keeps the backlog short.
 _STALE_FRACTION = 0.7
 _STALE_FRACTION_WHILE_REFUSING = 0.3
-# A native box that refuses many rows has a standing backlog. A shorter one keeps fewer sockets in
-# the cache and leaves more time for a stall. That limit expires, because clients that retry at
-# once would sustain the refusals that it causes.
-_STALE_FRACTION_IN_OVERLOAD = 0.1
-_OVERLOAD_REFUSED_FRACTION = 0.2
-_OVERLOAD_CHECK_INTERVAL_S = 0.2
-_OVERLOAD_DURATION_S = 1.0
 # A lazy box does not wake up on every arrival. It reads its sockets when a batch starts or ends,
 # and after this fraction of the deadline at the latest, which bounds the delay of a refusal.
 _READ_INTERVAL_FRACTION = 0.1
@@ -88,9 +81,6 @@ class InferenceEngine:
         self._deadline_s = deadline_s
         self._stale_s = _STALE_FRACTION * deadline_s
         self._stale_min_s = _STALE_FRACTION_WHILE_REFUSING * deadline_s
-        self._is_overloaded = False
-        self._overload_check_at_s = math.inf if device.is_metered else -math.inf
-        self._checked_row_counts = (0, 0)  # offered and refused, at the last check
         self._probe_row = bytes(math.prod(model.spec.input_shape) * model.input_dtype.itemsize)
         self._pinned_count = 0
         self._predicted_s = 0.0
@@ -253,24 +243,7 @@ class InferenceEngine:
         self._shared_state.refused[task_index] += row_count
         self.counters.refusals[reason] += 1
         self._refused_at_s = now_s
-        if now_s > self._overload_check_at_s:
-            self._check_overload(now_s)
         return REFUSAL_REPLIES[reason]
-
-    def _check_overload(self, now_s: float) -> None:
-        """Choose the age of a stale request from the refusals since the last check."""
-        offered, refused = sum(self._shared_state.offered), sum(self._shared_state.refused)
-        offered_before, refused_before = self._checked_row_counts
-        self._checked_row_counts = (offered, refused)
-        self._is_overloaded = not self._is_overloaded and (
-            refused - refused_before > _OVERLOAD_REFUSED_FRACTION * (offered - offered_before)
-        )
-        if self._is_overloaded:
-            self._stale_min_s = _STALE_FRACTION_IN_OVERLOAD * self._deadline_s
-            self._overload_check_at_s = now_s + _OVERLOAD_DURATION_S
-        else:
-            self._stale_min_s = _STALE_FRACTION_WHILE_REFUSING * self._deadline_s
-            self._overload_check_at_s = now_s + _OVERLOAD_CHECK_INTERVAL_S
 
     def _answer_requests(
         self, requests: list[_Inference], completion: Completion, now_s: float
