@@ -60,9 +60,13 @@ def check_inputs(
 
 def join_inputs(parts: Sequence[Inputs]) -> tuple[bytes, dict[int, bytes]]:
     """Return the rows of all `parts`, and error replies by index. An invalid part gives zeros."""
+    try:
+        return b"".join(parts), {}  # type: ignore[arg-type]
+    except TypeError:
+        pass  # some parts are text
     rows = [b"" if isinstance(part, PixelText) else part for part in parts]
     error_replies = {}
-    for texts in _group_texts(parts) if b"" in rows else ():
+    for texts in _group_texts(parts):
         values, offset = convert_texts(texts.values()), 0
         for index, text in texts.items():
             end = offset + text.value_count
