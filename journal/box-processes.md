@@ -50,7 +50,7 @@ glibc kept freed model-sized buffers. Fixing its mmap threshold in the agent too
 to 8.7 MB (10 boxes; the second run had 12 s rounds). Of the agent's remainder, 7 MB are interpreter
 pages that it copies after the fork.
 
-The target of 40 MB PSS is missed. In `mirabel run stadium_exit --boxes 200`, at 580 s, one quiet box
+The target of 40 MB PSS was missed then; box-memory.md has the later work. In `mirabel run stadium_exit --boxes 200`, at 580 s, one quiet box
 had 49 MB (supervisor 4.3, server 18.0, agent 11.0, trainer 16.2) and one surging box 61 MB (server
 27.3, trainer 17.6). About 20 MB are pages that reference counting copies in the four processes.
 

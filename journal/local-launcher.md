@@ -18,7 +18,7 @@ separate, and a supervisor that only sleeps restarts either.
 Ports from `bind(0)` lie in the ephemeral range, where any outgoing connection can take one while
 its node is down. The launcher's caller instead holds a bound socket, not listening, for each port
 outside that range, which it reads from the kernel. It sets `SO_REUSEADDR` after the bind: the node's listener can share the port, and
-another reservation cannot.
+another reservation cannot. A resumed cluster sets it before the bind, since its old connections may be in `TIME_WAIT`.
 
 **No process left behind.** Every node has `PR_SET_PDEATHSIG`, the launcher is a subreaper, and it
 stops the cluster when its standard input closes. That covers SIGKILL of the command. The launcher

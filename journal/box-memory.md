@@ -1,0 +1,68 @@
+# A box's memory
+
+**Problem.** At 1,000 boxes the highest mean PSS per box was 44.0 to 44.5 MB, against a goal of 40.
+
+**Method.** A small fleet's PSS includes 1 to 4 MB a box of libraries and launcher pages, which
+vanish at 1,000. `benchmarks/box/memory.py` therefore counts only the page frames that one box alone
+maps. On commit 9e33323 it gave 41.9 MB at the end of `stadium_exit` with 20 boxes. A run of that
+commit with 1,000 boxes peaked at 41.5 MB of PSS (seed 1, with `.pyc` files). The published 44.0 MB
+was not reproduced. Single samples that catch checkpoints lay up to 2 MB above their neighbours.
+
+## Where it was
+Comparing each private page with the launcher's showed 27 MB of copied interpreter pages, not 20:
+6.3 in the supervisor, 6.3 in the server, 9.5 in the agent and 5 in the trainer. About 28% of them
+were identical to the original, and 38% differed in at most three words. So the cause is reference
+counts and caches, and not new objects. A profiler that charged page faults to Python calls then
+named the start-up code: a call of a few lines copies 10 to 50 pages the first time.
+
+## Each change by itself
+Four boxes, one surging, for 22 s with 8 s rounds, unless noted. Each row was measured on top of the
+previous ones, once. Two runs of one build differ by up to 0.6 MB.
+
+| Change | MB per box |
+| --- | --- |
+| The server reads its weights into anonymous memory, for latency, and no longer shares the trainer's mapping | +2.0 |
+| The trainer unmaps the base's pages between checkpoints | -2.0 |
+| The launcher creates the scenario's hooks before it forks | -1.1 |
+| Clear CPython's type cache before the forks. A miss in a child released the evicted name, on a page of its own | -0.7 |
+| Call `get_policy` before the forks. The first `isinstance(value, Mapping)` writes to the cache of every subclass | -1.7 |
+| msgspec decoders at import | -0.2 |
+| No `glob` or `rglob`, whose first call runs the compiler of `re` | -1.5 |
+| The store drops expired examples (`stadium_exit`, 20 boxes, 900 s) | -0.7 |
+| The trainer frees the sent update before it trims its heap (uncompressed uploads only; from the 1.8 MB by which they raised the trainer) | -1.8 |
+| The agent uploads the memory file instead of a copy (the peak of `upload_flood`, 10 boxes) | -1.7 |
+
+The unmapped base is still in the page cache, like the previous version's file, until the kernel
+needs the memory. That row lowers PSS and not the host's cache. `mirabel simulate stadium_exit
+--boxes 10` writes the same bytes before and after the store's change.
+
+## Together
+
+| Highest mean, MB | 9e33323 | Now |
+| --- | --- | --- |
+| `benchmarks/box/surge.toml`, second round, three runs each | 40.5, 40.1, 40.2 | 34.8, 35.4, 34.9 |
+| `stadium_exit --seed 101`, 780 to 895 s, 20 boxes | 41.9 | 36.4 |
+| The same with 60 boxes | | 36.8 |
+| `upload_flood`, 380 to 495 s, 10 boxes | 43.1 | 37.2 |
+
+The server's CPU time in `surge.toml` was 4.1 to 4.8 s before and 4.3 to 4.7 s after, on shared cores.
+
+## Tried and dropped
+
+| Option | MB per box | Why not |
+| --- | --- | --- |
+| Fill pymalloc's free blocks before the fork | +0.2 | The pages with holes are written anyway. This was the first guess |
+| Fill malloc's free chunks | -0.5 | It leaks blocks through `ctypes` until `sbrk` moves, for a gain near the noise |
+| Both, after `gc.collect` | -0.8 | The same |
+| `PYTHONMALLOC=malloc`, so that a function lies beside its code and names | +4.7 | Size classes pack the hot objects better |
+| The same, switching to pymalloc before the fork | +5.2 | |
+| A throwaway training round in the launcher | -1.1 to -1.7 | The decoders and the removal of `glob` gain as much, with no temporary directory |
+| Throwaway aiohttp requests in the launcher | -0.4 | It needs a listener |
+
+A source tree without `.pyc` files costs about 1 MB a box, presumably because compiling scatters the
+launcher's heap. Every small run above had none for this package.
+
+## What remains
+About 24 MB are still copied interpreter pages, 9 of them in the agent, which runs asyncio and
+aiohttp. Three copies of the weights are 6 MB: the server's, and the trainer's iterate and its mean.
+The rest is examples, requests that wait for labels, and BLAS buffers.
