@@ -17,8 +17,8 @@ from tools.promise_check.history import History
 from tools.promise_check.mutations import MUTATIONS
 from tools.promise_check.recorder import record_run
 
-REPLICA_COUNTS = {"1": 1, "3": 3, "5": 5, "control": 1}
-# Three replicas get every fault. The other sizes get this many, drawn from the seed.
+REPLICA_COUNTS = {"1": 1, "3": 3, "5": 5, "tls": 3, "control": 1}
+# Stage "3" gets every fault. The others get this many, drawn from the seed.
 SAMPLED_STEP_COUNT = 4
 CONTROL_RULES = {"P1 wrong_output", "P2 manifests_differ", "P2 version_decreased"}
 CONTROL_RULES |= {"P2 not_on_majority", "P3 version_decreased"}
@@ -65,7 +65,7 @@ def report_stage(stage: str, directory: Path) -> bool:
         print(f"  reported: {', '.join(sorted(result.violations))}")
         missed_rules = sorted(CONTROL_RULES - set(result.violations))
     else:
-        print(f"Replicas: {stage}. Faults: {'; '.join(name for _, name in history.steps[1:])}")
+        print(f"Stage {stage}. Faults: {'; '.join(name for _, name in history.steps[1:])}")
         for name, text in result.figures.items():
             print(f"  {name}: {text}")
         print_cases(
@@ -90,7 +90,7 @@ def main() -> int:
     add_option("--output-dir", type=Path, help="a stage that it already holds is only checked")
     add_option("--seed", type=int, default=random.randrange(10_000), help="default: random")
     add_option("--stages", nargs="+", choices=REPLICA_COUNTS, default=list(REPLICA_COUNTS))
-    add_option("--every-fault", action="store_true", help="also with 1 and 5 replicas")
+    add_option("--every-fault", action="store_true", help="in every stage")
     add_option("--only", default="", metavar="TEXT", help="the faults whose names contain TEXT")
     add_option("--repeats", type=int, default=1, help="of each fault")
     options = parser.parse_args()
@@ -103,7 +103,8 @@ def main() -> int:
         directory = output_directory.absolute() / stage
         if not directory.exists():
             schedule = partial(run_faults, options, stage)
-            asyncio.run(record_run(directory, REPLICA_COUNTS[stage], options.seed, schedule))
+            replica_count, tls = REPLICA_COUNTS[stage], stage == "tls"
+            asyncio.run(record_run(directory, replica_count, options.seed, schedule, tls))
         has_passed &= report_stage(stage, directory)
         sys.stdout.flush()
     print("Passed." if has_passed else "FAILED.")

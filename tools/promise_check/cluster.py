@@ -7,6 +7,7 @@ import json
 import os
 import shutil
 import signal
+import ssl
 import sys
 import time
 from asyncio.subprocess import PIPE
@@ -69,6 +70,7 @@ class Cluster:
         self.directory = directory / "cluster"
         self.nodes_file = self.directory / "cluster.json"
         self.history = history
+        self.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._snapshot_directory = directory / "snapshots"
         self._process: asyncio.subprocess.Process | None = None
         self._nodes: dict[str, dict] = {}
@@ -88,6 +90,8 @@ class Cluster:
         self._process = await asyncio.create_subprocess_exec(_EXECUTABLE, *arguments, stdout=PIPE)
         if not await self._process.stdout.readline():
             raise RecoveryError(f"`mirabel up` exited with status {await self._process.wait()}")
+        if "--tls" in options:
+            self.tls_context.load_verify_locations(self.directory / "operator/ca.pem")
 
     async def stop(self) -> None:
         if self._process is not None and self._process.returncode is None:
@@ -160,9 +164,12 @@ class Cluster:
     async def end_fault_when_listening(self, fault: Fault) -> None:
         """A box's socket listens before its server runs, so this waits for any reply."""
         address = urlsplit(self.get_node(fault.node_id)["url"])
+        context = self.tls_context if address.scheme == "https" else None
         while True:
             with contextlib.suppress(OSError):
-                reader, writer = await asyncio.open_connection(address.hostname, address.port)
+                reader, writer = await asyncio.open_connection(
+                    address.hostname, address.port, ssl=context
+                )
                 with contextlib.closing(writer):
                     writer.write(b"GET /v2/health/live HTTP/1.1\r\nHost: node\r\n\r\n")
                     if await reader.read(1):

@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import random
 import time
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 import aiohttp
@@ -17,6 +18,14 @@ from tools.promise_check.history import NO_REPLY, ManifestView, ReplicaView, Upl
 
 _POLL_TIMEOUT = aiohttp.ClientTimeout(0.5)
 _HTTP_ERRORS = (aiohttp.ClientError, TimeoutError)
+# Longer than a replica keeps an incomplete upload in memory, so the rest goes through its spool.
+_BODY_PAUSE_S = 0.7
+
+
+async def generate_slow_body(payload: bytes, pause_offset: int) -> AsyncIterator[bytes]:
+    yield payload[:pause_offset]
+    await asyncio.sleep(_BODY_PAUSE_S)
+    yield payload[pause_offset:]
 
 
 class FleetClient:
@@ -93,6 +102,10 @@ class FleetClient:
     ) -> None:
         """Send the same bytes to one or two replicas at once, until one reply is final."""
         draw, digest = self._random, blake3.blake3(payload).hexdigest()
+        if transfer := draw.choices((None, "slow", "cut", "corrupt"), (6, 1, 2, 1))[0]:
+            upload = Upload(box_id, round_number, digest, time.monotonic(), transfer=transfer)
+            if await self._send_irregular_upload(upload, base_version, payload):
+                return
         for attempt in itertools.count():
             # A short first timeout drops the reply of an upload that may have been stored.
             timeout_s = draw.uniform(0.005, 0.04) if not attempt and draw.random() < 0.3 else 2.0
@@ -108,17 +121,49 @@ class FleetClient:
                 return
             await asyncio.sleep(min(0.05 * attempt, 0.3))
 
+    async def _send_irregular_upload(
+        self, upload: Upload, base_version: int, payload: bytes
+    ) -> bool:
+        """Make the first attempt as `upload.transfer` says, and return whether it got a receipt."""
+        url = self._random.choice(list(self._urls.values()))
+        offset = self._random.randrange(1, len(payload))
+        if upload.transfer == "corrupt":
+            payload = payload[:offset] + bytes([payload[offset] ^ 1]) + payload[offset + 1 :]
+        timeout_s = _BODY_PAUSE_S / 4 if upload.transfer == "cut" else 2.0
+        await self._put_update(url, upload, base_version, payload, timeout_s, offset)
+        if upload.transfer == "cut" and upload.status == NO_REPLY:
+            await asyncio.sleep(0.05)  # for the replica to notice the closed connection
+            now_s = time.monotonic()
+            upload = Upload(upload.box_id, upload.round, upload.digest, now_s, transfer="resumed")
+            await self._put_update(url, upload, base_version, payload, 2.0, offset)
+        return upload.status == 200
+
     async def _put_update(
-        self, url: str, upload: Upload, base_version: int, payload: bytes, timeout_s: float
+        self,
+        url: str,
+        upload: Upload,
+        base_version: int,
+        payload: bytes,
+        timeout_s: float,
+        offset: int = 0,
     ) -> None:
+        """At `offset` a slow or cut transfer pauses, and a resumed one starts."""
         headers = self._create_headers(upload.box_id)
         headers |= {"Mirabel-Digest": upload.digest, "Mirabel-Base-Version": str(base_version)}
+        if upload.transfer in ("slow", "cut"):
+            headers["Content-Length"] = str(len(payload))
+            body = generate_slow_body(payload, offset)
+        elif upload.transfer == "resumed":
+            headers["Mirabel-Offset"] = str(offset)
+            body = aiohttp.BytesPayload(payload[offset:])
+        else:
+            body = aiohttp.BytesPayload(payload)
         url += f"/v1/rounds/{upload.round}/updates/{upload.box_id}"
         self._history.uploads.append(upload)
         with contextlib.suppress(*_HTTP_ERRORS):
             async with (
                 asyncio.timeout(timeout_s),
-                self._session.put(url, data=aiohttp.BytesPayload(payload), headers=headers) as r,
+                self._session.put(url, data=body, headers=headers) as r,
             ):
                 upload.reply, upload.status = await r.json(), r.status
         upload.received_s = time.monotonic()

@@ -21,6 +21,7 @@ class Inference(Struct, gc=False):
     timeout_s: float | None = None
     pinned_version: int | None = None
     malformed: bool = False
+    json_style: str = "compact"  # or "spaced", "nested", "float", or "out_of_range" if malformed
     pipeline: int | None = None  # requests with one number shared one connection, in list order
     sent_s: float = 0.0
     received_s: float = 0.0
@@ -71,6 +72,7 @@ class Upload(Struct):
     received_s: float = 0.0
     status: int = NO_REPLY
     reply: dict[str, Any] = {}
+    transfer: str = "whole"  # or "slow", "cut", "resumed" or "corrupt"
 
 
 class ReplicaView(Struct):

@@ -32,14 +32,27 @@ RATES_PER_S = (200, 200, 450, 20)
 _JSON_LENGTH_HEADER = "Inference-Header-Content-Length"
 _REPLY_TIMEOUT_S = 10.0
 _PIPELINE_DEPTH = 4
+# The box converts the first two styles for a whole batch at once, and the others one by one.
+_JSON_STYLE_WEIGHTS = {"compact": 60, "spaced": 34, "nested": 3, "float": 3}
 _CONNECTION_ERRORS = (aiohttp.ClientError, OSError, asyncio.IncompleteReadError)
 _DATASET = model.generate_traffic_dataset()
+
+
+def encode_pixels(images: np.ndarray, json_style: str) -> msgspec.Raw:
+    values = images.tolist() if json_style == "nested" else images.ravel().tolist()
+    if json_style == "float":
+        values[-1] = float(values[-1])
+    elif json_style == "out_of_range":
+        values[-1] += 256
+    text = msgspec.json.encode(values)
+    return msgspec.Raw(text.replace(b",", b", ") if json_style == "spaced" else text)
 
 
 def encode_request(request: Inference) -> tuple[str, dict[str, str], bytes]:
     """Return the path, the headers and the body."""
     images = _DATASET["images"][request.rows]
-    shape = [len(images) + request.malformed, 28, 28]
+    has_wrong_shape = request.malformed and request.json_style != "out_of_range"
+    shape = [len(images) + has_wrong_shape, 28, 28]
     tensor = {"name": "image", "datatype": "UINT8", "shape": shape}
     parameters = {"binary_data_output": request.binary}
     if request.timeout_s:
@@ -47,7 +60,7 @@ def encode_request(request: Inference) -> tuple[str, dict[str, str], bytes]:
     if request.binary:
         tensor["parameters"] = {"binary_data_size": images.nbytes}
     else:
-        tensor["data"] = images.ravel().tolist()
+        tensor["data"] = encode_pixels(images, request.json_style)
     body = msgspec.json.encode({"id": request.id, "parameters": parameters, "inputs": [tensor]})
     version = f"/versions/{request.pinned_version}" if request.pinned_version else ""
     path = f"/v2/models/{request.task}{version}/infer"
@@ -124,6 +137,11 @@ class BoxClient:
             timeout_s=draw.uniform(0.03, 0.3) if draw.random() < 0.05 else None,
             malformed=draw.random() < 0.005,
         )
+        if not request.binary:
+            styles, weights = zip(*_JSON_STYLE_WEIGHTS.items(), strict=True)
+            request.json_style = draw.choices(styles, weights)[0]
+            if draw.random() < 0.01:
+                request.malformed, request.json_style = True, "out_of_range"
         if draw.random() < 0.05:
             request.pinned_version = max(1, self._version + draw.choice((0, 0, 0, -1, 1)))
         self._traffic.inferences.append(request)

@@ -48,6 +48,14 @@ def remove_stored_models(history: History) -> None:
         view.stored_digests.clear()
 
 
+def accept_invalid_pixels(history: History) -> None:
+    find_answer(history, 5).malformed = True
+
+
+def accept_corrupt_upload(history: History) -> None:
+    next(item for item in history.uploads if item.status == 200).transfer = "corrupt"
+
+
 def remove_updates(history: History) -> None:
     find_manifest(history)["updates"].clear()
 
@@ -83,9 +91,11 @@ MUTATIONS: dict[str, Callable[[History], None]] = {
     "P1 lost": drop_reply,
     "P1 late": delay_answer,
     "P1 wrong_output": perturb_output,
+    "P1 unexpected_status": accept_invalid_pixels,
     "P2 manifests_differ": change_manifest,
     "P2 not_on_majority": remove_stored_models,
     "P3 version_decreased": lower_answer_version,
+    "P4 wrong_receipt": accept_corrupt_upload,
     "P4 receipt_dropped": remove_updates,
     "P4 counted_twice": repeat_update,
     "P4 weights_differ_from_manifest": halve_listed_weight,

@@ -22,7 +22,9 @@ from tools.promise_check.history import History, Stall, Traffic
 Schedule = Callable[[FaultSchedule], Awaitable[None]]
 
 
-async def record_run(directory: Path, replica_count: int, seed: int, schedule: Schedule) -> None:
+async def record_run(
+    directory: Path, replica_count: int, seed: int, schedule: Schedule, tls: bool = False
+) -> None:
     (directory / "models").mkdir(parents=True)
     history = History(replica_count, Traffic())
     cluster = Cluster(directory, history)
@@ -31,8 +33,10 @@ async def record_run(directory: Path, replica_count: int, seed: int, schedule: S
         await cluster.start(
             *("--boxes", 4, "--coordinators", replica_count, "--round-period", ROUND_PERIOD_S),
             *("--dataset", dataset_file, "--validation", validation_file),
+            *(["--tls"] if tls else []),
         )
-        async with aiohttp.ClientSession() as session, run_load(cluster, directory, seed):
+        session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=cluster.tls_context))
+        async with session, run_load(cluster, directory, seed):
             client = FleetClient(cluster, session, directory / "models", seed)
             try:
                 await run_clients(cluster, client, schedule(FaultSchedule(cluster, client, seed)))

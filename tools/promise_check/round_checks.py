@@ -73,7 +73,7 @@ def check_receipts(history: History, exports: dict[int, Export], result: Result)
             continue
         receipt = {"round": upload.round, "box_id": upload.box_id, "digest": upload.digest}
         receipts.add((upload.round, upload.box_id))
-        if upload.reply != receipt:
+        if upload.reply != receipt or upload.transfer in ("cut", "corrupt"):
             result.add_violation("P4 wrong_receipt", repr(upload))
         if (manifest := manifests.get(upload.round)) is None:
             is_honoured = upload.round == len(manifests) + 1  # the open round
@@ -86,6 +86,8 @@ def check_receipts(history: History, exports: dict[int, Export], result: Result)
             result.add_violation("P4 receipt_dropped", repr(upload))
     statuses = Counter(upload.reply.get("code", upload.status) for upload in history.uploads)
     result.figures["uploads"] = f"{len(receipts)} receipts; attempts by reply: {dict(statuses)}"
+    transfers = Counter(f"{upload.transfer}={upload.status}" for upload in history.uploads)
+    result.figures["transfers"] = f"by kind and status: {dict(sorted(transfers.items()))}"
 
 
 def check_manifests(history: History, exports: dict[int, Export], result: Result) -> None:

@@ -105,6 +105,9 @@ def check_statuses(history: History, exports: dict[int, Export], result: Result)
         answers = sorted((item for item in requests if item.status == 200), key=get_received_s)
         for request in requests:
             expected = {NO_REPLY, 503, 400} if request.malformed else {NO_REPLY, 200, 503, 504}
+            if request.malformed and not request.binary:
+                # Its values may be checked after admission. `check_deadlines` judges a 504.
+                expected |= {504}
             if request.status not in expected | ({404} if request.pinned_version else set()) or (
                 request.status == 503 and not request.error.startswith("refused: ")
             ):
@@ -153,6 +156,15 @@ def check_outputs(history: History, exports: dict[int, Export], result: Result) 
         f"{len(answers):,} compared with {len(exports)} exported versions; {distinct_count} of "
         f"{len(sample)} sampled would not match the preceding version"
     )
+
+
+def count_json_styles(history: History, exports: dict[int, Export], result: Result) -> None:
+    counts = Counter(
+        f"{request.json_style}={request.status}"
+        for request in history.traffic.inferences
+        if not request.binary and request.status in (200, 400)
+    )
+    result.figures["JSON inputs"] = f"by style and status: {dict(sorted(counts.items()))}"
 
 
 def check_version_order(history: History, exports: dict[int, Export], result: Result) -> None:
@@ -220,4 +232,7 @@ def check_isolation(history: History, exports: dict[int, Export], result: Result
         result.add_violation("P5 service_depends_on_trainer", text)
 
 
-CHECKS = (check_deadlines, check_statuses, check_outputs, check_version_order, check_isolation)
+CHECKS = (
+    *(check_deadlines, check_statuses, check_outputs, count_json_styles),
+    *(check_version_order, check_isolation),
+)
