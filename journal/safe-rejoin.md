@@ -78,4 +78,4 @@ unchanged on less busy cores.
   one of five replicas paused, a rejoin took 26 s (3.4.23) and 33 s (3.5.16) on busy cores. Reading
   etcd's source showed that our 10 s catch-up timeout would have killed such a member every time.
 - A learner that needed a snapshot took 7 s with 3.4.23, and 1.1 s with 3.5.16. That happens only
-  after 100,000 entries.
+  after 6,000 entries; see [coordinator-memory.md](coordinator-memory.md).

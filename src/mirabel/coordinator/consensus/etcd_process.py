@@ -141,6 +141,8 @@ class EtcdProcess:
             "strict-reconfig-check": "false",
             "auto-compaction-mode": "revision",
             "auto-compaction-retention": 1000,
+            # The Raft log stays in memory until a snapshot, by default for 100,000 entries.
+            "snapshot-count": 1000,
             "max-wals": 2,
             "logger": "zap",
             "log-outputs": "stderr",
