@@ -40,8 +40,7 @@ from mirabel.security.tls import create_client_context
 from mirabel.wire.boxes import ErrorReply
 
 CALL_PATH = "/v1/replica/calls"
-# A frame with a list of `Append` and their payloads. The reply is a bare list of `AppendResult`.
-APPEND_PATH = "/v1/replica/appends"
+APPEND_PATH = "/v1/replica/appends"  # a list of `Append`, and their payloads in that order
 HEARTBEAT_PATH = "/v1/replica/heartbeats"
 FRAME_BYTES_MAX = 1 << 30
 
@@ -152,7 +151,8 @@ class PeerClient:
                 )
                 if status != HTTPStatus.OK:
                     raise _decode_refusal(body)
-                return msgspec.msgpack.decode(body, type=list[AppendResult])
+                # This frame has no payload, so its message is all that follows the length.
+                return msgspec.msgpack.decode(body[_LENGTH.size :], type=list[AppendResult])
 
     @contextlib.asynccontextmanager
     async def _bound_call(self, replica_id: str) -> AsyncIterator[None]:

@@ -3,7 +3,6 @@
 import asyncio
 from typing import Any
 
-import msgspec
 from aiohttp import hdrs, web
 
 from mirabel.common.files import Bytes, compute_digest
@@ -56,7 +55,7 @@ class PeerRoutes:
                 tasks.append(asyncio.create_task(self._try_append(append, payload)))
         finally:
             results = await asyncio.gather(*tasks)
-        return web.Response(body=msgspec.msgpack.encode(results))
+        return web.Response(body=encode_frame_header(results))
 
     async def _post_heartbeat(self, request: web.Request) -> web.Response:
         heartbeat, _ = await self._read_message(request, Heartbeat)
