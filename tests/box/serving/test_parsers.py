@@ -10,7 +10,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from mirabel.box.serving.http import HeadCache, HttpError, RequestReader
-from mirabel.box.serving.inputs import join_inputs
+from mirabel.box.serving.inputs import convert_group
+from mirabel.box.serving.pixel_text import PixelText
 from mirabel.box.serving.protocol import RequestDecoder
 from mirabel.learning.model import load_model
 from mirabel.learning.spec import ModelSpec
@@ -32,12 +33,13 @@ def create_decoder(datatype="UINT8"):
 
 
 def decode_rows(decoder, body, json_bytes=None):
-    """Decode as the server does, which finds some errors only when it forms the batch."""
+    """Decode as the server does, which finds some errors only after admission."""
     _, layout, inputs, _ = decoder.decode_request(body, json_bytes)
-    rows, error_replies = join_inputs([inputs])
-    for reply in error_replies.values():
-        raise HttpError(int(reply.split()[1]), reply.decode())
-    return layout, rows
+    if isinstance(inputs, PixelText):
+        (inputs,) = convert_group([inputs])
+    if isinstance(inputs, HttpError):
+        raise inputs
+    return layout, inputs
 
 
 def create_body(tensor=None, **fields):
@@ -130,6 +132,14 @@ def test_flat_and_nested_data_are_equal(datatype, data):
 def test_another_array_named_data_is_not_taken_for_the_input():
     body = {"parameters": {"data": [9, 9, 9, 9]}} | create_body()
     assert decode_rows(create_decoder(), json.dumps(body).encode())[1] == bytes(range(4))
+
+
+def test_large_or_visibly_short_data_is_checked_before_admission():
+    decoder = RequestDecoder(load_model(SPEC), 0, row_count_max=4)
+    for row_count, data, message in ((4, [1] * 3135 + [256], "0 to 255"), (1, [1, 2], "holds 2")):
+        body = create_json_body(np.zeros((row_count, 28, 28), int), {"data": data})
+        with pytest.raises(HttpError, match=message):
+            decoder.decode_request(json.dumps(body).encode(), None)
 
 
 @pytest.mark.parametrize(

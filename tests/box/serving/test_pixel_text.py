@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from mirabel.box.serving.inputs import join_inputs
+from mirabel.box.serving.inputs import convert_group
 from mirabel.box.serving.pixel_text import PixelText, convert_texts
 
 IMAGES = np.random.default_rng(0).integers(0, 256, (100, 784), np.uint8)
@@ -54,12 +54,12 @@ def test_converted_text_is_valid_json_with_the_same_values(text):
 
 def test_values_do_not_move_between_requests_whose_counts_are_wrong():
     parts = [create_text(b"1,2,3", 2), create_text(b"4", 2), FILLER]
-    rows, error_replies = join_inputs(parts)
-    assert list(error_replies) == [0, 1]
-    assert rows == bytes(4) + IMAGES[:4].tobytes()
+    first, second, rows = convert_group(parts)
+    assert (first.status, second.status, rows) == (400, 400, IMAGES[:4].tobytes())
 
 
-def test_binary_and_text_parts_keep_their_order_across_groups():
-    parts = [encode_image(row) if index % 5 else row.tobytes() for index, row in enumerate(IMAGES)]
-    parts[71] = encode_image(IMAGES[71], b".0,")
-    assert join_inputs(parts) == (IMAGES.tobytes(), {})
+@pytest.mark.parametrize("separator", [b",", b".0,"])
+def test_each_text_of_a_group_gets_its_own_rows(separator):
+    texts = [encode_image(row) for row in IMAGES]
+    texts[71] = encode_image(IMAGES[71], separator)
+    assert list(convert_group(texts)) == [row.tobytes() for row in IMAGES]

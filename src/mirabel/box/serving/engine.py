@@ -10,9 +10,10 @@ import msgspec
 from mirabel.box.serving.connection import Connection, PendingReply
 from mirabel.box.serving.device import Completion, Device, LoadedModel
 from mirabel.box.serving.http import HttpError
-from mirabel.box.serving.inputs import Inputs, join_inputs
+from mirabel.box.serving.inputs import GROUP_VALUE_COUNT, convert_group
 from mirabel.box.serving.labels import RequestStore, StoredRequest
 from mirabel.box.serving.metrics import LATENCY_BOUNDS_S, ServingCounters
+from mirabel.box.serving.pixel_text import PixelText
 from mirabel.box.serving.protocol import Layout, RequestDecoder
 from mirabel.box.serving.refusals import LATE_REPLIES, REFUSAL_REPLIES
 from mirabel.box.shared_state import SharedState
@@ -50,7 +51,7 @@ class InferenceRoute(msgspec.Struct, frozen=True):
 class _Inference(PendingReply, gc=False):
     id: str
     layout: Layout
-    inputs: Inputs
+    inputs: bytes | bytearray  # empty until its text is converted
     arrival_s: float
     deadline_s: float
     is_pinned: bool
@@ -83,6 +84,8 @@ class InferenceEngine:
         self._stale_min_s = _STALE_FRACTION_WHILE_REFUSING * deadline_s
         self._probe_row = bytes(math.prod(model.spec.input_shape) * model.input_dtype.itemsize)
         self._pinned_count = 0
+        self._unconverted: list[tuple[_Inference, PixelText]] = []
+        self._unconverted_value_count = 0
         self._predicted_s = 0.0
         self._running: list[_Inference] | None = None
         self._batch_ready_at_s = math.inf
@@ -150,7 +153,7 @@ class InferenceEngine:
             None,
             request_id,
             layout,
-            inputs,
+            b"" if type(inputs) is PixelText else inputs,
             arrival_s,
             arrival_s + timeout_s,
             is_pinned,
@@ -161,6 +164,11 @@ class InferenceEngine:
         self.pending_count += 1
         self._shared_state.offered[task_index] += row_count
         self._shared_state.backlog[task_index] += row_count
+        if type(inputs) is PixelText:
+            self._unconverted.append((request, inputs))
+            self._unconverted_value_count += inputs.value_count
+            if self._unconverted_value_count >= GROUP_VALUE_COUNT:
+                self._convert_texts()
         return request
 
     def plan_wait(self, may_ignore_input: bool, now_s: float) -> tuple[float, bool]:
@@ -215,10 +223,13 @@ class InferenceEngine:
         scheduler, loaded = self.scheduler, self.loaded
         if not scheduler or not loaded or scheduler.get_start_time() > now_s + _START_TOLERANCE_S:
             return False
+        if self._unconverted:
+            self._convert_texts()
+            now_s = time.monotonic()
         requests, row_count, expired = scheduler.start_batch(now_s)
         if expired:
             for request in expired:
-                request.content = self._record_late_request(now_s)
+                request.content = request.content or self._record_late_request(now_s)
             self._send_replies(expired)
         if not row_count:
             self._batch_ready_at_s = math.inf
@@ -228,15 +239,23 @@ class InferenceEngine:
             task_indices = []
             for request in requests:
                 task_indices += [request.layout.task_index] * request.layout.row_count
-        inputs, error_replies = join_inputs([request.inputs for request in requests])
-        for index, reply in error_replies.items():
-            requests[index].content = reply
+        inputs = b"".join([request.inputs for request in requests])
         self._running = requests
         self._predicted_s = scheduler.latency.predict_duration(row_count)
         self._batch_ready_at_s = min(self._batch_ready_at_s, now_s)
         self.counters.batch_count += 1
         self._device.start_batch(loaded, inputs or self._probe_row, task_indices or [0], now_s)
         return True
+
+    def _convert_texts(self) -> None:
+        """An invalid request keeps its rows in the planned batch, as zeros."""
+        results = convert_group([text for _, text in self._unconverted])
+        for (request, text), rows in zip(self._unconverted, results, strict=True):
+            if isinstance(rows, HttpError):
+                request.inputs, request.content = bytes(text.value_count), rows.encode_reply()
+            else:
+                request.inputs = rows
+        self._unconverted, self._unconverted_value_count = [], 0
 
     def _refuse_request(self, reason: str, task_index: int, row_count: int, now_s: float) -> bytes:
         self._shared_state.offered[task_index] += row_count

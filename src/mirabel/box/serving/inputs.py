@@ -8,16 +8,17 @@ import msgspec
 import numpy as np
 
 from mirabel.box.serving.http import HttpError
-from mirabel.box.serving.pixel_text import PixelText, convert_texts
+from mirabel.box.serving.pixel_text import VALUE_COUNT_MIN, PixelText, convert_texts
 
-# A request's rows, either validated or as text that `join_inputs` validates.
+# A request's rows, either validated or as text that `convert_group` validates.
 Inputs = bytes | bytearray | PixelText
 
 JSON_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 
 _UINT8 = np.dtype(np.uint8)
-# The temporary arrays of a larger group leave the cache, and cause page faults in every batch.
-_GROUP_VALUE_COUNT = 32_768
+# Texts are converted once this many values wait. The scheduler does not plan for that work, so it
+# must stay well within the safety margin even through the library, which takes up to 4 ms.
+GROUP_VALUE_COUNT = 32_768
 
 
 def convert_data(
@@ -58,38 +59,23 @@ def check_inputs(
     return inputs
 
 
-def join_inputs(parts: Sequence[Inputs]) -> tuple[bytes, dict[int, bytes]]:
-    """Return the rows of all `parts`, and error replies by index. An invalid part gives zeros."""
-    try:
-        return b"".join(parts), {}  # type: ignore[arg-type]
-    except TypeError:
-        pass  # some parts are text
-    rows = [b"" if isinstance(part, PixelText) else part for part in parts]
-    error_replies = {}
-    for texts in _group_texts(parts):
-        values, offset = convert_texts(texts.values()), 0
-        for index, text in texts.items():
-            end = offset + text.value_count
-            try:
-                rows[index] = values[offset:end] if values else _convert_text(text)
-            except HttpError as error:
-                rows[index], error_replies[index] = bytes(text.value_count), error.encode_reply()
-            offset = end
-    return b"".join(rows), error_replies
+def convert_group(texts: Sequence[PixelText]) -> Iterator[bytes | bytearray | HttpError]:
+    """Yield the rows of each text, or its error."""
+    values, offset = convert_texts(texts), 0
+    for text in texts:
+        end = offset + text.value_count
+        try:
+            yield values[offset:end] if values else _convert_text(text)
+        except HttpError as error:
+            yield HttpError(error.status, str(error))  # a traceback would form a reference cycle
+        offset = end
 
 
-def _group_texts(parts: Sequence[Inputs]) -> Iterator[dict[int, PixelText]]:
-    """Yield the texts by their index in `parts`, in groups that are converted together."""
-    texts, value_count = {}, 0
-    for index, part in enumerate(parts):
-        if isinstance(part, PixelText):
-            texts[index] = part
-            value_count += part.value_count
-            if value_count >= _GROUP_VALUE_COUNT:
-                yield texts
-                texts, value_count = {}, 0
-    if texts:
-        yield texts
+def defer_text(text: PixelText) -> Inputs:
+    """Return a short text as it is, for `convert_group`. A longer one gains nothing by waiting."""
+    if text.value_count < VALUE_COUNT_MIN:
+        return text
+    return convert_texts([text]) or _convert_text(text)
 
 
 def _convert_text(part: PixelText) -> bytes | bytearray:

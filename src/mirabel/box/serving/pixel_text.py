@@ -8,6 +8,7 @@ to the library. See journal/serving-request-path.md.
 import itertools
 import re
 from collections.abc import Collection
+from typing import final
 
 import msgspec
 import numpy as np
@@ -16,10 +17,11 @@ _ARRAY_START = re.compile(rb'"data": ?\[(?=\d{1,3},)')
 # Two values, so that three bytes precede each later comma. Only the second appears in `values`.
 _PADDING = b"0,0"
 # With fewer values, the fixed cost of the array operations exceeds what they save.
-_VALUE_COUNT_MIN = 2500
+VALUE_COUNT_MIN = 2500
 _COMMA, _SPACE, _ZERO = b", 0"
 
 
+@final
 class PixelText(msgspec.Struct, frozen=True, gc=False):
     """The text between the brackets of a JSON array, which has not been validated."""
 
@@ -40,7 +42,7 @@ def find_array(document: bytes) -> tuple[int, int] | None:
 def convert_texts(texts: Collection[PixelText]) -> bytes | None:
     """Return the values of all `texts` in order, or None if they need a JSON library."""
     value_counts = [*itertools.accumulate(entry.value_count for entry in texts)]
-    if value_counts[-1] < _VALUE_COUNT_MIN:
+    if value_counts[-1] < VALUE_COUNT_MIN:
         return None
     text = b",".join([_PADDING, *[entry.text for entry in texts], b""])
     characters = np.frombuffer(text, np.uint8)

@@ -2,13 +2,14 @@
 
 import math
 import reprlib
+import secrets
 import struct
 from typing import Annotated, Any
 
 import msgspec
 
 from mirabel.box.serving.http import HttpError
-from mirabel.box.serving.inputs import JSON_ERRORS, Inputs, check_inputs, convert_data
+from mirabel.box.serving.inputs import JSON_ERRORS, Inputs, check_inputs, convert_data, defer_text
 from mirabel.box.serving.pixel_text import PixelText, find_array
 from mirabel.common.structs import NonNegativeInt
 from mirabel.learning.backbone import Array, FloatArray
@@ -21,8 +22,9 @@ JSON_LENGTH_HEADER = b"inference-header-content-length"
 RequestId = Annotated[str, msgspec.Meta(max_length=1024)]
 
 _LAYOUT_CACHE_COUNT_MAX = 256
-# Replaces the text of an array, to show whether that array is the input's data.
-_MARKER = -1
+# Replaces the text of an array, to show whether that array is the input's data. It is random, so
+# that no request holds it by itself.
+_MARKER = secrets.randbits(62)
 # Per value. It bounds the memory and the conversion time of text that is admitted unvalidated.
 _PIXEL_TEXT_BYTES_MAX = len("255, ")
 _JSON_REPLY = b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%b"
@@ -205,7 +207,7 @@ class RequestDecoder:
             )
         inputs: Inputs = binary
         if split:
-            inputs = PixelText(split[1], tensor.shape, layout.input_bytes)
+            inputs = defer_text(PixelText(split[1], tensor.shape, layout.input_bytes))
         elif tensor.data is not None:
             inputs = convert_data(tensor.data, tensor.shape, dtype)
         elif binary_bytes != layout.input_bytes or self._has_float_inputs:
@@ -246,7 +248,8 @@ class RequestDecoder:
         tensor = request.inputs[0]
         if tensor.data != [_MARKER] or len(tensor.shape) != len(self._model.spec.input_shape) + 1:
             return None
-        if end - start > _PIXEL_TEXT_BYTES_MAX * math.prod(tensor.shape):
+        value_count = math.prod(tensor.shape)
+        if not 2 * value_count - 1 <= end - start <= _PIXEL_TEXT_BYTES_MAX * value_count:
             return None
         return request, document[start:end]
 
