@@ -15,11 +15,11 @@ These three changes were measured only together. The profile attributes the CPU 
 copying (`memmove` fell from 7.8% of samples to 1.1%); the threads affect only the close.
 
 **Why there is a hand-written layer.** aiohttp reads up to 256 kB from every connection that has data
-before a handler can stop it, so memory grew with the number of waiting boxes. `DivertingProtocol`
+before a handler can stop it, so memory grew with the number of waiting boxes. The layer (`Connection`)
 reads 16 kB until the upload has its share of the 32 MB budget, and then has the kernel fill the
 aligned buffer that `O_DIRECT` writes. With it, 6,000 simultaneous uploads peak at 1.1-1.2 GB over
 three replicas and their etcd members. It parses nothing. aiohttp is fed filler in place of the
-diverted bytes, which keeps connections reusable and TLS unchanged. Closing the connection after each
+diverted bytes, which keeps connections reusable. Closing the connection after each
 upload, or a second HTTP parser, were the alternatives.
 
 ## What did not help
@@ -63,12 +63,69 @@ requests in flight now share the next one. With a replica down, on 4 cores, a fl
 3.8-5.3 s against 4.9-6.4 s, and 11.4-13.9 CPU s against 13.3-16.1 (three rounds each, not
 alternated). That is less than the halving that the count of exchanges suggested.
 
+After batching, the event loop was blamed for the flood of 6,000 taking 18.9 s. That guess was wrong.
+
+## The flood of 6,000 exhausted the kernel's TCP memory
+
+From here on the replicas had 7 cores and the generator 6. Other jobs shared the disk and the host.
+
+During a flood of 17.8 s the busiest event loop ran for 9.7 s, the disk for 10.3 s and each generator
+for 5.2 s, so nothing was saturated. The floor is fair: it writes 24 GB, and so does the product.
+`/proc/net/sockstat` and `nstat` showed the cause. The sockets held 8.6 GB, above the pressure mark of
+`tcp_mem`. Until they fell below the low mark, the kernel dropped 300-1,200 packets a second on all
+connections, the disk wrote 0.3-0.7 GB/s, and the cores were 85% idle.
+
+| Limit | TCP memory in a flood of 1,000 |
+| --- | --- |
+| None | 1.8-2.0 GB |
+| `TCP_NOTSENT_LOWAT` on the generator alone | 0.2 GB in the first round, then 1.8 GB |
+| That, and `SO_RCVBUF` of 128 kB on the replica | 0.4 GB |
+| That, and 256 kB (chosen) | 0.6-0.7 GB; 4 GB at 6,000 |
+| 512 kB for both | 1.4 GB |
+
+So half of the cause was the benchmark, whose boxes share one kernel, and half was the product: one
+upload grows a connection's receive buffer enough to hold all of the next. The old replicas were not
+timed with the new generator, but the second row shows that they would queue the same bytes. The price
+is a window of at most 512 kB for an upload, which was not measured on a slow link. Forwards have no limit.
+
+Alternating with 9e33323, the uploads took 11.1, 13.2 and 17.3 s against 19.1, 20.0 and 22.7 s, and the
+floor 10.1, 8.3 and 10.2 s. The old code spent 16-23 s of each run under pressure, the new none. The
+17.3 s run overlapped a test run on the generator's cores.
+
+## TLS
+
+uvloop kept up to 512 kB of ciphertext for each waiting connection. The layer is therefore now the
+transport itself, on a non-blocking `SSLSocket`, which keeps one record. That alone took a flood of
+1,000 from 1.9-2.1 GB to 0.8-0.9 GB.
+
+To see past the shared disk, these runs of 1,000 replaced its writes with a sleep of the same length
+at 3.75 GB/s (a floor of 1.07 s). Each cell is two to four rounds.
+
+| Change, by itself | Plaintext s | TLS s | Kept |
+| --- | --- | --- | --- |
+| Forwards from blocking threads | 2.1-2.2 against 1.9-2.2 | 3.2-3.3 against 4.0-4.5 | Yes |
+| Downloads sent from two threads (time of the downloads) | 0.5-0.6 against 0.4-0.5 | 0.7-0.9 against 1.1-1.2 (real disk) | For TLS |
+| Bodies received in one or two threads | 2.5-3.4 against 1.9-2.0 | 4.9-5.0 against 3.5-4.7 | No |
+| A memory budget of 64 MB | 1.7 against 1.8, for 60-90 MB more | | No |
+| Four batches in flight instead of two | 1.8-2.2 against 1.9-2.1 | | No |
+| Running sums queued on their own thread instead of a lock | 2.1-2.2 against 1.8-2.2 | | No |
+
+Receiving in threads loses because a wake-up on this virtual machine costs about as much as copying
+what has arrived. With TLS, Python also returns after every 16 kB record, so the threads take the
+GIL 128 times per update. Sending is one call for any size, which is why it gains.
+
+Two defects turned up:
+
+- Closing TCP right after `close_notify` made uvloop clients lose the last 17 kB of 4% of large
+  replies. The transport now waits for the peer's `close_notify`.
+- Some commits came 1 s late, because uploads had failed over from healthy replicas. aiohttp restarts
+  its `sock_read` timer after the end of a large download, and the timer fails the next request on
+  that connection. The box's client now keeps that timeout itself.
+
 ## What limits it now
 
-Each replica's event loop. Before batching it took 7-9 ms per update: two receives, one send, and
-HTTP exchanges whose Python runs with cold caches. The kernel is 40% of the replicas' CPU time, the interpreter 34%
-and BLAKE3 10%. Not tried: forwarding from blocking threads, and several ingest
-processes per replica. The last is the only one that would scale with cores.
-
-With TLS, uvloop buffers up to 256 kB of ciphertext per waiting connection, which the layer above
-cannot prevent, so memory is about three times higher in a flood.
+The disk, while it gives about 2 GB/s: it is busy for about 90% of a flood of 6,000, and idle in the
+first second, while each replica parses 2,000 request heads. On a faster disk the event loop is next.
+It needs 4 ms per update in plaintext (about half Python, a third receiving), so three replicas cannot
+take 6,000 in under 8 s. With TLS it needs 7-8 ms, since it decrypts two copies. Not tried: several
+ingest processes per replica, the only option that would scale with cores. This kernel has no kernel TLS.

@@ -15,7 +15,7 @@ WRITE_CHUNK_BYTES = 1 << 20
 WRITE_TIMEOUT_S = 120.0
 # An upload that makes no progress for this long is cut. The box resumes it.
 STALL_TIMEOUT_S = 30.0
-# Linux doubles this. It allows an upload about 400 kB per round trip.
+# Linux doubles this. The result bounds what an upload moves per round trip.
 RECEIVE_BUFFER_BYTES = 256 << 10
 
 _DISCARDED = memoryview(bytearray(1 << 20))
