@@ -11,8 +11,8 @@ by up to 40%. Variants therefore ran at the same time on the same cores, or alte
 - The stock servers that were measured beforehand answered 98% or more of requests late at twice
   their peak, because they read whatever is queued, however old.
 
-httptools still parses every distinct head and all chunked bodies, and msgspec all JSON. Parsed heads
-are cached by their bytes.
+httptools still parses every distinct head and all chunked bodies, and msgspec all JSON except flat
+arrays of pixels (see the last section). Parsed heads are cached by their bytes.
 
 ## CPU time in a fleet
 
@@ -82,3 +82,92 @@ box is already refusing.
 The comparison with mosec first showed 2.0-2.1x for one binary row. Two corrections to the benchmark
 lowered that to 1.3-2.0x: a bisection had let one noisy step understate a server's rate, and the
 generators' blocking in epoll had charged each server for waking them. The corrected figures stand.
+
+## A second pass over one box
+
+A vCPU here switches between two speeds, about 1.4x apart, within seconds. Separate runs therefore
+could not resolve changes under 20%. Variants instead ran as two servers on the same core, loaded
+from the same cores, and were compared by CPU time per request. That resolves about 2%. It also
+inflates both servers' costs, since they evict each other's caches.
+
+### The roofline
+
+At the faster speed, a one-row binary answer takes 35 µs: 13.5 in the model, 13 in the two system
+calls and their wrappers, 4.5 to parse and admit, 2.3 to encode, and 1.5 elsewhere. A C server that
+reads each request and sends a constant refusal takes 9-12 µs. So no server with this model exceeds
+about 42,000 requests/s.
+
+With an answer costing `a` and a refusal `r`, twice the peak leaves `(1 - 2r/a) / (1 - r/a)` of the
+peak on time. 80% needs `r <= a/6`, or 6 µs, which the C server misses too: it would keep about 60%.
+None late needs `r < a/2`. Ours is 14-23 µs, of which 60% is in the kernel, and it varies
+independently of `a`, presumably with the host's placement of the client's vCPUs. A fast peak
+followed by slow refusals can thus still be late. Nothing in the server can prevent that.
+
+### Late replies to pipelined requests
+
+With 32 connections of 256 JSON requests each, up to 100% were late, often with no refusal at all.
+The receive buffers were full, so the backlog waited in the clients' send buffers. Our kernel stamped
+each request only when it was let in, and it looked 20-100 ms old when it was a second old.
+
+| `SO_RCVBUF` | Steps with late replies, at twice the peak | At three times |
+| --- | --- | --- |
+| Automatic | 5 of 6 | 3 of 3 |
+| 208 KiB, a common `rmem_max` | 0 of 2, with a p99 of 130 ms | 1 of 1 |
+| 4 MiB (chosen) | 0 of 4, with a p99 of 66-95 ms | 0 of 2 |
+
+A request that waits inside the client for a free connection remains invisible to any server.
+
+### JSON pixels
+
+A library's parser branches on each digit, and the lengths of pixel values are unpredictable.
+Microseconds per row of 784 values, interleaved, at the slower speed:
+
+| Decoder | 1 row | 16 rows | 256 rows |
+| --- | --- | --- | --- |
+| msgspec and `bytearray` | 26 | 22 | 22 |
+| pysimdjson 8 `as_buffer`, with a range check and msgspec for the rest | 25 | 17 | 18 |
+| NumPy: hash the 4 bytes before each comma into a table | 24 | 13 | 14 |
+| NumPy: arithmetic on shifted arrays, validated (chosen) | 50 | 10 | 8 |
+
+orjson and `np.fromstring` were no better than msgspec. Nothing helps one row by itself, so a short
+request keeps its text, and the texts of many requests are converted together. The price is that an
+invalid value gets its 400 after admission. Any text other than canonical integers separated by `,`
+or `, `, and any group under 2,500 values, still goes to msgspec, which also words every error.
+mosec's worker uses the same conversion.
+
+The first version converted all text when its batch started. By itself that cut a one-row request
+from 77 to 60 µs, and one of 16 rows from 576 to 394. It also caused 4,600-18,000 page faults a
+second, as malloc trimmed the temporaries. Groups of 32,768 values removed them and saved a further
+7% and 19%; 16,000 and 64,000 were no better.
+
+**That version broke P1.** The scheduler does not plan for the conversion. A review sent bursts of
+large images, and of arrays with one `1.0`, and up to 59 of 60 admitted requests got 504. Since
+b0a07b3, a text of 2,500 values or more is converted before admission, and shorter ones as soon as
+32,768 values wait. That gave back part of the gain. Against the server before this pass, CPU time per
+request is 10-17% lower for one row (it was 23-32%) and 25-30% lower for 16 (it was 34-51%).
+
+### Everything else that was tried
+
+| Change | Effect by itself | Kept |
+| --- | --- | --- |
+| One timestamp for 16 stale requests, and `recv` for the other 15 | 1.3-1.5 µs less per refusal | Yes |
+| Immediate replies bypass the reply queue; fewer calls and clock readings | At most 0.7 µs per refusal, and about 1% per answer | Yes |
+| ReLU against a vector of zeros | 0.17 µs a row per wide layer | Yes |
+| A stale age of 10% of the deadline while over 20% is refused (b329989, removed by 456ec5b) | 2-9% more on time at twice the peak, and a p99 of 27 ms for 60. But clients that retry at once sustained the refusals: in 2 of 8 runs they got 800-1,000 answers/s, and without it never under 3,700 | No |
+| Read 64 sockets, then parse them all, then send | No gain: what it saved in cache misses, its queues cost | No |
+| mypyc on eight hot modules | 8% per answer and 2 µs per refusal | No |
+| io_uring, 64 reads or sends per system call, in the C server | 11.0-11.6 µs against 10.9-12.1 | No |
+| Reno or CUBIC in place of BBR, in the C server | Within noise | No |
+| Transposed weights or activations | -6% to +34% of the products' time, and never better at 20 rows or fewer | No |
+
+The time of a system call is in the TCP stack and its cache misses, not in entering the kernel. That
+is why io_uring gains nothing even without a Python binding's cost. mypyc needed the msgspec structs
+moved out of the compiled modules or rewritten. It would also need a compiler or a wheel per platform,
+and in a checkout a stale extension would silently shadow edited source. 8% does not pay for that.
+
+The first version of the batch conversion inspected every part of a binary batch too, which cost a
+fleet 2%. Without that, `fleet.py --shared-host` took 104-124 µs per surging request and 376-439
+per quiet one, against 102-123 and 357-420 for the earlier server at the same time on the same cores.
+
+All figures use OpenBLAS's Haswell kernel, which these machines select through `OPENBLAS_CORETYPE`.
+With that unset, the forward pass took 11 µs a row against 19 at the slower speed.
