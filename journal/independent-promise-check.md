@@ -15,11 +15,13 @@ docs/promises.md, and it imports nothing from `mirabel`.
 | replicas.md | A minority of old or empty disks, or a restart of everything, needs no operator | `not_recovered` |
 | P3 | No older version after a newer one, across restarts and within a pipelined connection | `version_decreased` |
 | P4 | At most once; a receipt is honoured; task weights are recorded | `counted_twice`, `receipt_dropped`, `never_sent`, `invalid_weights`, `weights_differ_from_manifest` |
+| coordinator.md | A slow or cut upload continues through the spool; a cut or corrupt body gets no receipt | `wrong_receipt`, `receipt_dropped` |
 | P5 | Service does not depend on the trainer | `service_depends_on_trainer`; trainer and agent faults excuse nothing under P1 |
 | coordinator.md, security.md | Freeze, rollback, revoke and enroll take effect, and a stale replica undoes none | `freeze_ignored`, `rollback_ignored`, `unrequested_rollback`, `revoke_ignored`, `enroll_ignored` |
 
 Not covered: power loss (a kill keeps the page cache), partitions, slow links, throttles, clock steps,
-full or corrupt disks, TLS, backup and restore, and fleets of more than four boxes.
+full or corrupt disks, TLS on a box's own port, the native device, mixed versions, an etcd member that
+needs a snapshot, backup and restore, and fleets of more than four boxes.
 
 ## Design
 
@@ -99,3 +101,49 @@ same build and seed passed on a machine with the default range. The launcher now
 With that fix, the same seed passed every stage on the first machine: 169,430 answers and 409 receipts,
 and the negative control failed as it should. Eight answers were late, each within a measured stall of
 the client or its core. We did not catch the connection that held the port.
+
+## The changes after v0.1.0
+
+I read the changes to the coordinator's transport and forwarding, the box's JSON conversion and
+untimed reads, and the trainer's and agent's memory. Each defect below was confirmed on real
+processes, on two cores of the same machine.
+
+1. **Converting JSON after admission broke P1** (b329989). The scheduler did not plan for that work.
+   Of a burst of 60 images of 224x224x3, up to 20 were admitted and then got a 504. With one value
+   written as `1.0`, which needs the JSON library, 59 did; so did 118 of 4,000 pipelined 28x28 images.
+   v0.1.0 refused the excess of the same bursts. Long texts are converted before admission again, and
+   at most 32,768 values wait (b0a07b3). Those bursts then gave no 504.
+2. **Two invalid inputs were admitted.** Two values with a shape of 40 rows reserved 40 rows until
+   their 400. And `"data": [-1]` equalled the parser's marker, so another array named `data` was taken
+   for the input. I saw both in the decoder; a real server now answers both with 400 (b0a07b3).
+3. **A rolling upgrade stopped uploads** (cc52da4). The reply to a forwarded upload had lost its length
+   prefix. With one old and one new replica up, both answered uploads with 503. Nothing was lost. The
+   prefix is back (45c4ba9), and the same experiment gives receipts on both.
+4. **Not fixed: large JSON bodies make admitted requests late.** The server decodes a body without
+   yielding. In bursts of 15 bodies of four 224x224x3 images, 28 of 840 requests got a 504 on v0.1.0
+   and 38 of 840 on b0a07b3, measured alternately. Most were on the metered device, with a `1.0`.
+
+The pixel parser agreed with `json.loads` on 48,907 generated requests in 4,127 batches, 5,346 of them
+invalid. After the fix, a real server gave the expected output or a 400 for each of 15,346 more, which
+were pipelined on six connections so that invalid and valid ones shared batches. The code that stores
+an upload, counts the majority and fences a round is unchanged. I found no way for the new transport
+to reuse a buffer that a thread still reads, or to pass an incomplete body on.
+
+**Tests, harness and benchmarks.** No limit, seed or workload was loosened.
+
+- `test_lifecycle.py` disables garbage collection before it forks the server, but `run_server` enables
+  it again, so only the test's client is spared.
+- The resource sampler's priority and the load generator's locked memory remove stalls that the
+  harness caused. They excuse nothing.
+- mosec is given the same JSON conversion as our server.
+- The rounds generator limits its sockets' unsent bytes, so two builds must be compared with the same
+  generator.
+- The box's 4 MiB receive buffer was measured with `net.core.rmem_max` at 4 MiB. I could not test the
+  usual cap of 208 KiB.
+- b0a07b3 dropped a unit test of binary and JSON rows in one batch. This check sends that mixture.
+
+**The check** had sent only compact JSON and whole uploads, in plaintext. It now also sends spaced,
+nested, float and out-of-range pixels; slow, cut, resumed and corrupt uploads; and has a stage with TLS.
+Two trial runs used two cores. `--seed 11 --stages tls` passed. `--seed 12 --stages 3`, with etcd's
+`snapshot-count` lowered to 3, ran 67 rounds and was ended by my own timeout before it wrote its
+history, so it has no verdict. Its logs show that etcd members joined 23 times and kept committing.
