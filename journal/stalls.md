@@ -49,6 +49,14 @@ real-time process on two saturated cores, alternately:
 This would explain `upload_flood`'s 164 late requests, since the generator stalled too and they fell on
 only 46 boxes. That run was not traced, so it is not proven.
 
+## Large JSON bodies
+
+The independent review found a stall that needs no fault. Decoding a 2.7 MB JSON body blocks the loop
+for longer than the margin, and admission then used the time from before the decode. The server now
+tracks its time per byte, and refuses a large body undecoded unless the plan has that much slack. In 40
+bursts of 224 x 224 x 3 images, 8 of 1,500 requests got a 504 before and none after. A thread would not
+help, because the decoder holds the GIL. The first slow body after fast ones is still underestimated.
+
 ## The host
 
 The remaining stalls are gaps. In 135 s at 1,000 boxes, single vCPUs stopped 27 times for 14-25 ms.

@@ -134,3 +134,14 @@ def test_margin_follows_timer_lateness_and_decays():
 def test_fair_rate():
     assert compute_fair_rate([400, 10, 200], 310) == 150
     assert compute_fair_rate([100, 10], 310) == math.inf
+
+
+def test_caller_may_pause_only_within_the_slack_of_admitted_requests():
+    scheduler, _ = create_scheduler()
+    assert scheduler.can_pause(10, 0)
+    assert scheduler.admit("request", 0, 19, 0, 0) is None  # takes 60 ms, and is due at 130 ms
+    assert scheduler.can_pause(0.06, 0)
+    assert not scheduler.can_pause(0.09, 0)
+    scheduler.start_batch(0)
+    assert scheduler.can_pause(0.12, 0)
+    assert not scheduler.can_pause(0.14, 0)

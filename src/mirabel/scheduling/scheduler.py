@@ -105,6 +105,13 @@ class BatchScheduler(Generic[R]):
             self._overlapped_at_s = now_s
         return self._open_batch(entry, arrival_s, plan_end_s, now_s)
 
+    def can_pause(self, duration_s: float, now_s: float) -> bool:
+        """Return whether every admitted request is on time if the caller is busy for that long."""
+        resume_s = now_s + duration_s
+        return all(resume_s <= entry[3] for entry in self._running or ()) and is_plan_feasible(
+            self._plan, self.latency, self.margin_s, max(resume_s, self._free_at_s)
+        )
+
     def get_start_time(self) -> float:
         """Return when to call `start_batch`: possibly in the past, or infinity for never."""
         plan = self._plan

@@ -14,9 +14,11 @@ from mirabel.learning.reference import Perceptron
 from mirabel.learning.spec import ModelSpec
 from tests.support.scheduling import DEADLINE_S, draw_arrivals
 from tests.support.serving import (
+    INFER_PATH,
     SPEC,
     Reply,
     create_images,
+    create_json_body,
     encode_inference,
     encode_request,
     run_server_process,
@@ -127,6 +129,22 @@ def test_refusal_does_not_wait_for_a_long_native_batch(tmp_path):
 
         assert server.send_request(encode_inference(np.full_like(IMAGE, 255))).status == 500
         assert server.send_request(encode_inference(IMAGE)).status == 200
+
+
+@pytest.mark.cluster
+def test_decoding_large_json_bodies_does_not_make_an_admitted_request_late(tmp_path):
+    spec = ModelSpec(SPEC.tasks, SPEC.factory, input_shape=(800, 800))
+    body = create_json_body(np.ones((1, 800, 800)))  # floats are the slowest to decode
+    request = encode_request(INFER_PATH, body)
+    with run_server_process(tmp_path, device="metered", spec=spec) as server:
+        clients = [server.connect() for _ in range(8)]
+        for _ in range(3):
+            for client in clients:
+                client.socket.sendall(request[:-1])
+            time.sleep(0.2)
+            for client in clients:
+                client.socket.sendall(request[-1:])
+            assert {client.read_reply().status for client in clients} <= {200, 503}
 
 
 @pytest.mark.cluster

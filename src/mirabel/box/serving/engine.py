@@ -28,6 +28,8 @@ _FAILURE_REPLY = HttpError(500, "the model raised an exception; see the box's lo
 # first fraction tolerates a short stall. Once that has failed, the second keeps the backlog short.
 _STALE_FRACTION = 0.7
 _STALE_FRACTION_WHILE_REFUSING = 0.3
+# Decoding blocks the loop. From this size on, it must fit in the slack of the admitted requests.
+_LARGE_JSON_BYTES = 128 << 10
 # A lazy box does not wake up on every arrival. It reads its sockets when a batch starts or ends,
 # and after this fraction of the deadline at the latest, which bounds the delay of a refusal.
 _READ_INTERVAL_FRACTION = 0.1
@@ -83,6 +85,7 @@ class InferenceEngine:
         self._stale_s = _STALE_FRACTION * deadline_s
         self._stale_min_s = _STALE_FRACTION_WHILE_REFUSING * deadline_s
         self._probe_row = bytes(math.prod(model.spec.input_shape) * model.input_dtype.itemsize)
+        self._json_byte_s = 0.0
         self._pinned_count = 0
         self._unconverted: list[tuple[_Inference, PixelText]] = []
         self._unconverted_value_count = 0
@@ -135,9 +138,15 @@ class InferenceEngine:
             and not scheduler.is_lazy  # a lazy box leaves input unread on purpose
         ):
             return self._refuse_request("stale", task_index, 1, now_s)
-        request_id, layout, inputs, timeout_us = route.decoder.decode_request(
-            body, route.json_bytes
-        )
+        json_bytes = len(body) if route.json_bytes is None else route.json_bytes
+        if json_bytes < _LARGE_JSON_BYTES:
+            decoded = route.decoder.decode_request(body, route.json_bytes)
+        elif scheduler is None or scheduler.can_pause(json_bytes * self._json_byte_s, now_s):
+            decoded = route.decoder.decode_request(body, route.json_bytes)
+            now_s = self._record_decode_time(json_bytes, now_s)
+        else:
+            return self._refuse_request("overload", task_index, 1, now_s)
+        request_id, layout, inputs, timeout_us = decoded
         row_count = layout.row_count
         if self.closed_reason or scheduler is None:
             return self._refuse_request(
@@ -256,6 +265,12 @@ class InferenceEngine:
             else:
                 request.inputs = rows
         self._unconverted, self._unconverted_value_count = [], 0
+
+    def _record_decode_time(self, json_bytes: int, started_at_s: float) -> float:
+        """Track the upper envelope of the time per byte, and return the current time."""
+        now_s = time.monotonic()
+        self._json_byte_s = max((now_s - started_at_s) / json_bytes, 0.9 * self._json_byte_s)
+        return now_s
 
     def _refuse_request(self, reason: str, task_index: int, row_count: int, now_s: float) -> bytes:
         self._shared_state.offered[task_index] += row_count
