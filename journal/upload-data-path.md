@@ -92,11 +92,19 @@ Alternating with 9e33323, the uploads took 11.1, 13.2 and 17.3 s against 19.1, 2
 floor 10.1, 8.3 and 10.2 s. The old code spent 16-23 s of each run under pressure, the new none. The
 17.3 s run overlapped a test run on the generator's cores.
 
+A flood of 1,000 never reached the pressure mark, and gained nothing: 3.7, 5.8 and 4.4 s against 3.6,
+2.6 and 3.3 s, then 3.1-3.9 s against 2.8-3.2 s in four more rounds each. That build also returns idle
+memory to the kernel in every round. Without that, two rounds took 2.6-2.7 s, so faulting the memory
+back in is the suspect. One run does not prove it.
+
 ## TLS
 
 uvloop kept up to 512 kB of ciphertext for each waiting connection. The layer is therefore now the
 transport itself, on a non-blocking `SSLSocket`, which keeps one record. That alone took a flood of
 1,000 from 1.9-2.1 GB to 0.8-0.9 GB.
+
+With every change below, alternating with 9e33323, a round took 6.4, 5.4 and 7.8 s against 7.3, 6.8 and
+7.9 s, in 0.80-0.81 GB against 2.1-2.4 GB.
 
 To see past the shared disk, these runs of 1,000 replaced its writes with a sleep of the same length
 at 3.75 GB/s (a floor of 1.07 s). Each cell is two to four rounds.
