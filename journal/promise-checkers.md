@@ -30,7 +30,7 @@ and the remedy is for an update to record its base version. Two commits never sh
   is both large and significant. The simulator, in which training cannot delay serving, showed +1.0 ms
   with a standard error of 0.16, so significance alone would raise false alarms.
 
-Real runs and a review corrected four wrong guesses.
+Real runs and a review corrected five wrong guesses.
 
 1. **One-sided everywhere.** Service that improves when the trainer is paused is the clearest evidence
    of all, and load does not cause a pause. That comparison is now two-sided.
@@ -46,6 +46,10 @@ Real runs and a review corrected four wrong guesses.
 4. **Not significant means held.** The larger error of item 2 widened the pass region. On the same
    noise model, a planted wait of 25 ms was reported as held in 40 of 40 histories with an 8 s pause
    and in 32 of 40 with a 20 s pause. A pass is now an equivalence test, and the rest is inconclusive.
+5. **An idle trainer is a control.** A run on separate machines showed +10.6 ms (2.0) with the trainer
+   busy. The cause ran the other way: after refusals the box batched greedily, which lowered its latency
+   to 54-68 ms and took 95-99% of the device, so the trainer had nothing. It trained only when lazy
+   batching returned, at 68-94 ms. Idle seconds now count only if serving left a tenth of the device.
 
 To see the final check fail on the real system, I patched a copy of the server to hold each batch 10 ms
 longer if a training step had finished in the last second. Four boxes, 60 s, trainers paused for 24 s,

@@ -64,6 +64,25 @@ def test_host_that_slows_training_and_serving_together_is_inconclusive(history):
     assert finding.violations == []
 
 
+@pytest.mark.parametrize(("serving_share", "violation_count"), [(0.85, 1), (0.98, 0)])
+def test_idle_trainer_is_a_reference_only_if_serving_left_it_compute(
+    history, serving_share, violation_count
+):
+    history.events += [
+        ComputeSample(time_s=time_s, box_index=0, serving_s=serving_s, training_s=training_s)
+        for time_s, serving_s, training_s in (
+            (0, 0, 0),
+            (20, 20 * serving_share, 0),
+            (40, 20 * serving_share + 16, 4),
+            (60, 40 * serving_share + 16, 4),
+        )
+    ]
+    history.add_requests(TIMES_S, latency_ms=LATENCIES_MS + 12 * INSIDE)
+    finding = get_finding(history)
+    assert len(finding.violations) == violation_count
+    assert finding.exercised == bool(violation_count)
+
+
 def test_one_of_several_changes_of_batching_mode_is_not_attributed_to_a_fault(history):
     add_trainer_state(history, "faulted")
     lazy = (TIMES_S < 8) | ((TIMES_S >= 18) & (TIMES_S < 37)) | (TIMES_S >= 54)
