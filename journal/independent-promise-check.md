@@ -119,9 +119,10 @@ processes, on two cores of the same machine.
 3. **A rolling upgrade stopped uploads** (cc52da4). The reply to a forwarded upload had lost its length
    prefix. With one old and one new replica up, both answered uploads with 503. Nothing was lost. The
    prefix is back (45c4ba9), and the same experiment gives receipts on both.
-4. **Not fixed: large JSON bodies make admitted requests late.** The server decodes a body without
+4. **Large JSON bodies made admitted requests late, in v0.1.0 too.** The server decodes a body without
    yielding. In bursts of 15 bodies of four 224x224x3 images, 28 of 840 requests got a 504 on v0.1.0
-   and 38 of 840 on b0a07b3, measured alternately. Most were on the metered device, with a `1.0`.
+   and 38 of 840 on b0a07b3, measured alternately. Most were on the metered device, with a `1.0`. Such
+   a body is now refused undecoded if the admitted requests lack the slack (d3250ce): 0 of 840.
 
 The pixel parser agreed with `json.loads` on 48,907 generated requests in 4,127 batches, 5,346 of them
 invalid. After the fix, a real server gave the expected output or a 400 for each of 15,346 more, which
@@ -147,3 +148,31 @@ nested, float and out-of-range pixels; slow, cut, resumed and corrupt uploads; a
 Two trial runs used two cores. `--seed 11 --stages tls` passed. `--seed 12 --stages 3`, with etcd's
 `snapshot-count` lowered to 3, ran 67 rounds and was ended by my own timeout before it wrote its
 history, so it has no verdict. Its logs show that etcd members joined 23 times and kept committing.
+
+`--seed 7351` at d3250ce, on four cores while fault runs used the other 28, found no violation in any
+of its four stages. All 13 planted violations were reported.
+
+| Stage | 1 | 3 | 5 | 3 with TLS |
+| --- | --- | --- | --- | --- |
+| Answers on time | 32,607 | 95,896 | 40,902 | 35,214 |
+| Late answers within the client's own lag | 0 | 3 | 0 | 1 |
+| Receipts held | 69 | 244 | 120 | 77 |
+| Slow or resumed uploads that got a receipt | 11 | 53 | 27 | 14 |
+| Corrupt uploads, none with a receipt | 9 | 22 | 14 | 13 |
+| Latency with the trainer stopped, ms | -1.3 ± 3.8 | -2.0 ± 1.4 | -3.4 ± 1.7 | +3.4 ± 3.8 |
+
+That run still exited with status 1: its negative control broke nine rules, but not `wrong_output`. The
+old disk held the same 12 updates that the lost version had counted, so the reused number named weights
+whose log probabilities differed by 0.00001. The control now waits for a second commit, with the same
+required rules. That stage alone, with the same seed, then reported all of them.
+
+**The harness's P5 rule** (06f1efc) stopped using idle seconds in which serving took over 90% of the
+device. The record of the run that it had flagged supports the reason: at an equal serving share, idle
+and busy seconds had similar latencies. But it kept the busy seconds above 90%, which lowers the
+estimate. With 0, 10 and 15 ms added to that record's busy seconds, it gave held, untested and
+violated; with the limit on both kinds, held, violated and violated. I recommended the latter. Either
+form leaves a box untested if it always serves more than 90% of the time.
+
+The same run had four answers with status 200 after 150.0 to 156.2 ms, three of them in one batch. The
+record has no timestamp from the box and no round-trip time, so it cannot show that the network
+delayed them.

@@ -72,7 +72,9 @@ class FaultSchedule:
         faults = [await self._cluster.stop_node(item) for item in ("coordinator-0", "box-0001")]
         for fault in faults:
             await self._cluster.restart_node(fault, "old")
-        await self._wait_for_commit()
+        # The old disk may hold every box's update for its open round, and so repeat its outputs.
+        for _ in range(2):
+            await self._wait_for_commit()
 
     async def _prepare_snapshots(self) -> None:
         await self._wait_for_commit()
