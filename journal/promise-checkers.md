@@ -49,7 +49,9 @@ Real runs and a review corrected five wrong guesses.
 5. **An idle trainer is a control.** A run on separate machines showed +10.6 ms (2.0) with the trainer
    busy. The cause ran the other way: after refusals the box batched greedily, which lowered its latency
    to 54-68 ms and took 95-99% of the device, so the trainer had nothing. It trained only when lazy
-   batching returned, at 68-94 ms. Idle seconds now count only if serving left a tenth of the device.
+   batching returned, at 68-94 ms. Seconds now count only if serving left a tenth of the device, and
+   that run shows -1.5 ms (1.5). Excluding only idle seconds, the first attempt, missed a 10 ms wait that
+   the independent review planted in the same record.
 
 To see the final check fail on the real system, I patched a copy of the server to hold each batch 10 ms
 longer if a training step had finished in the last second. Four boxes, 60 s, trainers paused for 24 s,

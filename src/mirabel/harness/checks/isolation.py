@@ -34,9 +34,9 @@ STANDARD_ERROR_COUNT = 5.0
 EQUIVALENCE_ERROR_COUNT = 2.0
 PAIRED_SECONDS_MIN = 3.0
 BUSY_SHARE_MIN = 0.02  # of device time
-# A trainer that is idle at a higher serving share is idle because the scheduler batches greedily,
-# which also lowers latency. Those seconds are no reference for a busy trainer.
-REFERENCE_SERVING_SHARE_MAX = 0.9
+# Above this share the scheduler batches greedily, which both starves the trainer and lowers
+# latency. Such seconds would attribute the higher latency of lazy batching to training.
+SERVING_SHARE_MAX = 0.9
 RECOVERY_S = 10.0  # a restarted box refuses until it has its model
 _RATE_BUCKETS_PER_OCTAVE = 4
 _RATE_BUCKET_COUNT = 128
@@ -99,7 +99,7 @@ def check_isolation(run: RunInfo, comparisons: dict[str, Comparison]) -> Finding
 
 
 def _find_training_seconds(samples: list[ComputeSample], timeline: Timeline) -> tuple[Mask, Mask]:
-    """Return the seconds in which the trainer was busy, and those in which it left compute unused."""
+    """Return the seconds in which the trainer was busy, and those in which it did nothing."""
     busy, idle = np.zeros((2, timeline.second_count, timeline.box_count), np.bool_)
     by_box: dict[int, list[ComputeSample]] = defaultdict(list)
     for sample in samples:
@@ -109,9 +109,10 @@ def _find_training_seconds(samples: list[ComputeSample], timeline: Timeline) -> 
             training_s = second.training_s - first.training_s
             seconds = select_seconds_within(first.time_s, second.time_s)
             duration_s = second.time_s - first.time_s
+            if second.serving_s - first.serving_s > SERVING_SHARE_MAX * duration_s:
+                continue
             if training_s == 0:
-                serving_s = second.serving_s - first.serving_s
-                idle[seconds, box_index] = serving_s <= REFERENCE_SERVING_SHARE_MAX * duration_s
+                idle[seconds, box_index] = True
             elif training_s >= BUSY_SHARE_MIN * duration_s:
                 busy[seconds, box_index] = True
     return busy, idle
