@@ -36,6 +36,14 @@ that it never did. So we stopped each of the 24 agents once its temporary model 
 the boxes served version 86, and then cut the power. All 24 came back on version 87, with the
 temporary files gone.
 
+**A third run** (16400e4) followed the fixes in [stalls.md](stalls.md) and the coordinator's new
+transport. It was smaller: one machine of 8 boxes, 630 requests/s and 1-vCPU coordinators. Its figures
+are in docs/fault-injection.md. No server stalled in 75 s at 40 and 150 IOPS. The time of each power loss
+was now read on the machine beforehand, and no lost request fell outside one. Three of the four late
+answers were one batch, 1.2 s after a restart. Quiet boxes' answers took 25-70 ms at both times
+instead of 12, which suggests a delay common to the machine or the tunnel, but proves neither. The
+run also exposed a false alarm in the check of P5: see [promise-checkers.md](promise-checkers.md).
+
 ## Chaos runs
 
 | Build | Runs | Failed | Cause |
@@ -44,7 +52,9 @@ temporary files gone.
 | 2b3c474 | 48 | 12 | Stalls of 20-40 ms; one task outlived its session at shutdown |
 | 75d4a83 | 20 seen | 9 | The same stalls, despite real-time priority. 16 repeats with a probe on each core had none |
 | 7f592a0 | 90 | 2 | Seed 319, below; one uvloop log line |
-| 0e186f0 | 204 | 7 | See docs/fault-injection.md |
+| 0e186f0 | 204 | 7 | Five had 8 late requests in all, on the one of twelve 8-vCPU machines with the most steal time. Two logged an abandoned TLS handshake in uvloop |
+| dbbfe27, b26d994, 3559229 | 36, 90, 28 | 0 | Seeds 0 to 153, while the stalls were being fixed |
+| d3250ce | 204 | 0 | The same seeds as 0e186f0, on one 32-vCPU machine, so the hardware changed too |
 
 We blamed the hypervisor for the 35-70 ms stalls. On another machine `perf` showed a cause of our own:
 copying a data directory read etcd's preallocated 64 MB log, and the kernel zero-filled readahead
