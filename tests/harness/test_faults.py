@@ -33,7 +33,7 @@ def run_proxy(create_channel, has_small_buffers=False):
         workers.fork_worker("proxy", functools.partial(prepare_proxy, [route]))
         workers.wait_until_ready()
         listener.settimeout(5)
-        yield lambda: socket.create_connection(("127.0.0.1", route.port)), listener
+        yield functools.partial(socket.create_connection, ("127.0.0.1", route.port)), listener
 
 
 def run_link_proxy(event, clock):
@@ -80,10 +80,14 @@ def test_slow_link_pushes_back_on_the_sender():
     clock = RunClock()
     clock.start(0)
     event = create_event("slow_link", 0, 100, uplink_mbit_s=0.1)
-    with run_link_proxy(event, clock) as (connect, _), connect() as client:
-        client.settimeout(0.3)
-        with pytest.raises(TimeoutError):
-            client.sendall(bytes(1_000_000))
+    # The kernel sizes a send buffer from the metrics of earlier connections between the same two
+    # addresses, which a load test on 127.0.0.1 inflates.
+    with (
+        run_link_proxy(event, clock) as (connect, _),
+        connect(timeout=0.3, source_address=("127.0.0.2", 0)) as client,
+        pytest.raises(TimeoutError),
+    ):
+        client.sendall(bytes(1_000_000))
 
 
 def test_slow_link_cuts_some_transfers_part_way():
