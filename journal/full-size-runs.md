@@ -33,7 +33,7 @@ Compiling the request path with mypyc would share its code between boxes; we did
 
 The last two changes were not measured apart at this size. The first of these runs had 1,290 late
 requests in five seconds after its last commit, and the second had 164 in one second. Both times the
-generator stalled too, by up to 84 and 59 ms. The likely cause is in [stalls.md](stalls.md).
+generator stalled too, by up to 84 and 59 ms. [stalls.md](stalls.md) continues the search.
 
 ## The first complete build against the last
 

@@ -46,8 +46,8 @@ real-time process on two saturated cores, alternately:
 | Normal priority | 105, 73, 142 ms | 133, 76, 87 |
 | `SCHED_RR` 1, below the servers | 5, 7, 7 ms | 0, 0, 0 |
 
-This would explain `upload_flood`'s 164 late requests, since the generator stalled too and they fell on
-only 46 boxes. That run was not traced, so it is not proven.
+We expected this to explain `upload_flood`'s 164 late requests, since the generator stalled too and they
+fell on only 46 boxes. That run was not traced, and the next one had the same symptom; see the last section.
 
 ## Large JSON bodies
 
@@ -63,6 +63,15 @@ The remaining stalls are gaps. In 135 s at 1,000 boxes, single vCPUs stopped 27 
 Longer gaps of 25-59 ms come in series, about 1.03 s apart, and hit idle vCPUs too. While 1,000 boxes
 start and touch 40 GB of fresh memory, gaps reach 5 s. Nothing in the guest can run a thread whose
 vCPU is stopped, and a busy box has 20-30 ms of slack until a first stall raises its margin to 45 ms.
+
+After the fixes above, a traced `upload_flood` (3d26e02) had 298 late requests in one second. Two generator
+shards fell 40 and 71 ms behind, and every one of those requests was answered within 150 ms of being
+sent. The trace shows no block or long run-queue wait of a shard, but six gaps of 12-13 ms on different
+vCPUs at about that time. We infer that the host slowed them, in steps mostly below the trace's threshold.
+A shard is half busy, so smaller shards would recover sooner; that is untried. The untraced soak had one
+such second too, with 242 late; 53 of them were late even from the send, so servers stalled as well.
+
+Two attempts at 1,000 boxes before that run were void: they were pinned to four cores by mistake.
 
 Not done: excusing measured gaps in the checker, or having the generator pass its own lag to the box
 as a shorter timeout. Either would make a failing test easier to pass.
