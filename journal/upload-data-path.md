@@ -137,3 +137,11 @@ first second, while each replica parses 2,000 request heads. On a faster disk th
 It needs 4 ms per update in plaintext (about half Python, a third receiving), so three replicas cannot
 take 6,000 in under 8 s. With TLS it needs 7-8 ms, since it decrypts two copies. Not tried: several
 ingest processes per replica, the only option that would scale with cores. This kernel has no kernel TLS.
+
+## On a quiet machine, against v0.1.0
+
+The table is in docs/performance.md. The plaintext round of 1,000 is about 8% slower (medians of 3.08 and
+2.80 s), with overlapping ranges, for a tenth less memory. The paced round of 6,000 with a replica down left
+2-4% of the uploads without a receipt in all six runs of both builds, although one earlier run had counted
+all of them, with a commit after 0.9 s. Median receipts took 63-150 ms and the slowest 7-10 s, so a
+backlog builds for part of the window. We have not yet looked at whether the disk or the event loops cause it.
