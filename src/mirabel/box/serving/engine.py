@@ -139,14 +139,18 @@ class InferenceEngine:
         ):
             return self._refuse_request("stale", task_index, 1, now_s)
         json_bytes = len(body) if route.json_bytes is None else route.json_bytes
-        if json_bytes < _LARGE_JSON_BYTES:
-            decoded = route.decoder.decode_request(body, route.json_bytes)
-        elif scheduler is None or scheduler.can_pause(json_bytes * self._json_byte_s, now_s):
-            decoded = route.decoder.decode_request(body, route.json_bytes)
-            now_s = self._record_decode_time(json_bytes, now_s)
-        else:
+        is_large = json_bytes >= _LARGE_JSON_BYTES
+        if (
+            is_large
+            and scheduler
+            and not scheduler.can_pause(json_bytes * self._json_byte_s, now_s)
+        ):
             return self._refuse_request("overload", task_index, 1, now_s)
-        request_id, layout, inputs, timeout_us = decoded
+        request_id, layout, inputs, timeout_us = route.decoder.decode_request(
+            body, route.json_bytes
+        )
+        if is_large:
+            now_s = self._record_decode_time(json_bytes, now_s)
         row_count = layout.row_count
         if self.closed_reason or scheduler is None:
             return self._refuse_request(

@@ -85,9 +85,10 @@ class EventLoop:
             timeout_s = 0.0
         events = self._epoll.poll(min(timeout_s, 3600.0), _EVENT_COUNT_MAX)
         now_s = time.monotonic()
-        if now_s - before_s > _BLOCKED_POLL_S:
+        has_waited = now_s - before_s > _BLOCKED_POLL_S
+        if has_waited:
             self._running_since_s = now_s
-        has_blocked = timeout_s > 0 and now_s - before_s > _BLOCKED_POLL_S
+        has_blocked = has_waited and timeout_s > 0
         self.unread_since_s = now_s if has_blocked else self._emptied_at_s
         if len(events) < _EVENT_COUNT_MAX:
             self._emptied_at_s = now_s
