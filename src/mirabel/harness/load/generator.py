@@ -13,8 +13,8 @@ from mirabel.harness.load.client import Endpoint
 from mirabel.harness.load.shard import Shard, Workload, estimate_connection_count
 from mirabel.harness.workers import Workers
 
-# About half of what one core sends. On a saturated host a shard gets only 3/4 of a core.
-_SHARD_RATE_PER_S = 10_000
+# About a quarter of what one core sends, so that a shard keeps up while the host slows its vCPU.
+_SHARD_RATE_PER_S = 5_000
 
 
 def count_shards(workload: Workload, box_indices: Sequence[int]) -> int:

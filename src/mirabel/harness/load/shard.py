@@ -25,9 +25,9 @@ from mirabel.harness.scenario import Scenario
 from mirabel.harness.traffic import NO_LABEL, Traffic
 
 # Sleeping at least this long shares one wake-up among several requests.
-_SLEEP_NS_MIN = 1_000_000
-_POLL_INTERVAL_NS = 5_000_000  # the kernel times the replies, so this adds no latency
-_MAINTENANCE_INTERVAL_NS = 20_000_000
+_SLEEP_NS_MIN = 1_500_000
+_POLL_INTERVAL_NS = 10_000_000  # the kernel times the replies, so this adds no latency
+_MAINTENANCE_INTERVAL_NS = 60_000_000
 _SEND_COUNT_MAX = 256  # between polls, so that a late shard reuses its connections
 _REPLY_GRACE_NS = 1_000_000_000  # after the deadline; a request is then lost
 _LABEL_BATCH_NS = 500_000_000  # the most that batching adds to label_delay_s
@@ -97,7 +97,7 @@ class Shard:
         end_ns = self._origin_ns + round(self._scenario.duration_s * 1e9)
         poll_ns = maintenance_ns = 0
         while True:
-            self._send_due_requests(self._schedule.get_arrivals())
+            self._send_due_requests()
             now_ns = time.monotonic_ns()
             if now_ns >= poll_ns:
                 poll_ns = now_ns + _POLL_INTERVAL_NS
@@ -115,8 +115,9 @@ class Shard:
             if delay_ns > -_SLEEP_NS_MIN:
                 time.sleep(max(delay_ns, _SLEEP_NS_MIN) / 1e9)
 
-    def _send_due_requests(self, arrivals: deque[Arrival]) -> None:
+    def _send_due_requests(self) -> None:
         for _ in range(_SEND_COUNT_MAX):
+            arrivals = self._schedule.get_arrivals()
             now_ns = time.monotonic_ns()
             if not arrivals or self._origin_ns + arrivals[0][0] > now_ns:
                 return
