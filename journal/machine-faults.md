@@ -62,4 +62,4 @@ pages for 50-76 ms without rescheduling. The harness now copies without readahea
 
 In seed 319, three boxes resumed from a pause on two cores. Each refused its backlog for
 `SCHED_RR`'s whole 100 ms time slice, and two other boxes stalled for 92-96 ms. A server now yields
-every 3 ms. The seed failed two runs of two before that change, and passed two of two after it.
+every 5 ms. The seed failed two runs of two before that change, and passed two of two after it.
