@@ -86,8 +86,9 @@ def test_slowdown_causes_misses_only_in_its_first_second_and_capacity_recovers(f
         max_size=200,
     ),
     st.sampled_from([1, 8, 256]),
+    st.booleans(),
 )
-def test_every_admitted_request_finishes_by_its_deadline(requests, batch_rows_max):
+def test_every_admitted_request_finishes_by_its_deadline(requests, batch_rows_max, shared_host):
     gaps_s, task_indices, row_counts, timeouts_s = zip(*requests, strict=True)
     outcomes = simulate_box(
         np.cumsum(gaps_s),
@@ -95,6 +96,7 @@ def test_every_admitted_request_finishes_by_its_deadline(requests, batch_rows_ma
         row_counts,
         timeouts_s,
         batch_rows_max=batch_rows_max,
+        shared_host=shared_host,
     )
     is_admitted = ~np.isnan(outcomes.latencies_s)
     assert np.all(outcomes.latencies_s[is_admitted] > 0)

@@ -23,6 +23,10 @@ _LATENESS_HALF_LIFE_S = 30.0
 _MARGIN_FRACTION_MAX = 0.3  # of the deadline
 # Among hundreds of boxes, some meet a long stall before any shorter one has warned them.
 _SHARED_HOST_MARGIN_FACTOR = 1.5
+# On a shared host, a lazy batch is planned to finish by this fraction of the deadline. The rest
+# absorbs a pause. Lower values cost CPU time, and on a busy box training too: journal/stalls.md.
+_SHARED_HOST_BUSY_FRACTION = 0.55
+_SHARED_HOST_QUIET_FRACTION = 0.5
 _LATENESS_GAIN = 0.02
 # A higher mean lateness shows that the host is short of CPU time. A batch costs the host far more
 # than a row does, so every box then spreads its batches over this fraction of the deadline.
@@ -77,12 +81,7 @@ class MarginEstimator:
             rate * (overhead_s + row_s) >= _BUSY_UTILIZATION and now_s - overlapped_at_s < window_s
         )
         is_contended = self._settings.shared_host or self._mean_lateness_s > _CONTENDED_LATENESS_S
-        # Waiting uses up room that a burst might need, so refusals make batches start earlier.
-        burst_fraction = min(1.0, load.refused_fraction / self._settings.lazy_refusal_fraction_max)
-        headroom_s = self._settings.headroom_ms / 1000 + burst_fraction * window_s
-        if is_contended:
-            contended_headroom_s = window_s - _CONTENDED_DEADLINE_FRACTION * self._deadline_s
-            headroom_s = min(headroom_s, contended_headroom_s) if is_busy else contended_headroom_s
+        headroom_s = self._compute_headroom(load, window_s, is_busy, is_contended)
 
         spare_fraction = 1.0 - rate * row_s
         sustaining_rows = rate * overhead_s / spare_fraction if spare_fraction > 0 else math.inf
@@ -96,6 +95,21 @@ class MarginEstimator:
             protected_max_s,
             _PRIORITY_RESERVE_FRACTION * window_s if rate > capacity_rows_per_s else 0.0,
         )
+
+    def _compute_headroom(
+        self, load: TaskLoad, window_s: float, is_busy: bool, is_contended: bool
+    ) -> float:
+        headroom_s = self._settings.headroom_ms / 1000
+        if self._settings.shared_host:
+            fraction = _SHARED_HOST_BUSY_FRACTION if is_busy else _SHARED_HOST_QUIET_FRACTION
+            return max(headroom_s, window_s - fraction * self._deadline_s)
+        # Waiting uses up room that a burst might need, so refusals make batches start earlier.
+        burst_fraction = min(1.0, load.refused_fraction / self._settings.lazy_refusal_fraction_max)
+        headroom_s += burst_fraction * window_s
+        if not is_contended:
+            return headroom_s
+        contended_headroom_s = window_s - _CONTENDED_DEADLINE_FRACTION * self._deadline_s
+        return min(headroom_s, contended_headroom_s) if is_busy else contended_headroom_s
 
     def _update_safety_margin(self, now_s: float) -> float:
         decay = math.exp2((self._updated_at_s - now_s) / _LATENESS_HALF_LIFE_S)

@@ -15,6 +15,7 @@ import math
 from collections import deque
 from typing import Generic, Literal, NamedTuple
 
+from mirabel.scheduling.client_delay import ClientDelayEstimator
 from mirabel.scheduling.fairness import TaskLoad
 from mirabel.scheduling.latency import LatencyModel
 from mirabel.scheduling.margins import MarginEstimator, Margins
@@ -27,6 +28,8 @@ _PROBE_INTERVAL_S = 0.25
 _GAP_GAIN = 0.1
 # A plan of this many batches shows a burst before the estimate of the rate does.
 _BURST_BATCH_COUNT = 3
+# An inferred delay takes at most this fraction of a request's slack, so an idle box admits it.
+_CLIENT_DELAY_SLACK_FRACTION = 0.75
 
 
 class Batch(NamedTuple, Generic[R]):
@@ -48,6 +51,7 @@ class BatchScheduler(Generic[R]):
         self._batch_rows_max = settings.batch_rows_max
         self._load = TaskLoad(task_count)
         self._estimator = MarginEstimator(settings, deadline_s, latency)
+        self._client_delay = ClientDelayEstimator(deadline_s) if settings.shared_host else None
         self._plan: Plan[R] = deque()
         self._queued_row_count = 0
         self._running: list[Entry[R]] | None = None
@@ -73,6 +77,7 @@ class BatchScheduler(Generic[R]):
         if now_s >= load.update_at_s:
             self._set_margins(self._estimator.update_margins(load, self._overlapped_at_s, now_s))
         load.row_counts[task_index] += row_count
+        delay_s = self._client_delay.estimate_delay(arrival_s) if self._client_delay else 0.0
         if load.is_thinning and not load.take_credit(task_index, row_count):
             return "fair_share"
 
@@ -82,6 +87,9 @@ class BatchScheduler(Generic[R]):
         else:
             deadline_s = arrival_s + timeout_s
             due_s = deadline_s - min(self.margin_s, timeout_s / 2)
+        if delay_s:
+            slack_s = max(0.0, due_s - now_s - self.latency.predict_duration(row_count))
+            due_s -= min(delay_s, _CLIENT_DELAY_SLACK_FRACTION * slack_s)
         entry = (request, task_index, row_count, due_s, deadline_s)
 
         plan_end_s = self._free_at_s if self._free_at_s > now_s else now_s
