@@ -118,10 +118,8 @@ class Connection:
             data = self._decrypt_input(self._tls, data)
         if is_drained and not self._replies and (request := self._reader.match_request(data)):
             self._unread_since_s = None
-            try:
-                reply = request[0](self, request[1], arrival_s, now_s)
-            except HttpError as error:
-                reply = error.encode_reply()
+            handler, body = request
+            reply = self._call_handler(handler, body, arrival_s, now_s)
             if type(reply) is not bytes:
                 self._replies.append(reply)
                 return
@@ -140,12 +138,6 @@ class Connection:
     def flush(self) -> None:
         """Send the replies that are complete and not behind an incomplete one."""
         replies = self._replies
-        if len(replies) == 1 and not self._is_closing and self._tls is None:  # the usual case
-            reply = replies[0]
-            if not isinstance(reply, bytes) and reply.content is not None:
-                replies.pop()
-                self._send_output(reply.content)
-                return
         contents = []
         for reply in replies:
             content = reply if isinstance(reply, bytes) else reply.content
@@ -192,6 +184,14 @@ class Connection:
             self._pool.remove_connection(self, self._socket.fileno())
             self._socket.close()
 
+    def _call_handler(
+        self, handler: Handler, body: bytes, arrival_s: float, now_s: float
+    ) -> bytes | PendingReply:
+        try:
+            return handler(self, body, arrival_s, now_s)
+        except HttpError as error:
+            return error.encode_reply()
+
     def _decrypt_input(self, tls: TlsSession, data: bytes) -> bytes:
         try:
             plaintext = tls.decrypt(data)
@@ -210,10 +210,7 @@ class Connection:
             while not self._is_closing and (request := reader.read_request()):
                 head, handler, body = request
                 is_last = not reader.unparsed_bytes
-                try:
-                    replies.append(handler(self, body, self._arrivals_s[is_last], now_s))
-                except HttpError as error:
-                    replies.append(error.encode_reply())
+                replies.append(self._call_handler(handler, body, self._arrivals_s[is_last], now_s))
                 self._is_closing = not head.keep_alive
                 self._transfer_started_at_s = math.inf
                 if is_last:
