@@ -3,7 +3,9 @@
 The worker uses Mirabel's own decoder and encoder, so that only the servers differ.
 """
 
+import math
 import os
+import socket
 
 import mosec
 import numpy as np
@@ -14,9 +16,21 @@ from mirabel.box.serving.pixel_text import PixelText
 from mirabel.box.serving.protocol import RequestDecoder
 
 
+def receive_exactly(connection, byte_count, receive=socket.socket.recv):
+    """Complete a short read of a frame's header, after which a mosec 0.9.8 worker would hang.
+
+    That happens within seconds if batches exceed the Unix socket's buffer.
+    """
+    data = receive(connection, byte_count)
+    while len(data) < byte_count and (part := receive(connection, byte_count - len(data))):
+        data += part
+    return data
+
+
 class Classifier(mosec.Worker):
     def __init__(self):
         super().__init__()
+        socket.socket.recv = receive_exactly
         self.decoder = RequestDecoder(workload.MODEL, 0, 256)
         self.is_binary = os.environ["ENCODING"] == "binary"
         workload.tune_garbage_collector()
@@ -24,12 +38,12 @@ class Classifier(mosec.Worker):
     def deserialize(self, data):
         # A mosec worker cannot see the header that holds the length of the JSON.
         json_bytes = data.index(b"true}}") + 6 if self.is_binary else None
-        return self.decoder.decode_request(data, json_bytes)
+        return self.decoder.decode_request(bytes(data), json_bytes)
 
     def forward(self, requests):
         parts = [request[2] for request in requests]
         if isinstance(parts[0], PixelText):  # the requests of one case are all alike
-            count = GROUP_VALUE_COUNT // parts[0].value_count
+            count = math.ceil(GROUP_VALUE_COUNT / parts[0].value_count)
             groups = [parts[start : start + count] for start in range(0, len(parts), count)]
             parts = [rows for group in groups for rows in convert_group(group)]
         inputs = b"".join(parts)
