@@ -133,6 +133,7 @@ def create_config(
     spec=SPEC,
     policy="dpp",
     deadline_ms=None,
+    policy_overrides=None,
     **server,
 ):
     """The native device gets a long deadline by default, so that its tests ignore timing."""
@@ -149,6 +150,7 @@ def create_config(
             fleet_id="test",
             model=spec,
             policy=policy,
+            policy_overrides=policy_overrides or {},
             deadline_ms=deadline_ms or (150 if device == "metered" else 20_000),
         ),
     )

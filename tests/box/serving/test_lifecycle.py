@@ -233,6 +233,37 @@ def test_long_stale_backlog_is_refused_and_later_requests_are_answered(tmp_path)
 
 
 @pytest.mark.cluster
+def test_lazy_box_with_no_idle_time_refuses_stale_requests_without_decoding(tmp_path):
+    overrides = {"serving": {"shared_host": True}}
+    with run_server_process(tmp_path, device="metered", policy_overrides=overrides) as server:
+        client = server.connect()
+        assert client.send_request(encode_inference(IMAGE)).status == 200
+        assert server.read_metrics()["lazy_batching",] == 1
+        client.socket.sendall(encode_request("/metrics") * 2000 + encode_request(INFER_PATH, b"?"))
+        replies = [client.read_reply() for _ in range(2001)]
+        assert "refused: stale" in replies[-1].document["error"]
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("row_count", [1, 16, 34, 256])
+@pytest.mark.parametrize("last_value", [1, 1.0])  # a float needs the JSON library
+def test_burst_of_json_arrays_does_not_make_an_admitted_request_late(
+    tmp_path, row_count, last_value
+):
+    body = create_json_body(create_images(row_count))
+    body["inputs"][0]["data"][-1] = last_value
+    request = encode_request(INFER_PATH, body)
+    with run_server_process(tmp_path, deadline_ms=150) as server:
+        clients = [server.connect() for _ in range(60 if row_count > 34 else 300)]
+        for client in clients:
+            client.socket.sendall(request[:-1])
+        time.sleep(0.2)
+        for client in clients:
+            client.socket.sendall(request[-1:])
+        assert {client.read_reply().status for client in clients} in ({200}, {200, 503})
+
+
+@pytest.mark.cluster
 def test_sigterm_answers_admitted_requests_and_refuses_new_ones(tmp_path):
     with run_server_process(tmp_path, device="metered", deadline_ms=2000) as server:
         admitted, other = server.connect(), server.connect()

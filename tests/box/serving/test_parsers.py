@@ -19,6 +19,8 @@ from tests.support.serving import SPEC, create_json_body, encode_request
 
 FUZZ = settings(max_examples=250, deadline=None)
 
+FRAGMENTS = [b"", b" ", b"\n", b"\xff", *b'" \\ , 1 ] { } "id":"b",'.split()]
+
 bodies = st.lists(st.sampled_from([b"\r\n", b"\r", b"\n", b"0", b"x"]), max_size=12).map(b"".join)
 json_values = st.recursive(
     st.none() | st.booleans() | st.integers() | st.floats() | st.text(max_size=4),
@@ -134,9 +136,64 @@ def test_another_array_named_data_is_not_taken_for_the_input():
     assert decode_rows(create_decoder(), json.dumps(body).encode())[1] == bytes(range(4))
 
 
+@pytest.mark.parametrize("is_binary", [False, True])
+@pytest.mark.parametrize(
+    ("prefix", "suffix"),
+    [
+        ('{"id":"%s",', "}"),
+        ('{"id": "%s", ', "}"),
+        ('{"id":"%s\\"\\u00e9é",', "}"),
+        ('{"id":"%s",', ',"id":"first"}'),
+        ('{"id":"%s",', ',"\\u0069d":null}'),
+        ('{"id":"constant",', ',"id":"%s"}'),
+        ('{"parameters":{"id":"%s"},', "}"),
+        ("{", ',"id":"%s"}'),
+    ],
+)
+def test_requests_with_a_repeated_envelope_keep_their_own_id_and_data(prefix, suffix, is_binary):
+    decoder = create_decoder()
+    for name, values in (("first", [1, 2, 3, 4]), ("", [255, 0, 10, 7]), ("third", [0] * 4)):
+        tensor = (
+            {"data": None, "parameters": {"binary_data_size": 4}} if is_binary else {"data": values}
+        )
+        text = (
+            (prefix + json.dumps(create_body(tensor))[1:-1] + suffix).replace("%s", name).encode()
+        )
+        arguments = (text + bytes(values), len(text)) if is_binary else (text, None)
+        assert decoder.decode_request(*arguments)[0] == (json.loads(text).get("id") or "")
+        assert decode_rows(decoder, *arguments)[1] == bytes(values)
+
+
+@FUZZ
+@given(
+    st.booleans(),
+    st.lists(
+        st.tuples(st.integers(0, 140), st.integers(0, 9), st.sampled_from(FRAGMENTS)), max_size=2
+    ),
+)
+def test_cached_envelope_does_not_change_how_a_similar_request_is_decoded(is_binary, edits):
+    tensor = {"data": None, "parameters": {"binary_data_size": 4}} if is_binary else None
+    original = json.dumps({"id": "a"} | create_body(tensor)).encode()
+    edited = bytearray(original)
+    for offset, byte_count, replacement in edits:
+        edited[offset : offset + byte_count] = replacement
+
+    def decode_text(decoder, text):
+        arguments = (text + b"rows", len(text)) if is_binary else (text, None)
+        with contextlib.suppress(HttpError):
+            return decoder.decode_request(*arguments)[0], decode_rows(decoder, *arguments)[1]
+
+    decoder = create_decoder()
+    decode_text(decoder, original)
+    result = decode_text(decoder, bytes(edited))
+    assert result == decode_text(create_decoder(), bytes(edited))
+    assert result is None or result[0] == (json.loads(edited).get("id") or "")
+
+
 def test_large_or_visibly_short_data_is_checked_before_admission():
-    decoder = RequestDecoder(load_model(SPEC), 0, row_count_max=4)
-    for row_count, data, message in ((4, [1] * 3135 + [256], "0 to 255"), (1, [1, 2], "holds 2")):
+    decoder = RequestDecoder(load_model(SPEC), 0, row_count_max=64)
+    large_data = [1] * (64 * 784 - 1) + [256]
+    for row_count, data, message in ((64, large_data, "0 to 255"), (1, [1, 2], "holds 2")):
         body = create_json_body(np.zeros((row_count, 28, 28), int), {"data": data})
         with pytest.raises(HttpError, match=message):
             decoder.decode_request(json.dumps(body).encode(), None)

@@ -10,7 +10,7 @@ import msgspec
 from mirabel.box.serving.connection import Connection, PendingReply
 from mirabel.box.serving.device import Completion, Device, LoadedModel
 from mirabel.box.serving.http import HttpError
-from mirabel.box.serving.inputs import GROUP_VALUE_COUNT, convert_group
+from mirabel.box.serving.inputs import GROUP_VALUE_COUNT, LARGE_JSON_BYTES, convert_group
 from mirabel.box.serving.labels import RequestStore, StoredRequest
 from mirabel.box.serving.metrics import LATENCY_BOUNDS_S, ServingCounters
 from mirabel.box.serving.pixel_text import PixelText
@@ -28,8 +28,6 @@ _FAILURE_REPLY = HttpError(500, "the model raised an exception; see the box's lo
 # first fraction tolerates a short stall. Once that has failed, the second keeps the backlog short.
 _STALE_FRACTION = 0.7
 _STALE_FRACTION_WHILE_REFUSING = 0.3
-# Decoding blocks the loop. From this size on, it must fit in the slack of the admitted requests.
-_LARGE_JSON_BYTES = 128 << 10
 # A lazy box does not wake up on every arrival. It reads its sockets when a batch starts or ends,
 # and after this fraction of the deadline at the latest, which bounds the delay of a refusal.
 _READ_INTERVAL_FRACTION = 0.1
@@ -77,6 +75,7 @@ class InferenceEngine:
         self.next_loaded: LoadedModel | None = None  # replaces `loaded` at `swap_model`
         self.closed_reason: str | None = "no_model"  # why every request is refused
         self._refused_at_s = -math.inf
+        self._is_saturated = False  # the loop has not waited for so long that input can be stale
         self.pending_count = 0
         self._device = device
         self._shared_state = shared_state
@@ -135,11 +134,11 @@ class InferenceEngine:
             now_s - arrival_s > self._stale_min_s
             and (now_s - self._refused_at_s < _REFUSING_S or now_s - arrival_s > self._stale_s)
             and scheduler is not None
-            and not scheduler.is_lazy  # a lazy box leaves input unread on purpose
+            and (self._is_saturated or not scheduler.is_lazy)  # else it was left unread on purpose
         ):
             return self._refuse_request("stale", task_index, 1, now_s)
         json_bytes = len(body) if route.json_bytes is None else route.json_bytes
-        is_large = json_bytes >= _LARGE_JSON_BYTES
+        is_large = json_bytes >= LARGE_JSON_BYTES
         if (
             is_large
             and scheduler
@@ -184,14 +183,19 @@ class InferenceEngine:
                 self._convert_texts()
         return request
 
-    def plan_wait(self, may_ignore_input: bool, now_s: float) -> tuple[float, bool]:
+    def plan_wait(
+        self, may_ignore_input: bool, busy_since_s: float, now_s: float
+    ) -> tuple[float, bool]:
         """Return when to run the engine again, and whether input can stay unread until then."""
+        self._is_saturated = now_s - busy_since_s > self._stale_min_s
         scheduler = self.scheduler
         if scheduler is None:
             return math.inf, False
         is_running = self._running is not None
         wake_at_s = self._device.get_completion_time() if is_running else scheduler.get_start_time()
-        if not (may_ignore_input and scheduler.is_lazy and wake_at_s < math.inf):
+        if self._is_saturated or not (
+            may_ignore_input and scheduler.is_lazy and wake_at_s < math.inf
+        ):
             return wake_at_s, False
         if not is_running:
             wake_at_s = scheduler.predict_start_time(now_s)

@@ -30,6 +30,7 @@ class EventLoop:
         self._emptied_at_s = time.monotonic()
         # The input that is being handled arrived no earlier than this, scheduling delay aside.
         self.unread_since_s = self._emptied_at_s
+        self.busy_since_s = self._emptied_at_s  # the end of the last wait
         self._is_real_time = os.sched_getscheduler(0) == os.SCHED_RR
         self._running_since_s = self._emptied_at_s
 
@@ -92,6 +93,8 @@ class EventLoop:
         self.unread_since_s = now_s if has_blocked else self._emptied_at_s
         if len(events) < _EVENT_COUNT_MAX:
             self._emptied_at_s = now_s
+            if has_waited:
+                self.busy_since_s = now_s
         if events:
             self._events.extend(events)
             self._on_events()

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from mirabel.box.serving.http import HttpError
-from mirabel.box.serving.pixel_text import VALUE_COUNT_MIN, PixelText, convert_texts
+from mirabel.box.serving.pixel_text import PixelText, convert_texts
 
 # A request's rows, either validated or as text that `convert_group` validates.
 Inputs = bytes | bytearray | PixelText
@@ -19,6 +19,8 @@ _UINT8 = np.dtype(np.uint8)
 # Texts are converted once this many values wait. The scheduler does not plan for that work, so it
 # must stay well within the safety margin even through the library, which takes up to 4 ms.
 GROUP_VALUE_COUNT = 32_768
+# Decoding blocks the loop. From this size on, it must fit in the slack of the admitted requests.
+LARGE_JSON_BYTES = 128 << 10
 
 
 def convert_data(
@@ -71,9 +73,12 @@ def convert_group(texts: Sequence[PixelText]) -> Iterator[bytes | bytearray | Ht
         offset = end
 
 
-def defer_text(text: PixelText) -> Inputs:
-    """Return a short text as it is, for `convert_group`. A longer one gains nothing by waiting."""
-    if text.value_count < VALUE_COUNT_MIN:
+def defer_text(text: PixelText, json_bytes: int) -> Inputs:
+    """Return `text` for `convert_group`, so that a refused request costs no conversion.
+
+    The text of a large document is converted now, when the engine has made time for it.
+    """
+    if json_bytes < LARGE_JSON_BYTES:
         return text
     return convert_texts([text]) or _convert_text(text)
 

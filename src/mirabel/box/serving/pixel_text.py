@@ -17,7 +17,7 @@ _ARRAY_START = re.compile(rb'"data": ?\[(?=\d{1,3},)')
 # Two values, so that three bytes precede each later comma. Only the second appears in `values`.
 _PADDING = b"0,0"
 # With fewer values, the fixed cost of the array operations exceeds what they save.
-VALUE_COUNT_MIN = 2500
+_VALUE_COUNT_MIN = 2500
 _COMMA, _SPACE, _ZERO = b", 0"
 
 
@@ -42,7 +42,7 @@ def find_array(document: bytes) -> tuple[int, int] | None:
 def convert_texts(texts: Collection[PixelText]) -> bytes | None:
     """Return the values of all `texts` in order, or None if they need a JSON library."""
     value_counts = [*itertools.accumulate(entry.value_count for entry in texts)]
-    if value_counts[-1] < VALUE_COUNT_MIN:
+    if value_counts[-1] < _VALUE_COUNT_MIN:
         return None
     text = b",".join([_PADDING, *[entry.text for entry in texts], b""])
     characters = np.frombuffer(text, np.uint8)
@@ -56,22 +56,26 @@ def convert_texts(texts: Collection[PixelText]) -> bytes | None:
         return None
 
     # Element `i` of these arrays describes the value that ends at `text[i + 2]`, if there is one.
-    ends = (is_digit[2:-1] & is_comma[3:]).nonzero()[0]
+    is_end = is_digit[2:-1] & is_comma[3:]
     digits *= is_digit.view(np.uint8)
-    tens = digits[:-3] * is_digit[1:-2].view(np.uint8)
-    tens *= 10
-    tens += digits[1:-2]
-    values = tens.take(ends).astype(np.uint16)
-    values *= 10
-    values += digits[2:].take(ends)
+    sums = digits[:-3] * is_digit[1:-2].view(np.uint8)
+    sums *= 10
+    sums += digits[1:-2]
+    sums *= is_end.view(np.uint8)
+    tens_max = sums.max()
+    sums *= 10
+    sums += digits[2:-1]
+    ends = is_end.nonzero()[0]
+    values = sums.take(ends)
 
-    # A leading zero or a fourth digit would be a digit that the values do not account for.
+    # A leading zero, a fourth digit, or a value of 256 to 259, which wraps around, would leave a
+    # digit that the values do not account for.
     value_digit_count = len(values) + np.count_nonzero(values > 9) + np.count_nonzero(values > 99)
     text_ends = [*itertools.accumulate(len(entry.text) + 1 for entry in texts)]
     is_valid = (
         len(values) == comma_count - 1 == value_counts[-1] + 1
         and value_digit_count == digit_count - 1
-        and values.max() <= 255
+        and tens_max <= 25
         and ends.take(value_counts).tolist() == text_ends
     )
-    return values[1:].astype(np.uint8).tobytes() if is_valid else None
+    return values[1:].tobytes() if is_valid else None

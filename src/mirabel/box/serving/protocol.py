@@ -1,10 +1,11 @@
 """Inference requests and replies of the Open Inference Protocol, in JSON and binary tensors."""
 
 import math
+import re
 import reprlib
 import secrets
 import struct
-from typing import Annotated, Any
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 
@@ -15,15 +16,22 @@ from mirabel.common.structs import NonNegativeInt
 from mirabel.learning.backbone import Array, FloatArray
 from mirabel.learning.model import Model
 
+K = TypeVar("K")
+V = TypeVar("V")
+
 LABEL_OUTPUT = "label"
 PROBABILITIES_OUTPUT = "probabilities"
 JSON_LENGTH_HEADER = b"inference-header-content-length"
 
-RequestId = Annotated[str, msgspec.Meta(max_length=1024)]
+_ID_LENGTH_MAX = 1024
+RequestId = Annotated[str, msgspec.Meta(max_length=_ID_LENGTH_MAX)]
 
-_LAYOUT_CACHE_COUNT_MAX = 256
-# Replaces the text of an array, to show whether that array is the input's data. It is random, so
-# that no request holds it by itself.
+_CACHE_COUNT_MAX = 256
+_CACHED_ENVELOPE_BYTES_MAX = 1024
+# The start of a document whose first field is an id of printable ASCII with no escapes.
+_LEADING_ID = re.compile(rb'\{"id": ?"([ !#-\[\]-~]{0,%d})"' % _ID_LENGTH_MAX)
+# Replaces text that was cut out of a document, to show which field that text belongs to. It is
+# random, so that no request holds it by itself.
 _MARKER = secrets.randbits(62)
 # Per value. It bounds the memory and the conversion time of text that is admitted unvalidated.
 _PIXEL_TEXT_BYTES_MAX = len("255, ")
@@ -44,6 +52,9 @@ class _Input(msgspec.Struct, gc=False):
     datatype: str
     parameters: _InputParameters | None = None
     data: list[Any] | None = None
+
+    def get_binary_bytes(self) -> int | None:
+        return self.parameters.binary_data_size if self.parameters else None
 
 
 class _OutputParameters(msgspec.Struct, frozen=True, gc=False):
@@ -67,10 +78,12 @@ class _Request(msgspec.Struct, gc=False):
     parameters: _RequestParameters | None = None
     outputs: tuple[_Output, ...] | None = None
 
+    def get_parameters(self) -> _RequestParameters:
+        return self.parameters or _RequestParameters()
+
 
 _decode_request = msgspec.json.Decoder(_Request).decode
 _encode_json = msgspec.json.Encoder().encode
-_DEFAULT_PARAMETERS = _RequestParameters()
 
 
 class BatchResult(msgspec.Struct, frozen=True, gc=False):
@@ -147,6 +160,15 @@ class Layout:
         return _JSON_REPLY % (len(text), text)
 
 
+# The id, the layout, the input and the timeout in microseconds.
+DecodedRequest = tuple[str, Layout, Inputs, int]
+# A request's JSON without its leading id and its data, which a client repeats: whether it had such
+# an id, the text up to the data, and the text after the data, or None if that is binary.
+_Envelope = tuple[bool, bytes, bytes | None]
+# The id if it is not the leading one, the layout, the input's shape and the timeout.
+_EnvelopeFields = tuple[str, Layout, tuple[int, ...], int]
+
+
 class RequestDecoder:
     """Decodes the inference requests of one task."""
 
@@ -156,21 +178,69 @@ class RequestDecoder:
         self._row_count_max = row_count_max
         self._has_float_inputs = model.input_dtype.kind == "f"
         self._layouts: dict[tuple[object, ...], Layout] = {}
+        self._envelopes: dict[_Envelope, _EnvelopeFields] = {}
         self._raw_layout = Layout(
             model, task_index, 1, {LABEL_OUTPUT: True, PROBABILITIES_OUTPUT: True}
         )
 
-    def decode_request(
-        self, body: bytes, json_bytes: int | None
-    ) -> tuple[str, Layout, Inputs, int]:
-        """Return the id, layout, input bytes and timeout in microseconds, or raise `HttpError`.
+    def decode_request(self, body: bytes, json_bytes: int | None) -> DecodedRequest:
+        """Raise `HttpError` if `body` is invalid.
 
         `json_bytes` is the value of the Inference-Header-Content-Length header.
         """
-        dtype, split = self._model.input_dtype, None
+        id_end, request_id = 0, None
+        if id_match := _LEADING_ID.match(body):
+            id_end, request_id = id_match.end(), id_match[1].decode()
+        envelope: _Envelope
+        if json_bytes:
+            envelope, data = (id_end > 0, body[id_end:json_bytes], None), body[json_bytes:]
+        elif json_bytes is None and not self._has_float_inputs and (span := find_array(body)):
+            start, end = span
+            envelope, data = (id_end > 0, body[id_end:start], body[end:]), body[start:end]
+        else:
+            return self._decode_document(body, json_bytes)
+        if fields := self._envelopes.get(envelope) or self._decode_envelope(envelope):
+            other_id, layout, shape, timeout_us = fields
+            request_id, count = request_id or other_id, layout.input_bytes
+            if json_bytes and len(data) == count:
+                if self._has_float_inputs:
+                    check_inputs(data, shape, self._model.input_dtype)
+                return request_id, layout, data, timeout_us
+            if not json_bytes and 2 * count - 1 <= len(data) <= _PIXEL_TEXT_BYTES_MAX * count:
+                inputs = defer_text(PixelText(data, shape, count), len(body))
+                return request_id, layout, inputs, timeout_us
+        return self._decode_document(body, json_bytes)
+
+    def _decode_envelope(self, envelope: _Envelope) -> _EnvelopeFields | None:
+        """Return None unless what was cut out of `envelope` is the request's id and its data."""
+        has_id, head, tail = envelope
+        document = b'{"id":"%d"%b' % (_MARKER, head) if has_id else head
+        if tail is not None:
+            document += b"%d%b" % (_MARKER, tail)
+        try:
+            request = _decode_request(document)
+        except JSON_ERRORS:
+            return None
+        tensor, layout = request.inputs[0], self._get_layout(request)
+        expected = (None, layout.input_bytes) if tail is None else ([_MARKER], None)
+        if (tensor.data, tensor.get_binary_bytes()) != expected or (
+            has_id and request.id != str(_MARKER)
+        ):
+            return None
+        fields = (
+            "" if has_id else request.id or "",
+            layout,
+            tensor.shape,
+            request.get_parameters().timeout,
+        )
+        if len(document) <= _CACHED_ENVELOPE_BYTES_MAX:
+            _add_entry(self._envelopes, envelope, fields)
+        return fields
+
+    def _decode_document(self, body: bytes, json_bytes: int | None) -> DecodedRequest:
+        dtype = self._model.input_dtype
         if json_bytes is None:
             json_bytes = len(body)
-            split = None if self._has_float_inputs else self._split_pixel_text(body)
         elif json_bytes == 0:
             shape = (1, *self._model.spec.input_shape)
             return "", self._raw_layout, check_inputs(body, shape, dtype), 0
@@ -179,42 +249,31 @@ class RequestDecoder:
                 400, f"Inference-Header-Content-Length {json_bytes} exceeds the body ({len(body)})"
             )
         try:
-            request = split[0] if split else _decode_request(body[:json_bytes])
+            request = _decode_request(body[:json_bytes])
         except JSON_ERRORS as error:
             raise HttpError(400, f"invalid inference request: {str(error)[:200]}") from None
-        tensor = request.inputs[0]
-        parameters = request.parameters or _DEFAULT_PARAMETERS
-        key = (
-            tensor.name,
-            tensor.shape,
-            tensor.datatype,
-            request.outputs,
-            parameters.binary_data_output,
-        )
-        layout = self._layouts.get(key)
-        if layout is None:
-            if len(self._layouts) >= _LAYOUT_CACHE_COUNT_MAX:
-                self._layouts.clear()
-            layout = self._layouts[key] = self._create_layout(request, parameters)
-
-        binary = body[json_bytes:]
-        binary_bytes = tensor.parameters.binary_data_size if tensor.parameters else None
+        tensor, layout = request.inputs[0], self._get_layout(request)
+        binary, binary_bytes = body[json_bytes:], tensor.get_binary_bytes()
         if (binary_bytes is None) == (tensor.data is None):
             raise HttpError(400, "the input needs either data or parameters.binary_data_size")
         if len(binary) != (binary_bytes or 0):
             raise HttpError(
                 400, f"{len(binary)} bytes follow the JSON, but binary_data_size is {binary_bytes}"
             )
-        inputs: Inputs = binary
-        if split:
-            inputs = defer_text(PixelText(split[1], tensor.shape, layout.input_bytes))
-        elif tensor.data is not None:
+        if tensor.data is None:
+            inputs = check_inputs(binary, tensor.shape, dtype)
+        else:
             inputs = convert_data(tensor.data, tensor.shape, dtype)
-        elif binary_bytes != layout.input_bytes or self._has_float_inputs:
-            check_inputs(binary, tensor.shape, dtype)
-        return request.id or "", layout, inputs, parameters.timeout
+        return request.id or "", layout, inputs, request.get_parameters().timeout
 
-    def _create_layout(self, request: _Request, parameters: _RequestParameters) -> Layout:
+    def _get_layout(self, request: _Request) -> Layout:
+        tensor, is_binary = request.inputs[0], request.get_parameters().binary_data_output
+        key = (tensor.name, tensor.shape, tensor.datatype, request.outputs, is_binary)
+        if key not in self._layouts:
+            _add_entry(self._layouts, key, self._create_layout(request))
+        return self._layouts[key]
+
+    def _create_layout(self, request: _Request) -> Layout:
         spec, tensor = self._model.spec, request.inputs[0]
         for field, actual, expected in (
             ("name", tensor.name, spec.input_name),
@@ -233,25 +292,14 @@ class RequestDecoder:
         row_count = tensor.shape[0]
         if row_count > self._row_count_max:
             raise HttpError(413, f"{row_count} rows exceed batch_rows_max={self._row_count_max}")
-        outputs = _select_outputs(request.outputs, parameters.binary_data_output)
+        outputs = _select_outputs(request.outputs, request.get_parameters().binary_data_output)
         return Layout(self._model, self._task_index, row_count, outputs)
 
-    def _split_pixel_text(self, document: bytes) -> tuple[_Request, bytes] | None:
-        """Decode all of `document` except the input's data, and return that as text."""
-        if (span := find_array(document)) is None:
-            return None
-        start, end = span
-        try:
-            request = _decode_request(b"%b%d%b" % (document[:start], _MARKER, document[end:]))
-        except JSON_ERRORS:
-            return None
-        tensor = request.inputs[0]
-        if tensor.data != [_MARKER] or len(tensor.shape) != len(self._model.spec.input_shape) + 1:
-            return None
-        value_count = math.prod(tensor.shape)
-        if not 2 * value_count - 1 <= end - start <= _PIXEL_TEXT_BYTES_MAX * value_count:
-            return None
-        return request, document[start:end]
+
+def _add_entry(cache: dict[K, V], key: K, value: V) -> None:
+    if len(cache) >= _CACHE_COUNT_MAX:
+        cache.clear()
+    cache[key] = value
 
 
 def _select_outputs(outputs: tuple[_Output, ...] | None, is_binary: bool) -> dict[str, bool]:

@@ -61,6 +61,9 @@ _RETRY_INTERVAL_S = 0.02
 # Young ones stay small and full ones never run, so nothing long-lived may be in a cycle.
 _GC_THRESHOLDS = (500, 2, 2**31 - 1)
 _NICENESS = -5
+# A change of the CPU's speed during a calibration looks like overhead per batch, which would make
+# the box batch lazily until it restarts.
+_NATIVE_CALIBRATION_COUNT = 3
 
 
 def create_listener(config: BoxConfig) -> socket.socket:
@@ -161,12 +164,14 @@ class _Server:
         self._loop.register(self._wake_descriptor, self._handle_wake)
         signal.signal(signal.SIGTERM, self._handle_signal)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGTERM})
-        engine, pool = self._engine, self._pool
+        engine, pool, loop = self._engine, self._pool, self._loop
         while True:
             now_s = time.monotonic()
             prompt_until_s = pool.waited_on_at_s + _PROMPT_READ_S
-            wake_at_s, ignore_input = engine.plan_wait(now_s > prompt_until_s, now_s)
-            self._loop.run_once(min(wake_at_s, self._sweep_at_s), ignore_input)
+            wake_at_s, ignore_input = engine.plan_wait(
+                now_s > prompt_until_s, loop.busy_since_s, now_s
+            )
+            loop.run_once(min(wake_at_s, self._sweep_at_s), ignore_input)
 
             expected_s, now_s = max(wake_at_s, now_s), time.monotonic()
             if now_s > expected_s:
@@ -210,7 +215,11 @@ class _Server:
     def _calibrate_device(self, loaded: LoadedModel) -> LatencyModel:
         """Measure and warm the device. This runs in a thread while the loop refuses requests."""
         measure_batch = functools.partial(self._device.measure_batch, loaded)
-        latency = calibrate_latency(measure_batch, self._deadline_s, self._serving.batch_rows_max)
+        fits = [
+            calibrate_latency(measure_batch, self._deadline_s, self._serving.batch_rows_max)
+            for _ in range(1 if self._device.is_metered else _NATIVE_CALIBRATION_COUNT)
+        ]
+        latency = min(fits, key=lambda fit: fit.overhead_s)
         row_ms = 1000 * latency.predict_duration(1)
         margin_ms = 1000 * get_base_margin(self._serving, self._deadline_s)
         if row_ms > 1000 * self._deadline_s - margin_ms:
