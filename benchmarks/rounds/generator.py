@@ -32,6 +32,7 @@ from mirabel.wire.client import (
     UnavailableError,
     Upload,
     create_session,
+    order_replicas,
 )
 
 # Box i's update is noise that all boxes share, plus this value at parameter i. So the committed
@@ -84,9 +85,8 @@ class SimulatedBox:
         np.asarray(decode_update(model, self._payload)[1])[index] += MARKER
         self._digest = compute_digest(self._payload)
         self.session = create_session(context, create_socket)
-        first = index % len(target.urls)
         credential = issue_credential(target.secret, Identity("box", self.id))
-        urls = target.urls[first:] + target.urls[:first]
+        urls = order_replicas(self.id, target.urls)
         self.client = CoordinatorClient(self.session, urls, credential)
         self._upload_lead_s = 0.0
         self._planner = UploadPlanner(target.round_period_s)

@@ -84,6 +84,11 @@ def create_session(
     )
 
 
+def order_replicas(box_id: str, urls: Sequence[str]) -> list[str]:
+    """Give each box its own order, so that the boxes of a failed replica spread over the others."""
+    return random.Random(box_id).sample(urls, len(urls))
+
+
 def generate_backoffs(first_s: float, last_s: float) -> Iterator[float]:
     """Yield delays that double from `first_s` to `last_s`, each with 50% jitter."""
     while True:

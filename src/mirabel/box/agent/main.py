@@ -29,7 +29,7 @@ from mirabel.scheduling.upload_timing import scale_to_period
 from mirabel.security.credentials import read_credential
 from mirabel.security.tls import check_url, create_client_context
 from mirabel.wire.boxes import Directive, Report
-from mirabel.wire.client import CoordinatorClient, create_session
+from mirabel.wire.client import CoordinatorClient, create_session, order_replicas
 
 logger = logging.getLogger(__name__)
 
@@ -249,8 +249,7 @@ async def serve_agent(
         model.file_bytes,
         lambda: time.time() + hooks.get_wall_clock_offset_s(),
     )
-    # Each box has its own order, so the boxes of a failed replica spread over the others.
-    urls = random.Random(config.id).sample(config.coordinator_urls, len(config.coordinator_urls))
+    urls = order_replicas(config.id, config.coordinator_urls)
     timeout_s = scale_to_period(config.fleet.round_period_s, 0.05, 1.0, 2.0)
     async with create_session(load_tls_context(config), meter.create_socket) as session:
         client = CoordinatorClient(
