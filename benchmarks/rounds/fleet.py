@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.rounds.generator import MARKER, RoundOrder, run_generator
-from benchmarks.rounds.measurement import ResourceMeter, use_cores
+from benchmarks.rounds.measurement import ResourceMeter, use_checkout, use_cores
 from mirabel.cluster.local import LocalCluster, plan_local_coordinator
 from mirabel.cluster.plan import FleetPlan
 from mirabel.cluster.ports import PortReservation
@@ -37,6 +37,7 @@ class Target:
     ca_file: Path | None
     spec: ModelSpec
     round_period_s: float
+    uplink_mbit_s: tuple[float, float] | None  # a range, from which each box draws log-uniformly
 
 
 class Fleet:
@@ -141,7 +142,7 @@ def summarize_outcomes(outcomes, ends_at):
 
 
 @contextlib.contextmanager
-def run_fleet(options, box_count, round_period_s, replica_count=3, tls=False):
+def run_fleet(options, box_count, round_period_s, replica_count=3, tls=False, uplink_mbit_s=None):
     assets = prepare_assets("synthetic", seed=1)
     with contextlib.ExitStack() as stack:
         directory = stack.enter_context(tempfile.TemporaryDirectory(dir=options.directory))
@@ -160,7 +161,7 @@ def run_fleet(options, box_count, round_period_s, replica_count=3, tls=False):
             tls=tls,
             start_frozen=True,
         )
-        with use_cores(options.server_cores):
+        with use_cores(options.server_cores), use_checkout(options.checkout):
             cluster = stack.enter_context(LocalCluster(Path(directory), plan))
         config = read_toml(cluster.layout.get_config_file("coordinator-0"), CoordinatorConfig)
         target = Target(
@@ -169,6 +170,7 @@ def run_fleet(options, box_count, round_period_s, replica_count=3, tls=False):
             cluster.layout.ca_file if tls else None,
             assets.spec,
             round_period_s,
+            uplink_mbit_s,
         )
         stack.enter_context(use_cores(options.client_cores))
         process_count = len(options.client_cores)

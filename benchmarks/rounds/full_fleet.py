@@ -13,8 +13,21 @@ def main():
     parser.add_argument("--round-period", type=float, default=120.0)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--tls", action="store_true")
+    parser.add_argument(
+        "--uplink-mbit-s",
+        type=float,
+        nargs=2,
+        metavar=("LOW", "HIGH"),
+        help="limit each box's uplink to a rate in this range, in 1,400-byte segments",
+    )
     options = parser.parse_args()
-    with run_fleet(options, options.boxes, options.round_period, tls=options.tls) as fleet:
+    with run_fleet(
+        options,
+        options.boxes,
+        options.round_period,
+        tls=options.tls,
+        uplink_mbit_s=options.uplink_mbit_s,
+    ) as fleet:
         fleet.kill_replica(fleet.find_leader())
         for _ in range(options.rounds):
             print_result(**fleet.play_round(None, sends_reports=True))

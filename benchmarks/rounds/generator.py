@@ -6,7 +6,9 @@ processes of one machine share.
 
 import asyncio
 import contextlib
+import functools
 import gc
+import math
 import socket
 import time
 from dataclasses import dataclass, field
@@ -44,6 +46,8 @@ ROUND_TIMEOUT_S = 300.0
 # Real boxes each have a kernel. These share one with the replicas, and 12 GB of unsent uploads
 # would exceed its `tcp_mem`, which makes it drop packets on every connection.
 UNSENT_BYTES_MAX = 128 << 10
+SO_MAX_PACING_RATE = 47  # Linux
+CELLULAR_SEGMENT_BYTES = 1400
 
 
 @dataclass(frozen=True)
@@ -69,9 +73,12 @@ class BoxOutcome:
     failed_report_count: int = 0
 
 
-def create_socket(address_info):
+def create_socket(uplink_mbit_s, address_info):
     box_socket = socket.socket(*address_info[:3])
     box_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES_MAX)
+    if uplink_mbit_s is not None:
+        box_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, CELLULAR_SEGMENT_BYTES)
+        box_socket.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, round(uplink_mbit_s * 1e6 / 8))
     return box_socket
 
 
@@ -84,7 +91,10 @@ class SimulatedBox:
         self._payload = bytearray(shared_update)
         np.asarray(decode_update(model, self._payload)[1])[index] += MARKER
         self._digest = compute_digest(self._payload)
-        self.session = create_session(context, create_socket)
+        uplink_mbit_s = None
+        if target.uplink_mbit_s is not None:
+            uplink_mbit_s = math.exp(self._random.uniform(*map(math.log, target.uplink_mbit_s)))
+        self.session = create_session(context, functools.partial(create_socket, uplink_mbit_s))
         credential = issue_credential(target.secret, Identity("box", self.id))
         urls = order_replicas(self.id, target.urls)
         self.client = CoordinatorClient(self.session, urls, credential)
@@ -126,7 +136,10 @@ class SimulatedBox:
         if order.upload_window is not None:
             await asyncio.sleep(self._random.uniform(*order.upload_window) - time.monotonic())
             return
-        while (delay_s := order.ends_at - self._upload_lead_s - time.monotonic()) > 0:
+        while True:
+            schedule = self._planner.plan_upload(self._upload_lead_s, len(self._payload))
+            if (delay_s := order.ends_at - schedule.start_lead_s - time.monotonic()) <= 0:
+                return
             await asyncio.sleep(min(delay_s, REPORT_INTERVAL_S))
 
     async def _send_reports(self, outcome):

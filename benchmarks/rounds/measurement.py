@@ -6,6 +6,7 @@ import json
 import os
 import threading
 from pathlib import Path
+from unittest import mock
 
 import psutil
 
@@ -23,6 +24,7 @@ def create_parser(description):
     parser.add_argument("--server-cores", type=parse_cores, default=cores[:middle], metavar="A-B")
     parser.add_argument("--client-cores", type=parse_cores, default=cores[-middle:], metavar="A-B")
     parser.add_argument("--directory", type=Path, default=Path(), help="on the disk to measure")
+    parser.add_argument("--checkout", type=Path, help="run the replicas from another checkout")
     return parser
 
 
@@ -42,6 +44,12 @@ def use_cores(cores):
         yield
     finally:
         os.sched_setaffinity(0, previous)
+
+
+def use_checkout(checkout):
+    """Python processes that start inside the block import `mirabel` from `checkout`, if given."""
+    variables = {"PYTHONPATH": str(checkout.resolve(strict=True) / "src")} if checkout else {}
+    return mock.patch.dict(os.environ, variables)
 
 
 class ResourceMeter:
