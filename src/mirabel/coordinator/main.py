@@ -72,6 +72,7 @@ async def serve_replica(config: CoordinatorConfig) -> None:
     """Run one replica until cancelled. The caller has locked the data directory."""
     async with contextlib.AsyncExitStack() as stack:
         node = Node(config)
+        stack.callback(node.ingest.spool.close)
         stack.push_async_callback(node.peers.close)
         stack.push_async_callback(node.membership.stop)
         runner = web.AppRunner(

@@ -35,7 +35,8 @@ class Node:
         self.access = AccessControl(self.secret, self.membership.store)
         self.peers = PeerClient(config, self.secret)
         self.replica = self._create_replica()
-        self.ingest = Ingest(self.replica, self.aggregator, UploadSpool(config.data_dir / "spool"))
+        spool = UploadSpool(config.data_dir / "spool", self.aggregator.update_bytes_max)
+        self.ingest = Ingest(self.replica, self.aggregator, spool)
         self.monitor = FleetMonitor(config.id, config.fleet)
         self.guidance = GuidanceService(
             config.fleet, self.aggregator.policy, self.monitor, self.peers.states
@@ -143,7 +144,7 @@ class Node:
         archive, view = self.replica.archive, self.replica.view
         while True:
             head = view.get_head()
-            await self.ingest.spool.prune_rounds(head.round - 1)
+            self.ingest.spool.prune_rounds(head.round - 1)
             with contextlib.suppress(UnavailableError):
                 for key in (await archive.read_catalog(head)).manifests[-ROUND_COUNT_MAX:]:
                     last = self.monitor.last_manifest

@@ -13,7 +13,7 @@ from mirabel.cluster.ports import PortReservation
 from mirabel.common.files import compute_digest
 from mirabel.coordinator.api import connection
 from mirabel.coordinator.api.blocking_client import BlockingClient
-from mirabel.coordinator.api.bodies import receive_body, send_content
+from mirabel.coordinator.api.bodies import open_body, send_content
 from mirabel.coordinator.api.listener import Listener
 from mirabel.security.certificates import create_authority, issue_certificate
 from mirabel.security.tls import create_client_context, create_server_context
@@ -67,11 +67,12 @@ class Server:
 
     async def _post_halves(self, request):
         content = memoryview(bytearray(request.content_length))
-        for half in (content[: len(content) // 2], content[len(content) // 2 :]):
-            received_bytes = await receive_body(request, half, 30.0)
-            self.received_parts.append(half[:received_bytes])
-            if received_bytes < len(half):
-                break
+        with open_body(request) as body:
+            for half in (content[: len(content) // 2], content[len(content) // 2 :]):
+                received_bytes = await body.receive_into(half, 30.0)
+                self.received_parts.append(half[:received_bytes])
+                if received_bytes < len(half):
+                    break
         return web.Response(text=compute_digest(content))
 
     async def _post_hung(self, request):

@@ -130,7 +130,8 @@ async def test_a_cut_upload_resumes_where_it_stopped(tmp_path, tls):
             await client.put_update(replica.urls[0], upload, offset=30_002)
         await client.put_update(replica.urls[0], upload, offset=30_001)
         assert [item.digest for item in (await replica.decide_round(1)).updates] == [upload.digest]
-        assert not list((replica.config.data_dir / "spool").iterdir())
+        spool_file = replica.config.data_dir / "spool" / "slots"
+        await wait_until_async(lambda: spool_file.stat().st_size == 0)
 
 
 async def test_a_corrupt_prefix_makes_the_box_start_again(replica):

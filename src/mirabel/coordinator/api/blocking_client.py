@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import http.client
-import select
 import socket
 import ssl
 import threading
@@ -13,6 +12,7 @@ from typing import cast
 from urllib.parse import urlsplit
 
 from mirabel.common.files import Bytes
+from mirabel.coordinator.api.connection import is_readable
 
 
 class _Channel:
@@ -27,7 +27,7 @@ class _Channel:
         self, path: str, headers: Mapping[str, str], chunks: Sequence[Bytes]
     ) -> tuple[int, bytes]:
         connection = self._connection
-        if connection.sock is not None and _is_readable(connection.sock):
+        if connection.sock is not None and is_readable(connection.sock):
             self.close()  # the server has closed the idle connection
         if connection.sock is None:
             connection.connect()
@@ -105,9 +105,3 @@ class BlockingClient:
                 http.client.HTTPSConnection(address, timeout=timeout_s, context=self._context)
             )
         return _Channel(http.client.HTTPConnection(address, timeout=timeout_s))
-
-
-def _is_readable(peer_socket: socket.socket) -> bool:
-    poller = select.poll()
-    poller.register(peer_socket, select.POLLIN)
-    return bool(poller.poll(0))

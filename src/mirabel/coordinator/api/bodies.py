@@ -1,7 +1,9 @@
 """Large request and response bodies, moved with bounded memory."""
 
 import asyncio
+import contextlib
 import socket
+from collections.abc import Iterator
 from typing import cast
 
 from aiohttp import hdrs, web
@@ -18,6 +20,7 @@ STALL_TIMEOUT_S = 30.0
 # Linux doubles this. The result bounds what an upload moves per round trip.
 RECEIVE_BUFFER_BYTES = 256 << 10
 
+_FILLER = bytes(256 << 10)
 _DISCARDED = memoryview(bytearray(1 << 20))
 
 
@@ -31,38 +34,92 @@ def limit_receive_buffer(request: web.Request) -> None:
         peer_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
 
 
-async def receive_body(request: web.Request, buffer: memoryview, timeout_s: float) -> int:
-    """Fill `buffer` with the next bytes of the body, and return how many arrived.
+class BodyReader:
+    """Reads the rest of a request's body from the socket into the caller's buffers."""
 
-    The count is short after `timeout_s`, or if the connection is lost. The next call then raises.
+    def __init__(self, connection: Connection, prefix: bytes, unread_bytes: int) -> None:
+        self._connection = connection
+        self._prefix = memoryview(prefix)  # what aiohttp had already received
+        self.unread_bytes = unread_bytes  # what is still to come from the socket
+
+    @property
+    def remaining_bytes(self) -> int:
+        return len(self._prefix) + self.unread_bytes
+
+    async def wait_for_bytes(self, byte_count: int, timeout_s: float) -> bool:
+        """Return whether about `byte_count` bytes, or the rest of the body, arrive in time."""
+        missing_bytes = min(byte_count - len(self._prefix), self.unread_bytes)
+        return missing_bytes <= 0 or await self._connection.wait_for_input(missing_bytes, timeout_s)
+
+    def read_available(self, buffer: memoryview) -> int:
+        """Move what has arrived into `buffer`, and return the count.
+
+        If the connection is lost, raise `ConnectionResetError` once every byte has been read.
+        """
+        prefix_bytes = min(len(self._prefix), len(buffer))
+        buffer[:prefix_bytes] = self._prefix[:prefix_bytes]
+        self._prefix = self._prefix[prefix_bytes:]
+        if not prefix_bytes and self._connection.is_closing():
+            raise ConnectionResetError("the connection was lost")
+        socket_bytes = self._connection.read_available(buffer[prefix_bytes:][: self.unread_bytes])
+        self.unread_bytes -= socket_bytes
+        return prefix_bytes + socket_bytes
+
+    async def receive_into(self, buffer: memoryview, timeout_s: float) -> int:
+        """Fill `buffer` with the next bytes, and return how many arrived.
+
+        The count is short if the connection is lost, or if there is no input after `timeout_s`.
+        """
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + timeout_s
+        received_bytes, is_ready = 0, True
+        with contextlib.suppress(ConnectionResetError):
+            while is_ready and (rest := buffer[received_bytes:][: self.remaining_bytes]):
+                is_ready = await self.wait_for_bytes(len(rest), max(deadline - loop.time(), 0.0))
+                received_bytes += self.read_available(rest)
+        return received_bytes
+
+
+@contextlib.contextmanager
+def open_body(request: web.Request) -> Iterator[BodyReader]:
+    """Take the rest of a body with a `Content-Length` from aiohttp, for the length of the block.
+
+    aiohttp is then fed as many filler bytes as it missed, so it still finds the next request.
     """
-    received_bytes = 0
     if request.transport is None:
         raise ConnectionResetError("the connection was lost")
-    connection = cast(Connection, request.transport)
-    while received_bytes < len(buffer):
-        chunk = request.content.read_nowait(len(buffer) - received_bytes)
-        if not chunk:
-            rest = buffer[received_bytes:]
-            return received_bytes + await connection.receive_into(request.content, rest, timeout_s)
-        buffer[received_bytes : received_bytes + len(chunk)] = chunk
-        received_bytes += len(chunk)
-    return received_bytes
+    connection, stream = cast(Connection, request.transport), request.content
+    prefix = b"".join(iter(stream.read_nowait, b""))
+    unread_bytes = max((request.content_length or 0) - stream.total_bytes, 0)
+    reader = BodyReader(connection, prefix, unread_bytes)
+    with connection.borrow_input():
+        try:
+            yield reader
+        finally:
+            missed_bytes = 0 if connection.is_closing() else unread_bytes - reader.unread_bytes
+            if not reader.unread_bytes:
+                stream.set_read_chunk_size(len(_FILLER))  # saves a pause for each chunk
+            for offset in range(0, missed_bytes, len(_FILLER)):
+                request.protocol.data_received(_FILLER[: missed_bytes - offset])
+                while stream.exception() is None and stream.read_nowait():
+                    pass
 
 
 async def discard_body(request: web.Request, timeout_s: float) -> None:
     """Skip the rest of a refused body. aiohttp would do so too, but 16 kB at a time."""
-    loop = asyncio.get_running_loop()
-    deadline = loop.time() + timeout_s
-    while not request.content.at_eof() and (remaining_s := deadline - loop.time()) > 0:
-        if not request.content.read_nowait():
-            unread_bytes = (request.content_length or 0) - request.content.total_bytes
-            if not await receive_body(request, _DISCARDED[:unread_bytes], remaining_s):
-                return
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            while not request.content.is_eof():
+                # Reopening bounds the filler that is fed at once, whatever the body's length.
+                with open_body(request) as body:
+                    if not await body.receive_into(_DISCARDED, timeout_s):
+                        return
 
 
 async def read_small_body(request: web.Request, bytes_max: int) -> bytes:
     get_content_length(request, bytes_max)
+    if request.content.is_eof():
+        return request.content.read_nowait()
     async with asyncio.timeout(STALL_TIMEOUT_S):
         return await request.read()
 

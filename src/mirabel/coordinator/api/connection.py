@@ -1,25 +1,19 @@
-"""The transport under aiohttp's server. It moves large bodies without buffering them.
+"""The transport under aiohttp's server. A handler can borrow its input to read a large body.
 
-The event loop's own transports read 256 kB from every connection that has data, and keep as much
-again with TLS. In a flood that is most of a replica's memory; see journal/upload-data-path.md. This
-one reads little until a handler is ready, and then fills the handler's buffer. It parses nothing:
-aiohttp is fed as many filler bytes as it missed, so it still finds the next request.
-
-Only the task that runs `serve` uses the socket, or waits for the thread that does. The other
-methods change what that task does next, and wake it.
+The event loop's own transports read 256 kB from every connection that has data, keep as much again
+with TLS, and wake for every packet of a slow upload; see journal/upload-data-path.md. This one
+reads little until a handler borrows the input, and then wakes only for the bytes that it asks for.
 """
 
 import asyncio
 import contextlib
+import select
 import socket
 import ssl
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Executor
-from dataclasses import dataclass
 from typing import Any, Literal
-
-from aiohttp import StreamReader
 
 from mirabel.common.files import Bytes
 
@@ -30,40 +24,41 @@ THREAD_SEND_BYTES_MIN = 128 << 10
 # A writer is paused while more than this is unsent.
 UNSENT_BYTES_MAX = 64 << 10
 TLS_EXCHANGE_TIMEOUT_S = 60.0  # for the handshake, and for the shutdown
+# OpenSSL may have taken this much of an incomplete record from the socket (RFC 5246, 6.2.3).
+TLS_RECORD_BYTES_MAX = 18 << 10
 
-_FILLER = bytes(256 << 10)
 _WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 _Event = Literal["readable", "writable"]
 
 
-@dataclass(slots=True)
-class _Diversion:
-    stream: StreamReader
-    buffer: memoryview
-    finished: asyncio.Event
-    received_bytes: int = 0
-    is_expired: bool = False
-
-
 class Connection(asyncio.Transport):
-    """An accepted non-blocking socket. An `SSLSocket` must not have started its handshake."""
+    """An accepted non-blocking socket. An `SSLSocket` must not have started its handshake.
+
+    Nothing is read while output is blocked, which limits a peer that does not read. It also gives
+    a thread that sends the socket to itself.
+    """
 
     def __init__(
         self, peer_socket: socket.socket, protocol: asyncio.Protocol, executor: Executor
     ) -> None:
-        context = peer_socket.context if isinstance(peer_socket, ssl.SSLSocket) else None
+        self._tls_socket = peer_socket if isinstance(peer_socket, ssl.SSLSocket) else None
+        context = self._tls_socket.context if self._tls_socket else None
         super().__init__({"socket": peer_socket, "sslcontext": context})
         self._loop = asyncio.get_running_loop()
         self._socket = peer_socket
         self._protocol = protocol
         self._executor = executor
-        self._wakeup = asyncio.Event()
         self._watched_event: _Event | None = None
+        self._low_water_bytes = 1
         self._unsent: deque[memoryview] = deque()
         self._unsent_bytes = 0
-        self._diversion: _Diversion | None = None
+        self._is_thread_sending = False
+        self._wakeup = asyncio.Event()  # for `serve`
+        self._input_waiter: asyncio.Future[bool] | None = None
+        self._is_transferring = False  # between the TLS handshake and the shutdown
         self._is_reading = True
+        self._is_input_borrowed = False
         self._is_writer_paused = False
         self._is_closing = False
         self._is_aborted = False
@@ -75,50 +70,76 @@ class Connection(asyncio.Transport):
             with contextlib.suppress(OSError):
                 await self._complete_exchange(ssl.SSLSocket.do_handshake)
                 self._protocol.connection_made(self)
-                try:
-                    await self._transfer_until_closed()
-                finally:
-                    self._is_closing = True
-                    self._end_diversion()
-                    self._protocol.connection_lost(None)
+                self._is_transferring = True
+                self._wakeup.clear()
+                self._update_watch()
+                await self._wakeup.wait()
+                self._protocol.connection_lost(None)
+                self._set_low_water(1)
                 # A client on uvloop drops its unread data if TCP closes before it has answered.
                 await self._complete_exchange(ssl.SSLSocket.unwrap)
         finally:
+            self._is_transferring = False
             self._watch_socket(None)
             self._unsent.clear()
             self._socket.close()
 
-    async def receive_into(self, stream: StreamReader, buffer: memoryview, timeout_s: float) -> int:
-        """Receive the next bytes of the body behind `stream`, and return how many arrived.
+    @contextlib.contextmanager
+    def borrow_input(self) -> Iterator[None]:
+        """Within the block, the protocol gets no input, and the caller reads it."""
+        self._is_input_borrowed = True
+        try:
+            yield
+        finally:
+            self._is_input_borrowed = False
+            self._input_waiter = None
+            if self._is_transferring:
+                self._set_low_water(1)
+                self._update_watch()
 
-        `stream` must be drained, and `buffer` no longer than the rest of the body.
+    async def wait_for_input(self, byte_count: int, timeout_s: float) -> bool:
+        """Return `True` once about `byte_count` bytes can be read, or `False` after `timeout_s`.
+
+        The kernel also ends the wait when its buffer is half full, or the connection is lost.
         """
         if self._is_closing:
-            return 0
-        diversion = self._diversion = _Diversion(stream, buffer, asyncio.Event())
-
-        def expire_diversion() -> None:
-            diversion.is_expired = True
-            self._wakeup.set()
-
-        timer = self._loop.call_later(timeout_s, expire_diversion)
-        self._wakeup.set()
+            return True
+        self._set_low_water(byte_count - (TLS_RECORD_BYTES_MAX if self._tls_socket else 0))
+        waiter = self._input_waiter = self._loop.create_future()
+        timer = self._loop.call_later(timeout_s, self._end_input_wait, False)
+        self._update_watch()
         try:
-            await diversion.finished.wait()
-        except asyncio.CancelledError:
-            self.abort()  # the caller cannot learn how much of the body was consumed
-            raise
+            # A late event loop runs the timer first, which says nothing about the peer.
+            return await waiter or self._is_closing or is_readable(self._socket)
         finally:
             timer.cancel()
-        return diversion.received_bytes
+
+    def read_available(self, buffer: memoryview) -> int:
+        """Move what has arrived into `buffer`, and return the count. A lost connection closes."""
+        received_bytes = 0
+        while received_bytes < len(buffer) and not self._is_closing and not self._unsent:
+            try:
+                byte_count = self._socket.recv_into(buffer[received_bytes:])
+            except _WOULD_BLOCK:
+                break
+            except OSError:
+                self.abort()
+                break
+            received_bytes += byte_count
+            if not byte_count:
+                self.close()
+            if not self._tls_socket:  # only TLS returns less than it has: one record
+                break
+        return received_bytes
 
     def write(self, data: Bytes | Any) -> None:
-        """Queue `data` without a copy. The caller must not change it afterwards."""
+        """Send or queue `data` without a copy. The caller must not change it afterwards."""
         if self._is_closing or not data:
             return
         self._unsent.append(memoryview(data))
         self._unsent_bytes += len(data)
-        self._wakeup.set()
+        if len(self._unsent) == 1:
+            self._send_unsent()
         if self._unsent_bytes > UNSENT_BYTES_MAX and not self._is_writer_paused:
             self._is_writer_paused = True
             self._protocol.pause_writing()
@@ -129,113 +150,125 @@ class Connection(asyncio.Transport):
     def resume_reading(self) -> None:
         if not self._is_reading:
             self._is_reading = True
-            self._wakeup.set()
+            self._update_watch()
 
     def is_closing(self) -> bool:
         return self._is_closing
 
     def close(self) -> None:
         self._is_closing = True
-        self._wakeup.set()
+        self._end_input_wait(True)
+        self._update_watch()
 
     def abort(self) -> None:
         self._is_aborted = True
+        if not self._is_transferring:
+            self._wakeup.set()
         self.close()
 
     async def _complete_exchange(self, advance_exchange: Callable[[ssl.SSLSocket], object]) -> None:
         """Run the TLS handshake or shutdown to its end. Plaintext has neither."""
+        if self._tls_socket is None:
+            return
         async with asyncio.timeout(TLS_EXCHANGE_TIMEOUT_S):
-            while isinstance(self._socket, ssl.SSLSocket):
-                if self._is_aborted:
-                    raise ConnectionAbortedError("the connection was aborted")
+            while not self._is_aborted:
                 try:
-                    advance_exchange(self._socket)
+                    advance_exchange(self._tls_socket)
                     return
                 except ssl.SSLWantReadError:
-                    await self._wait_for_event("readable")
+                    self._watch_socket("readable")
                 except ssl.SSLWantWriteError:
-                    await self._wait_for_event("writable")
+                    self._watch_socket("writable")
+                self._wakeup.clear()
+                await self._wakeup.wait()
+        raise ConnectionAbortedError("the connection was aborted")
 
-    async def _transfer_until_closed(self) -> None:
-        """Nothing is read while output is blocked, which limits a peer that does not read."""
-        while True:
-            await self._send_unsent()
-            if self._is_aborted or (self._is_closing and not self._unsent):
-                return
-            if not self._unsent:
-                self._receive_input()
-            if self._diversion is not None and self._diversion.is_expired:
-                self._end_diversion()
-            if self._unsent:
-                await self._wait_for_event("writable")
-            elif self._is_reading or self._diversion is not None:
-                # The socket does not signal the rest of a TLS record that was read in part.
-                if isinstance(self._socket, ssl.SSLSocket) and self._socket.pending():
-                    self._wakeup.set()
-                await self._wait_for_event("readable")
-            else:
-                await self._wait_for_event(None)
+    def _handle_event(self) -> None:
+        if not self._is_transferring:
+            self._wakeup.set()
+        elif self._unsent:
+            self._send_unsent()
+        elif self._input_waiter is not None:
+            self._end_input_wait(True)
+        elif self._is_reading and not self._is_input_borrowed:
+            self._feed_protocol()
+        else:
+            # Most pauses end before more input arrives, so the watch is removed only now.
+            self._watch_socket(None)
 
-    async def _send_unsent(self) -> None:
-        while self._unsent and not self._is_aborted:
+    def _feed_protocol(self) -> None:
+        buffer = memoryview(bytearray(READ_BYTES))
+        if received_bytes := self.read_available(buffer):
+            self._protocol.data_received(bytes(buffer[:received_bytes]))
+            self._update_watch()
+
+    def _end_input_wait(self, is_ready: bool) -> None:
+        waiter, self._input_waiter = self._input_waiter, None
+        if waiter is not None and not waiter.done():
+            waiter.set_result(is_ready)
+
+    def _send_unsent(self) -> None:
+        while self._unsent and not self._is_aborted and not self._is_thread_sending:
             chunk = self._unsent[0]
-            sent_bytes = await self._send_chunk(chunk)
-            self._unsent_bytes -= sent_bytes
-            if sent_bytes < len(chunk):
-                self._unsent[0] = chunk[sent_bytes:]
-                return
-            self._unsent.popleft()
-        if self._is_writer_paused:
+            if self._tls_socket and len(chunk) >= THREAD_SEND_BYTES_MIN:
+                self._is_thread_sending = True
+                sending = self._loop.run_in_executor(self._executor, self._send_available, chunk)
+                sending.add_done_callback(self._finish_thread_send)
+            elif not self._record_sent(self._send_available(chunk)):
+                break
+        if self._is_writer_paused and not self._unsent:
             self._is_writer_paused = False
             self._protocol.resume_writing()
+        self._update_watch()
 
-    def _receive_input(self) -> None:
+    def _send_available(self, content: memoryview) -> int | None:
+        """Return the bytes sent, or `None` if the connection is lost. Any thread may call this.
+
+        With TLS the count is all or nothing: OpenSSL continues when it is given `content` again.
+        """
         try:
-            if self._diversion is not None:
-                self._fill_diversion(self._diversion)
-            elif self._is_reading:
-                if content := self._socket.recv(READ_BYTES):
-                    self._protocol.data_received(content)
-                else:
-                    self.close()
+            return self._socket.send(content)
         except _WOULD_BLOCK:
-            pass
+            return 0
+        except OSError:
+            return None
 
-    def _fill_diversion(self, diversion: _Diversion) -> None:
-        while rest := diversion.buffer[diversion.received_bytes :]:
-            if not (received_bytes := self._socket.recv_into(rest)):
-                self.close()
-                return
-            diversion.received_bytes += received_bytes
-        self._end_diversion()
-
-    async def _send_chunk(self, chunk: memoryview) -> int:
-        if len(chunk) < THREAD_SEND_BYTES_MIN or not isinstance(self._socket, ssl.SSLSocket):
-            return _send_available(self._socket, chunk)
-        self._watch_socket(None)
-        return await self._loop.run_in_executor(
-            self._executor, _send_available, self._socket, chunk
-        )
-
-    def _end_diversion(self) -> None:
-        """This runs before any later byte reaches the parser."""
-        diversion, self._diversion = self._diversion, None
-        if diversion is None:
-            return
-        diversion.finished.set()
-        for offset in range(0, diversion.received_bytes, len(_FILLER)):
-            self._protocol.data_received(_FILLER[: diversion.received_bytes - offset])
-            while diversion.stream.exception() is None and diversion.stream.read_nowait():
-                pass
-
-    async def _wait_for_event(self, event: _Event | None) -> None:
-        """Return after `event` or a change of state, and always let other connections run."""
-        if self._wakeup.is_set():
-            await asyncio.sleep(0)
+    def _finish_thread_send(self, sending: asyncio.Future[int | None]) -> None:
+        self._is_thread_sending = False
+        if self._record_sent(sending.result()):
+            self._send_unsent()
         else:
-            self._watch_socket(event)
-            await self._wakeup.wait()
-        self._wakeup.clear()
+            self._update_watch()
+
+    def _record_sent(self, sent_bytes: int | None) -> bool:
+        """Return whether the first chunk is complete."""
+        if sent_bytes is None:
+            self.abort()
+            return False
+        self._unsent_bytes -= sent_bytes
+        if rest := self._unsent.popleft()[sent_bytes:]:
+            self._unsent.appendleft(rest)
+        return not rest
+
+    def _update_watch(self) -> None:
+        """Watch the socket for what the connection needs next, or end the transfer."""
+        if not self._is_transferring:
+            return
+        if self._is_thread_sending:
+            self._watch_socket(None)
+        elif self._is_aborted or (self._is_closing and not self._unsent):
+            self._is_transferring = False
+            self._watch_socket(None)
+            self._wakeup.set()
+        elif self._unsent:
+            self._watch_socket("writable")
+        elif self._input_waiter or (self._is_reading and not self._is_input_borrowed):
+            self._watch_socket("readable")
+            # The socket does not signal the rest of a TLS record that was read in part.
+            if self._tls_socket and self._tls_socket.pending():
+                self._loop.call_soon(self._handle_event)
+        elif self._watched_event == "writable":
+            self._watch_socket(None)
 
     def _watch_socket(self, event: _Event | None) -> None:
         if event == self._watched_event:
@@ -246,15 +279,19 @@ class Connection(asyncio.Transport):
         elif self._watched_event == "writable":
             self._loop.remove_writer(descriptor)
         if event == "readable":
-            self._loop.add_reader(descriptor, self._wakeup.set)
+            self._loop.add_reader(descriptor, self._handle_event)
         elif event == "writable":
-            self._loop.add_writer(descriptor, self._wakeup.set)
+            self._loop.add_writer(descriptor, self._handle_event)
         self._watched_event = event
 
+    def _set_low_water(self, byte_count: int) -> None:
+        byte_count = max(byte_count, 1)
+        if byte_count != self._low_water_bytes:
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
+            self._low_water_bytes = byte_count
 
-def _send_available(peer_socket: socket.socket, content: memoryview) -> int:
-    """With TLS the count is all or nothing: OpenSSL continues when it is given `content` again."""
-    try:
-        return peer_socket.send(content)
-    except _WOULD_BLOCK:
-        return 0
+
+def is_readable(peer_socket: socket.socket) -> bool:
+    poller = select.poll()
+    poller.register(peer_socket, select.POLLIN)
+    return bool(poller.poll(0))

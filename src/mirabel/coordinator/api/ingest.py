@@ -7,14 +7,14 @@ one peer. One that is slow, or is cut, moves to the spool, where it holds no mem
 import asyncio
 import contextlib
 from collections import Counter
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from aiohttp import web
 
 from mirabel.common.files import compute_digest
 from mirabel.coordinator.aggregation import ModelAggregator
-from mirabel.coordinator.api.bodies import STALL_TIMEOUT_S, receive_body
+from mirabel.coordinator.api.bodies import STALL_TIMEOUT_S, BodyReader, open_body
 from mirabel.coordinator.api.memory_budget import MemoryBudget
 from mirabel.coordinator.api.replies import RequestError
 from mirabel.coordinator.metadata import MetadataUnavailableError
@@ -23,18 +23,18 @@ from mirabel.coordinator.protocol.quorum import NoQuorumError
 from mirabel.coordinator.protocol.replica import Replica
 from mirabel.coordinator.storage.buffers import allocate_buffer
 from mirabel.coordinator.storage.segments import UploadEntry
-from mirabel.coordinator.storage.spool import (
-    PartialUpload,
-    UploadSpool,
-    read_partial,
-    write_partial,
-)
+from mirabel.coordinator.storage.spool import PartialRemovedError, PartialUpload, UploadSpool
 from mirabel.coordinator.storage.upload_log import RoundFencedError
 
 MEMORY_BYTES_MAX = 32 << 20
-# An upload that has not arrived this long after it got its memory moves to the spool.
-MEMORY_TIMEOUT_S = 0.5
-SPOOL_CHUNK_BYTES = 128 << 10
+# The kernel collects this much of an upload before the event loop wakes for it.
+CHUNK_BYTES = 256 << 10
+# An upload gets memory if its first chunk arrives within the first time, and keeps it if the rest
+# arrives within the second. Any longer, and slow links would limit how many uploads a second pass.
+FIRST_CHUNK_TIMEOUT_S = 0.02
+MEMORY_TIMEOUT_S = 0.1
+# A smaller chunk is spooled after this long, which bounds what a box resends after a silent cut.
+SPOOL_INTERVAL_S = 2.0
 REQUESTS_PER_BOX_MAX = 16
 # A box retries a failed attempt within this time, so the attempt counts as in flight until then.
 RETRY_WINDOW_S = 1.0
@@ -89,15 +89,16 @@ class Ingest:
             return
         head = self._replica.view.get_head()
         try:
-            await self._receive_body(request, claim)
+            with open_body(request) as body:
+                await self._receive_body(body, claim)
             return
         except NoQuorumError as error:
             if "fenced" not in error.refusal_codes:
                 raise
         except RoundFencedError:
             pass
-        except FileNotFoundError:
-            # The spool drops a file when its round is decided, or when a duplicate completes.
+        except PartialRemovedError:
+            # The spool drops an upload when its round is decided, or when a duplicate completes.
             raise UnavailableError("the partial upload is no longer stored") from None
         # Waiting outside the handlers releases the traceback, and with it the upload's buffer.
         await self._replica.view.wait_for_change(head, DECISION_TIMEOUT_S)
@@ -109,62 +110,78 @@ class Ingest:
             claim.round, claim.box_id, claim.digest, claim.base_version
         )
 
-    @contextlib.asynccontextmanager
-    async def _reserve_memory(self, claim: UploadClaim) -> AsyncIterator[None]:
-        async with self._budget.reserve_bytes(claim.size):
-            # Reading a queue of uploads that are too late would slow the close down.
-            if claim.round <= self._replica.uploads.fenced_round:
-                raise RoundFencedError
-            yield
+    def _check_fence(self, claim: UploadClaim) -> None:
+        """Reading uploads that are too late would slow the close down."""
+        if claim.round <= self._replica.uploads.fenced_round:
+            raise RoundFencedError
 
-    async def _receive_body(self, request: web.Request, claim: UploadClaim) -> None:
-        offset = claim.offset
-        if offset == 0:
-            offset = await self._receive_into_memory(request, claim)
-            if offset == claim.size:
-                return
+    async def _receive_body(self, body: BodyReader, claim: UploadClaim) -> None:
+        partial: PartialUpload | None
+        if claim.offset:
+            partial = self._find_partial(claim)
+        elif await body.wait_for_bytes(CHUNK_BYTES, FIRST_CHUNK_TIMEOUT_S):
+            async with self._budget.reserve_bytes(claim.size):
+                partial = await self._receive_into_memory(body, claim)
+        else:
+            partial = self.spool.open_partial(claim.round, claim.box_id, claim.digest)
+        if partial is None:
+            return
+        await self._receive_into_spool(body, claim, partial)
+        async with self._budget.reserve_bytes(claim.size):
+            self._check_fence(claim)
+            payload = await self.spool.read_partial(partial, claim.size)
+            try:
+                await self._store_payload(claim, payload)
+            finally:
+                self.spool.remove_partial(partial)
+
+    def _find_partial(self, claim: UploadClaim) -> PartialUpload:
         partial = self.spool.get_partial(claim.round, claim.box_id)
         available_bytes = (
             partial.received_bytes if partial and partial.digest == claim.digest else 0
         )
-        if partial is None or offset > available_bytes:
+        if partial is None or claim.offset > available_bytes:
             raise RequestError(
-                416 if claim.offset else 503,
+                416,
                 "wrong_offset",
-                f"the offset is {offset}, but this replica has {available_bytes} bytes",
+                f"the offset is {claim.offset}, but this replica has {available_bytes} bytes",
             )
-        await self._receive_into_spool(request, partial, offset, claim.size)
-        async with self._reserve_memory(claim):
-            payload = await read_partial(partial, claim.size)
-            try:
-                await self._store_payload(claim, payload)
-            finally:
-                if self.spool.get_partial(claim.round, claim.box_id) is partial:
-                    self.spool.remove_partial(claim.box_id)
+        return partial
 
-    async def _receive_into_memory(self, request: web.Request, claim: UploadClaim) -> int:
-        """Store the upload if it arrives in time, or spool its prefix. Return the bytes read."""
-        async with self._reserve_memory(claim):
-            buffer = allocate_buffer(claim.size)
-            # A lost connection is reported by the next read, once the prefix is in the spool.
-            received_bytes = await receive_body(request, buffer, MEMORY_TIMEOUT_S)
-            if received_bytes == claim.size:
-                await self._store_payload(claim, buffer)
-            else:
-                partial = self.spool.open_partial(claim.round, claim.box_id, claim.digest)
-                await write_partial(partial, 0, buffer[:received_bytes])
-            return received_bytes
+    async def _receive_into_memory(
+        self, body: BodyReader, claim: UploadClaim
+    ) -> PartialUpload | None:
+        """Store the upload if it arrives in time. Otherwise spool its prefix, and return that."""
+        self._check_fence(claim)
+        buffer = allocate_buffer(claim.size)
+        # A lost connection is reported by the next read, once the prefix is in the spool.
+        received_bytes = await body.receive_into(buffer, MEMORY_TIMEOUT_S)
+        if received_bytes == claim.size:
+            await self._store_payload(claim, buffer)
+            return None
+        partial = self.spool.open_partial(claim.round, claim.box_id, claim.digest)
+        self.spool.write_partial(partial, 0, buffer[:received_bytes])
+        return partial
 
     async def _receive_into_spool(
-        self, request: web.Request, partial: PartialUpload, offset: int, size: int
+        self, body: BodyReader, claim: UploadClaim, partial: PartialUpload
     ) -> None:
-        buffer = allocate_buffer(SPOOL_CHUNK_BYTES)
-        while offset < size:
-            received_bytes = await receive_body(request, buffer[: size - offset], STALL_TIMEOUT_S)
-            if not received_bytes:
-                raise TimeoutError(f"the body stopped {size - offset} bytes before its end")
-            await write_partial(partial, offset, buffer[:received_bytes])
-            offset += received_bytes
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + STALL_TIMEOUT_S
+        while remaining_bytes := body.remaining_bytes:
+            await body.wait_for_bytes(CHUNK_BYTES, SPOOL_INTERVAL_S)
+            await self.spool.wait_for_capacity()
+            self._check_fence(claim)
+            if self._spool_available(body, claim.size - remaining_bytes, partial):
+                deadline = loop.time() + STALL_TIMEOUT_S
+            elif loop.time() > deadline:
+                raise TimeoutError(f"the body stopped {remaining_bytes} bytes before its end")
+
+    def _spool_available(self, body: BodyReader, offset: int, partial: PartialUpload) -> int:
+        buffer = allocate_buffer(min(body.remaining_bytes, 2 * CHUNK_BYTES))
+        if received_bytes := body.read_available(buffer):
+            self.spool.write_partial(partial, offset, buffer[:received_bytes])
+        return received_bytes
 
     async def _store_payload(self, claim: UploadClaim, payload: memoryview) -> None:
         summary = await asyncio.to_thread(self._inspect_payload, claim, payload)

@@ -7,7 +7,12 @@ from aiohttp import hdrs, web
 
 from mirabel.common.files import Bytes, compute_digest
 from mirabel.coordinator.api.append_batches import AppendResult
-from mirabel.coordinator.api.bodies import STALL_TIMEOUT_S, get_content_length, receive_body
+from mirabel.coordinator.api.bodies import (
+    STALL_TIMEOUT_S,
+    BodyReader,
+    get_content_length,
+    open_body,
+)
 from mirabel.coordinator.api.peer_client import (
     APPEND_PATH,
     CALL_PATH,
@@ -38,9 +43,9 @@ class PeerRoutes:
 
     async def _post_call(self, request: web.Request) -> web.Response:
         message, payload_size = await self._read_message(request, Request)
-        reply, content = await self._handle_call(
-            message, await _read_payload(request, payload_size)
-        )
+        with open_body(request) as body:
+            payload = await _read_payload(body, payload_size)
+        reply, content = await self._handle_call(message, payload)
         return web.Response(body=encode_frame_header(reply) + content)
 
     async def _post_appends(self, request: web.Request) -> web.Response:
@@ -50,9 +55,10 @@ class PeerRoutes:
         tasks = []
         try:
             # Each upload is written while the next is being received.
-            for append in appends:
-                payload = await _read_payload(request, append.entry.size)
-                tasks.append(asyncio.create_task(self._try_append(append, payload)))
+            with open_body(request) as body:
+                for append in appends:
+                    payload = await _read_payload(body, append.entry.size)
+                    tasks.append(asyncio.create_task(self._try_append(append, payload)))
         finally:
             results = await asyncio.gather(*tasks)
         return web.Response(body=encode_frame_header(results))
@@ -82,8 +88,8 @@ class PeerRoutes:
             return await read_frame_header(request.content, size, message_type)
 
 
-async def _read_payload(request: web.Request, size: int) -> Bytes:
+async def _read_payload(body: BodyReader, size: int) -> Bytes:
     payload = allocate_buffer(size)
-    if await receive_body(request, payload, STALL_TIMEOUT_S) < size:
+    if await body.receive_into(payload, STALL_TIMEOUT_S) < size:
         raise TimeoutError(f"the payload of {size} bytes did not arrive")
     return payload

@@ -22,6 +22,7 @@ from mirabel.coordinator.storage.disk import Disk
 from mirabel.coordinator.storage.segments import UploadEntry
 from mirabel.coordinator.storage.upload_log import UploadLog
 from mirabel.wire.boxes import UploadStatus
+from mirabel.wire.manifest import Manifest
 
 logger = logging.getLogger(__name__)
 
@@ -89,6 +90,7 @@ class Replica:
         )
         self.waiting_reason: str | None = "checking the data directory"
         self._round_statuses: tuple[int, dict[str, UploadStatus]] = (0, {})
+        self._round_statuses_lock = asyncio.Lock()
 
     async def load_files(self) -> None:
         await asyncio.to_thread(self.uploads.load_files)
@@ -198,18 +200,15 @@ class Replica:
         if round_number >= head.round:
             stored = self.uploads.get_uploads(round_number, box_id)
             return UploadStatus("stored", min(stored)) if stored else UploadStatus("unknown")
-        if self._round_statuses[0] != round_number:
-            key = (await self.archive.read_catalog(head)).find_manifest(round_number)
-            if key is None:
-                return UploadStatus("unknown", reason="the round's manifest has been pruned")
-            manifest = await self.archive.read_manifest(key)
-            statuses = {
-                item.box_id: UploadStatus("counted", item.digest) for item in manifest.updates
-            }
-            for item in manifest.rejected:
-                statuses[item.box_id] = UploadStatus("rejected", reason=item.reason)
-            self._round_statuses = (round_number, statuses)
-        return self._round_statuses[1].get(box_id, UploadStatus("absent"))
+        # A close makes every unfinished upload ask at once, and one read must serve them all.
+        async with self._round_statuses_lock:
+            if self._round_statuses[0] != round_number:
+                key = (await self.archive.read_catalog(head)).find_manifest(round_number)
+                if key is None:
+                    return UploadStatus("unknown", reason="the round's manifest has been pruned")
+                manifest = await self.archive.read_manifest(key)
+                self._round_statuses = (round_number, _index_statuses(manifest))
+            return self._round_statuses[1].get(box_id, UploadStatus("absent"))
 
     async def _read_head(self) -> Head | None:
         """Read the head, and refuse to go on if this disk proves that the store lost commits."""
@@ -222,3 +221,10 @@ class Replica:
                 f"expected at least {fenced_round}; restore from a backup"
             )
         return head
+
+
+def _index_statuses(manifest: Manifest) -> dict[str, UploadStatus]:
+    statuses = {item.box_id: UploadStatus("counted", item.digest) for item in manifest.updates}
+    for item in manifest.rejected:
+        statuses[item.box_id] = UploadStatus("rejected", reason=item.reason)
+    return statuses

@@ -1,79 +1,130 @@
-"""The received prefixes of slow or interrupted uploads. They are soft state: nothing is synced."""
+"""The received prefixes of slow or interrupted uploads. They are soft state: nothing is synced.
+
+Every upload over a cellular link passes through here, a chunk at a time. So a write is only queued,
+for one thread that keeps the order of all operations. Each upload has a slot in one sparse file.
+Slots are reused, which keeps the file in the page cache.
+"""
 
 import asyncio
+import errno
 import os
 import shutil
+from collections import deque
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from mirabel.common.files import Bytes
-from mirabel.coordinator.storage.buffers import allocate_buffer
+from mirabel.coordinator.storage.buffers import BLOCK_BYTES, allocate_buffer
 from mirabel.coordinator.storage.disk import check_free_space
+
+QUEUED_WRITE_COUNT_MAX = 32
+
+
+class PartialRemovedError(Exception):
+    """The partial upload was removed, and its slot may belong to another."""
 
 
 @dataclass(slots=True)
 class PartialUpload:
     round: int
+    box_id: str
     digest: str
-    path: Path
+    slot_offset: int
     received_bytes: int = 0
+    write_error: OSError | None = None
 
 
 class UploadSpool:
-    """Holds at most one partial upload for each box.
+    """Holds at most one partial upload for each box, of up to `upload_bytes_max`.
 
-    A stale connection and its successor may write to one file together. They carry the same bytes
+    A stale connection and its successor may write to one slot together. They carry the same bytes
     for the same offsets, and the digest is verified at the end.
     """
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, upload_bytes_max: int) -> None:
         shutil.rmtree(directory, ignore_errors=True)
         directory.mkdir()
         self._directory = directory
+        self._descriptor = os.open(directory / "slots", os.O_RDWR | os.O_CREAT, 0o644)
+        self._slot_bytes = upload_bytes_max + -upload_bytes_max % BLOCK_BYTES
+        self._free_offsets: list[int] = []
         self._partials: dict[str, PartialUpload] = {}
+        self._executor = ThreadPoolExecutor(1, "spool")
+        self._writes: deque[Future[None]] = deque(maxlen=QUEUED_WRITE_COUNT_MAX)
+        self._capacity_queue = asyncio.Lock()
+
+    def close(self) -> None:
+        self._executor.submit(os.close, self._descriptor)
+        self._executor.shutdown(wait=False)
 
     def get_partial(self, round_number: int, box_id: str) -> PartialUpload | None:
         partial = self._partials.get(box_id)
-        return partial if partial is not None and partial.round == round_number else None
+        is_usable = partial and partial.round == round_number and not partial.write_error
+        return partial if is_usable else None
 
     def open_partial(self, round_number: int, box_id: str, digest: str) -> PartialUpload:
         """Return the partial upload with `digest`, replacing any other of this box."""
         partial = self.get_partial(round_number, box_id)
         if partial is None or partial.digest != digest:
-            self.remove_partial(box_id)
-            path = self._directory / f"{round_number}-{box_id}-{digest}"
-            path.touch()
-            partial = self._partials[box_id] = PartialUpload(round_number, digest, path)
+            if box_id in self._partials:
+                self.remove_partial(self._partials[box_id])
+            free_offsets, end_offset = self._free_offsets, len(self._partials) * self._slot_bytes
+            slot_offset = free_offsets.pop() if free_offsets else end_offset
+            partial = PartialUpload(round_number, box_id, digest, slot_offset)
+            self._partials[box_id] = partial
         return partial
 
-    def remove_partial(self, box_id: str) -> None:
-        if partial := self._partials.pop(box_id, None):
-            partial.path.unlink(missing_ok=True)
+    def remove_partial(self, partial: PartialUpload) -> None:
+        if self._partials.get(partial.box_id) is partial:
+            del self._partials[partial.box_id]
+            self._free_offsets.append(partial.slot_offset)
 
-    async def prune_rounds(self, decided_round: int) -> None:
-        for box_id in list(self._partials):
-            if (partial := self._partials.get(box_id)) and partial.round <= decided_round:
-                self.remove_partial(box_id)
-                await asyncio.sleep(0)
+    def prune_rounds(self, decided_round: int) -> None:
+        """Remove the uploads up to `decided_round`. If none is left, truncate the file."""
+        for partial in [item for item in self._partials.values() if item.round <= decided_round]:
+            self.remove_partial(partial)
+        if self._free_offsets and not self._partials:
+            self._free_offsets.clear()
+            self._executor.submit(os.ftruncate, self._descriptor, 0)
 
+    async def wait_for_capacity(self) -> None:
+        """Return once the queue has room for one write. Call it before allocating the content."""
+        async with self._capacity_queue:
+            while len(self._writes) == self._writes.maxlen and not self._writes[0].done():
+                await asyncio.shield(asyncio.wrap_future(self._writes[0]))
 
-async def write_partial(partial: PartialUpload, offset: int, content: Bytes) -> None:
-    """Write `content` at `offset`, which is at most `partial.received_bytes`."""
+    def write_partial(self, partial: PartialUpload, offset: int, content: memoryview) -> None:
+        """Queue `content` for `offset`, which is at most `partial.received_bytes`.
 
-    def write_file() -> None:
-        check_free_space(partial.path.parent)
-        with partial.path.open("r+b") as file:
-            file.seek(offset)
-            file.write(content)
+        If the write fails, the next call for `partial` raises its `OSError`.
+        """
+        self._check_partial(partial)
+        self._writes.append(self._executor.submit(self._write_slot, partial, offset, content))
+        partial.received_bytes = max(partial.received_bytes, offset + len(content))
 
-    await asyncio.to_thread(write_file)
-    partial.received_bytes = max(partial.received_bytes, offset + len(content))
+    async def read_partial(self, partial: PartialUpload, size: int) -> memoryview:
+        self._check_partial(partial)
+        return await asyncio.wrap_future(self._executor.submit(self._read_slot, partial, size))
 
+    def _check_partial(self, partial: PartialUpload) -> None:
+        _check_writes(partial)
+        if self._partials.get(partial.box_id) is not partial:
+            raise PartialRemovedError
 
-async def read_partial(partial: PartialUpload, size: int) -> memoryview:
-    def read_file() -> memoryview:
+    def _write_slot(self, partial: PartialUpload, offset: int, content: memoryview) -> None:
+        try:
+            check_free_space(self._directory)
+            if os.pwrite(self._descriptor, content, partial.slot_offset + offset) < len(content):
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(self._directory))
+        except OSError as error:
+            partial.write_error = OSError(*error.args)  # without a traceback, which holds `content`
+
+    def _read_slot(self, partial: PartialUpload, size: int) -> memoryview:
+        _check_writes(partial)
         buffer = allocate_buffer(size)
-        with partial.path.open("rb") as file:
-            return buffer[: os.readv(file.fileno(), [buffer])]
+        return buffer[: os.preadv(self._descriptor, [buffer], partial.slot_offset)]
 
-    return await asyncio.to_thread(read_file)
+
+def _check_writes(partial: PartialUpload) -> None:
+    if partial.write_error is not None:
+        raise OSError(*partial.write_error.args)
