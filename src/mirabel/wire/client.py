@@ -39,6 +39,9 @@ KEEPALIVE_S = 240.0
 # After a failover, a client tries its first replica this often, to rebalance the load.
 REBALANCE_INTERVAL_S = 30.0
 TIMEOUT_FACTOR_MAX = 8
+# After a commit, a replica sends a download's head at once and queues its body. Reconnecting would
+# only lengthen that queue, so the first chunk gets this multiple of the timeout.
+QUEUED_DOWNLOAD_TIMEOUT_FACTOR = 5
 # A replica needs this long to notice a cut connection and record what it has received.
 RESUME_DELAY_S = 0.02
 
@@ -301,13 +304,13 @@ class CoordinatorClient:
         # next request on that connection, so the timeout for a pause is kept here.
         pause = asyncio.timeout(self._timeout_s)
 
-        def restart_timeout() -> None:
+        def restart_timeout(factor: float = 1.0) -> None:
             if not pause.expired():
-                pause.reschedule(asyncio.get_running_loop().time() + self._timeout_s)
+                pause.reschedule(asyncio.get_running_loop().time() + factor * self._timeout_s)
 
         try:
             async with pause, self._request("GET", url, headers, _NO_TIMEOUT) as response:
-                restart_timeout()
+                restart_timeout(QUEUED_DOWNLOAD_TIMEOUT_FACTOR)
                 if response.status != HTTPStatus.PARTIAL_CONTENT:
                     content.clear()
                 if len(content) + (response.content_length or 0) > bytes_max:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import http.client
+import select
 import socket
 import ssl
 import threading
@@ -12,7 +13,7 @@ from typing import cast
 from urllib.parse import urlsplit
 
 from mirabel.common.files import Bytes
-from mirabel.coordinator.api.connection import is_readable
+from mirabel.coordinator.api.connection import has_event
 
 
 class _Channel:
@@ -27,7 +28,7 @@ class _Channel:
         self, path: str, headers: Mapping[str, str], chunks: Sequence[Bytes]
     ) -> tuple[int, bytes]:
         connection = self._connection
-        if connection.sock is not None and is_readable(connection.sock):
+        if connection.sock is not None and has_event(connection.sock, select.POLLIN):
             self.close()  # the server has closed the idle connection
         if connection.sock is None:
             connection.connect()

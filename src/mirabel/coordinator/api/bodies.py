@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import socket
+import time
 from collections.abc import Iterator
 from typing import cast
 
@@ -41,6 +42,7 @@ class BodyReader:
         self._connection = connection
         self._prefix = memoryview(prefix)  # what aiohttp had already received
         self.unread_bytes = unread_bytes  # what is still to come from the socket
+        self._started_at = time.monotonic()
 
     @property
     def remaining_bytes(self) -> int:
@@ -50,6 +52,9 @@ class BodyReader:
         """Return whether about `byte_count` bytes, or the rest of the body, arrive in time."""
         missing_bytes = min(byte_count - len(self._prefix), self.unread_bytes)
         return missing_bytes <= 0 or await self._connection.wait_for_input(missing_bytes, timeout_s)
+
+    async def wait_for_turn(self) -> None:
+        await self._connection.wait_for_transfer_turn(self._started_at)
 
     def read_available(self, buffer: memoryview) -> int:
         """Move what has arrived into `buffer`, and return the count.
@@ -86,9 +91,7 @@ def open_body(request: web.Request) -> Iterator[BodyReader]:
 
     aiohttp is then fed as many filler bytes as it missed, so it still finds the next request.
     """
-    if request.transport is None:
-        raise ConnectionResetError("the connection was lost")
-    connection, stream = cast(Connection, request.transport), request.content
+    connection, stream = _get_connection(request), request.content
     prefix = b"".join(iter(stream.read_nowait, b""))
     unread_bytes = max((request.content_length or 0) - stream.total_bytes, 0)
     reader = BodyReader(connection, prefix, unread_bytes)
@@ -112,6 +115,7 @@ async def discard_body(request: web.Request, timeout_s: float) -> None:
             while not request.content.is_eof():
                 # Reopening bounds the filler that is fed at once, whatever the body's length.
                 with open_body(request) as body:
+                    await body.wait_for_turn()
                     if not await body.receive_into(_DISCARDED, timeout_s):
                         return
 
@@ -148,8 +152,9 @@ async def send_content(request: web.Request, content: Bytes) -> web.StreamRespon
         response.headers[hdrs.CONTENT_RANGE] = f"bytes {start}-{stop - 1}/{len(view)}"
         view = view[start:stop]
     response.content_length = len(view)
-    await response.prepare(request)
+    await response.prepare(request)  # the head shows a waiting box that the replica is alive
     try:
+        await _get_connection(request).wait_for_transfer_turn(time.monotonic())
         for offset in range(0, len(view), WRITE_CHUNK_BYTES):
             async with asyncio.timeout(WRITE_TIMEOUT_S):
                 await response.write(view[offset : offset + WRITE_CHUNK_BYTES])
@@ -158,3 +163,9 @@ async def send_content(request: web.Request, content: Bytes) -> web.StreamRespon
         if request.transport is not None:
             request.transport.abort()
     return response
+
+
+def _get_connection(request: web.Request) -> Connection:
+    if request.transport is None:
+        raise ConnectionResetError("the connection was lost")
+    return cast(Connection, request.transport)

@@ -52,7 +52,6 @@ class BoxRoutes:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._replica = node.replica
-        self._transfer_queue = asyncio.Lock()
 
     def list_routes(self) -> list[web.RouteDef]:
         upload_path = "/v1/rounds/{round}/updates/{box_id}"
@@ -123,17 +122,7 @@ class BoxRoutes:
         return await self._send_blob(request, stored.delta)
 
     async def _send_blob(self, request: web.Request, key: BlobKey) -> web.StreamResponse:
-        content = await self._replica.archive.read_blob(key)
-        await self._wait_for_turn()
-        return await send_content(request, content)
-
-    async def _wait_for_turn(self) -> None:
-        """Start one large transfer per iteration of the event loop.
-
-        A commit releases thousands at once, which would otherwise delay heartbeats by seconds.
-        """
-        async with self._transfer_queue:
-            await asyncio.sleep(0)
+        return await send_content(request, await self._replica.archive.read_blob(key))
 
     async def _find_version(self, request: web.Request, needs_delta: bool) -> StoredVersion:
         """Return the newest version with the requested digest. A rollback repeats a digest."""
@@ -175,7 +164,6 @@ class BoxRoutes:
             with contextlib.suppress(ConnectionError):
                 await response.prepare(request)
                 await response.write_eof()
-                await self._wait_for_turn()
                 await discard_body(request, DISCARD_TIMEOUT_S)
         return response
 

@@ -13,9 +13,10 @@ import ssl
 from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Executor
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 from mirabel.common.files import Bytes
+from mirabel.coordinator.api.turns import TurnQueue
 
 # What a request holds while it waits for memory. The rest stays in the kernel and at the sender.
 READ_BYTES = 16 << 10
@@ -32,6 +33,14 @@ _WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 _Event = Literal["readable", "writable"]
 
 
+class SharedResources(NamedTuple):
+    """What the connections of one listener share."""
+
+    send_executor: Executor
+    handshake_turns: TurnQueue
+    transfer_turns: TurnQueue
+
+
 class Connection(asyncio.Transport):
     """An accepted non-blocking socket. An `SSLSocket` must not have started its handshake.
 
@@ -40,7 +49,7 @@ class Connection(asyncio.Transport):
     """
 
     def __init__(
-        self, peer_socket: socket.socket, protocol: asyncio.Protocol, executor: Executor
+        self, peer_socket: socket.socket, protocol: asyncio.Protocol, shared: SharedResources
     ) -> None:
         self._tls_socket = peer_socket if isinstance(peer_socket, ssl.SSLSocket) else None
         context = self._tls_socket.context if self._tls_socket else None
@@ -48,7 +57,7 @@ class Connection(asyncio.Transport):
         self._loop = asyncio.get_running_loop()
         self._socket = peer_socket
         self._protocol = protocol
-        self._executor = executor
+        self._shared = shared
         self._watched_event: _Event | None = None
         self._low_water_bytes = 1
         self._unsent: deque[memoryview] = deque()
@@ -68,6 +77,7 @@ class Connection(asyncio.Transport):
         try:
             # Any peer can cause these errors at will, so they are not logged.
             with contextlib.suppress(OSError):
+                await self._wait_for_handshake_turn()
                 await self._complete_exchange(ssl.SSLSocket.do_handshake)
                 self._protocol.connection_made(self)
                 self._is_transferring = True
@@ -97,6 +107,10 @@ class Connection(asyncio.Transport):
                 self._set_low_water(1)
                 self._update_watch()
 
+    async def wait_for_transfer_turn(self, started_at: float) -> None:
+        """Call this before moving a large chunk. Under overload the oldest transfer goes first."""
+        await self._shared.transfer_turns.wait_for_turn(started_at)
+
     async def wait_for_input(self, byte_count: int, timeout_s: float) -> bool:
         """Return `True` once about `byte_count` bytes can be read, or `False` after `timeout_s`.
 
@@ -110,7 +124,7 @@ class Connection(asyncio.Transport):
         self._update_watch()
         try:
             # A late event loop runs the timer first, which says nothing about the peer.
-            return await waiter or self._is_closing or is_readable(self._socket)
+            return await waiter or self._is_closing or has_event(self._socket, select.POLLIN)
         finally:
             timer.cancel()
 
@@ -166,6 +180,18 @@ class Connection(asyncio.Transport):
             self._wakeup.set()
         self.close()
 
+    async def _wait_for_handshake_turn(self) -> None:
+        """Under overload the newest client goes first: it is the furthest from its timeout."""
+        if self._tls_socket is None:
+            return
+        async with asyncio.timeout(TLS_EXCHANGE_TIMEOUT_S):
+            if not self._is_aborted and not has_event(self._socket, select.POLLIN):
+                await self._wait_for_event("readable")
+                self._watch_socket(None)
+            await self._shared.handshake_turns.wait_for_turn(-self._loop.time())
+        if has_event(self._socket, select.POLLRDHUP):
+            raise ConnectionResetError("the client closed the connection before the handshake")
+
     async def _complete_exchange(self, advance_exchange: Callable[[ssl.SSLSocket], object]) -> None:
         """Run the TLS handshake or shutdown to its end. Plaintext has neither."""
         if self._tls_socket is None:
@@ -176,12 +202,15 @@ class Connection(asyncio.Transport):
                     advance_exchange(self._tls_socket)
                     return
                 except ssl.SSLWantReadError:
-                    self._watch_socket("readable")
+                    await self._wait_for_event("readable")
                 except ssl.SSLWantWriteError:
-                    self._watch_socket("writable")
-                self._wakeup.clear()
-                await self._wakeup.wait()
+                    await self._wait_for_event("writable")
         raise ConnectionAbortedError("the connection was aborted")
+
+    async def _wait_for_event(self, event: _Event) -> None:
+        self._watch_socket(event)
+        self._wakeup.clear()
+        await self._wakeup.wait()
 
     def _handle_event(self) -> None:
         if not self._is_transferring:
@@ -212,7 +241,8 @@ class Connection(asyncio.Transport):
             chunk = self._unsent[0]
             if self._tls_socket and len(chunk) >= THREAD_SEND_BYTES_MIN:
                 self._is_thread_sending = True
-                sending = self._loop.run_in_executor(self._executor, self._send_available, chunk)
+                executor = self._shared.send_executor
+                sending = self._loop.run_in_executor(executor, self._send_available, chunk)
                 sending.add_done_callback(self._finish_thread_send)
             elif not self._record_sent(self._send_available(chunk)):
                 break
@@ -291,7 +321,7 @@ class Connection(asyncio.Transport):
             self._low_water_bytes = byte_count
 
 
-def is_readable(peer_socket: socket.socket) -> bool:
+def has_event(peer_socket: socket.socket, event_mask: int) -> bool:
     poller = select.poll()
-    poller.register(peer_socket, select.POLLIN)
+    poller.register(peer_socket, event_mask)
     return bool(poller.poll(0))

@@ -10,6 +10,7 @@ from collections import Counter
 from collections.abc import Iterator
 from typing import NamedTuple
 
+import numpy as np
 from aiohttp import web
 
 from mirabel.common.files import compute_digest
@@ -170,6 +171,7 @@ class Ingest:
         deadline = loop.time() + STALL_TIMEOUT_S
         while remaining_bytes := body.remaining_bytes:
             await body.wait_for_bytes(CHUNK_BYTES, SPOOL_INTERVAL_S)
+            await body.wait_for_turn()
             await self.spool.wait_for_capacity()
             self._check_fence(claim)
             if self._spool_available(body, claim.size - remaining_bytes, partial):
@@ -178,7 +180,7 @@ class Ingest:
                 raise TimeoutError(f"the body stopped {remaining_bytes} bytes before its end")
 
     def _spool_available(self, body: BodyReader, offset: int, partial: PartialUpload) -> int:
-        buffer = allocate_buffer(min(body.remaining_bytes, 2 * CHUNK_BYTES))
+        buffer = np.empty(min(body.remaining_bytes, 2 * CHUNK_BYTES), np.uint8).data
         if received_bytes := body.read_available(buffer):
             self.spool.write_partial(partial, offset, buffer[:received_bytes])
         return received_bytes

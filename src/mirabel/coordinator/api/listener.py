@@ -9,7 +9,8 @@ import ssl
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
-from mirabel.coordinator.api.connection import Connection
+from mirabel.coordinator.api.connection import Connection, SharedResources
+from mirabel.coordinator.api.turns import TurnQueue
 
 logger = logging.getLogger(__name__)
 
@@ -34,7 +35,8 @@ class Listener:
         descriptor_count, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._count_max = min(CONNECTIONS_MAX, descriptor_count * 7 // 8)
         self._connections: dict[asyncio.Task[None], Connection] = {}
-        self._executor = ThreadPoolExecutor(SEND_THREAD_COUNT, "send")
+        executor = ThreadPoolExecutor(SEND_THREAD_COUNT, "send")
+        self._shared = SharedResources(executor, TurnQueue(), TurnQueue())
 
     @contextlib.contextmanager
     def listen(self, host: str, port: int) -> Iterator[None]:
@@ -56,7 +58,7 @@ class Listener:
         for connection in self._connections.values():
             connection.abort()
         await asyncio.gather(*self._connections, return_exceptions=True)
-        self._executor.shutdown()
+        self._shared.send_executor.shutdown()
 
     def _watch_server(self, server: socket.socket) -> None:
         if server.fileno() >= 0:
@@ -92,7 +94,7 @@ class Listener:
             except OSError:  # the peer has already reset the connection
                 peer_socket.close()
                 return
-        connection = Connection(peer_socket, self._create_protocol(), self._executor)
+        connection = Connection(peer_socket, self._create_protocol(), self._shared)
         task = self._loop.create_task(connection.serve())
         self._connections[task] = connection
         task.add_done_callback(self._connections.pop)

@@ -113,7 +113,8 @@ class UploadSpool:
 
     def _write_slot(self, partial: PartialUpload, offset: int, content: memoryview) -> None:
         try:
-            check_free_space(self._directory)
+            if offset == 0:
+                check_free_space(self._directory)
             if os.pwrite(self._descriptor, content, partial.slot_offset + offset) < len(content):
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(self._directory))
         except OSError as error:
