@@ -9,6 +9,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from benchmarks.rounds.generator import MARKER, RoundOrder, run_generator
@@ -21,13 +22,30 @@ from mirabel.coordinator.aggregation import ModelAggregator
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.harness.data.assets import prepare_assets
 from mirabel.learning.model import load_model
+from mirabel.learning.settings import FLOAT_BITS, CodecSettings
 from mirabel.learning.spec import ModelSpec
 from mirabel.learning.updates import create_random_update, decode_update
 from mirabel.security.credentials import read_secret
 from mirabel.wire.fleet import FleetSettings
 
-# Boxes download the whole model, not a delta.
-POLICY_OVERRIDES = {"codec": {"delta_bits": 32}}
+
+@dataclass(frozen=True)
+class Traffic:
+    """By default, updates and downloads are the whole model, and links are as fast as loopback."""
+
+    tls: bool = False
+    is_compressed: bool = False
+    uplink_mbit_s: tuple[float, float] | None = None  # each box draws log-uniformly from the range
+
+    @property
+    def codec(self):
+        uncompressed = CodecSettings(update_bits=FLOAT_BITS, delta_bits=FLOAT_BITS)
+        return CodecSettings() if self.is_compressed else uncompressed
+
+    def create_shared_update(self, model):
+        return create_random_update(
+            model, 0, self.codec.update_bits if self.is_compressed else None
+        )
 
 
 @dataclass(frozen=True)
@@ -37,18 +55,19 @@ class Target:
     ca_file: Path | None
     spec: ModelSpec
     round_period_s: float
-    uplink_mbit_s: tuple[float, float] | None  # a range, from which each box draws log-uniformly
+    traffic: Traffic
 
 
 class Fleet:
     """The fleet is frozen between measured rounds, so each starts when it is asked to."""
 
-    def __init__(self, cluster, config, connections):
+    def __init__(self, cluster, config, connections, traffic):
         self.cluster = cluster
         self.operator = cluster.create_operator_client()
         self._model = load_model(config.fleet.model)
         self._aggregator = ModelAggregator(config)
         self._connections = connections
+        self._traffic = traffic
 
     def play_round(self, upload_leads_s, sends_reports=False, during_round=lambda ends_at: None):
         """Play one round, check it, and return its figures.
@@ -97,9 +116,9 @@ class Fleet:
             if outcome.refusal is None and (update is None or update.digest != outcome.digest):
                 raise ValueError(f"{outcome.box_id} has a receipt but was not counted")
         model, aggregator = self._model, self._aggregator
-        shared_update = create_random_update(model, seed=0)
+        shared_update = self._traffic.create_shared_update(model)
         total = decode_update(model, shared_update)[1].copy()
-        for update in manifest.updates:
+        for update in () if self._traffic.is_compressed else manifest.updates:
             total[int(update.box_id.removeprefix("box-"))] += MARKER * update.weight
         plan = aggregator.plan_round(
             dict.fromkeys(counted, aggregator.summarize_update(shared_update))
@@ -142,7 +161,7 @@ def summarize_outcomes(outcomes, ends_at):
 
 
 @contextlib.contextmanager
-def run_fleet(options, box_count, round_period_s, replica_count=3, tls=False, uplink_mbit_s=None):
+def run_fleet(options, box_count, round_period_s, traffic, replica_count=3):
     assets = prepare_assets("synthetic", seed=1)
     with contextlib.ExitStack() as stack:
         directory = stack.enter_context(tempfile.TemporaryDirectory(dir=options.directory))
@@ -151,14 +170,14 @@ def run_fleet(options, box_count, round_period_s, replica_count=3, tls=False, up
             fleet=FleetSettings(
                 fleet_id="benchmark",
                 model=assets.spec,
-                policy_overrides=POLICY_OVERRIDES,
+                policy_overrides={"codec": msgspec.to_builtins(traffic.codec)},
                 round_period_s=round_period_s,
             ),
             initial_model_file=assets.initial_model_file,
             validation_file=assets.validation_file,
             coordinators=tuple(plan_local_coordinator(ports) for _ in range(replica_count)),
             boxes=(),
-            tls=tls,
+            tls=traffic.tls,
             start_frozen=True,
         )
         with use_cores(options.server_cores), use_checkout(options.checkout):
@@ -167,10 +186,10 @@ def run_fleet(options, box_count, round_period_s, replica_count=3, tls=False, up
         target = Target(
             tuple(node.url for node in cluster.read_nodes().coordinators),
             read_secret(config.secret_file),
-            cluster.layout.ca_file if tls else None,
+            cluster.layout.ca_file if traffic.tls else None,
             assets.spec,
             round_period_s,
-            uplink_mbit_s,
+            traffic,
         )
         stack.enter_context(use_cores(options.client_cores))
         process_count = len(options.client_cores)
@@ -178,7 +197,7 @@ def run_fleet(options, box_count, round_period_s, replica_count=3, tls=False, up
         connections = [stack.enter_context(_start_generator(shard, target)) for shard in shards]
         for connection in connections:
             connection.recv()
-        yield Fleet(cluster, config, connections)
+        yield Fleet(cluster, config, connections, traffic)
 
 
 @contextlib.contextmanager

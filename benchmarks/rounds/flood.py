@@ -6,7 +6,7 @@ A round closes on a timer, so the flood is aimed to end inside the grace period,
 follows the last upload at once. Two unreported rounds first measure the flood's length for that.
 """
 
-from benchmarks.rounds.fleet import run_fleet
+from benchmarks.rounds.fleet import Traffic, run_fleet
 from benchmarks.rounds.measurement import create_parser, print_result
 
 # The flood should outlast the round by this much. The grace period is 2 s.
@@ -16,7 +16,7 @@ OVERRUN_S = 1.0
 def measure_floods(options, box_count, round_count, tls=False, replica_count=3, down_count=0):
     """Yield the figures of each round."""
     period_s = 4 + box_count / (150 if tls else 300)
-    with run_fleet(options, box_count, period_s, replica_count, tls) as fleet:
+    with run_fleet(options, box_count, period_s, Traffic(tls), replica_count) as fleet:
         for index in range(down_count):
             fleet.kill_replica(f"coordinator-{replica_count - 1 - index}")
         for _ in range(2):

@@ -22,7 +22,7 @@ from mirabel.cluster.plan import format_box_id
 from mirabel.common.files import compute_digest
 from mirabel.common.processes import raise_open_file_limit
 from mirabel.learning.model import load_model
-from mirabel.learning.updates import create_random_update, decode_update
+from mirabel.learning.updates import decode_update
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.upload_timing import UploadPlanner
 from mirabel.security.credentials import Identity, issue_credential
@@ -38,7 +38,7 @@ from mirabel.wire.client import (
 )
 
 # Box i's update is noise that all boxes share, plus this value at parameter i. So the committed
-# model shows how often each update was summed.
+# model shows how often each update was summed. Compressed updates have no marker.
 MARKER = 0.01
 REPORT_INTERVAL_S = 10.0
 COMMIT_POLL_INTERVAL_S = 0.01
@@ -89,11 +89,13 @@ class SimulatedBox:
         self._random = Random(index)
         self._sequence = 0
         self._payload = bytearray(shared_update)
-        np.asarray(decode_update(model, self._payload)[1])[index] += MARKER
+        self._is_compressed = target.traffic.is_compressed
+        if not self._is_compressed:
+            np.asarray(decode_update(model, self._payload)[1])[index] += MARKER
         self._digest = compute_digest(self._payload)
         uplink_mbit_s = None
-        if target.uplink_mbit_s is not None:
-            uplink_mbit_s = math.exp(self._random.uniform(*map(math.log, target.uplink_mbit_s)))
+        if (limits := target.traffic.uplink_mbit_s) is not None:
+            uplink_mbit_s = math.exp(self._random.uniform(*map(math.log, limits)))
         self.session = create_session(context, functools.partial(create_socket, uplink_mbit_s))
         credential = issue_credential(target.secret, Identity("box", self.id))
         urls = order_replicas(self.id, target.urls)
@@ -155,11 +157,12 @@ class SimulatedBox:
 
     async def _download_model(self, pointer):
         content = DigestingSink()
+        path = f"/v1/{'deltas' if self._is_compressed else 'models'}/{pointer.digest}"
         while True:
             with contextlib.suppress(UnavailableError):
-                await self.client.download_file(f"/v1/models/{pointer.digest}", content, 1 << 30)
+                await self.client.download_file(path, content, 1 << 30)
                 break
-        if content.hasher.hexdigest() != pointer.digest:
+        if not self._is_compressed and content.hasher.hexdigest() != pointer.digest:
             raise ValueError(f"{self.id} downloaded bytes that do not match {pointer.digest}")
 
 
@@ -196,7 +199,7 @@ async def wait_for_commit(box, order):
 async def serve_orders(connection, indices, target):
     model = load_model(target.spec)
     context = create_client_context(target.ca_file) if target.ca_file else None
-    shared_update = create_random_update(model, seed=0)
+    shared_update = target.traffic.create_shared_update(model)
     boxes = [SimulatedBox(index, target, context, model, shared_update) for index in indices]
     for box in boxes:
         await box.send_report()  # a running box has an open connection

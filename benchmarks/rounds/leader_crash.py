@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 from random import Random
 
-from benchmarks.rounds.fleet import run_fleet
+from benchmarks.rounds.fleet import Traffic, run_fleet
 from benchmarks.rounds.measurement import create_parser, print_result
 
 ROUND_PERIOD_S = 12.0
@@ -23,7 +23,7 @@ CASES = [(3, 1, "flood"), (3, 1, "close"), (5, 2, "flood"), (5, 2, "close")]
 
 
 def measure_crash(options, replica_count, killed_count, phase, random):
-    with run_fleet(options, options.boxes, ROUND_PERIOD_S, replica_count) as fleet:
+    with run_fleet(options, options.boxes, ROUND_PERIOD_S, Traffic(), replica_count) as fleet:
         fleet.play_round((ROUND_PERIOD_S - 1, 2.0))
         leader_id = fleet.find_leader()
         nodes = sorted(

@@ -40,6 +40,7 @@ class ModelAggregator:
         self.policy = get_policy(fleet.policy, fleet.policy_overrides)
         self.task_names = fleet.model.task_names
         self.update_bytes_max = get_update_bytes_max(self._model)
+        self.expected_update_bytes = self._model.parameter_count * self.policy.codec.update_bits / 8
         try:
             self.initial_model = config.initial_model_file.read_bytes()
             reference_weights = self._model.deserialize(self.initial_model)

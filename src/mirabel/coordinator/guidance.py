@@ -18,9 +18,12 @@ from mirabel.wire.fleet import FleetSettings
 # For each peer. Counters are cumulative, so dropping the oldest reports loses nothing.
 UNSENT_REPORTS_MAX = 8192
 # Pacing spreads a round's uploads so that they arrive at no more than these rates, which two
-# replicas sustain on one core each. A longer window costs the earliest boxes training time.
+# replicas sustain on one core each, with TLS. A longer window costs the earliest boxes training
+# time, so each rate gives way at a fraction of the period. Small updates leave more slack.
 PACED_BYTES_PER_S = 200e6
 PACED_UPLOADS_PER_S = 100
+BYTES_WINDOW_FRACTION_MAX = 1 / 2
+UPLOADS_WINDOW_FRACTION_MAX = 1 / 3
 
 
 class GuidanceService:
@@ -84,18 +87,20 @@ class GuidanceService:
         self._unsent[peer_id].clear()
         return reports
 
-    def compute_upload_lead_s(self, box_id: str, mean_upload_bytes: float) -> float:
+    def compute_upload_lead_s(self, box_id: str, update_bytes: float) -> float:
         """Return how long before the round's end this box's upload should end."""
         box_count = len(self._monitor.telemetry.boxes)
-        return compute_pacing_lead_s(
-            self._fleet.round_period_s, box_id, box_count, mean_upload_bytes
-        )
+        return compute_pacing_lead_s(self._fleet.round_period_s, box_id, box_count, update_bytes)
 
 
 def compute_pacing_lead_s(
-    round_period_s: float, box_id: str, box_count: int, mean_upload_bytes: float
+    round_period_s: float, box_id: str, box_count: int, update_bytes: float
 ) -> float:
-    upload_s = max(mean_upload_bytes / PACED_BYTES_PER_S, 1 / PACED_UPLOADS_PER_S)
-    window_s = min(box_count * upload_s, round_period_s / 3)
+    window_s = max(
+        min(
+            box_count * update_bytes / PACED_BYTES_PER_S, BYTES_WINDOW_FRACTION_MAX * round_period_s
+        ),
+        min(box_count / PACED_UPLOADS_PER_S, UPLOADS_WINDOW_FRACTION_MAX * round_period_s),
+    )
     position = zlib.crc32(box_id.encode()) / 2**32
     return scale_to_period(round_period_s, 0.02, 0.3, 5.0) + position * window_s

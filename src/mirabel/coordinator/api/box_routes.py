@@ -83,7 +83,7 @@ class BoxRoutes:
             round=state.round,
             remaining_s=state.remaining_s,
             upload_lead_s=node.guidance.compute_upload_lead_s(
-                report.box_id, node.ingest.mean_upload_bytes
+                report.box_id, node.aggregator.expected_update_bytes
             ),
             frozen=state.frozen,
             model=state.model,

@@ -60,7 +60,6 @@ class Ingest:
         self._budget = MemoryBudget(MEMORY_BYTES_MAX)
         self._request_counts: Counter[str] = Counter()
         self._retries_expected_until = 0.0
-        self.mean_upload_bytes = 0.0
 
     @property
     def has_uploads_in_flight(self) -> bool:
@@ -117,10 +116,12 @@ class Ingest:
             raise RoundFencedError
 
     async def _receive_body(self, body: BodyReader, claim: UploadClaim) -> None:
+        # The kernel can collect all of a compressed update, however slowly it arrives.
+        timeout_s = SPOOL_INTERVAL_S if claim.size <= CHUNK_BYTES else FIRST_CHUNK_TIMEOUT_S
         partial: PartialUpload | None
         if claim.offset:
             partial = self._find_partial(claim)
-        elif await body.wait_for_bytes(CHUNK_BYTES, FIRST_CHUNK_TIMEOUT_S):
+        elif await body.wait_for_bytes(CHUNK_BYTES, timeout_s):
             async with self._budget.reserve_bytes(claim.size):
                 partial = await self._receive_into_memory(body, claim)
         else:
@@ -189,7 +190,6 @@ class Ingest:
         summary = await asyncio.to_thread(self._inspect_payload, claim, payload)
         entry = UploadEntry(claim.round, claim.box_id, claim.digest, claim.size, summary)
         await self._replica.store_upload(entry, payload)
-        self.mean_upload_bytes += 0.02 * (claim.size - self.mean_upload_bytes)
 
     def _inspect_payload(self, claim: UploadClaim, payload: memoryview) -> bytes:
         if (digest := compute_digest(payload)) != claim.digest:

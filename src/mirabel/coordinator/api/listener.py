@@ -17,6 +17,8 @@ logger = logging.getLogger(__name__)
 CONNECTIONS_MAX = 50_000
 LISTEN_BACKLOG = 8192
 ACCEPTS_PER_ITERATION_MAX = 64
+# A handshake takes about as long as this many chunks, so under overload each gets half the time.
+TRANSFERS_PER_ITERATION_MAX = 4
 ACCEPT_RETRY_INTERVAL_S = 0.1
 # Without this limit the kernel keeps a copy of the model for each download in progress.
 KERNEL_UNSENT_BYTES_MAX = 256 << 10
@@ -36,7 +38,9 @@ class Listener:
         self._count_max = min(CONNECTIONS_MAX, descriptor_count * 7 // 8)
         self._connections: dict[asyncio.Task[None], Connection] = {}
         executor = ThreadPoolExecutor(SEND_THREAD_COUNT, "send")
-        self._shared = SharedResources(executor, TurnQueue(), TurnQueue())
+        self._shared = SharedResources(
+            executor, TurnQueue(1), TurnQueue(TRANSFERS_PER_ITERATION_MAX)
+        )
 
     @contextlib.contextmanager
     def listen(self, host: str, port: int) -> Iterator[None]:

@@ -10,29 +10,29 @@ import itertools
 
 
 class TurnQueue:
-    """Lets one task continue in each iteration of the event loop."""
+    """Lets `turn_count` tasks continue in each iteration of the event loop."""
 
-    def __init__(self) -> None:
+    def __init__(self, turn_count: int) -> None:
         self._waiters: list[tuple[float, int, asyncio.Future[None]]] = []
         self._sequence = itertools.count()
-        self._is_turn_taken = False
+        self._free_turn_count = turn_count
 
     async def wait_for_turn(self, rank: float) -> None:
-        """Return at once if this iteration's turn is free. Otherwise the lowest `rank` is next."""
+        """Return at once if this iteration has a free turn. Otherwise the lowest `rank` is next."""
         loop = asyncio.get_running_loop()
-        if self._is_turn_taken:
+        if not self._free_turn_count:
             waiter = loop.create_future()
             heapq.heappush(self._waiters, (rank, next(self._sequence), waiter))
             await waiter
         else:
-            self._is_turn_taken = True
-            loop.call_soon(self._grant_turn, loop)
+            self._free_turn_count -= 1
+            loop.call_soon(self._pass_turn, loop)
 
-    def _grant_turn(self, loop: asyncio.AbstractEventLoop) -> None:
+    def _pass_turn(self, loop: asyncio.AbstractEventLoop) -> None:
         while self._waiters:
             _, _, waiter = heapq.heappop(self._waiters)
             if not waiter.cancelled():
                 waiter.set_result(None)
-                loop.call_soon(self._grant_turn, loop)
+                loop.call_soon(self._pass_turn, loop)
                 return
-        self._is_turn_taken = False
+        self._free_turn_count += 1
