@@ -124,6 +124,22 @@ async def test_a_download_times_out_in_a_pause_but_not_while_it_progresses():
     assert offsets == [None, 8]
 
 
+async def test_a_queued_download_waits_longer_for_its_first_chunk(monkeypatch):
+    monkeypatch.setattr("mirabel.wire.client.QUEUED_DOWNLOAD_TIMEOUT_FACTOR", 100)
+
+    async def send_after_delay(request):
+        response = web.StreamResponse(headers={"Content-Length": "5"})
+        await response.prepare(request)
+        await asyncio.sleep(0.5)
+        await response.write(b"model")
+        return response
+
+    content = bytearray()
+    async with serve_handler(send_after_delay) as client:
+        await client.download_file("/file", content, 100)
+    assert content == b"model"
+
+
 async def test_download_above_the_limit_is_abandoned(fleet, client):
     content = bytearray()
     with pytest.raises(UnavailableError, match="exceeds the limit of 100 bytes"):

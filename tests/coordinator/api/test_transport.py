@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import socket
+import ssl
 import struct
 from random import Random
 
@@ -13,7 +14,7 @@ from mirabel.cluster.ports import PortReservation
 from mirabel.common.files import compute_digest
 from mirabel.coordinator.api import connection
 from mirabel.coordinator.api.blocking_client import BlockingClient
-from mirabel.coordinator.api.bodies import open_body, send_content
+from mirabel.coordinator.api.bodies import BodyReader, open_body, send_content
 from mirabel.coordinator.api.listener import Listener
 from mirabel.security.certificates import create_authority, issue_certificate
 from mirabel.security.tls import create_client_context, create_server_context
@@ -129,6 +130,40 @@ async def test_a_cut_body_is_reported_up_to_its_last_byte(server):
         writer.close()
         await wait_until_async(lambda: server.received_parts)
     assert server.received_parts == [CONTENT[:1_000_001]]
+
+
+async def test_a_trickling_body_is_read_in_few_calls(server, monkeypatch):
+    read_counts, read_available = [], BodyReader.read_available
+
+    def record_read(reader, buffer):
+        read_counts.append(read_available(reader, buffer))
+        return read_counts[-1]
+
+    monkeypatch.setattr(BodyReader, "read_available", record_read)
+    head = b"POST /halves HTTP/1.1\r\nHost: test\r\nContent-Length: 200000\r\n\r\n"
+    async with server.serve():
+        reader, writer = await server.open_connection(head)
+        for offset in range(0, 200_000, 2000):
+            await asyncio.sleep(0.002)
+            writer.write(CONTENT[offset : offset + 2000])
+        await reader.readuntil(compute_digest(CONTENT[:200_000]).encode())
+        writer.close()
+    # With TLS, the last 18 kB of each half are read as they come.
+    assert len(read_counts) <= (25 if server.client_context else 4)
+
+
+async def test_a_client_that_has_left_costs_no_handshake(tmp_path):
+    with PortReservation() as ports:
+        server = Server(tmp_path, True, ports.reserve_port())
+        hello = ssl.MemoryBIO()
+        with pytest.raises(ssl.SSLWantReadError):
+            server.client_context.wrap_bio(ssl.MemoryBIO(), hello, False, "a").do_handshake()
+        async with server.serve():
+            with socket.create_connection(("127.0.0.1", server.port)) as client:
+                client.sendall(hello.read())
+                client.shutdown(socket.SHUT_WR)
+                with pytest.raises(ConnectionResetError):  # closed with the hello unread
+                    await asyncio.to_thread(client.recv, 1)
 
 
 async def test_a_blocked_download_continues_and_ends_before_the_close(server):

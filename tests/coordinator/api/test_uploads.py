@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import os
+from collections import Counter
 from random import Random
 
 import msgspec
@@ -10,6 +11,7 @@ import numpy as np
 import pytest
 
 from mirabel.coordinator.api import ingest, listener
+from mirabel.coordinator.protocol.archive import Archive
 from mirabel.coordinator.storage import disk
 from mirabel.learning.updates import TrainingRecord, encode_update, scale_update
 from mirabel.wire.boxes import OFFSET_HEADER, Receipt
@@ -146,7 +148,9 @@ async def test_a_corrupt_prefix_makes_the_box_start_again(replica):
     assert (await replica.send_upload(upload)).digest == upload.digest
 
 
-async def test_stalled_uploads_do_not_hold_the_memory_of_others(tmp_path, monkeypatch):
+@pytest.mark.parametrize("chunk_bytes", [4096, 8192], ids=["after_a_chunk", "before_a_chunk"])
+async def test_stalled_uploads_do_not_hold_the_memory_of_others(tmp_path, monkeypatch, chunk_bytes):
+    monkeypatch.setattr(ingest, "CHUNK_BYTES", chunk_bytes)
     monkeypatch.setattr(ingest, "MEMORY_BYTES_MAX", 1)
     monkeypatch.setattr(ingest, "MEMORY_TIMEOUT_S", 0.05)
     async with run_embedded_replica(tmp_path) as replica:
@@ -158,6 +162,45 @@ async def test_stalled_uploads_do_not_hold_the_memory_of_others(tmp_path, monkey
             assert await reader.readline() == b"HTTP/1.1 200 OK\r\n"
             writer.close()
         assert len((await replica.decide_round(1)).updates) == 4
+
+
+@pytest.mark.parametrize("tls", [False, True])
+async def test_slow_uploads_reach_the_spool_while_all_memory_is_in_use(tmp_path, monkeypatch, tls):
+    monkeypatch.setattr(ingest, "CHUNK_BYTES", 8192)
+    monkeypatch.setattr(ingest, "SPOOL_INTERVAL_S", 0.05)
+    monkeypatch.setattr(ingest, "MEMORY_BYTES_MAX", 1)
+    monkeypatch.setattr(ingest, "MEMORY_TIMEOUT_S", 1000.0)
+    async with run_embedded_replica(tmp_path, tls=tls) as replica:
+        uploads = [replica.create_upload(f"box-{index}", seed=index) for index in range(4)]
+        sent_counts = [len(uploads[0].payload) - 1, 100, 200, 300]
+        connections = []
+        for upload, sent_bytes in zip(uploads, sent_counts, strict=True):
+            connections.append(await start_upload(replica, upload, sent_bytes))
+            if len(connections) > 1:
+                await wait_for_partial(replica, upload, sent_bytes)
+        for upload, sent_bytes, (reader, writer) in zip(
+            uploads, sent_counts, connections, strict=True
+        ):
+            writer.write(upload.payload[sent_bytes:])
+            assert upload.digest.encode() in await reader.readuntil(b"}")
+            writer.close()
+
+
+async def test_uploads_that_a_close_cuts_off_share_one_read_of_the_manifest(replica, monkeypatch):
+    await replica.send_upload(replica.create_upload("counted"))
+    await replica.decide_round(1)
+    read_counts, read_manifest = Counter(), Archive.read_manifest
+
+    async def read_slowly(archive, key):
+        read_counts[key.round] += 1
+        await asyncio.sleep(0.2)
+        return await read_manifest(archive, key)
+
+    monkeypatch.setattr(Archive, "read_manifest", read_slowly)
+    uploads = [replica.create_upload(f"late-{index}") for index in range(20)]
+    refusals = await asyncio.gather(*(get_refusal(replica, upload) for upload in uploads))
+    assert set(refusals) == {(409, "round_closed")}
+    assert read_counts[1] <= 2  # the monitor reads it too
 
 
 @pytest.mark.cluster

@@ -123,10 +123,12 @@ class Connection(asyncio.Transport):
         timer = self._loop.call_later(timeout_s, self._end_input_wait, False)
         self._update_watch()
         try:
-            # A late event loop runs the timer first, which says nothing about the peer.
-            return await waiter or self._is_closing or has_event(self._socket, select.POLLIN)
+            if await waiter or self._is_closing:
+                return True
         finally:
             timer.cancel()
+        # A late event loop runs the timer first, which says nothing about the peer.
+        return not self._unsent and has_event(self._socket, select.POLLIN)
 
     def read_available(self, buffer: memoryview) -> int:
         """Move what has arrived into `buffer`, and return the count. A lost connection closes."""
