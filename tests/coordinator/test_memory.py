@@ -33,7 +33,7 @@ async def test_each_round_unmaps_unreachable_buffers_and_keeps_those_in_use():
     view.observe_head(create_head(1))
     used_buffer = allocate_buffer(2 << 20)
     used_buffer[:4] = b"data"
-    task = asyncio.create_task(release_memory_after_rounds(view, round_period_s=0.01))
+    task = asyncio.create_task(release_memory_after_rounds(view, 0.01, is_busy=lambda: False))
     gc.disable()
     try:
         for round_number in (2, 3):

@@ -119,7 +119,11 @@ async def _run_tasks(node: Node) -> None:
         tasks.create_task(node.follow_manifests())
         tasks.create_task(RoundTimer(node).close_rounds())
         period_s = node.config.fleet.round_period_s
-        tasks.create_task(release_memory_after_rounds(replica.view, period_s))
+        tasks.create_task(
+            release_memory_after_rounds(
+                replica.view, period_s, lambda: node.ingest.has_uploads_in_flight
+            )
+        )
 
 
 def _create_application(node: Node) -> web.Application:

@@ -5,6 +5,7 @@ See journal/coordinator-memory.md.
 
 import asyncio
 import gc
+from collections.abc import Callable
 
 from mirabel.common.allocator import release_free_memory
 from mirabel.coordinator.protocol.head import HeadView
@@ -14,14 +15,20 @@ from mirabel.coordinator.storage.buffers import release_idle_buffers
 RELEASE_PERIOD_FRACTION = 0.25
 
 
-async def release_memory_after_rounds(view: HeadView, round_period_s: float) -> None:
-    """Release once at the start and once after each decided round, forever."""
+async def release_memory_after_rounds(
+    view: HeadView, round_period_s: float, is_busy: Callable[[], bool]
+) -> None:
+    """Release once at the start and once after each decided round, unless `is_busy`, forever.
+
+    With thousands of connections, a release blocks the event loop for up to 0.5 s.
+    """
     while True:
         round_number = view.get_head().round
         await asyncio.sleep(RELEASE_PERIOD_FRACTION * round_period_s)
-        # The collector counts objects, not bytes, and a cancelled call's traceback holds a model.
-        gc.collect()
-        release_idle_buffers()
-        await asyncio.to_thread(release_free_memory)
+        if not is_busy():
+            # The collector counts objects, not bytes. A cancelled call's traceback holds a model.
+            gc.collect()
+            release_idle_buffers()
+            await asyncio.to_thread(release_free_memory)
         while view.get_head().round == round_number:
             await view.wait_for_change(view.head, round_period_s)
