@@ -36,6 +36,7 @@ PIPELINE = {"connection_count": 32, "depth": 256}
 
 class Comparison:
     def __init__(self, arguments):
+        raise_open_file_limit()
         self.arguments = arguments
         self.directory = arguments.work_dir.absolute()
         self.directory.mkdir(parents=True, exist_ok=True)
@@ -96,7 +97,10 @@ class Comparison:
 def measure_peak(offer_load, name, case):
     """Use enough connections to fill the batches, but too few to queue for 150 ms."""
     connection_count = (128 if name == "mlserver" else 512) // int(case.split("-")[1])
-    return offer_load(0, connection_count)["on_time"]
+    outcomes = offer_load(0, connection_count)
+    if not outcomes["on_time"] and not outcomes["late"]:
+        raise RuntimeError(f"{name} answered no {case} request; see its log in the work directory")
+    return outcomes["on_time"]
 
 
 def find_highest_rate(offer_load, peak):
@@ -145,18 +149,22 @@ def print_table(results, cases):
             print(f"{case:10} {name:9} {min(values):17,} {max(values):7,}   {ratio}")
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+def parse_arguments(description, repeat_count, duration_s):
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--work-dir", type=Path, required=True)
     parser.add_argument("--cores", type=int, nargs="+", default=sorted(os.sched_getaffinity(0))[:5])
     parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES)
     parser.add_argument("--baseline", type=Path, help="another checkout of Mirabel to measure too")
-    parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--seconds", type=float, default=3, help="of each load step")
+    parser.add_argument("--repeats", type=int, default=repeat_count)
+    parser.add_argument("--seconds", type=float, default=duration_s, help="of each load step")
     arguments = parser.parse_args()
     if len(arguments.cores) < 2:
         parser.error("--cores needs at least 2 cores")
-    raise_open_file_limit()
+    return arguments
+
+
+def main():
+    arguments = parse_arguments(__doc__, repeat_count=3, duration_s=3)
     comparison = Comparison(arguments)
     results = []
     for case in arguments.cases:
