@@ -12,7 +12,7 @@ by up to 40%. Variants therefore ran at the same time on the same cores, or alte
   their peak, because they read whatever is queued, however old.
 
 httptools still parses every distinct head and all chunked bodies, and msgspec all JSON except flat
-arrays of pixels (see the last section). Parsed heads are cached by their bytes.
+arrays of pixels (see "JSON pixels"). Parsed heads are cached by their bytes.
 
 ## CPU time in a fleet
 
@@ -141,8 +141,8 @@ second, as malloc trimmed the temporaries. Groups of 32,768 values removed them 
 7% and 19%; 16,000 and 64,000 were no better.
 
 **That version broke P1.** The scheduler does not plan for the conversion. A review sent bursts of
-large images, and of arrays with one `1.0`, and up to 59 of 60 admitted requests got 504. Since
-b0a07b3, a text of 2,500 values or more is converted before admission, and shorter ones as soon as
+large images, and of arrays with one `1.0`, and up to 59 of 60 admitted requests got 504. Commit
+b0a07b3 converted a text of 2,500 values or more before admission, and shorter ones as soon as
 32,768 values wait. That gave back part of the gain. Against the server before this pass, CPU time per
 request is 10-17% lower for one row (it was 23-32%) and 25-30% lower for 16 (it was 34-51%).
 
@@ -171,3 +171,67 @@ per quiet one, against 102-123 and 357-420 for the earlier server at the same ti
 
 All figures use OpenBLAS's Haswell kernel, which these machines select through `OPENBLAS_CORETYPE`.
 With that unset, the forward pass took 11 µs a row against 19 at the slower speed.
+
+## A third pass: what is left above a minimal server
+
+This host is a Zen 5 guest whose speed varies by up to 2x within seconds. Two copies of one build on
+one core agree within 0.5%, so that method still compares variants. It misleads between different
+servers, whose shares of the core differ, and for changes to the 5 ms time slice, which is wall-clock
+time. `peaks.py` alternates short steps instead.
+
+### The bound
+
+`serve_minimal.py` reads, runs the model and sends a constant. It reached 32,300 one-row requests/s,
+Mirabel 22,400 and mosec 13,700. So a Python server that parses nothing is 2.4x mosec, and 2x leaves
+5.5 µs for all the work on which Mirabel spends 13.7. With its decoder, its encoder and its timestamps
+replaced by constants, Mirabel saved only 17-19%, where 2x needs 18%. An answer's profile is 35% model,
+28% kernel and a flat remainder.
+
+The same minimal server refuses in 11.5-12.7 µs with 1,500 connections, and in 9.4 with 200. Mirabel
+takes 15.4-16.9 and 12.0-12.8. Even the minimal refusal is over a quarter of our answer, and 80% on time
+needs a sixth. In an overload, `send` alone is 33-44% of the core.
+
+About half of `send` is the loopback softirq that delivers the reply to the client's socket. Every server
+pays it once per reply, and none pays for the delivery of the request, which runs on the generator's
+core. So the benchmark is fair. The profile shows no separate ACKs on the server's core.
+
+### A lazy box was late under overload
+
+One of two identical servers sometimes had a third of the other's throughput. Its calibration had
+straddled a change of the host's speed and found over 0.5 ms of overhead per batch, for a true 0.13-0.2,
+so it batched lazily until it exited. That happened in 1 of 56 starts. With the best of three fits, the
+highest overhead in 56 starts was 0.21 ms.
+
+That exposed a fault of any lazy box: it never refused a request as stale, and it slept with a backlog in
+the kernel. Now a box that has been busy for 30% of the deadline is no longer treated as lazy. With laziness forced,
+in two runs each:
+
+| Offered, requests/s | Before: on time; late | After: on time; late |
+| --- | --- | --- |
+| 30,000 | 310, 15,600; 0, 0 | 10,100, 14,600; 0, 0 |
+| 38,000 | 790, 290; 31,500, 0 | 5,300, 12,900; 0, 0 |
+| 60,000, pipelined | 2,600, 22,000; 47,900, 310 | 20,800, 25,700; 0, 0 |
+
+### Changes
+
+| Change | Effect by itself | Kept |
+| --- | --- | --- |
+| Convert the array of any body under 128 KiB after admission | 16 JSON rows: 2-3% per answer. In an overload, 30% of the refusals had paid for a conversion, and 20-60% more are now on time | Yes |
+| Cache the decoded JSON around the id and the data | 6-8% for one JSON row, 2% for a binary one | Yes |
+| Compute pixel values in `uint8`, with one `take` for two | 2% for 16 rows, nothing for one | Yes |
+| Call the handler through one method, and drop `flush`'s case for one reply | Costs 1% (median of 7; -3% to 2.5%) | Yes, as it is simpler |
+| Encode a batch's replies per layout, with array operations | 2-5% for a binary row, 1% for JSON; it adds a fixed cost to a fleet's small batches | No |
+| No timestamps, as the bound for taking arrival times from polls | 3-4%, but ages would be too high by the time between polls | No |
+| Read for up to 15 ms until a native batch is full | 0-4% when alternating, and -5% to 1.5% on a shared core; p99 in an overload 11-16 ms higher | No |
+| Batches of 384 or 512 rows | Within 2% of 256, in the model alone | No |
+| Debian's Python in place of pyenv's default build | 3-7% | Not ours to choose |
+
+Converting after admission does not repeat the earlier fault. Fewer than 32,768 values wait when a batch
+starts, as before, and the rest are converted in the call that admits them, as they were just before it.
+Bursts of 30-600 requests in 8 shapes, with integers, floats and invalid values, on both devices, gave no
+504 in 28,640 requests. With the same arrivals on the same cores, `fleet.py --shared-host` took 104-128 µs
+per surging request and 385-456 per quiet one, against 107-132 and 396-471 before this pass.
+
+mosec 0.9.8's worker hung within seconds on JSON batches of 256, which gave it a rate of 0. It reads a
+frame's header with a single `recv`, which is short when a batch exceeds the Unix socket's buffer.
+`serve_mosec.py` completes such reads, at the cost of three Python calls per request.
