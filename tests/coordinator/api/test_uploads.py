@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import os
+import threading
 from collections import Counter
 from random import Random
 
@@ -12,7 +13,7 @@ import pytest
 
 from mirabel.coordinator.api import ingest, listener
 from mirabel.coordinator.protocol.archive import Archive
-from mirabel.coordinator.storage import disk
+from mirabel.coordinator.storage import disk, spool
 from mirabel.learning.updates import TrainingRecord, encode_update, scale_update
 from mirabel.wire.boxes import OFFSET_HEADER, Receipt
 from mirabel.wire.client import RefusedError, UnavailableError
@@ -184,6 +185,32 @@ async def test_slow_uploads_reach_the_spool_while_all_memory_is_in_use(tmp_path,
             writer.write(upload.payload[sent_bytes:])
             assert upload.digest.encode() in await reader.readuntil(b"}")
             writer.close()
+
+
+async def test_a_hung_spool_bounds_the_memory_of_stalled_uploads(tmp_path, monkeypatch):
+    is_released, buffer_sizes, allocate_buffer = threading.Event(), [], ingest.allocate_buffer
+
+    def record_allocation(size):
+        buffer_sizes.append(size)
+        return allocate_buffer(size)
+
+    monkeypatch.setattr(ingest, "allocate_buffer", record_allocation)
+    monkeypatch.setattr(ingest, "CHUNK_BYTES", 4096)
+    monkeypatch.setattr(ingest, "MEMORY_BYTES_MAX", 1)
+    monkeypatch.setattr(ingest, "MEMORY_TIMEOUT_S", 0.01)
+    monkeypatch.setattr(spool, "QUEUED_WRITE_COUNT_MAX", 2)
+    monkeypatch.setattr(spool, "check_free_space", lambda _: is_released.wait(30))
+    async with run_embedded_replica(tmp_path) as replica:
+        uploads = [replica.create_upload(f"box-{index}") for index in range(8)]
+        connections = [await start_upload(replica, upload, 5000) for upload in uploads]
+        await asyncio.sleep(0.5)
+        buffer_count = len(buffer_sizes)
+        is_released.set()
+        for upload, (reader, writer) in zip(uploads, connections, strict=True):
+            writer.write(upload.payload[5000:])
+            assert upload.digest.encode() in await reader.readuntil(b"}")
+            writer.close()
+    assert buffer_count <= 3  # two in the spool's queue, and one in the memory budget
 
 
 async def test_uploads_that_a_close_cuts_off_share_one_read_of_the_manifest(replica, monkeypatch):

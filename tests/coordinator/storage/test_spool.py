@@ -6,6 +6,7 @@ import threading
 
 import pytest
 
+from mirabel.coordinator.storage import disk
 from mirabel.coordinator.storage.spool import (
     QUEUED_WRITE_COUNT_MAX,
     PartialRemovedError,
@@ -64,6 +65,17 @@ async def test_a_failed_write_is_reported_and_cannot_be_resumed(spool, monkeypat
             await spool.read_partial(partial, 7)
     assert spool.get_partial(1, "a") is None
     assert await spool.read_partial(store_partial(spool, "a", b"retry"), 5) == b"retry"
+
+
+async def test_uploads_in_progress_leave_disk_space_for_the_close(spool, monkeypatch):
+    monkeypatch.setattr("mirabel.coordinator.storage.spool.UNCHECKED_BYTES_MAX", 100)
+    partials = [store_partial(spool, name, bytes(60)) for name in "ab"]
+    await spool.read_partial(partials[-1], 60)
+    monkeypatch.setattr(disk, "FREE_BYTES_MIN", 1 << 62)
+    for partial in partials:
+        spool.write_partial(partial, 60, memoryview(bytes(60)))
+        with pytest.raises(OSError, match="bytes are free"):
+            await spool.read_partial(partial, 120)
 
 
 async def test_a_hung_disk_bounds_the_queued_writes(spool, monkeypatch):

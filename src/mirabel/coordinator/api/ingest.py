@@ -161,6 +161,7 @@ class Ingest:
         if received_bytes == claim.size:
             await self._store_payload(claim, buffer)
             return None
+        await self.spool.wait_for_capacity()  # the queued write keeps `buffer` outside the budget
         partial = self.spool.open_partial(claim.round, claim.box_id, claim.digest)
         self.spool.write_partial(partial, 0, buffer[:received_bytes])
         return partial

@@ -18,6 +18,8 @@ from mirabel.coordinator.storage.buffers import BLOCK_BYTES, allocate_buffer
 from mirabel.coordinator.storage.disk import check_free_space
 
 QUEUED_WRITE_COUNT_MAX = 32
+# Free space is checked after this many bytes, which bounds what the spool takes from the reserve.
+UNCHECKED_BYTES_MAX = 8 << 20
 
 
 class PartialRemovedError(Exception):
@@ -52,6 +54,7 @@ class UploadSpool:
         self._executor = ThreadPoolExecutor(1, "spool")
         self._writes: deque[Future[None]] = deque(maxlen=QUEUED_WRITE_COUNT_MAX)
         self._capacity_queue = asyncio.Lock()
+        self._unchecked_bytes = UNCHECKED_BYTES_MAX  # only the executor's thread uses it
 
     def close(self) -> None:
         self._executor.submit(os.close, self._descriptor)
@@ -113,8 +116,10 @@ class UploadSpool:
 
     def _write_slot(self, partial: PartialUpload, offset: int, content: memoryview) -> None:
         try:
-            if offset == 0:
+            if self._unchecked_bytes >= UNCHECKED_BYTES_MAX:
                 check_free_space(self._directory)
+                self._unchecked_bytes = 0
+            self._unchecked_bytes += len(content)
             if os.pwrite(self._descriptor, content, partial.slot_offset + offset) < len(content):
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(self._directory))
         except OSError as error:
