@@ -50,7 +50,28 @@ queued behind it. With both at real-time priority the late tail of a 1,000-box r
   the time and its lag reached 77 ms (p99). The run reported that and failed.
 - **14,000 requests/s per shard was too much.** With 1,000 runnable servers on 32 cores, the weight of
   nice -20 is worth about three quarters of a core, and 14,000 x 57 µs is more than that. The first
-  1,000-box run fell 5 s behind. Shards now get 10,000/s.
+  1,000-box run fell 5 s behind. Shards then got 10,000/s, which was still too much; see below.
+
+## A slowed shard
+
+In a traced run, two shards fell 40 and 71 ms behind with no single long pause ([stalls.md](stalls.md)).
+`benchmarks/serving/pauses.py` imitates that: for 0.5 s, it stops a shard for 12 ms at a time. These are the
+largest lags in ms at 9,300 requests/s in total, in two alternating runs each.
+
+| Change | µs per request | At 40% speed | 33% | 29% | 25% | 20% |
+| --- | --- | --- | --- | --- | --- | --- |
+| None: one shard | 45, 48 | 68, 16 | 94, 93 | 139, 100 | 187, 183 | 290, 254 |
+| 1,024 overdue sends between polls, in place of 256 | 45, 55 | 16, 17 | 39, 66 | 87, 111 | 133, 199 | 241, 262 |
+| Two shards | 56, 53 | 14, 14 | 13, 14 | 13, 13 | 14, 14 | 39, 18 |
+| **Two shards, with a 1.5 ms tick, a 10 ms poll and 60 ms maintenance (chosen)** | 50, 44 | 15, 14 | 14, 20 | 14, 14 | 15, 15 | 19, 49 |
+
+Shards now get 5,000/s. The three intervals were 1, 5 and 20 ms, and were not measured apart. Deferring
+the replies gains little, because they are only a third of the work.
+
+We suspected stalls of the shard's own making, and timed each step of its loop. In 24 s without a pause, three
+steps took over 3 ms: two of schedule generation and one flush of records, at most 3.8 ms. The shard had
+about 60 page faults a second. One defect appeared: after a pause at the end of a 0.2 s slice of the schedule, it read
+replies before it sent the next slice, which added up to 12 ms of lag. It now sends first there too.
 
 ## Choices that protect the measurement
 

@@ -20,9 +20,9 @@ class ServingSettings(Settings, frozen=True):
     # The headroom grows with the fraction of rows recently refused, and batching is greedy at this
     # fraction. A higher value trades refusals for training: journal/serving-scheduler.md.
     lazy_refusal_fraction_max: PositiveFloat = 0.002
-    # For hundreds of boxes on one machine. Quiet boxes batch too, which saves 40% of their CPU time
-    # and raises their median latency from 11 ms to 70 ms, and all leave more slack for a pause. It
-    # is off because a bus has its own CPU; `mirabel run` turns it on for a dense fleet. See
-    # journal/serving-request-path.md and journal/stalls.md.
+    # For hundreds of boxes on one machine. Quiet boxes batch too, which saves a third of their CPU
+    # time and raises their median latency from 11 ms to 72 ms, and every box leaves more slack for
+    # a pause. It is off because a bus has its own CPU; `mirabel run` turns it on for a dense fleet.
+    # See journal/serving-request-path.md and journal/stalls.md.
     shared_host: bool = False
     batch_rows_max: Annotated[int, msgspec.Meta(ge=1, le=4096)] = 256
