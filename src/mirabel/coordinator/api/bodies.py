@@ -33,6 +33,10 @@ def limit_receive_buffer(request: web.Request) -> None:
     """
     if (peer_socket := request.get_extra_info("socket")) is not None:
         peer_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+        # With a fixed buffer, the kernel no longer raises the window from its initial 64 kB.
+        peer_socket.setsockopt(
+            socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, 2 * RECEIVE_BUFFER_BYTES
+        )
 
 
 class BodyReader:
