@@ -144,4 +144,4 @@ The table is in docs/performance.md. The plaintext round of 1,000 is about 8% sl
 2.80 s), with overlapping ranges, for a tenth less memory. The paced round of 6,000 with a replica down left
 2-4% of the uploads without a receipt in all six runs of both builds, although one earlier run had counted
 all of them, with a commit after 0.9 s. Median receipts took 63-150 ms and the slowest 7-10 s, so a
-backlog builds for part of the window. We have not yet looked at whether the disk or the event loops cause it.
+backlog builds for part of the window. [slow-uplinks.md](slow-uplinks.md) has the cause, and what followed.

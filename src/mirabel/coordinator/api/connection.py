@@ -1,7 +1,7 @@
 """The transport under aiohttp's server. A handler can borrow its input to read a large body.
 
 The event loop's own transports read 256 kB from every connection that has data, keep as much again
-with TLS, and wake for every packet of a slow upload; see journal/upload-data-path.md. This one
+with TLS, and wake for every packet of a slow upload; see journal/slow-uplinks.md. This one
 reads little until a handler borrows the input, and then wakes only for the bytes that it asks for.
 """
 

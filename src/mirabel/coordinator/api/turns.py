@@ -1,7 +1,7 @@
 """Keeps each iteration of the event loop short when thousands of tasks have expensive work.
 
 Otherwise heartbeats and reports wait behind that work and time out. Their senders then reconnect,
-which adds more work; see journal/upload-data-path.md.
+which adds more work; see journal/slow-uplinks.md.
 """
 
 import asyncio
