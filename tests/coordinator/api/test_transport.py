@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import gc
 import socket
 import ssl
 import struct
+import time
 from random import Random
 
 import pytest
@@ -164,6 +166,57 @@ async def test_a_client_that_has_left_costs_no_handshake(tmp_path):
                 client.shutdown(socket.SHUT_WR)
                 with pytest.raises(ConnectionResetError):  # closed with the hello unread
                     await asyncio.to_thread(client.recv, 1)
+
+
+def connect_with_tls(server):
+    """Return a socket, and its TLS session with the session's input and output buffers."""
+    client = socket.create_connection(("127.0.0.1", server.port), timeout=10)
+    incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+    session = server.client_context.wrap_bio(incoming, outgoing, False, "127.0.0.1")
+    while True:
+        with contextlib.suppress(ssl.SSLWantReadError):
+            session.do_handshake()
+            client.sendall(outgoing.read())
+            return client, session, incoming, outgoing
+        client.sendall(outgoing.read())
+        incoming.write(client.recv(1 << 16))
+
+
+@pytest.mark.parametrize("server", [True], indirect=True)
+async def test_a_request_that_arrives_with_its_close_logs_no_error(server, caplog):
+    async with server.serve():
+        client, session, _, outgoing = await asyncio.to_thread(connect_with_tls, server)
+        with client:
+            await wait_until_async(lambda: server.runner.server.connections)
+            session.write(b"GET /content HTTP/1.1\r\nHost: test\r\n\r\n")
+            with contextlib.suppress(ssl.SSLWantReadError):
+                session.unwrap()
+            client.sendall(outgoing.read())
+            await wait_until_async(lambda: not server.runner.server.connections)
+    gc.collect()  # a failed task is logged when it is destroyed
+    assert not caplog.records
+
+
+@pytest.mark.parametrize("server", [True], indirect=True)
+async def test_an_alert_during_one_shutdown_does_not_cut_another_connection(server):
+    def answer_close_with_alert():
+        client, session, incoming, outgoing = connect_with_tls(server)
+        with client:
+            session.write(b"GET /missing HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\r\n")
+            client.sendall(outgoing.read())
+            incoming.write(b"\x17\x03\x03\x00\x20" + bytes(32))  # a corrupt record
+            with pytest.raises(ssl.SSLError, match="bad record mac"):
+                session.read()
+            time.sleep(0.2)  # until the server has started its shutdown
+            client.sendall(outgoing.read())
+            while client.recv(1 << 16):
+                pass
+
+    async with server.serve():
+        with server.create_client() as client:
+            await check_post(client, CONTENT[:1000])
+            await asyncio.to_thread(answer_close_with_alert)
+            await check_post(client, CONTENT[:1000])
 
 
 async def test_a_blocked_download_continues_and_ends_before_the_close(server):

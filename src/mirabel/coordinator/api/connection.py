@@ -87,7 +87,7 @@ class Connection(asyncio.Transport):
                 self._protocol.connection_lost(None)
                 self._set_low_water(1)
                 # A client on uvloop drops its unread data if TCP closes before it has answered.
-                await self._complete_exchange(ssl.SSLSocket.unwrap)
+                await self._complete_exchange(_advance_shutdown)
         finally:
             self._is_transferring = False
             self._watch_socket(None)
@@ -229,7 +229,8 @@ class Connection(asyncio.Transport):
 
     def _feed_protocol(self) -> None:
         buffer = memoryview(bytearray(READ_BYTES))
-        if received_bytes := self.read_available(buffer):
+        # TLS can deliver a request with its close. aiohttp fails if it then loses the connection.
+        if (received_bytes := self.read_available(buffer)) and not self._is_closing:
             self._protocol.data_received(bytes(buffer[:received_bytes]))
             self._update_watch()
 
@@ -321,6 +322,14 @@ class Connection(asyncio.Transport):
         if byte_count != self._low_water_bytes:
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
             self._low_water_bytes = byte_count
+
+
+def _advance_shutdown(tls_socket: ssl.SSLSocket) -> None:
+    tls_socket.unwrap()
+    # If the peer sent a fatal alert, `unwrap` succeeds and leaves it in OpenSSL's per-thread error
+    # queue, where it fails the next read of any connection. A failed call empties that queue.
+    with contextlib.suppress(ssl.SSLError):
+        tls_socket.context.wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO(), server_side=True).read()
 
 
 def has_event(peer_socket: socket.socket, event_mask: int) -> bool:
