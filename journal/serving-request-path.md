@@ -185,7 +185,10 @@ time. `peaks.py` alternates short steps instead.
 Mirabel 22,400 and mosec 13,700. So a Python server that parses nothing is 2.4x mosec, and 2x leaves
 5.5 µs for all the work on which Mirabel spends 13.7. With its decoder, its encoder and its timestamps
 replaced by constants, Mirabel saved only 17-19%, where 2x needs 18%. An answer's profile is 35% model,
-28% kernel and a flat remainder.
+28% kernel and a flat remainder. A second run gave 29,000, 18,600 and 11,000.
+
+`compare.py` cannot resolve a change of this size. For one binary row it put `v0.1.0` ahead in three runs
+of three, by 4-19%, while the current build was 6% ahead in `peaks.py` and 1-4% on a shared core.
 
 The same minimal server refuses in 11.5-12.7 µs with 1,500 connections, and in 9.4 with 200. Mirabel
 takes 15.4-16.9 and 12.0-12.8. Even the minimal refusal is over a quarter of our answer, and 80% on time
