@@ -43,11 +43,16 @@ did 400 handshakes a second, mostly for clients that had left, and the downloads
   handshakes got about three quarters of the loop after a commit, so there are four.
 - A download's head is sent before its turn, and the box then waits five timeouts for the first chunk.
 
-At 150 uploads/s, half again what two replicas can take with TLS, 3,000 boxes then got 2,608 receipts, no
-report failed, and the downloads took 3.5 s. The pacing window was the remaining cause: its limit of a
+At 150 uploads/s, far more than two replicas can take with TLS, 3,000 boxes then got 2,608 receipts, no
+report failed, and the downloads took 3.5 s. The pacing window added to the overload: its limit of a
 third of the period overrode the rate of 200 MB/s. For that rate the limit is now a half, which costs an
 uncompressed fleet of 6,000 another 10 s of training on average. The size now comes from the policy. A
 running mean started at zero, so a restarted replica first paced too fast and then moved the window.
+
+That was not enough for 6,000 uncompressed updates with TLS, on 4 + 4 vCPUs: 3,353 got a receipt. Each
+replica kept reading chunks while complete uploads queued for memory, and stored 15 a second instead of
+35. Memory now goes to the oldest upload, and newer ones are not read while it waits. By itself that gave
+4,952 receipts. The rest is capacity: with TLS and reports, a replica takes about 35 such uploads a second.
 
 ## The receive window
 
@@ -73,4 +78,4 @@ An update costs about 1,500 Python calls on the two loops together, and the prof
 interpreter, a fifth is `recv`, and a tenth is handing over the GIL. TLS adds about 3.5 ms per copy,
 because Python returns after each record. So a replica uses 1.2-1.5 cores however many it has. Going
 further needs several processes per replica, sharing the spool, the budget and the fence. We did not
-build that: paced rounds fit, and it would put P4's fence across processes.
+build that: the default, compressed rounds fit, and it would put P4's fence across processes.

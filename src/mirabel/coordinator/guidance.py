@@ -18,8 +18,8 @@ from mirabel.wire.fleet import FleetSettings
 # For each peer. Counters are cumulative, so dropping the oldest reports loses nothing.
 UNSENT_REPORTS_MAX = 8192
 # Pacing spreads a round's uploads so that they arrive at no more than these rates, which two
-# replicas sustain on one core each, with TLS. A longer window costs the earliest boxes training
-# time, so each rate gives way at a fraction of the period. Small updates leave more slack.
+# replicas sustain on one core each. A longer window costs the earliest boxes training time,
+# so each rate gives way at a fraction of the period. Small updates leave more slack.
 PACED_BYTES_PER_S = 200e6
 PACED_UPLOADS_PER_S = 100
 BYTES_WINDOW_FRACTION_MAX = 1 / 2

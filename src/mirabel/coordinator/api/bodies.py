@@ -46,7 +46,7 @@ class BodyReader:
         self._connection = connection
         self._prefix = memoryview(prefix)  # what aiohttp had already received
         self.unread_bytes = unread_bytes  # what is still to come from the socket
-        self._started_at = time.monotonic()
+        self.started_at = time.monotonic()
 
     @property
     def remaining_bytes(self) -> int:
@@ -58,7 +58,7 @@ class BodyReader:
         return missing_bytes <= 0 or await self._connection.wait_for_input(missing_bytes, timeout_s)
 
     async def wait_for_turn(self) -> None:
-        await self._connection.wait_for_transfer_turn(self._started_at)
+        await self._connection.wait_for_transfer_turn(self.started_at)
 
     def read_available(self, buffer: memoryview) -> int:
         """Move what has arrived into `buffer`, and return the count.

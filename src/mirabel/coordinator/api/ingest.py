@@ -122,14 +122,14 @@ class Ingest:
         if claim.offset:
             partial = self._find_partial(claim)
         elif await body.wait_for_bytes(CHUNK_BYTES, timeout_s):
-            async with self._budget.reserve_bytes(claim.size):
+            async with self._budget.reserve_bytes(claim.size, body.started_at):
                 partial = await self._receive_into_memory(body, claim)
         else:
             partial = self.spool.open_partial(claim.round, claim.box_id, claim.digest)
         if partial is None:
             return
         await self._receive_into_spool(body, claim, partial)
-        async with self._budget.reserve_bytes(claim.size):
+        async with self._budget.reserve_bytes(claim.size, body.started_at):
             self._check_fence(claim)
             payload = await self.spool.read_partial(partial, claim.size)
             try:
@@ -173,6 +173,8 @@ class Ingest:
         deadline = loop.time() + STALL_TIMEOUT_S
         while remaining_bytes := body.remaining_bytes:
             await body.wait_for_bytes(CHUNK_BYTES, SPOOL_INTERVAL_S)
+            # Under overload, reading more would take the time that complete uploads need.
+            await self._budget.wait_for_older_requests(body.started_at)
             await body.wait_for_turn()
             await self.spool.wait_for_capacity()
             self._check_fence(claim)
