@@ -18,14 +18,8 @@ from tools.promise_check.history import NO_REPLY, ManifestView, ReplicaView, Upl
 
 _POLL_TIMEOUT = aiohttp.ClientTimeout(0.5)
 _HTTP_ERRORS = (aiohttp.ClientError, TimeoutError)
-# Longer than a replica keeps an incomplete upload in memory, so the rest goes through its spool.
+# A replica spools a 2 MB update that is incomplete after 0.12 s. `was_spooled` confirms that.
 _BODY_PAUSE_S = 0.7
-
-
-async def generate_slow_body(payload: bytes, pause_offset: int) -> AsyncIterator[bytes]:
-    yield payload[:pause_offset]
-    await asyncio.sleep(_BODY_PAUSE_S)
-    yield payload[pause_offset:]
 
 
 class FleetClient:
@@ -148,17 +142,17 @@ class FleetClient:
         offset: int = 0,
     ) -> None:
         """At `offset` a slow or cut transfer pauses, and a resumed one starts."""
+        url += f"/v1/rounds/{upload.round}/updates/{upload.box_id}"
         headers = self._create_headers(upload.box_id)
         headers |= {"Mirabel-Digest": upload.digest, "Mirabel-Base-Version": str(base_version)}
         if upload.transfer in ("slow", "cut"):
             headers["Content-Length"] = str(len(payload))
-            body = generate_slow_body(payload, offset)
+            body = self._generate_slow_body(url, upload, payload, offset)
         elif upload.transfer == "resumed":
             headers["Mirabel-Offset"] = str(offset)
             body = aiohttp.BytesPayload(payload[offset:])
         else:
             body = aiohttp.BytesPayload(payload)
-        url += f"/v1/rounds/{upload.round}/updates/{upload.box_id}"
         self._history.uploads.append(upload)
         with contextlib.suppress(*_HTTP_ERRORS):
             async with (
@@ -167,6 +161,15 @@ class FleetClient:
             ):
                 upload.reply, upload.status = await r.json(), r.status
         upload.received_s = time.monotonic()
+
+    async def _generate_slow_body(
+        self, url: str, upload: Upload, payload: bytes, pause_offset: int
+    ) -> AsyncIterator[bytes]:
+        yield payload[:pause_offset]
+        await asyncio.sleep(_BODY_PAUSE_S)
+        status = await self._get_json(url)
+        upload.was_spooled = bool(status) and status["state"] == "partial"
+        yield payload[pause_offset:]
 
     async def _poll_status(self, node_id: str, sent_s: float) -> bool:
         status = await self._get_json(f"{self._urls[node_id]}/v1/status")

@@ -73,6 +73,7 @@ class Upload(Struct):
     status: int = NO_REPLY
     reply: dict[str, Any] = {}
     transfer: str = "whole"  # or "slow", "cut", "resumed" or "corrupt"
+    was_spooled: bool = False  # the replica reported a partial upload during a slow one's pause
 
 
 class ReplicaView(Struct):

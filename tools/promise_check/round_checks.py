@@ -88,6 +88,9 @@ def check_receipts(history: History, exports: dict[int, Export], result: Result)
     result.figures["uploads"] = f"{len(receipts)} receipts; attempts by reply: {dict(statuses)}"
     transfers = Counter(f"{upload.transfer}={upload.status}" for upload in history.uploads)
     result.figures["transfers"] = f"by kind and status: {dict(sorted(transfers.items()))}"
+    slow = [item for item in history.uploads if item.transfer == "slow" and item.status == 200]
+    spooled_count = sum(upload.was_spooled for upload in slow)
+    result.figures["spool"] = f"{spooled_count} of the {len(slow)} slow uploads with a receipt"
 
 
 def check_manifests(history: History, exports: dict[int, Export], result: Result) -> None:
