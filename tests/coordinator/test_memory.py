@@ -7,6 +7,7 @@ from mirabel.coordinator.protocol.head import HeadView
 from mirabel.coordinator.protocol.records import Head, StoredVersion
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.coordinator.storage.buffers import allocate_buffer
+from tests.support.waiting import wait_until_async
 
 
 def create_head(round_number):
@@ -46,3 +47,18 @@ async def test_each_round_unmaps_unreachable_buffers_and_keeps_those_in_use():
         gc.enable()
         task.cancel()
     assert used_buffer[:4] == b"data"
+
+
+async def test_a_busy_replica_releases_nothing(monkeypatch):
+    view, events = HeadView(), []
+    view.observe_head(create_head(1))
+    monkeypatch.setattr(gc, "collect", lambda: events.append("collected"))
+
+    def is_busy():
+        events.append("checked")
+        return True
+
+    task = asyncio.create_task(release_memory_after_rounds(view, 0.01, is_busy))
+    await wait_until_async(lambda: events)
+    task.cancel()
+    assert events == ["checked"]
