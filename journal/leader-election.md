@@ -20,3 +20,14 @@ Two details cost time before we saw them:
 - On SIGTERM etcd transfers its leadership quickly, but then used all of the 1 s that we allowed it.
   We now allow 0.3 s.
 - At log level `warn`, etcd logs every gateway request that has a client certificate.
+
+## Five seconds without reads
+
+With etcd 3.4.16, `benchmarks.rounds.leader_crash` failed two cases of four: one commit came 6.5 s after
+the round's end, and one round counted 684 of 1,000 updates. An `upload_flood` of 100 boxes had commits
+after 4.6 s and 7.1 s. In its logs, reads timed out for about 5 s after the crash.
+
+etcd's changelog explains it: before 3.4.20, a new leader drops a `ReadIndex` that arrives before its first
+commit, and the member that asked waits out its whole request timeout. Every receipt needs such a read, for
+the revocation check. With 3.4.23 and nothing else changed, 12 cases of 12 passed. `make setup` now asks for
+3.4.20 or later. A replica only warns about an older one, since the delay breaks no promise.

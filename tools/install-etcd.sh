@@ -1,6 +1,7 @@
 #!/bin/sh
 # Usage: install-etcd.sh PREFIX
 # Installs etcd unless it is on PATH: into PREFIX from conda-forge, or else as a system package.
+# Versions before 3.4.20 fail over slowly; see docs/replicas.md.
 set -eu
 
 command -v etcd >/dev/null && exit 0
@@ -8,7 +9,7 @@ command -v etcd >/dev/null && exit 0
 for manager in micromamba mamba conda; do
     if command -v "$manager" >/dev/null &&
         "$manager" create --yes --quiet --prefix "$(realpath -m "$1")" \
-            --override-channels --channel conda-forge "etcd>=3.4"; then
+            --override-channels --channel conda-forge "etcd>=3.4.20"; then
         exit 0
     fi
 done
@@ -21,6 +22,6 @@ if command -v apt-get >/dev/null; then
 elif command -v dnf >/dev/null; then
     $sudo dnf install --assumeyes etcd
 else
-    echo "install-etcd.sh: no supported package manager; put etcd 3.4 or later on PATH" >&2
+    echo "install-etcd.sh: no supported package manager; put etcd 3.4.20 or later on PATH" >&2
     exit 1
 fi

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import pytest
 
+from mirabel.coordinator.consensus.etcd_process import _find_executable
 from mirabel.security.certificates import create_authority, derive_authority, issue_certificate
 from mirabel.security.credentials import Identity, generate_secret, issue_credential, read_secret
 from tests.support.replicas import create_replicas, start_replicas, wait_until_joined
@@ -150,3 +151,14 @@ def test_membership_routes_require_a_replicas_credential(etcd_replicas, path):
         connection = http.client.HTTPConnection("127.0.0.1", config.port, timeout=5)
         status = send_request(connection, "POST", f"/v1/membership/{path}", credential)
         assert status == expected_status
+
+
+@pytest.mark.parametrize(
+    ("version", "is_outdated"), [("3.4.16", True), ("3.4.20", False), ("3.6.0-rc.1", False)]
+)
+def test_an_etcd_with_slow_failover_causes_a_warning(tmp_path, caplog, version, is_outdated):
+    executable = tmp_path / "etcd"
+    executable.write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
+    executable.chmod(0o755)
+    _find_executable(str(executable))
+    assert ("etcd_outdated" in caplog.messages) == is_outdated

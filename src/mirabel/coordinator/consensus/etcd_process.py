@@ -25,6 +25,8 @@ from mirabel.security.certificates import derive_authority, issue_certificate
 logger = logging.getLogger(__name__)
 
 VERSION_MIN = (3, 4)  # learners and pre-vote
+# An older leader drops a read that precedes its first commit, which blocks all reads for 5 s.
+FAST_FAILOVER_VERSION_MIN = (3, 4, 20)
 # A leadership transfer takes a few round trips. After it, etcd only waits for its connections.
 STOP_TIMEOUT_S = 0.3
 
@@ -158,7 +160,7 @@ class EtcdProcess:
         return flags
 
 
-def _find_executable(name: str) -> tuple[str, tuple[int, int]]:
+def _find_executable(name: str) -> tuple[str, tuple[int, ...]]:
     executable = shutil.which(name)
     if executable is None:
         raise OperationError(
@@ -166,11 +168,14 @@ def _find_executable(name: str) -> tuple[str, tuple[int, int]]:
             "later (Debian's etcd-server or conda-forge's etcd)"
         )
     output = subprocess.run([executable, "--version"], capture_output=True, text=True).stdout
-    match = re.search(r"Version: (\d+)\.(\d+)", output)
-    if match is None or (version := (int(match[1]), int(match[2]))) < VERSION_MIN:
+    match = re.search(r"Version: (\d+)\.(\d+)\.(\d+)", output)
+    if match is None or (version := tuple(map(int, match.groups()))) < VERSION_MIN:
         raise OperationError(
             f"{executable} --version printed {output[:40]!r}, expected 3.4 or later"
         )
+    if version < FAST_FAILOVER_VERSION_MIN:
+        reason = f"{executable} is older than 3.4.20, so a failover can take 5 s longer"
+        logger.warning("etcd_outdated", extra={"reason": reason})
     return executable, version
 
 
