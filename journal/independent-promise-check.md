@@ -176,3 +176,67 @@ form leaves a box untested if it always serves more than 90% of the time.
 The same run had four answers with status 200 after 150.0 to 156.2 ms, three of them in one batch. The
 record has no timestamp from the box and no round-trip time, so it cannot show that the network
 delayed them.
+
+## The rewritten transport and spool
+
+I read the changes from 0010ba7 to b786537, and reproduced each suspicion on a real replica.
+
+1. **The spool could fill the disk, and then the round could not close** (42f8810). It checked free
+   space only for an upload's first chunk. On a 400 MB file system, 250 slow uploads of 2 MB left 0
+   bytes, and the close failed. Only a close or a restart frees the spool. 0010ba7 kept 255 MB and
+   committed. The spool now checks after every 8 MB (e68f362): 255 MB stayed free, and it committed.
+2. **A hung spool held memory without a limit** (42f8810). The prefix of a stalled upload was queued
+   without waiting for capacity, and kept its whole buffer outside the budget. With 400 such uploads,
+   RSS was 896 MB, against 126 MB at 0010ba7. It now waits (e68f362): 191 MB.
+3. **One TLS client could cut another's connection.** If a fatal alert arrives during a shutdown,
+   `unwrap` succeeds and leaves the alert in OpenSSL's per-thread error queue. The next read that would
+   block then fails, on any connection. The sender needs no credential. Six alerts cut 6 other
+   connections at e68f362, 3 at 0010ba7 and none at v0.1.0. The queue is now emptied (d9f67b8): none.
+4. **A TLS request that arrived with its close logged a traceback.** One read returned both, so aiohttp
+   lost the connection before its task took the request. Of chaos seeds 1000 to 1013, all seven with TLS
+   failed on that alone. Such a request is now dropped (d9f67b8), and seeds 1000 to 1017 passed.
+
+Two lesser defects remain. Neither gave a wrong receipt.
+
+- A `close_notify` without a FIN does not reach `SO_RCVLOWAT`, so the replica notices it after up to
+  2 s (1.86 s, against 0.03 s at 0010ba7). Until then it reports up to 256 kB too few. The check resumes
+  without asking for the offset, and so gets some 416s with TLS.
+- Of 40 requests pipelined behind an upload, only 31 are answered. v0.1.0 does the same, and the count
+  matches aiohttp's queue of 32 messages. No box pipelines.
+
+These found nothing:
+
+- Random pipelined, refused, cut, reset and resumed uploads and cut downloads, with and without TLS,
+  and with the receive buffer at the usual cap of 212,992 bytes. Every receipt was in the manifest, no
+  memory stayed reserved, and the replica was idle afterwards.
+- A TUN device with round trips of 60 to 150 ms, 5 to 50 Mbit/s, and an MTU of 576 or 1,500. No upload
+  was slower at d9f67b8 than at 0010ba7. With 60 ms and 20 Mbit/s, 2 MB took 0.9 to 1.3 s, against 1.6
+  to 1.8 s.
+- A rolling upgrade from v0.1.0 and a downgrade, with TLS, including quorums of one old and one new
+  replica. All 192 uploads were counted.
+- Bursts of JSON bodies of up to 128 kB, which a box again converts after admission: no 504 in 7,200
+  requests.
+
+**Tests.** No limit, seed or workload was loosened. One test of early validation grew from 4 rows to 64,
+because smaller bodies are now validated after admission; a new test sends bursts of those. Of 18
+mutations of the changed code, 16 failed a test or hung it. The skipped release of memory now has a
+test, and `TCP_WINDOW_CLAMP` has none.
+
+**The check** sends updates of 2 MB, so its pause of 0.7 s still outlasts their time in memory. It now
+confirms that with the upload's status. It does not send compressed updates, which wait for 2 s.
+
+`--seed 5807` at 74a25e6, with etcd 3.4.16, on four cores, found no violation. All 13 planted violations
+were reported, and the negative control broke 10 rules.
+
+| Stage | 1 | 3 | 5 | 3 with TLS |
+| --- | --- | --- | --- | --- |
+| Answers on time | 32,063 | 111,961 | 37,719 | 41,216 |
+| Late answers within the client's own lag | 4 | 2 | 0 | 0 |
+| Receipts held | 62 | 221 | 52 | 67 |
+| Slow uploads with a receipt; those seen in the spool | 5; 5 | 17; 17 | 7; 6 | 8; 8 |
+| Resumed uploads with a receipt | 11 | 28 | 8 | 12 |
+| Latency with the trainer stopped, ms | +4.2 ± 2.4 | -0.2 ± 1.3 | -6.1 ± 3.5 | -3.3 ± 2.6 |
+
+`benchmarks/chaos.py` passed seeds 0 to 59 at that commit, with 1.7 million requests. At b786537, with
+etcd 3.4.23, it passed seeds 60 to 69. So did `--seed 9264 --stages 3 tls`, with 134,965 answers, none
+late, and 330 receipts.
