@@ -130,7 +130,10 @@ class Fleet:
         vectors = [
             model.flatten_parameters(model.deserialize(item)) for item in (committed, expected)
         ]
-        error_in_updates = np.abs(np.subtract(*vectors)).max() / (MARKER / len(counted))
+        # In a quantised delta, the sum's rounding error moves a few parameters by a whole step.
+        quantile = 0.9999 if self._traffic.is_compressed else 1.0
+        error = np.quantile(np.abs(np.subtract(*vectors)), quantile)
+        error_in_updates = error / (MARKER / len(counted))
         if error_in_updates > 0.25:
             raise ValueError(f"the model is off by {error_in_updates:.2f} of one update's marker")
 
