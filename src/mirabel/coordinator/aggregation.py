@@ -69,16 +69,14 @@ class ModelAggregator:
         return aggregation.compute_partial_sum(self._model, items).view(np.uint8).data
 
     def presum_update(self, entry: UploadEntry, payload: Bytes) -> None:
-        model, sums = self._model, self._running_sums
-        if sums is None or sums.round > entry.round:
+        """Several threads may call this at once."""
+        if self._running_sums is None:
             return
-        if sums.round < entry.round:
-            sums.start_round(entry.round)
-        record, delta = decode_update(model, payload)
+        record, delta = decode_update(self._model, payload)
+        scores = compute_scores(self.policy, record)
         norm = _SUMMARY_DECODER.decode(entry.summary).norm
-        sums.add_update(
-            (entry.box_id, entry.digest), delta, compute_scores(self.policy, record), norm
-        )
+        key = (entry.box_id, entry.digest)
+        self._running_sums.add_update(entry.round, key, delta, scores, norm)
 
     def list_presummed(self, round_number: int) -> tuple[str, ...]:
         sums = self._running_sums

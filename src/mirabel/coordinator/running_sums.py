@@ -51,22 +51,17 @@ class RunningSums:
         self._batch_scores: list[Array] = []
         self._members: dict[tuple[str, str], _Member] = {}  # by box and digest
 
-    def start_round(self, round_number: int) -> None:
-        """Empty the sums. The arrays are kept, because malloc would retain the freed ones."""
-        with self._lock:
-            self.round = round_number
-            self._sums.fill(0)
-            self._batch_scores.clear()
-            self._members = {}
-
     def list_box_ids(self) -> tuple[str, ...]:
         return tuple(box_id for box_id, _ in list(self._members))
 
     def add_update(
-        self, key: tuple[str, str], delta: FloatArray, scores: Array, norm: float
+        self, round_number: int, key: tuple[str, str], delta: FloatArray, scores: Array, norm: float
     ) -> None:
+        """An update of a later round empties the sums first. One of an earlier round is ignored."""
         with self._lock:
-            if key in self._members:
+            if round_number > self.round:
+                self._start_round(round_number)
+            if round_number < self.round or key in self._members:
                 return
             self._batch[len(self._batch_scores)] = delta
             self._batch_scores.append(scores)
@@ -105,6 +100,13 @@ class RunningSums:
         if len(remaining) >= len(terms) or gross_size > CANCELLATION_RATIO_MAX * (sizes @ norms):
             return None
         return Reduction(list(zip(sums, matrix, strict=True)), remaining)
+
+    def _start_round(self, round_number: int) -> None:
+        """The arrays are kept, because malloc would retain the freed ones."""
+        self.round = round_number
+        self._sums.fill(0)
+        self._batch_scores.clear()
+        self._members = {}
 
     def _add_batch(self) -> None:
         if self._batch_scores:

@@ -28,6 +28,8 @@ logger = logging.getLogger(__name__)
 
 BOOT_RETRY_INTERVAL_S = 0.1
 UPKEEP_INTERVAL_S = 1.0
+# Decoding a compressed update takes so long that one thread would limit the rate of receipts.
+PRESUM_THREAD_COUNT = 4
 
 
 class UploadRefusedError(Exception):
@@ -70,7 +72,7 @@ class Replica:
         self._settings = settings
         self._metadata = environment.metadata
         aggregator = self._aggregator = environment.aggregator
-        self._presum_queue = asyncio.Lock()  # so that waiting uploads occupy no thread
+        self._presum_queue = asyncio.Semaphore(PRESUM_THREAD_COUNT)  # waiting occupies no thread
         self.uploads = UploadLog(environment.upload_disk)
         self.blobs = BlobStore(environment.blob_disk)
         self.view = HeadView()
