@@ -1,6 +1,6 @@
 #!/bin/sh
 # Usage: install-etcd.sh PREFIX
-# Installs etcd unless it is on PATH: into PREFIX from conda-forge, or else as a system package.
+# Installs etcd unless it is on PATH: into PREFIX from conda-forge or apt, or else with dnf.
 # Versions before 3.4.20 fail over slowly; see docs/replicas.md.
 set -eu
 
@@ -17,8 +17,15 @@ done
 sudo=
 [ "$(id -u)" -eq 0 ] || sudo=sudo
 if command -v apt-get >/dev/null; then
-    $sudo apt-get update --quiet
-    $sudo apt-get install --yes --quiet etcd-server
+    # Installing the package would also start etcd as a service, so only its program is unpacked.
+    prefix=$(realpath -m "$1")
+    directory=$(mktemp -d)
+    trap 'rm -rf "$directory"' EXIT
+    cd "$directory"
+    apt-get download --quiet etcd-server ||
+        { $sudo apt-get update --quiet && apt-get download --quiet etcd-server; }
+    dpkg-deb --extract etcd-server_*.deb .
+    install -D usr/bin/etcd "$prefix/bin/etcd"
 elif command -v dnf >/dev/null; then
     $sudo dnf install --assumeyes etcd
 else
