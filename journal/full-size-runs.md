@@ -48,3 +48,14 @@ time from some runs that only the least affected run of each build says anything
 | 4 | 02e15c6 | 678 s | 258,515 | 339,601 | 340,577 | 23.4% |
 | 5 | 5d55c7c | 1,726 s | 1,482,594 | 1,982,463 | 2,202,273 | 7.6% |
 | 6 | 02e15c6 | 466 s | 403,249 | 12,695 | 0 | 12.9% |
+
+## With slack for pauses and the new upload path (896c4bd)
+
+`upload_flood` and `stadium_exit` ran once each, and neither had a late request. The generator's lag stayed
+under 17 ms, so these runs did not meet the long pauses that the slack is for.
+
+One round of `upload_flood` counted 826 updates, where earlier runs had counted 1,000. To see whether the new
+upload path was the cause, we ran three floods at peak in 30 s rounds, with the leader killed in the last. The
+new coordinator counted 1,000 each time, and committed after 2.6, 0.4 and 2.5 s. The previous one, with the same
+boxes, counted 1,000, 1,000 and 986, after 0.5, 0.5 and 3.1 s. One run each does not separate them. The machine
+was 78% busy, and the boxes' servers, which now use about 9% more, preempt the coordinators.
