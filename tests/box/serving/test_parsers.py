@@ -6,7 +6,7 @@ import json
 
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from mirabel.box.serving.http import HeadCache, HttpError, RequestReader
@@ -165,6 +165,7 @@ def test_requests_with_a_repeated_envelope_keep_their_own_id_and_data(prefix, su
 
 
 @FUZZ
+@example(False, [(2, 0, b"\xff")])
 @given(
     st.booleans(),
     st.lists(
@@ -187,7 +188,9 @@ def test_cached_envelope_does_not_change_how_a_similar_request_is_decoded(is_bin
     decode_text(decoder, original)
     result = decode_text(decoder, bytes(edited))
     assert result == decode_text(create_decoder(), bytes(edited))
-    assert result is None or result[0] == (json.loads(edited).get("id") or "")
+    # msgspec skips an unknown field without validating its UTF-8.
+    text = edited.decode(errors="surrogateescape")
+    assert result is None or result[0] == (json.loads(text).get("id") or "")
 
 
 def test_large_or_visibly_short_data_is_checked_before_admission():
