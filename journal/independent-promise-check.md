@@ -240,3 +240,8 @@ were reported, and the negative control broke 10 rules.
 `benchmarks/chaos.py` passed seeds 0 to 59 at that commit, with 1.7 million requests. At b786537, with
 etcd 3.4.23, it passed seeds 60 to 69. So did `--seed 9264 --stages 3 tls`, with 134,965 answers, none
 late, and 330 receipts.
+
+## After the running sums moved to several threads
+
+At 896c4bd, with etcd 3.4.23, `python -m tools.promise_check --seed 48163` passed, and so did chaos seeds
+70-93. A run with seed 7351 was interrupted after 9 s, before it had a result.
