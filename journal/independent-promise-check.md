@@ -245,3 +245,14 @@ late, and 330 receipts.
 
 At 896c4bd, with etcd 3.4.23, `python -m tools.promise_check --seed 48163` passed, and so did chaos seeds
 70-93. A run with seed 7351 was interrupted after 9 s, before it had a result.
+
+Seed 7351 was stopped on purpose, because it had been used before. Seed 48163 had 196,033 answers and 445
+receipts. Two answers were late, both with 5 replicas, and the check attributed them to stalls of its
+client. All 13 planted violations were reported, and the negative control broke 10 rules. The chaos runs
+had 684,060 requests.
+
+A review of f989785 found no race that gives a wrong sum. The change of round, the duplicate check and
+the addition share one lock with the snapshot in `reduce_terms`. Decoding runs outside the lock, with its
+own decompressor and output array. `list_presummed` takes no lock, but its result is only a hint. Six
+threads mixed duplicates, updates of adjacent rounds and reductions for 76 rounds: the 589 sums differed
+from the direct sum by at most 4.2e-7 of its largest element.
