@@ -59,3 +59,8 @@ upload path was the cause, we ran three floods at peak in 30 s rounds, with the 
 new coordinator counted 1,000 each time, and committed after 2.6, 0.4 and 2.5 s. The previous one, with the same
 boxes, counted 1,000, 1,000 and 986, after 0.5, 0.5 and 3.1 s. One run each does not separate them. The machine
 was 78% busy, and the boxes' servers, which now use about 9% more, preempt the coordinators.
+
+`rate_steps` then showed a regression: late requests from 93,000 or 105,000/s in four runs of four, while `v0.1.0`
+had none at 117,000/s in two of three. The suspects are 5e90e97
+(earlier batches, the gap rule), 5edb495 (twice the shards) and fd41740 (refusals on a saturated lazy box).
+None has been reverted by itself yet.
