@@ -33,10 +33,16 @@ class GuidanceService:
     """
 
     def __init__(
-        self, fleet: FleetSettings, policy: Policy, monitor: FleetMonitor, peer_ids: Iterable[str]
+        self,
+        fleet: FleetSettings,
+        policy: Policy,
+        update_bytes: float,
+        monitor: FleetMonitor,
+        peer_ids: Iterable[str],
     ) -> None:
         self._fleet = fleet
         self._policy = policy
+        self._update_bytes = update_bytes
         self._monitor = monitor
         self._controller: TaskWeightController | None = None
         self._early_commits = EarlyCommitRule(policy.early_commits, fleet.round_period_s)
@@ -87,10 +93,14 @@ class GuidanceService:
         self._unsent[peer_id].clear()
         return reports
 
-    def compute_upload_lead_s(self, box_id: str, update_bytes: float) -> float:
+    def compute_upload_lead_s(self, box_id: str) -> float:
         """Return how long before the round's end this box's upload should end."""
-        box_count = len(self._monitor.telemetry.boxes)
-        return compute_pacing_lead_s(self._fleet.round_period_s, box_id, box_count, update_bytes)
+        return compute_pacing_lead_s(
+            self._fleet.round_period_s,
+            box_id,
+            len(self._monitor.telemetry.boxes),
+            self._update_bytes,
+        )
 
 
 def compute_pacing_lead_s(

@@ -39,7 +39,11 @@ class Node:
         self.ingest = Ingest(self.replica, self.aggregator, spool)
         self.monitor = FleetMonitor(config.id, config.fleet)
         self.guidance = GuidanceService(
-            config.fleet, self.aggregator.policy, self.monitor, self.peers.states
+            config.fleet,
+            self.aggregator.policy,
+            self.aggregator.expected_update_bytes,
+            self.monitor,
+            self.peers.states,
         )
         self.leader_id: str | None = None
         self.is_closing = False

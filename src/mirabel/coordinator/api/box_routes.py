@@ -82,9 +82,7 @@ class BoxRoutes:
         directive = Directive(
             round=state.round,
             remaining_s=state.remaining_s,
-            upload_lead_s=node.guidance.compute_upload_lead_s(
-                report.box_id, node.aggregator.expected_update_bytes
-            ),
+            upload_lead_s=node.guidance.compute_upload_lead_s(report.box_id),
             frozen=state.frozen,
             model=state.model,
             guidance=node.guidance.guidance,

@@ -1,24 +1,22 @@
 """A limit on the bytes that requests hold in memory, granted to the oldest request first."""
 
-import asyncio
 import contextlib
-import heapq
-import itertools
+import math
 from collections.abc import AsyncIterator
+
+from mirabel.coordinator.api.ranked_waiters import RankedWaiters
 
 
 class MemoryBudget:
     def __init__(self, bytes_max: int) -> None:
         self._bytes_max = bytes_max
         self._reserved_bytes = 0
-        self._waiters: list[tuple[float, int, int, asyncio.Future[None]]] = []
-        self._sequence = itertools.count()
+        self._waiters = RankedWaiters()
 
     @contextlib.asynccontextmanager
     async def reserve_bytes(self, size: int, started_at: float) -> AsyncIterator[None]:
         """Wait until `size` bytes fit. A size above the limit fits if nothing else is reserved."""
-        grant = asyncio.get_running_loop().create_future()
-        heapq.heappush(self._waiters, (started_at, next(self._sequence), size, grant))
+        grant = self._waiters.add_waiter(started_at, size)
         self._grant_reservations()
         try:
             await grant
@@ -35,11 +33,8 @@ class MemoryBudget:
                 pass
 
     def _grant_reservations(self) -> None:
-        while self._waiters:
-            _, _, size, grant = self._waiters[0]
-            if not grant.cancelled():
-                if size and self._reserved_bytes and self._reserved_bytes + size > self._bytes_max:
-                    return
-                self._reserved_bytes += size
-                grant.set_result(None)
-            heapq.heappop(self._waiters)
+        while (size := self._waiters.wake_first(self._get_grant_bytes_max())) is not None:
+            self._reserved_bytes += size
+
+    def _get_grant_bytes_max(self) -> float:
+        return max(self._bytes_max - self._reserved_bytes, 0) if self._reserved_bytes else math.inf
