@@ -19,9 +19,9 @@ from mirabel.learning.spec import ModelSpec
 LAYER_WIDTHS = (384, 384, 128)
 INPUT_COUNT_MAX = 32_768  # each input adds 1.5 kB of weights, so this is a model of 51 MB
 
-# A matrix product packs the whole weight matrix first, which costs as much as three
+# A matrix product packs the whole weight matrix first, which costs as much as seven
 # vector-matrix products.
-_VECTOR_PRODUCT_ROWS_MAX = 3
+_VECTOR_PRODUCT_ROWS_MAX = 7
 
 _PIXEL_CENTER = np.float32(128)
 _PIXEL_SCALE = np.float32(1 / 128)
