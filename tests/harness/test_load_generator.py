@@ -14,7 +14,7 @@ from mirabel.harness.data.pools import PoolKey, ScenePools
 from mirabel.harness.history.events import ComputeSample, read_events
 from mirabel.harness.history.requests import list_request_files
 from mirabel.harness.history.run import create_history
-from mirabel.harness.load.generator import start_shards
+from mirabel.harness.load.generator import compute_tick_ns, start_shards
 from mirabel.harness.load.schedule import Schedule
 from mirabel.harness.results.summary import summarize_run
 from mirabel.harness.runner.playback import create_workload, describe_run
@@ -48,6 +48,13 @@ def play_traffic(directory, server, stall_s=0.0):
             os.kill(shards.list_pids()[0], signal.SIGCONT)
         wait_until(lambda: not shards.count_running())
     return workload
+
+
+@pytest.mark.parametrize(
+    ("shard_count", "core_count", "expected_ms"), [(1, 32, 1.5), (16, 32, 2.5), (8, 2, 5)]
+)
+def test_tick_grows_with_the_shards_per_core_within_limits(shard_count, core_count, expected_ms):
+    assert compute_tick_ns(shard_count, core_count) == expected_ms * 1e6
 
 
 def test_schedule_yields_every_arrival_once_in_order(tmp_path):

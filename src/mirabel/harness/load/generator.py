@@ -15,6 +15,12 @@ from mirabel.harness.workers import Workers
 
 # About a quarter of what one core sends, so that a shard keeps up while the host slows its vCPU.
 _SHARD_RATE_PER_S = 5_000
+# Among many boxes a wake-up finds cold caches, and costs as much as two requests. A longer tick
+# saves that time but adds to the send lag, so it grows with the shards per core. See
+# journal/load-generator.md.
+_WAKEUPS_PER_CORE_PER_S = 200
+_TICK_NS_MIN = 1_500_000
+_TICK_NS_MAX = 5_000_000
 
 
 def count_shards(workload: Workload, box_indices: Sequence[int]) -> int:
@@ -28,24 +34,30 @@ def count_shards(workload: Workload, box_indices: Sequence[int]) -> int:
     return min(max(count_for_rate, count_for_descriptors, 1), len(box_indices))
 
 
+def compute_tick_ns(shard_count: int, core_count: int) -> int:
+    tick_ns = round(1e9 * shard_count / (core_count * _WAKEUPS_PER_CORE_PER_S))
+    return min(max(tick_ns, _TICK_NS_MIN), _TICK_NS_MAX)
+
+
 def start_shards(
     workers: Workers, workload: Workload, box_urls: dict[int, str], shard_count: int
 ) -> None:
     """Return once every shard has opened its connections and waits for the clock to start."""
     endpoints = [(index, _resolve_endpoint(url)) for index, url in box_urls.items()]
+    tick_ns = compute_tick_ns(shard_count, len(os.sched_getaffinity(0)))
     for shard_index in range(shard_count):
         shard_endpoints = dict(endpoints[shard_index::shard_count])
         name = f"load-{min(shard_endpoints):05d}"  # unique across machines
         workers.fork_worker(
-            name, functools.partial(_prepare_shard, workload, name, shard_endpoints)
+            name, functools.partial(_prepare_shard, workload, name, shard_endpoints, tick_ns)
         )
     workers.wait_until_ready()
 
 
 def _prepare_shard(
-    workload: Workload, name: str, endpoints: dict[int, Endpoint]
+    workload: Workload, name: str, endpoints: dict[int, Endpoint], tick_ns: int
 ) -> Callable[[], None]:
-    return Shard(workload, name, endpoints).run
+    return Shard(workload, name, endpoints, tick_ns).run
 
 
 def _resolve_endpoint(url: str) -> Endpoint:

@@ -24,8 +24,7 @@ from mirabel.harness.load.schedule import Arrival, Schedule
 from mirabel.harness.scenario import Scenario
 from mirabel.harness.traffic import NO_LABEL, Traffic
 
-# Sleeping at least this long shares one wake-up among several requests.
-_SLEEP_NS_MIN = 1_500_000
+_OVERDUE_NS = 1_500_000  # a shard that is further behind does not sleep
 _POLL_INTERVAL_NS = 10_000_000  # the kernel times the replies, so this adds no latency
 _MAINTENANCE_INTERVAL_NS = 60_000_000
 _SEND_COUNT_MAX = 256  # between polls, so that a late shard reuses its connections
@@ -58,10 +57,14 @@ def estimate_connection_count(workload: Workload, box_index: int) -> int:
 class Shard:
     """Times are monotonic nanoseconds, except that the schedule counts from `_origin_ns`."""
 
-    def __init__(self, workload: Workload, name: str, endpoints: dict[int, Endpoint]) -> None:
+    def __init__(
+        self, workload: Workload, name: str, endpoints: dict[int, Endpoint], tick_ns: int
+    ) -> None:
+        """The shard sleeps for at least `tick_ns`, so that several requests share a wake-up."""
         scenario = self._scenario = workload.scenario
         self._clock = workload.clock
         self._endpoints = endpoints
+        self._tick_ns = tick_ns
         self._schedule = Schedule(workload.traffic, list(endpoints), scenario.duration_s)
         self._encoder = messages.InferenceEncoder(workload.pools)
         self._recorder = Recorder(workload.directory, name, workload.counters, scenario.deadline_ms)
@@ -112,8 +115,8 @@ class Shard:
             if arrivals:
                 wake_ns = min(wake_ns, self._origin_ns + arrivals[0][0])
             delay_ns = wake_ns - time.monotonic_ns()
-            if delay_ns > -_SLEEP_NS_MIN:
-                time.sleep(max(delay_ns, _SLEEP_NS_MIN) / 1e9)
+            if delay_ns > -_OVERDUE_NS:
+                time.sleep(max(delay_ns, self._tick_ns) / 1e9)
 
     def _send_due_requests(self) -> None:
         for _ in range(_SEND_COUNT_MAX):
