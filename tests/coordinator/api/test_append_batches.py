@@ -1,11 +1,13 @@
 import asyncio
 
+from mirabel.coordinator.api import append_batches
 from mirabel.coordinator.api.append_batches import AppendBatcher, AppendResult
 from mirabel.coordinator.protocol.messages import RefusalError, Reply, UnavailableError
 from mirabel.wire.boxes import ErrorReply
 
 
-async def test_appends_that_queue_share_a_request_and_each_gets_its_own_outcome():
+async def test_appends_that_queue_share_a_request_and_each_gets_its_own_outcome(monkeypatch):
+    monkeypatch.setattr(append_batches, "BATCHES_IN_FLIGHT_MAX", 2)
     batches, may_answer = [], asyncio.Event()
 
     async def send_batch(requests, payloads):

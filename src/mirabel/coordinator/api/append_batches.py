@@ -14,8 +14,8 @@ from mirabel.common.structs import Message
 from mirabel.coordinator.protocol.messages import Append, RefusalError, Reply, UnavailableError
 from mirabel.wire.boxes import ErrorReply
 
-# One batch can be on the wire while the peer syncs the other.
-BATCHES_IN_FLIGHT_MAX = 2
+# Some batches can be on the wire while the peer verifies and syncs the others.
+BATCHES_IN_FLIGHT_MAX = 4
 BATCH_BYTES_MAX = 16 << 20
 BATCH_COUNT_MAX = 256
 

@@ -27,7 +27,9 @@ from mirabel.coordinator.storage.segments import UploadEntry
 from mirabel.coordinator.storage.spool import PartialRemovedError, PartialUpload, UploadSpool
 from mirabel.coordinator.storage.upload_log import RoundFencedError
 
-MEMORY_BYTES_MAX = 32 << 20
+# An upload holds its memory until it is on two disks, so this bounds the rate of a flood. See
+# journal/upload-data-path.md.
+MEMORY_BYTES_MAX = 64 << 20
 # The kernel collects this much of an upload before the event loop wakes for it.
 CHUNK_BYTES = 256 << 10
 # An upload gets memory if its first chunk arrives within the first time, and keeps it if the rest
