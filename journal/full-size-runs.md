@@ -61,6 +61,50 @@ boxes, counted 1,000, 1,000 and 986, after 0.5, 0.5 and 3.1 s. One run each does
 was 78% busy, and the boxes' servers, which now use about 9% more, preempt the coordinators.
 
 `rate_steps` then showed a regression: late requests from 93,000 or 105,000/s in four runs of four, while `v0.1.0`
-had none at 117,000/s in two of three. The suspects are 5e90e97
+had none at 117,000/s in two of three. The suspects were 5e90e97
 (earlier batches, the gap rule), 5edb495 (twice the shards) and fd41740 (refusals on a saturated lazy box).
-None has been reverted by itself yet.
+
+## The regression was CPU time, from two changes
+
+We reverted the first two suspects one at a time, on one machine, and sampled the CPU time of each priority
+during `rate_steps`. That scenario sizes the generator for its last step, so it had 31 shards in place of 16.
+
+| Build | Cores at 93,000/s: servers, generator | Highest step with none late |
+| --- | --- | --- |
+| b1f6e05, two runs | 19.9, 6.4; 20.2, 6.3 | 105,000/s in both |
+| Without 5e90e97 | 18.0, 6.3 | 129,000/s |
+| Without 5edb495 | Not sampled | 129,000/s |
+| `v0.1.0`, two runs | 17.7, 5.2; 16.2, 4.7 | 129,000/s in both |
+| **With a tick that grows with the shards (8ff1cc2), two runs** | 17.8, 4.9; 17.6, 4.9 | 129,000/s in both |
+
+Neither change was a defect. Each cost one or two cores, and a step of 12,000/s costs only 1.3, because most of the
+fleet's CPU time is per batch and not per request. The host's speed also moved by about 10% between these runs, so the
+servers' column overstates what 8ff1cc2 gained. Variants that ran side by side in one fleet give the gains:
+
+| Change, on a quarter of the boxes or shards | CPU time at 93,000/s | Kept |
+| --- | --- | --- |
+| Generator: a tick of 3 ms in place of 1.5 | -12% | Yes; see [the generator](load-generator.md#the-tick) |
+| Servers: the old target of 65% of the deadline | -6% on surging boxes, -8% on quiet ones | No: it doubles the refusals, to about the 0.3% limit |
+| Servers: up to 5 rows one at a time, and 3 rows modulo 4 padded | -2% on surging boxes; quiet ones had unequal rates | In part |
+| The same, with the weights on a huge page | Under 1% more | No |
+
+Alone on a core with cold weights, OpenBLAS's Haswell kernel took 290, 385, 396 and 480 µs for 4-7 rows, and one row at a
+time took 246, 274, 307 and 347. With the AVX-512 kernel the two are within 10% there, so the limit went from 3 rows
+to 7. Transposed weights, and splitting the matrix into blocks of 16-128 rows or columns, gained nothing.
+
+**The break is a cliff.** It comes when servers and generator together need about 29 cores; Linux keeps 5% of each core from
+real-time threads. A server's mean wait for a core goes from 30-90 µs to 1-4 ms in one step. Margins then rise to 45 ms,
+surging boxes refuse, and a box that refuses reads its sockets every 15 ms, which adds a third to the wake-ups. We expected
+that breaking this feedback would move the cliff. One run each, with steps of 129,000 to 165,000/s:
+
+| Servers | Late at 129,000, 141,000, 153,000 and 165,000/s | Wake-ups/s at the last |
+| --- | --- | --- |
+| Unchanged | 0; 0; 0; 61,364 | 46,000 |
+| Rare reads even while refusing | 0; 0; 6,693; 25,581 | 35,000 |
+| That, and a target of 70% once timers are 2 ms late | 14; 4,532; 21,316; 71,089 | 35,000 |
+
+The host slowed by 6-9% during the series, which hides any gain. But the first late requests come while the mean lateness
+is still about 1 ms, against 0.6 normally, so a box has no signal in time to act on. Both were dropped.
+
+On a separate machine, in one of three runs, a shard fell 10.7 s behind during the 153,000/s step. The run reported it.
+We suspect a lock held by a thread of lower priority, which gets no core in that state, and did not trace it.

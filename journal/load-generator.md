@@ -73,6 +73,26 @@ steps took over 3 ms: two of schedule generation and one flush of records, at mo
 about 60 page faults a second. One defect appeared: after a pause at the end of a 0.2 s slice of the schedule, it read
 replies before it sent the next slice, which added up to 12 ms of lag. It now sends first there too.
 
+## The tick
+
+The intervals above were tuned on four cores, where they hid the cost of more shards. Among 1,000 boxes, 31 shards with a
+1.5 ms tick woke 16,000 times a second and used 6.4 cores at 93,000 requests/s, which
+[lowered the breaking rate](full-size-runs.md#the-regression-was-cpu-time-from-two-changes). Four variants then ran in one fleet, on
+seven shards each:
+
+| Tick, poll and maintenance intervals, ms | Wake-ups/s | Cores at 93,000/s | At 129,000/s |
+| --- | --- | --- | --- |
+| 1.5, 10, 60 | 3,800 | 1.21 | 1.50 |
+| 3, 10, 60 | 2,000 | 1.06 | 1.39 |
+| 3, 25, 60 | 2,000 | 1.04 | 1.34 |
+| 5, 25, 120 | 1,200 | 0.96 | 1.26 |
+
+So a wake-up costs about 90 µs, and the other intervals hardly matter. A fixed 5 ms would add that much lag to small runs,
+which have cores to spare. The tick is now 5 ms times the shards per core, between 1.5 and 5 ms: 3 ms for `stadium_exit`.
+Going back to fewer shards would have saved as much, but lost the tolerance of a slowed vCPU. With a 2.5 ms tick,
+`pauses.py` still has none late for a shard paused 60 ms or slowed to 29%, in three runs. When the servers are paused for
+60 ms it has 63-76 late, against 15-40 before; those three runs shared the machine.
+
 ## Choices that protect the measurement
 
 - **No pipelining.** It would save connections, but a refusal would wait behind an earlier answer,

@@ -145,3 +145,29 @@ The table is in docs/performance.md. The plaintext round of 1,000 is about 8% sl
 2-4% of the uploads without a receipt in all six runs of both builds, although one earlier run had counted
 all of them, with a commit after 0.9 s. Median receipts took 63-150 ms and the slowest 7-10 s, so a
 backlog builds for part of the window. [slow-uplinks.md](slow-uplinks.md) has the cause, and what followed.
+
+## The number of uploads in flight
+
+On a disk that writes about 2 GB/s we timed each group in the log's writer. In a flood of 6,000 a writer was busy 70% of the
+time, with five updates a group, and its event loop 55%. So neither was the limit, although we had blamed each in turn. A
+replica had 16 uploads in memory, and each stayed about 140 ms: its receipt needs two hashes, a forward and two writes, and
+every step waits for a turn of an event loop. The earlier trial of 64 MB had a simulated disk, and showed nothing.
+
+Floods of 3,000 on an idle machine, each divided by the disk's floor measured right after it (5.7-7.0 s):
+
+| Memory budget, forwards in flight | Over the floor | Peak RSS, GB | Kept |
+| --- | --- | --- | --- |
+| 32 MB, 2 | 1.44, 1.46 | 0.88 | |
+| 64 MB, 2 | 1.38 | 0.99 | |
+| 64 MB, 4 | 1.31, 1.23 | 1.08-1.09 | Yes |
+| 128 MB, 8 | 1.50 | 1.53 | No |
+| 32 MB, 2, and a GIL switch interval of 0.3 ms | 1.39 | 0.89 | No |
+| 32 MB, 2, and two writers with groups of 8 MB | 1.68 | 0.88 | No |
+| 48 MB, 3, and the same | 1.38 | 0.98 | No |
+| 64 MB, 3, and two writers with groups of 16 MB | 1.33 | 1.05 | No |
+
+The second writer had its own segment, and was meant to keep the disk busy while the loop handled the first one's result.
+It only halved the groups. The gain costs 200 MB over three replicas, which is most of the room under a tenth of Flower's memory.
+
+What remains is about a second before the first write, while a replica parses 2,000 request heads, and the gaps between groups.
+None of this helps on a disk twice as fast, where the event loops are the limit.
