@@ -123,6 +123,19 @@ def test_late_start_splits_the_batch_and_expires_only_what_cannot_finish():
     assert scheduler.get_start_time() == math.inf
 
 
+@pytest.mark.parametrize(("warm_up_s", "wake_delay_s"), [(0, 0.005), (2, 0.003)])
+def test_onset_of_an_overload_is_on_time_although_every_batch_ends_late(warm_up_s, wake_delay_s):
+    for seed in range(20):
+        before_s, tasks_before = draw_arrivals((90, 90, 80), warm_up_s, seed=seed)
+        after_s, tasks_after = draw_arrivals((300, 300, 300), 1, clump_size=6, seed=seed)
+        outcomes = simulate_box(
+            np.concatenate([before_s, warm_up_s + after_s]),
+            np.concatenate([tasks_before, tasks_after]),
+            get_wake_delay_s=lambda now_s: wake_delay_s if now_s >= warm_up_s else 0.0,
+        )
+        assert np.nanmax(outcomes.latencies_s) <= DEADLINE_S
+
+
 def test_margin_follows_timer_lateness_and_decays():
     scheduler, _ = create_scheduler()
     scheduler.record_lateness(0.025)

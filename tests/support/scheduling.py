@@ -42,7 +42,13 @@ def draw_arrivals(rates_per_s, duration_s, clump_size=1, seed=0):
 
 
 def simulate_box(
-    arrivals_s, task_indices, row_counts=None, timeouts_s=None, get_factor=None, **settings
+    arrivals_s,
+    task_indices,
+    row_counts=None,
+    timeouts_s=None,
+    get_factor=None,
+    get_wake_delay_s=None,
+    **settings,
 ):
     scheduler, meter = create_scheduler(**settings)
     times_s, tasks = [*arrivals_s.tolist(), math.inf], task_indices.tolist()
@@ -71,5 +77,7 @@ def simulate_box(
                     meter.set_budget(BUDGET_UNITS_PER_S * get_factor(now_s), now_s)
                 completion_s = meter.start_batch(row_count, now_s)
                 duration_s = completion_s - now_s
+                if get_wake_delay_s:
+                    completion_s += get_wake_delay_s(now_s)
     end_s = max(arrivals_s[-1], 1e-9)
     return Outcomes(arrivals_s, task_indices, latencies_s, meter.get_idle_units(end_s) / end_s)
