@@ -136,6 +136,18 @@ def test_onset_of_an_overload_is_on_time_although_every_batch_ends_late(warm_up_
         assert np.nanmax(outcomes.latencies_s) <= DEADLINE_S
 
 
+def test_onset_of_an_overload_spares_the_small_tasks():
+    refused = []
+    for seed in range(20):
+        before_s, tasks_before = draw_arrivals((30, 10, 10), 3, seed=seed)
+        after_s, tasks_after = draw_arrivals((900, 10, 10), 1, seed=seed)
+        arrivals_s = np.concatenate([before_s, 3 + after_s])
+        task_indices = np.concatenate([tasks_before, tasks_after])
+        latencies_s = simulate_box(arrivals_s, task_indices).latencies_s
+        refused.extend(np.isnan(latencies_s[(arrivals_s > 3) & (task_indices > 0)]))
+    assert np.mean(refused) < 0.08
+
+
 def test_margin_follows_timer_lateness_and_decays():
     scheduler, _ = create_scheduler()
     scheduler.record_lateness(0.025)

@@ -10,6 +10,8 @@ _REFUSAL_TIME_CONSTANT_S = 30.0
 _PRIORITY_UTILIZATION = 0.75
 # Thinning leaves a task this multiple of its fair rate, so that noise never idles the device.
 _THINNING_TOLERANCE = 1.2
+# A task takes part in a burst if its latest rows exceed this fraction of the mean over all tasks.
+_BURST_SHARE_MIN = 0.5
 
 
 def compute_fair_rate(rates: Sequence[float], capacity: float) -> float:
@@ -37,6 +39,16 @@ class TaskLoad:
         self._rate_max = math.inf
         self._credits = [0.0] * task_count
         self._rates = [0.0] * task_count
+
+    def is_exempt(self, task_index: int, is_burst: bool) -> bool:
+        """Return whether the task may open a batch that has little room."""
+        if not self.has_priority[task_index]:
+            return False
+        if self.is_thinning or not is_burst:
+            return True
+        # The rates do not show this overload yet, so a task with priority may be its cause.
+        counts = self.row_counts
+        return counts[task_index] * len(counts) <= _BURST_SHARE_MIN * sum(counts)
 
     def take_credit(self, task_index: int, row_count: int) -> bool:
         """Return whether these rows are among the fraction that thinning lets through."""

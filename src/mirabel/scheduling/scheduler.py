@@ -25,7 +25,7 @@ from mirabel.scheduling.settings import ServingSettings
 Refusal = Literal["deadline", "overload", "fair_share"]
 
 _PROBE_INTERVAL_S = 0.25
-_GAP_GAIN = 0.1  # for a gap below the estimate
+_GAP_GAIN = 0.1
 # A plan of this many batches shows a burst before the estimate of the rate does.
 _BURST_BATCH_COUNT = 3
 # An inferred delay takes at most this fraction of a request's slack, so an idle box admits it.
@@ -57,7 +57,7 @@ class BatchScheduler(Generic[R]):
         self._running: list[Entry[R]] | None = None
         self._running_row_count = 0
         self._free_at_s = self._started_at_s = self._overlapped_at_s = -math.inf
-        # The upper envelope of the device's idle time between two batches although one is due.
+        # The time for which the device idles between two batches although one is due.
         self._gap_s = 0.0
         self._gap_started_at_s: float | None = None
         self._needs_probe = False
@@ -142,7 +142,9 @@ class BatchScheduler(Generic[R]):
         """Remove the next batch from the plan. Call `finish_batch` only if it has rows."""
         if self._gap_started_at_s is not None:
             gap_s = min(max(0.0, now_s - self._gap_started_at_s), self.margin_s / 2)
-            self._gap_s = max(gap_s, self._gap_s + _GAP_GAIN * (gap_s - self._gap_s))
+            mean_gap_s = self._gap_s + _GAP_GAIN * (gap_s - self._gap_s)
+            # A short gap is expected after every batch at once. A long one may be a single stall.
+            self._gap_s = max(mean_gap_s, min(gap_s, self.latency.overhead_s))
             self._gap_started_at_s = None
         latency = self.latency
         expired: list[R] = []
@@ -212,9 +214,7 @@ class BatchScheduler(Generic[R]):
                 self._load.refused_row_count += row_count
             return "deadline"
         is_burst = len(plan) >= _BURST_BATCH_COUNT
-        # Until the rates show the overload, a task with priority may be the one that causes it.
-        is_exempt = self._load.has_priority[task_index] and (self._load.is_thinning or not is_burst)
-        if not is_idle and not is_exempt:
+        if not is_idle and not self._load.is_exempt(task_index, is_burst):
             # A batch that opens with little room stays small, and its overhead leaves even less
             # room for the next. Refusing now keeps batches large enough to sustain the load.
             room_s = arrival_s + self._deadline_s - self.margin_s - plan_end_s
