@@ -108,3 +108,21 @@ is still about 1 ms, against 0.6 normally, so a box has no signal in time to act
 
 On a separate machine, in one of three runs, a shard fell 10.7 s behind during the 153,000/s step. The run reported it.
 We suspect a lock held by a thread of lower priority, which gets no core in that state, and did not trace it.
+
+## A run on a contended host (5a8da06)
+
+During one `upload_flood` the host withheld 0.4-6.4 cores, where earlier runs had lost under 0.1, and the servers' work took
+about 20% longer. 520,160 of 45 million requests were late, from the first second on. The real-time servers left the
+coordinators almost nothing: three rounds committed 187, 54 and 24 updates, 10-29 s late, the fourth was skipped, and no box
+received its receipt in time. P2 to P4 held. That machine also had etcd 3.4.16. We stopped the `stadium_exit` that followed after two
+minutes, when the host was withholding 8-17% of the CPU time and requests were late before the surge.
+
+## After the scheduler's fix for the onset of an overload (1616add)
+
+The figures are in docs/performance.md: of four long runs, one had no late request. Two of the others coincide with time that the
+host withheld. The run with 1.1 million late lost only 130 s of vCPU time in all, but its generator fell 1.4 s behind, and we
+have no trace of it. The last had five late requests, from 242.6 s, between a leader's crash and the commit that followed. We did not
+repeat any of them. At 896c4bd, on a quiet host, both scenarios had had none.
+
+The round that had counted 826 updates counted 1,000 in both runs on a quiet host. The machine differs too, so that does not
+show that the larger upload budget was the reason.

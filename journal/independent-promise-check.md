@@ -256,3 +256,16 @@ the addition share one lock with the snapshot in `reduce_terms`. Decoding runs o
 own decompressor and output array. `list_presummed` takes no lock, but its result is only a hint. Six
 threads mixed duplicates, updates of adjacent rounds and reductions for 76 rounds: the 589 sums differed
 from the direct sum by at most 4.2e-7 of its largest element.
+
+## After the generator's tick and the larger upload budget
+
+At 5a8da06, on a host that withheld 1-2% of the CPU time, **`--seed 27419` failed** with two late requests in 204,715; 141 more were
+within the client's own lag. The cause and the fix are in [serving-scheduler.md](serving-scheduler.md#the-onset-of-an-overload-again).
+Chaos seeds 94-117 passed. A differential test of `RankedWaiters` against the two classes' earlier queues matched on 5,395 schedules.
+
+At 360962b the same seed passed, with 205,702 answers, 48 late within the client's lag, 508 receipts and all 13 planted violations
+reported. So did chaos seeds 118-141. Ten of those seeds also ran on one core in place of two, and there seed 125 had three late
+requests, the first after 151.7 ms, with eight boxes and three replicas with TLS on that core. That cause was not isolated.
+
+At 1616add, on a quiet host, seed 27419 passed with 185,426 answers, none late, 435 receipts and all 13 planted violations
+reported. Chaos seeds 118-141 passed again on two cores each. Seed 125 was not repeated on one core.

@@ -66,6 +66,7 @@ Requiring room for 1.5 or 2 times the sustaining batch size, in place of 1, only
   now charges the measured gap per batch, and a plan of three batches turns full protection on. The
   two changes went in together. Backdating a batch's start to its planned time would also have
   worked, and was rejected: the meter would then credit work that had not begun.
+- **That fix was incomplete.** See [below](#the-onset-of-an-overload-again).
 - **A stall is not a slowdown.** Timing a metered batch by the wake-up that ends it would multiply
   the estimate after every stall. The device reports its own duration, and timer lateness feeds the
   margin.
@@ -77,3 +78,34 @@ Requiring room for 1.5 or 2 times the sustaining batch size, in place of 1, only
 
 The margin is cheap in compute and dear in refusals: going from 20 to 30 ms on real surging boxes
 raised refusals from 0.08% to 0.22%.
+
+## The onset of an overload, again
+
+The independent promise check (seed 27419, on a busy host) found two late requests on a box that had restarted into an overload
+0.3 s earlier. No single stall explained them. Its replies showed a chain of small batches, and we reproduced that in virtual
+time by ending every batch a few milliseconds late. There were two causes. The estimate of the gap between batches moved a tenth
+of the way per batch. And the lagging rates still gave priority to tasks that were part of the burst, which exempted them from
+batch-size protection.
+
+Late requests in 200 bursts of 400-1,000 requests/s over three tasks, on a new box or after 2 s at 260/s, by the mean delay:
+
+| Change | New: 3 ms | 5 ms | 7 ms | After 2 s: 3 ms | 5 ms | 7 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | 161 | 2,421 | 4,896 | 480 | 2,280 | 4,375 |
+| Charge the gap to the batch that is being opened | 173 | 2,462 | 5,109 | 484 | 2,311 | 4,296 |
+| The estimate rises half of the way | 0 | 100 | 360 | 137 | 922 | 2,216 |
+| The estimate rises at once | 0 | 0 | 55 | 84 | 626 | 1,636 |
+| The first and the third, and the gap in a rebuilt plan too | 0 | 0 | 34 | 24 | 354 | 1,511 |
+| No exemption in a burst | 1 | 817 | 2,987 | 8 | 792 | 3,052 |
+| Rises at once; no exemption in a burst until the rates show it (360962b) | 0 | 0 | 31 | 0 | 158 | 940 |
+| **Rises at once up to a batch's overhead; only tasks in the burst lose the exemption** | 0 | 0 | 149 | 0 | 158 | 1,203 |
+
+Ending the exemption in every burst raised a small task's refusals in a steady overload by two others from 0.5% to 2.6%. 360962b
+avoided that, but a review showed that it refused 30% of the small tasks' requests in the first second of one task's overload,
+against 3.8% before. Judging a task by its rows since the last estimate gives 4.5%. On a native device, 360962b also answered 1-3%
+less near the peak, since each stall became a charge on every planned batch; the limit of one overhead is 0.2 ms there.
+
+The limit gives back part of the gain where the delay exceeds the overhead of 5.7 ms. In the review's bursts with a delay of 8 ms,
+a new box had 2,730 late requests at first, 29 with 360962b and 417 now. The native device was not timed again with the limit.
+
+A warm box whose batches suddenly end 5 ms late can still be late, because it has admitted the chain before it sees the first gap.

@@ -169,5 +169,11 @@ Floods of 3,000 on an idle machine, each divided by the disk's floor measured ri
 The second writer had its own segment, and was meant to keep the disk busy while the loop handled the first one's result.
 It only halved the groups. The gain costs 200 MB over three replicas, which is most of the room under a tenth of Flower's memory.
 
+Against the previous settings, three alternating runs on a separate machine took a round of 1,000 from 3.01 to 2.90 s (the
+ranges overlap), and with TLS from 5.49 to 4.96 s (they do not). The paced round of 6,000 on slow uplinks counted everything in
+all six runs. With TLS as well, the old settings counted 6,000, 6,000 and 4,322, and the new 6,000, 5,415 and 3,462. The three
+failures were the last three runs, whose downloads were also two to four times slower, so we blame the host. That does not
+exclude a cost of the larger budget in that overload.
+
 What remains is about a second before the first write, while a replica parses 2,000 request heads, and the gaps between groups.
 None of this helps on a disk twice as fast, where the event loops are the limit.
