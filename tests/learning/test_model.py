@@ -20,7 +20,7 @@ def test_the_reference_model_refuses_inputs_that_would_make_it_231_mb():
         load_model(ModelSpec(SMALL_SPEC.tasks, input_shape=(224, 224, 3)))
 
 
-@pytest.mark.parametrize("row_count", [1, 2, 7, 8, 33])
+@pytest.mark.parametrize("row_count", [1, 2, 3, 4, 7, 8, 33])
 def test_a_mixed_batch_matches_a_naive_forward_pass(row_count):
     model = load_small_model()
     vector = np.random.default_rng(0).normal(0, 0.2, model.parameter_count).astype(np.float32)

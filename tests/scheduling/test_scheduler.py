@@ -123,14 +123,18 @@ def test_late_start_splits_the_batch_and_expires_only_what_cannot_finish():
     assert scheduler.get_start_time() == math.inf
 
 
+def draw_onset(warm_up_rates_per_s, warm_up_s, overload_rates_per_s, seed, clump_size=1):
+    """Return the times and task indices of a warm-up and of one second of overload after it."""
+    before_s, tasks_before = draw_arrivals(warm_up_rates_per_s, warm_up_s, seed=seed)
+    after_s, tasks_after = draw_arrivals(overload_rates_per_s, 1, clump_size, seed)
+    return np.append(before_s, warm_up_s + after_s), np.append(tasks_before, tasks_after)
+
+
 @pytest.mark.parametrize(("warm_up_s", "wake_delay_s"), [(0, 0.005), (2, 0.003)])
 def test_onset_of_an_overload_is_on_time_although_every_batch_ends_late(warm_up_s, wake_delay_s):
     for seed in range(20):
-        before_s, tasks_before = draw_arrivals((90, 90, 80), warm_up_s, seed=seed)
-        after_s, tasks_after = draw_arrivals((300, 300, 300), 1, clump_size=6, seed=seed)
         outcomes = simulate_box(
-            np.concatenate([before_s, warm_up_s + after_s]),
-            np.concatenate([tasks_before, tasks_after]),
+            *draw_onset((90, 90, 80), warm_up_s, (300, 300, 300), seed, clump_size=6),
             get_wake_delay_s=lambda now_s: wake_delay_s if now_s >= warm_up_s else 0.0,
         )
         assert np.nanmax(outcomes.latencies_s) <= DEADLINE_S
@@ -139,10 +143,7 @@ def test_onset_of_an_overload_is_on_time_although_every_batch_ends_late(warm_up_
 def test_onset_of_an_overload_spares_the_small_tasks():
     refused = []
     for seed in range(20):
-        before_s, tasks_before = draw_arrivals((30, 10, 10), 3, seed=seed)
-        after_s, tasks_after = draw_arrivals((900, 10, 10), 1, seed=seed)
-        arrivals_s = np.concatenate([before_s, 3 + after_s])
-        task_indices = np.concatenate([tasks_before, tasks_after])
+        arrivals_s, task_indices = draw_onset((30, 10, 10), 3, (900, 10, 10), seed)
         latencies_s = simulate_box(arrivals_s, task_indices).latencies_s
         refused.extend(np.isnan(latencies_s[(arrivals_s > 3) & (task_indices > 0)]))
     assert np.mean(refused) < 0.08
