@@ -15,7 +15,9 @@ Failures carry an `ErrorReply`. After a 4xx status the same request will never s
 (wrong offset); after a 5xx status or a timeout, retry the same bytes on any replica.
 """
 
-from typing import Literal
+from typing import Annotated, Literal
+
+import msgspec
 
 from mirabel.common.structs import Digest, Identifier, Message, NonNegativeFloat, NonNegativeInt
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
@@ -24,12 +26,27 @@ DIGEST_HEADER = "Mirabel-Digest"
 BASE_VERSION_HEADER = "Mirabel-Base-Version"
 OFFSET_HEADER = "Mirabel-Offset"
 
+SoftwareVersion = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9.+!_-]{1,64}\Z")]
+
+
+class VariantPointer(Message, frozen=True, omit_defaults=True):
+    """A model that a version holds beside its stable model, which is variant 0."""
+
+    variant: int  # from 1; a number is reused after an eviction
+    created_version: int  # tells apart the variants that have had this number
+    digest: Digest
+    delta_base_digest: Digest | None = None
+    canary: bool = False  # published for the boxes with a tag; never trained or evicted
+
 
 class ModelPointer(Message, frozen=True):
     version: int
-    digest: Digest
+    digest: Digest  # of the stable model
     # Set if /v1/deltas/{digest} rebuilds this model from the model with this digest.
     delta_base_digest: Digest | None = None
+    variants: tuple[VariantPointer, ...] = ()  # a box is shown only those that it may download
+    # The variant that the box starts this version on: its canary, or one that its update founded.
+    assigned_variant: int | None = None
 
 
 class Report(Message, frozen=True, array_like=True):
@@ -42,6 +59,12 @@ class Report(Message, frozen=True, array_like=True):
     # as "uploaded" or "link_too_slow". docs/box.md lists the codes.
     upload_round: NonNegativeInt = 0
     upload_result: Identifier | None = None
+    serving_variant: NonNegativeInt = 0
+    late_count: NonNegativeInt = 0  # requests since boot whose reply came after the deadline
+    # Per task, the labels for answers of the version and variant that the box now serves.
+    model_labelled: tuple[NonNegativeInt, ...] = ()
+    model_wrong: tuple[NonNegativeInt, ...] = ()
+    software_version: SoftwareVersion | None = None  # `None` from a box that runs 0.1.0
 
 
 class Directive(Message, frozen=True, array_like=True):

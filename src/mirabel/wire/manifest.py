@@ -8,12 +8,22 @@ from mirabel.common.structs import Message
 class CountedUpdate(Message, frozen=True):
     box_id: str
     digest: str
-    weight: float  # the box's coefficient in the backbone's average
+    weight: float  # the box's coefficient in the average of its variant's backbone
+    variant: int = 0
 
 
 class RejectedUpdate(Message, frozen=True):
     box_id: str
     reason: str
+
+
+class VariantRecord(Message, frozen=True, kw_only=True):
+    """One of a version's models, other than the stable one."""
+
+    variant: int
+    created_version: int
+    model_digest: str
+    canary_tag: str | None = None  # KEY=VALUE
 
 
 class Manifest(Message, frozen=True, kw_only=True):
@@ -27,3 +37,11 @@ class Manifest(Message, frozen=True, kw_only=True):
     updates: tuple[CountedUpdate, ...] = ()
     rejected: tuple[RejectedUpdate, ...] = ()
     commit_delay_s: float
+    decided_at: str | None = None  # RFC 3339, by the deciding replica's clock; informational
+    variants: tuple[VariantRecord, ...] = ()  # all that `version` holds
+    # The stable candidate's accuracy on the gate's data, by task, also if the gate refused it.
+    gate_accuracies: dict[str, float] | None = None
+    # The known boxes that sent no update, by reason.
+    absent: dict[str, tuple[str, ...]] = {}  # noqa: RUF012 (msgspec copies empty defaults)
+    # The reasons for the previous round that boxes reported only after it was decided.
+    previously_absent: dict[str, tuple[str, ...]] = {}  # noqa: RUF012
