@@ -15,6 +15,7 @@ import pytest
 
 from mirabel.common.toml_files import encode_toml
 from mirabel.harness.data.pools import load_pools
+from mirabel.harness.events import EVENT_KINDS
 from mirabel.harness.history.events import Injection, ReceiptObservation, read_events
 from mirabel.harness.scenario import load_scenario
 from tests.support.clusters import kill_node, run_cluster
@@ -49,11 +50,12 @@ def test_promises_hold_under_chaos(tmp_path, seed):
     run_command(
         *("run", write_scenario(tmp_path, scenario), "--output-dir", tmp_path),
         *("--chaos", seed, "--model", SMALL_MODEL, *["--tls"] * (seed % 2)),
+        *("--device", "native" if seed == 2 else "metered"),
     )
     summary = json.loads((tmp_path / "summary.json").read_text())
     assert summary["violations"] == []
     assert summary["rounds_committed"] > 0
-    assert len({event.kind for event in read_events(tmp_path).get_events(Injection)}) == 12
+    assert {event.kind for event in read_events(tmp_path).get_events(Injection)} == set(EVENT_KINDS)
     assert not (tmp_path / "cluster" / "data").exists()
 
 

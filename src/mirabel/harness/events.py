@@ -101,6 +101,18 @@ class Throttle(BoxEvent, frozen=True, kw_only=True, tag="throttle"):
     factor: Annotated[float, msgspec.Meta(ge=0.001, le=1000)]
 
 
+class CpuShortage(BoxEvent, frozen=True, kw_only=True, tag="cpu_shortage"):
+    stop_ms: Annotated[float, msgspec.Meta(gt=0, le=60_000)]
+    period_ms: Annotated[float, msgspec.Meta(ge=10, le=60_000)]
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if self.stop_ms >= self.period_ms:
+            raise ValueError(
+                f"stop_ms = {self.stop_ms:g}: expected less than period_ms = {self.period_ms:g}"
+            )
+
+
 class Offline(BoxEvent, frozen=True, kw_only=True, tag="offline"):
     pass
 
@@ -152,6 +164,7 @@ Event = (
     Surge
     | Drift
     | Throttle
+    | CpuShortage
     | Offline
     | SlowLink
     | ReportDelay

@@ -34,7 +34,7 @@ def test_planted_violation_is_caught(history, fields, rule):
     assert history.count_violations() == {rule: 1}
 
 
-@pytest.mark.parametrize("kind", ["crash", "pause", "throttle"])
+@pytest.mark.parametrize("kind", ["crash", "pause", "throttle", "cpu_shortage"])
 def test_miss_that_overlaps_a_fault_of_its_box_is_published_by_cause(history, kind):
     history.add_injection(kind, 10, 20)
     history.add_requests([9.9, 10.99], **LATE)
@@ -54,6 +54,8 @@ def test_miss_that_overlaps_a_fault_of_its_box_is_published_by_cause(history, ki
         ("pause", "box", 20.01, LATE),
         ("throttle", "box", 11.01, LATE),
         ("throttle", "box", 10.5, UNREACHABLE),
+        ("cpu_shortage", "box", 11.01, LATE),
+        ("cpu_shortage", "box", 10.5, UNREACHABLE),
         ("crash", "trainer", 15, LATE),
         ("crash", "coordinator", 15, LATE),
         ("offline", "box", 15, LATE),

@@ -5,7 +5,13 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from mirabel.cli.options import DatasetOption, FleetPolicyOption, ModelOption, ValidationOption
+from mirabel.cli.options import (
+    DatasetOption,
+    DeviceOption,
+    FleetPolicyOption,
+    ModelOption,
+    ValidationOption,
+)
 
 if TYPE_CHECKING:
     from mirabel.harness.runner.local_run import RunOptions
@@ -33,18 +39,22 @@ def run_scenario(
     dataset_file: DatasetOption = None,
     validation_file: ValidationOption = None,
     model_factory: ModelOption = None,
+    device: DeviceOption = "metered",
     tls: Annotated[bool, typer.Option("--tls", help="Use TLS to and among coordinators.")] = False,
     chaos_seed: Annotated[
         int | None,
         typer.Option("--chaos", metavar="SEED", min=0, help="Add random faults of every kind."),
     ] = None,
+    pauses_trainers: Annotated[
+        bool, typer.Option("--pause-trainers", help="Pause trainers at random times, to test P5.")
+    ] = False,
     keeps_data: Annotated[
         bool, typer.Option("--keep-data", help="Keep the nodes' disks in DIR/cluster.")
     ] = False,
 ) -> None:
     """Play a scenario on a real cluster on this machine and check the promises."""
     from mirabel.harness.data.sources import open_source
-    from mirabel.harness.faults.chaos import add_chaos
+    from mirabel.harness.faults.chaos import add_chaos, add_trainer_pauses
     from mirabel.harness.runner.local_run import RunOptions
     from mirabel.harness.scenario import load_scenario
 
@@ -52,8 +62,14 @@ def run_scenario(
     if chaos_seed is not None:
         task_names = open_source(scenario.data.source, scenario.seed).spec.task_names
         scenario = add_chaos(scenario, chaos_seed, task_names)
+    if pauses_trainers:
+        scenario = add_trainer_pauses(scenario)
     options = RunOptions(
-        policy=policy, tls=tls, validation_file=validation_file, keeps_data=keeps_data
+        policy=policy,
+        tls=tls,
+        device=device,
+        validation_file=validation_file,
+        keeps_data=keeps_data,
     )
     _run_and_exit(scenario, output_directory, options)
 

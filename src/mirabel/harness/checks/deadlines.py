@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from mirabel.harness.checks.excuses import CAUSES, NO_CAUSE, Excuses
+from mirabel.harness.checks.excuses import CAUSES, FIRST_SLOWDOWN_CAUSE, NO_CAUSE, Excuses
 from mirabel.harness.checks.findings import Finding, ViolationCounter
 from mirabel.harness.history.events import (
     EventLog,
@@ -75,7 +75,7 @@ class DeadlineChecker:
         self._unexpected.add_requests(requests, ~expected)
         causes = self._excuses.find_causes(requests)
         # A slower device still accepts connections.
-        causes[(outcomes == Outcome.UNREACHABLE) & (causes == CAUSES.index("throttle"))] = NO_CAUSE
+        causes[(outcomes == Outcome.UNREACHABLE) & (causes >= FIRST_SLOWDOWN_CAUSE)] = NO_CAUSE
         np.add.at(self._excused_counts, (outcomes[expected], causes[expected]), 1)
         for outcome, counter in self._unexcused.items():
             counter.add_requests(requests, expected & (causes == NO_CAUSE) & (outcomes == outcome))

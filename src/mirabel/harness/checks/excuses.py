@@ -1,4 +1,4 @@
-"""The only faults that excuse a missed deadline: a box's kill or pause, and a throttle's start."""
+"""The only faults that excuse a missed deadline: a box's kill or pause, and a slowdown's start."""
 
 from collections.abc import Sequence
 
@@ -9,9 +9,11 @@ from mirabel.harness.history.events import Injection
 from mirabel.harness.history.requests import Requests
 from mirabel.harness.history.run import RunInfo
 
-THROTTLE_GRACE_S = 1.0
-CAUSES = ("crash", "pause", "throttle")  # where several apply, the first is the cause
+SLOWDOWN_GRACE_S = 1.0
+SLOWDOWNS = ("throttle", "cpu_shortage")
+CAUSES = ("crash", "pause", *SLOWDOWNS)  # where several apply, the first is the cause
 NO_CAUSE = len(CAUSES)
+FIRST_SLOWDOWN_CAUSE = CAUSES.index(SLOWDOWNS[0])
 
 
 class Excuses:
@@ -22,8 +24,8 @@ class Excuses:
             if injection.kind not in CAUSES or injection.target != "box":
                 continue
             end_s = injection.end_s
-            if injection.kind == "throttle":
-                end_s = injection.time_s + THROTTLE_GRACE_S
+            if injection.kind in SLOWDOWNS:
+                end_s = injection.time_s + SLOWDOWN_GRACE_S
             boxes = np.zeros(run.box_count, np.bool_)
             boxes[list(injection.box_indices)] = True
             cause = CAUSES.index(injection.kind)

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from mirabel.harness.checks.excuses import CAUSES, Excuses
+from mirabel.harness.checks.excuses import FIRST_SLOWDOWN_CAUSE, Excuses
 from mirabel.harness.checks.findings import Finding, ViolationCounter, collect_violations
 from mirabel.harness.history.events import EventLog, Injection
 from mirabel.harness.history.histogram import DurationHistogram
@@ -23,7 +23,7 @@ class GeneratorChecker:
 
     def observe_requests(self, requests: Requests) -> None:
         # A dead or paused box blocks its connections, which is not the generator's lag.
-        measured = self._excuses.find_causes(requests) >= CAUSES.index("throttle")
+        measured = self._excuses.find_causes(requests) >= FIRST_SLOWDOWN_CAUSE
         lags_us = requests["send_lag_us"]
         self.lags.add_durations(lags_us[measured])
         self._overdue.add_requests(requests, measured & (lags_us > self._run.deadline_ms * 1000))

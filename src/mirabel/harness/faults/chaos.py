@@ -4,6 +4,7 @@ The model: any nodes may be killed, paused or cut off at once, but only a minori
 coordinators loses its disk. A recovery has no time bound, so that limit covers the whole run.
 """
 
+import math
 from collections.abc import Sequence
 from typing import Any, TypeVar
 
@@ -11,7 +12,7 @@ import msgspec
 import numpy as np
 
 from mirabel.common.toml_files import convert_settings
-from mirabel.harness.events import EVENT_KINDS, Crash
+from mirabel.harness.events import EVENT_KINDS, Crash, Pause
 from mirabel.harness.scenario import RandomStream, Scenario
 
 T = TypeVar("T")
@@ -19,6 +20,10 @@ T = TypeVar("T")
 _NODE_KINDS = ["crash", "crash", "pause", "partition"]
 _NODE_EVENTS_PER_ROUND = 0.8  # in addition to one event of each kind
 _EXTRA_EVENT_COUNT_MAX = 1000
+_PAUSED_GROUP_COUNT = 10
+_PAUSES_PER_GROUP_MAX = 20
+_PAUSE_INTERVAL_S = 100.0
+_PAUSE_DURATION_S = 4.0
 
 
 def add_chaos(scenario: Scenario, chaos_seed: int, task_names: Sequence[str]) -> Scenario:
@@ -29,6 +34,28 @@ def add_chaos(scenario: Scenario, chaos_seed: int, task_names: Sequence[str]) ->
     document["name"] = f"{scenario.name[:160]} (chaos {chaos_seed})"
     document["events"] = [*document["events"], *sorted(events, key=lambda item: item["start_s"])]
     return convert_settings(document, Scenario, f"--chaos {chaos_seed}")
+
+
+def add_trainer_pauses(scenario: Scenario) -> Scenario:
+    """Return `scenario` with each group of trainers paused at random times.
+
+    The times do not depend on the load, so the check of P5 can compare even the busiest seconds.
+    """
+    generator = np.random.default_rng([scenario.seed, RandomStream.CHAOS, 1])
+    group_count = min(scenario.box_count, _PAUSED_GROUP_COUNT)
+    pause_count = min(math.ceil(scenario.duration_s / _PAUSE_INTERVAL_S), _PAUSES_PER_GROUP_MAX)
+    interval_s = scenario.duration_s / pause_count
+    pauses = (
+        Pause(
+            start_s=round(interval_s * (index + generator.random()), 3),
+            duration_s=_PAUSE_DURATION_S,
+            target="trainer",
+            boxes=(group / group_count, (group + 1) / group_count),
+        )
+        for index in range(pause_count)
+        for group in range(group_count)
+    )
+    return msgspec.structs.replace(scenario, events=(*scenario.events, *pauses))
 
 
 class _EventGenerator:
@@ -122,6 +149,8 @@ class _EventGenerator:
                 keys = {"task": self._choose(self._task_names), "severity": 0.8}
             case "throttle":
                 keys = {"factor": draw(0.4, 0.9)}
+            case "cpu_shortage":
+                keys = {"stop_ms": draw(2, 8), "period_ms": draw(50, 200)}
             case "slow_link":
                 keys = {
                     "uplink_mbit_s": draw(0.2, 8),

@@ -1,6 +1,7 @@
 """Applies a scenario's events to a local cluster and records when each took effect."""
 
 import asyncio
+import math
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -8,7 +9,16 @@ import msgspec
 
 from mirabel.cluster.local import LocalCluster
 from mirabel.cluster.plan import format_box_id, format_coordinator_id
-from mirabel.harness.events import ClockSkew, Crash, Event, NodeEvent, Partition, Pause
+from mirabel.harness.events import (
+    ClockSkew,
+    CpuShortage,
+    Crash,
+    Event,
+    NodeEvent,
+    Partition,
+    Pause,
+    Throttle,
+)
 from mirabel.harness.faults.disks import Snapshot, empty_disk
 from mirabel.harness.faults.hooks import RunFiles
 from mirabel.harness.faults.partitions import Partitions
@@ -18,6 +28,8 @@ from mirabel.harness.injections import describe_event
 from mirabel.harness.scenario import Scenario
 
 _OLD_DISK_AGE_ROUNDS = 2
+# A native device has no budget to lower, so a throttle stops it for a part of each period.
+_NATIVE_THROTTLE_PERIOD_S = 0.02
 
 
 class FaultInjector:
@@ -34,9 +46,11 @@ class FaultInjector:
         partitions: Partitions,
         writer: EventWriter,
         get_leader_id: Callable[[], str],
+        is_native: bool = False,
     ) -> None:
         files = RunFiles(cluster.layout.directory)
         self._scenario = scenario
+        self._is_native = is_native
         self._clock = files.open_clock()
         self._clock_offsets_s = files.open_clock_offsets(scenario.coordinator_count)
         self._snapshot_directory = cluster.layout.directory / "snapshots"
@@ -64,6 +78,11 @@ class FaultInjector:
         self.active_injections[index] = injection
         if isinstance(event, Crash | Pause):
             injection = await self._play_signals(event, injection, snapshots)
+        elif isinstance(event, CpuShortage):
+            await self._stop_periodically(injection, event.stop_ms / 1000, event.period_ms / 1000)
+        elif isinstance(event, Throttle) and self._is_native and event.factor < 1:
+            period_s = _NATIVE_THROTTLE_PERIOD_S
+            await self._stop_periodically(injection, (1 - event.factor) * period_s, period_s)
         elif isinstance(event, Partition):
             indices = [self._coordinator_ids.index(replica_id) for replica_id in replica_ids]
             self._partitions.event_counts[indices] += 1
@@ -94,6 +113,17 @@ class FaultInjector:
     def _apply_skews(self) -> None:
         offsets_s = {name: offset_s for offset_s, names in self._skews.values() for name in names}
         self._clock_offsets_s[:] = [offsets_s.get(name, 0.0) for name in self._coordinator_ids]
+
+    async def _stop_periodically(self, planned: Injection, stop_s: float, period_s: float) -> None:
+        """Stop every process of the boxes for the first `stop_s` of each period."""
+        box_ids = tuple(map(format_box_id, planned.box_indices))
+        for index in range(math.ceil((planned.end_s - planned.time_s) / period_s)):
+            start_s = planned.time_s + index * period_s
+            await self._clock.sleep_until(start_s)
+            self._processes.pause(box_ids, "node")
+            await self._clock.sleep_until(min(start_s + stop_s, planned.end_s))
+            self._processes.resume(box_ids, "node")
+        await self._clock.sleep_until(planned.end_s)
 
     async def _play_signals(
         self, event: Crash | Pause, planned: Injection, snapshots: dict[str, Snapshot]

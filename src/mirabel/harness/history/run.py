@@ -24,6 +24,7 @@ class RunInfo(Message, frozen=True, kw_only=True):
     deadline_ms: PositiveFloat
     round_period_s: PositiveFloat
     shard_count: PositiveInt  # the number of request files that a complete history has
+    device: Literal["metered", "native"] | None = None  # if the runner started the boxes
     format_version: int = FORMAT_VERSION
 
     @property

@@ -37,6 +37,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     policy: str
     seed: int
     mode: str
+    device: str | None
     box_count: int
     duration_s: float
     offered: int
@@ -88,6 +89,7 @@ def build_summary(checked: CheckedRun) -> Summary:
         policy=run.policy,
         seed=run.seed,
         mode=run.mode,
+        device=run.device,
         box_count=run.box_count,
         duration_s=run.duration_s,
         offered=totals.offered,

@@ -24,8 +24,9 @@ def format_percent(fraction: float | None, digits: int = 1) -> str:
 
 
 def describe_run(summary: Summary) -> str:
+    device = f" on the {summary.device} device" if summary.device else ""
     return (
-        f"{summary.box_count:,} {summary.mode} boxes, {summary.duration_s:g} s, "
+        f"{summary.box_count:,} {summary.mode} boxes{device}, {summary.duration_s:g} s, "
         f"policy {summary.policy}, seed {summary.seed}"
     )
 

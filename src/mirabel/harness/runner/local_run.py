@@ -9,7 +9,9 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Literal
 
+import msgspec
 from rich.console import Console
 
 from mirabel.cluster.layout import FleetLayout
@@ -53,6 +55,7 @@ _START_DELAY_S = 0.02  # for the shards to see that the clock has started
 class RunOptions:
     policy: str = "dpp"
     tls: bool = False
+    device: Literal["metered", "native"] = "metered"
     validation_file: Path | None = None
     keeps_data: bool = False  # whether the nodes' disks and keys remain after the run
 
@@ -122,7 +125,8 @@ def _record_run(
         scenario, pools, cluster_directory.parent, files.open_clock()
     )
     shard_count = count_shards(workload, range(scenario.box_count))
-    create_history(workload.directory, playback.describe_run(workload, options.policy, shard_count))
+    run = playback.describe_run(workload, options.policy, shard_count)
+    create_history(workload.directory, msgspec.structs.replace(run, device=options.device))
     partitions = Partitions(FleetLayout(cluster_directory), scenario.coordinator_count)
 
     console.print(
@@ -130,7 +134,7 @@ def _record_run(
     )
     start_s = time.monotonic()
     with PortReservation() as ports, Workers() as proxies:
-        plan = plan_fleet(scenario, assets, policy, options.tls, ports)
+        plan = plan_fleet(scenario, assets, policy, options.tls, options.device, ports)
         for routes in plan_proxies(scenario, plan, workload.clock, partitions):
             proxies.fork_worker("a proxy", functools.partial(prepare_proxy, routes))
         proxies.wait_until_ready()
@@ -143,7 +147,7 @@ def _record_run(
             box_urls = {index: box.url for index, box in enumerate(nodes.boxes)}
             start_shards(shards, workload, box_urls, shard_count)
             playback.run_until_complete(
-                _play_scenario(workload, cluster, partitions, shards, proxies, console)
+                _play_scenario(workload, cluster, partitions, shards, proxies, options, console)
             )
 
 
@@ -153,6 +157,7 @@ async def _play_scenario(
     partitions: Partitions,
     shards: Workers,
     proxies: Workers,
+    options: RunOptions,
     console: Console,
 ) -> None:
     scenario, clock = workload.scenario, workload.clock
@@ -160,7 +165,14 @@ async def _play_scenario(
     client = cluster.create_operator_client()
     with contextlib.closing(EventWriter(workload.directory, "runner")) as writer:
         observer = ReplicaObserver(client, clock, writer, task_names)
-        injector = FaultInjector(scenario, cluster, partitions, writer, observer.get_leader_id)
+        injector = FaultInjector(
+            scenario,
+            cluster,
+            partitions,
+            writer,
+            observer.get_leader_id,
+            options.device == "native",
+        )
         sampler = ResourceSampler(cluster, shards.list_pids(), clock, writer)
         view = LiveView(console, workload, observer, lambda: injector.active_injections)
         await asyncio.to_thread(client.resume_fleet)

@@ -4,6 +4,7 @@ import dataclasses
 import functools
 import os
 import secrets
+from typing import Literal
 
 import psutil
 
@@ -53,6 +54,7 @@ def plan_fleet(
     assets: Assets,
     policy: tuple[str, dict[str, object]],
     tls: bool,
+    device: Literal["metered", "native"],
     ports: PortReservation,
 ) -> FleetPlan:
     """Only the connections that an event or `[network]` affects go through a proxy."""
@@ -70,7 +72,9 @@ def plan_fleet(
         coordinators=tuple(
             _plan_coordinator(scenario, ports) for _ in range(scenario.coordinator_count)
         ),
-        boxes=tuple(_plan_box(scenario, index, ports) for index in range(scenario.box_count)),
+        boxes=tuple(
+            _plan_box(scenario, index, device, ports) for index in range(scenario.box_count)
+        ),
         tls=tls,
         start_frozen=True,
     )
@@ -113,14 +117,16 @@ def _plan_coordinator(scenario: Scenario, ports: PortReservation) -> Coordinator
     )
 
 
-def _plan_box(scenario: Scenario, box_index: int, ports: PortReservation) -> BoxPlan:
+def _plan_box(
+    scenario: Scenario, box_index: int, device: Literal["metered", "native"], ports: PortReservation
+) -> BoxPlan:
     conditions = BoxConditions(scenario, box_index)
     proxy_ports = None
     if conditions.has_limited_link():
         proxy_ports = tuple(ports.reserve_port() for _ in range(scenario.coordinator_count))
     return BoxPlan(
         port=ports.reserve_port(),
-        device=DeviceSettings("metered", conditions.budget_units_per_s, scenario.compute.costs),
+        device=DeviceSettings(device, conditions.budget_units_per_s, scenario.compute.costs),
         server=ServerSettings(
             label_timeout_s=scenario.traffic.label_delay_s + _LABEL_SLACK_S,
             label_store_bytes_max=_LABEL_STORE_BYTES_MAX,
