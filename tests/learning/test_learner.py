@@ -93,20 +93,12 @@ def test_labels_after_the_last_step_count_in_the_next_round():
     assert decode_update(MODEL, learner.build_update(True))[0].example_counts == (0, 30, 0)
 
 
-@pytest.mark.parametrize(("next_version", "is_carried"), [(2, True), (1, False)])
-def test_the_quantisation_error_is_carried_over_if_the_round_committed(next_version, is_carried):
-    tiny_rates = {"training.learning_rate": 1e-12, "training.whitening.learning_rate": 1e-12}
-    learner = create_learner(overrides=tiny_rates)
+def test_an_update_after_a_rollback_holds_nothing_of_the_discarded_update():
+    learner = create_learner()
     run_steps(learner)
-    # Any difference between the box's progress, here none, and what it sent is the residual.
-    other = create_learner()
-    run_steps(other)
-    sent = other.build_update(compress=True)
-    learner.start_round(WEIGHTS, next_version, sent)
-    learner.add_examples(create_examples(20), 120.0)
-    run_steps(learner, now_s=121.0)
-    _, delta = decode_update(MODEL, learner.build_update(compress=False))
-    np.testing.assert_allclose(delta, -decode_update(MODEL, sent)[1] * is_carried, atol=1e-5)
+    assert decode_update(MODEL, learner.build_update(compress=True))[1].any()
+    learner.start_round(WEIGHTS, 3)
+    assert not decode_update(MODEL, learner.build_update(compress=False))[1].any()
 
 
 def test_tasks_are_sampled_by_labels_times_weight_over_demand():

@@ -4,7 +4,6 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from mirabel.common.files import Bytes
 from mirabel.learning.backbone import Array, FloatArray, Weights
 from mirabel.learning.examples import Examples
 from mirabel.learning.gradients import Batch, compute_gradients
@@ -14,7 +13,7 @@ from mirabel.learning.policies import Policy
 from mirabel.learning.settings import FLOAT_BITS
 from mirabel.learning.store import ExampleStore
 from mirabel.learning.trajectory import Trajectory
-from mirabel.learning.updates import TrainingRecord, decode_update, encode_update
+from mirabel.learning.updates import TrainingRecord, encode_update
 from mirabel.scheduling.costs import ComputeCosts
 from mirabel.scheduling.demand import TaskGuidance
 
@@ -55,34 +54,26 @@ class LocalLearner:
         # An example counts toward the round of the first step after its arrival.
         self._pending_counts = np.zeros((2, model.task_count), np.int64)
 
-    def add_examples(self, examples: Examples, now_s: float) -> None:
+    def add_examples(self, examples: Examples, now_s: float, *, is_counted: bool = True) -> None:
+        """Without `is_counted`, the examples are trained on but add no weight to an update."""
         if not self._settings.enabled or len(examples) == 0:
             return
         self._store.add_examples(examples, now_s)
         self._sample_credit += self._settings.epoch_count_max * len(examples)
+        if not is_counted:
+            return
         tasks, task_count = examples.task_indices, self._model.task_count
         is_wrong = examples.probabilities.argmax(axis=1) != examples.labels
         self._pending_counts[0] += np.bincount(tasks, minlength=task_count)
         self._pending_counts[1] += np.bincount(tasks[is_wrong], minlength=task_count)
 
-    def start_round(
-        self, base_weights: Weights, base_version: int, sent_update: Bytes | None = None
-    ) -> None:
-        """Train from `base_weights`, which must stay valid until the next call returns.
-
-        `sent_update` is the previous round's result of `build_update`, if it got a receipt.
-        """
+    def start_round(self, base_weights: Weights, base_version: int) -> None:
+        """Train from `base_weights`, which must stay valid until the next call returns."""
         model, previous = self._model, self._round
-        residual = None
-        # An unchanged version means that the round was skipped, perhaps because of this update.
-        is_counted = previous is not None and previous.base_version != base_version
-        if previous and sent_update and is_counted and self._policy.codec.error_feedback:
-            residual = self._compute_delta(previous)
-            residual -= decode_update(model, sent_update)[1]
         if previous and previous.trajectory.step_count == 0:
             self._pending_counts[:] = 0  # they describe a model that is no longer the base
         self._round = previous = None  # frees two copies of the model before the next are made
-        trajectory = Trajectory(model, base_weights, self._settings.extrapolation, residual)
+        trajectory = Trajectory(model, base_weights, self._settings.extrapolation)
         counts = np.zeros_like(self._pending_counts)
         self._round = _Round(base_version, trajectory, counts, np.zeros(model.task_count))
 

@@ -64,7 +64,6 @@ class CodecSettings(Settings, frozen=True):
 
     update_bits: Bits = 2.5
     delta_bits: Bits = 3.4
-    error_feedback: bool = True  # what an upload left out is carried into the next round
 
 
 class CentralSettings(Settings, frozen=True):

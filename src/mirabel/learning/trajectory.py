@@ -14,15 +14,11 @@ class Trajectory:
     amplify its noise, but the fleet's average removes that.
     """
 
-    def __init__(
-        self, model: Model, base_weights: Weights, extrapolation: float, offset: FloatArray | None
-    ) -> None:
+    def __init__(self, model: Model, base_weights: Weights, extrapolation: float) -> None:
         self._model = model
         self._base_weights = base_weights
         self._extrapolation = extrapolation
         self._vector = model.flatten_parameters(base_weights)
-        if offset is not None:
-            self._vector += offset
         self._mean = self._vector.copy() if extrapolation else self._vector
         self.weights = model.replace_parameters(base_weights, self._vector)
         self.step_count = 0

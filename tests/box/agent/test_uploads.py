@@ -5,7 +5,6 @@ import time
 import pytest
 
 from mirabel.box.storage.outbox import Outbox
-from mirabel.common.files import compute_digest
 from tests.support.waiting import wait_until_async
 
 
@@ -16,8 +15,6 @@ async def test_final_checkpoint_is_stored_and_uploaded(box, fleet):
     await box.wait_for_result(1, "uploaded")
     assert fleet.uploads == [(1, b"final")]
     assert bytes(Outbox(box.data_dir).read_upload().payload) == b"final"
-    fleet.commit_version()
-    assert (await box.receive_assignment()).sent_digest == compute_digest(b"final")
 
 
 @pytest.mark.cluster

@@ -25,10 +25,10 @@ def assignment(tmp_path):
     (tmp_path / "base").write_bytes(MODEL.serialize(weights))
     writer = LabelLogWriter(tmp_path, 1 << 20)
     examples = serve_examples(MODEL, weights, create_data(200, seed=1), 0)
-    writer.append_record(LabelRecord(time.time(), examples))
+    writer.append_record(LabelRecord(time.time(), examples, round=1))
     writer.close()
     guidance = TaskGuidance((0.4, 0.3, 0.3), (1.0, 1.0, 1.0))
-    return Assignment(RoundKey(1, 1), str(tmp_path / "base"), guidance, 100.0, True, None)
+    return Assignment(RoundKey(1, 1), str(tmp_path / "base"), guidance, 100.0, True)
 
 
 @pytest.fixture
@@ -63,6 +63,18 @@ def test_new_trainer_trains_on_the_log_and_checkpoints_early(trainer, channel, a
     records = [inspect_update(MODEL, checkpoint.payload).record for _, checkpoint in checkpoints]
     assert [record.step_count for record in records] == [4, 7, 8]
     assert records[-1].example_counts == (200, 0, 0)
+
+
+def test_restarted_trainer_counts_no_label_of_an_earlier_round(
+    tmp_path, trainer, channel, assignment
+):
+    examples = serve_examples(MODEL, MODEL.initialize_weights(1), create_data(30, seed=2), 1)
+    writer = LabelLogWriter(tmp_path, 1 << 20)
+    writer.append_record(LabelRecord(time.time(), examples, round=2))
+    writer.close()
+    trainer.accept_assignment(msgspec.structs.replace(assignment, key=RoundKey(2, 1)), 0.0)
+    ((_, checkpoint),) = collect_checkpoints(trainer, channel, [0, 100])
+    assert inspect_update(MODEL, checkpoint.payload).record.example_counts == (0, 30, 0)
 
 
 def test_later_stop_time_resumes_training(trainer, channel, assignment):

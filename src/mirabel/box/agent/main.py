@@ -151,7 +151,6 @@ class Agent:
                 current.directive.guidance,
                 current.get_stop_time_s(),
                 compress=current.forced_lead_s is None,
-                sent_digest=self._uploader.sent_digest,
             )
         self._channel.send_assignment(assignment)
 
@@ -169,7 +168,15 @@ class Agent:
         if self._unsaved_labels is None and (
             examples := self._context.shared_state.read_examples()
         ):
-            self._append_labels(LabelRecord(time.time(), examples))
+            self._append_labels(LabelRecord(time.time(), examples, self._get_label_round()))
+
+    def _get_label_round(self) -> int:
+        """Return the round whose update counts the labels that are saved now."""
+        current = self._round
+        if current is None:
+            return 0
+        is_training = current.is_training and time.monotonic() < current.get_stop_time_s()
+        return current.key.round + (not is_training)
 
     def _append_labels(self, record: LabelRecord) -> None:
         try:

@@ -36,7 +36,6 @@ class Uploader:
         self.planner = UploadPlanner(context.config.fleet.round_period_s)
         self.update_bytes = 0  # the size of the latest checkpoint
         self.result: tuple[int, str | None] = (0, None)  # a round, and what became of its update
-        self.sent_digest: str | None = None  # the stored update, if it got a receipt
         self._outbox = Outbox(context.config.data_dir)
         # The stored update, until the box knows its fate.
         self.unresolved = self._outbox.read_upload()
@@ -48,7 +47,6 @@ class Uploader:
             self._outbox.write_upload(upload)
             return upload
 
-        self.sent_digest = None
         self.unresolved = await self.context.disk.run(write_upload)
         return self.unresolved
 
@@ -197,7 +195,7 @@ class RoundUpload:
             raise
         duration_s = time.monotonic() - start_time_s
         uploader.planner.record_upload(byte_count, duration_s, completed=True)
-        uploader.unresolved, uploader.sent_digest = None, upload.digest
+        uploader.unresolved = None
         uploader.record_result(
             upload.round, "uploaded", digest=receipt.digest, bytes=byte_count, duration_s=duration_s
         )

@@ -25,12 +25,14 @@ SEGMENT_COUNT_MAX = 256
 
 _HEADER = struct.Struct("<II")  # the record's length and CRC-32
 _TIME_KEY = "wall_time_s"
+_ROUND_KEY = "round"
 _SEGMENT_PATTERN = re.compile("[0-9]{12}")
 
 
 class LabelRecord(NamedTuple):
     wall_time_s: float
     examples: Examples
+    round: int = 0  # the round whose update counts these labels, or 0 for none
 
 
 def _get_directory(data_dir: Path) -> Path:
@@ -59,7 +61,8 @@ class LabelLogWriter:
             field.name: np.ascontiguousarray(getattr(record.examples, field.name))
             for field in dataclasses.fields(Examples)
         }
-        body = safetensors.numpy.save(arrays | {_TIME_KEY: np.array([record.wall_time_s])})
+        arrays |= {_TIME_KEY: np.array([record.wall_time_s]), _ROUND_KEY: np.array([record.round])}
+        body = safetensors.numpy.save(arrays)
         content = _HEADER.pack(len(body), zlib.crc32(body)) + body
         try:
             if self._segment is None or len(content) > self._free_bytes:
@@ -130,4 +133,5 @@ class LabelLogReader:
             self._offset += _HEADER.size + length
             arrays = safetensors.numpy.load(bytes(body))
             wall_time_s = float(arrays.pop(_TIME_KEY)[0])
-            yield LabelRecord(wall_time_s, Examples(**arrays))
+            round_number = int(arrays.pop(_ROUND_KEY, [0])[0])
+            yield LabelRecord(wall_time_s, Examples(**arrays), round_number)

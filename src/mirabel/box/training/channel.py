@@ -34,7 +34,6 @@ class Assignment(msgspec.Struct, frozen=True, array_like=True):
     guidance: TaskGuidance
     stop_time_s: float  # on the monotonic clock
     compress: bool
-    sent_digest: str | None  # the update in the outbox, if it got a receipt
 
 
 class CheckpointHeader(msgspec.Struct, frozen=True, array_like=True):
@@ -57,7 +56,7 @@ class TrainerChannel:
     # Called in the agent.
 
     def send_assignment(self, assignment: Assignment | None) -> None:
-        """Wake the trainer. With `None` it only reads the label log."""
+        """Wake the trainer. With `None` it stops training."""
         with contextlib.suppress(BlockingIOError):
             self.agent_socket.send(msgspec.msgpack.encode(assignment))
 

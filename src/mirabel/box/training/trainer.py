@@ -15,7 +15,6 @@ from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.label_log import LabelLogReader
-from mirabel.box.storage.outbox import Outbox
 from mirabel.box.training.channel import (
     Assignment,
     Checkpoint,
@@ -25,7 +24,6 @@ from mirabel.box.training.channel import (
 )
 from mirabel.box.training.device import MeteredDevice, NativeDevice
 from mirabel.common.allocator import release_free_memory
-from mirabel.common.files import Bytes, compute_digest
 from mirabel.learning.learner import LocalLearner, Step
 from mirabel.learning.model import Model
 from mirabel.learning.policies import get_policy
@@ -51,7 +49,6 @@ class Trainer:
         self._device = device
         self._channel = channel
         self._label_log = LabelLogReader(data_dir)
-        self._outbox = Outbox(data_dir)
         self._assignment: Assignment | None = None
         self._round_key: RoundKey | None = None
         self._base_file: mmap.mmap | None = None  # the learner holds views of it
@@ -60,7 +57,6 @@ class Trainer:
         self._step: Step | None = None
         self._checkpoint_count = 0  # how many of CHECKPOINT_FRACTIONS have passed
         self._final_compress: bool | None = None  # set once the final checkpoint is sent
-        self._checkpoint_digests: set[str] = set()
 
     def run(self) -> None:
         while True:
@@ -76,8 +72,8 @@ class Trainer:
                 assignment = None
         if assignment is not None:
             self._learner.set_guidance(assignment.guidance)
+            self._read_labels(assignment.key.round, now_s)
         self._assignment = assignment
-        self._read_labels(now_s)
 
     def advance(self, now_s: float) -> float | None:
         """Do at most one unit of work. Return how long to wait for an assignment before more."""
@@ -127,34 +123,26 @@ class Trainer:
             self._base_file = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
         weights = self._model.deserialize(self._base_file)
         self._stop_training()
-        sent_update = self._read_sent_update(assignment.sent_digest)
-        self._learner.start_round(weights, assignment.key.base_version, sent_update)
+        self._learner.start_round(weights, assignment.key.base_version)
         self._round_key = assignment.key
         self._start_time_s = now_s
         self._checkpoint_count = 0
         self._final_compress = None
-        self._checkpoint_digests.clear()
-        del sent_update
         self._release_memory()
 
-    def _read_sent_update(self, digest: str | None) -> Bytes | None:
-        """Return the checkpoint of the previous round that got a receipt, for error feedback."""
-        upload = self._outbox.read_upload() if digest in self._checkpoint_digests else None
-        return upload.payload if upload is not None and upload.digest == digest else None
-
-    def _read_labels(self, now_s: float) -> None:
+    def _read_labels(self, round_number: int, now_s: float) -> None:
         # Only the wall clock spans a reboot. If it steps, labels seem older or newer than they are.
         wall_time_s = time.time()
         for record in self._label_log.read_records():
             age_s = max(wall_time_s - record.wall_time_s, 0.0)
             self._label_time_s = max(self._label_time_s, now_s - age_s)
-            self._learner.add_examples(record.examples, self._label_time_s)
+            # A label adds weight to one round only, however often the log is read.
+            is_counted = record.round >= round_number
+            self._learner.add_examples(record.examples, self._label_time_s, is_counted=is_counted)
 
     def _send_checkpoint(self, assignment: Assignment, *, is_final: bool) -> None:
         header = CheckpointHeader(assignment.key, is_final, self._step is not None)
         payload = self._learner.build_update(assignment.compress)
-        if payload is not None:
-            self._checkpoint_digests.add(compute_digest(payload))
         self._channel.send_checkpoint(Checkpoint(header, payload))
         del payload
         self._release_memory()

@@ -192,8 +192,8 @@ class SimulatedBox:
                 trainer.advance(time_s)
             elif self._ready_s <= time_s < stop_s:
                 weights = self._versions.weights[current.version]
-                trainer.start_round(weights, current.version, time_s, stop_s, self.sent_update)
-                has_started, self.sent_update = True, None
+                trainer.start_round(weights, current.version, time_s, stop_s)
+                has_started = True
             has_result |= has_started and time_s == stop_s
             if contact_count := bisect.bisect(self._contact_times_s, time_s):
                 index = bisect.bisect(timeline.times_s, self._contact_times_s[contact_count - 1])

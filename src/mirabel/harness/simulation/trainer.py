@@ -35,10 +35,8 @@ class SimulatedTrainer:
         self.learner = LocalLearner(context.model, context.policy, costs, self._seed)
         self._step = None
 
-    def start_round(
-        self, weights: Weights, version: int, now_s: float, stop_s: float, sent_update: bytes | None
-    ) -> None:
-        self.learner.start_round(weights, version, sent_update)
+    def start_round(self, weights: Weights, version: int, now_s: float, stop_s: float) -> None:
+        self.learner.start_round(weights, version)
         self._now_s, self._stop_s, self._step = now_s, stop_s, None
 
     def skip_to(self, time_s: float) -> None:
