@@ -65,6 +65,7 @@ class Report(Message, frozen=True, array_like=True):
     model_labelled: tuple[NonNegativeInt, ...] = ()
     model_wrong: tuple[NonNegativeInt, ...] = ()
     software_version: SoftwareVersion | None = None  # `None` from a box that runs 0.1.0
+    settings_checksums: Annotated[bytes, msgspec.Meta(max_length=64)] = b""  # see `wire.fleet`
 
 
 class Directive(Message, frozen=True, array_like=True):
