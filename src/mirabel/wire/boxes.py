@@ -20,6 +20,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from mirabel.common.structs import Digest, Identifier, Message, NonNegativeFloat, NonNegativeInt
+from mirabel.learning.variants import VariantOffer, VersionOffer
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
 
 DIGEST_HEADER = "Mirabel-Digest"
@@ -37,6 +38,8 @@ class VariantPointer(Message, frozen=True, omit_defaults=True):
     digest: Digest
     delta_base_digest: Digest | None = None
     canary: bool = False  # published for the boxes with a tag; never trained or evicted
+    task_indices: tuple[int, ...] = ()  # this and the next are as in `VariantOffer`
+    contributor_count: int = 0
 
 
 class ModelPointer(Message, frozen=True):
@@ -47,6 +50,16 @@ class ModelPointer(Message, frozen=True):
     variants: tuple[VariantPointer, ...] = ()  # a box is shown only those that it may download
     # The variant that the box starts this version on: its canary, or one that its update founded.
     assigned_variant: int | None = None
+    error_rates: tuple[float | None, ...] = ()  # as in `VersionOffer`
+
+    def create_offer(self) -> VersionOffer:
+        variants = tuple(
+            VariantOffer(
+                item.variant, item.created_version, item.task_indices, item.contributor_count
+            )
+            for item in self.variants
+        )
+        return VersionOffer(self.version, variants, self.assigned_variant, self.error_rates)
 
 
 class Report(Message, frozen=True, array_like=True):

@@ -10,6 +10,7 @@ class CountedUpdate(Message, frozen=True):
     digest: str
     weight: float  # the box's coefficient in the average of its variant's backbone
     variant: int = 0
+    note: str | None = None  # why it was limited or isolated; docs/variants.md lists the codes
 
 
 class RejectedUpdate(Message, frozen=True):
