@@ -11,6 +11,7 @@ if TYPE_CHECKING:
     from mirabel.learning.backbone import Backbone as Backbone
     from mirabel.learning.backbone import FactoredGradient as FactoredGradient
     from mirabel.learning.backbone import ForwardPass as ForwardPass
+    from mirabel.learning.backbone import PreparedBackbone as PreparedBackbone
     from mirabel.learning.model import Model as Model
     from mirabel.learning.model import load_model as load_model
     from mirabel.learning.spec import ModelSpec as ModelSpec
@@ -21,6 +22,7 @@ _MODULES_BY_NAME = {
     "Backbone": "backbone",
     "FactoredGradient": "backbone",
     "ForwardPass": "backbone",
+    "PreparedBackbone": "backbone",
     "Model": "model",
     "load_model": "model",
     "ModelSpec": "spec",

@@ -2,13 +2,14 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import torch
+from torch import nn
 
 import mirabel
+from mirabel.common.errors import InputError
 from mirabel.learning.central import train_centrally
 from mirabel.learning.examples import LabelledData
 from mirabel.learning.settings import CentralSettings
-
-torch = pytest.importorskip("torch")
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "fashion_mnist"
 SETTINGS = CentralSettings(step_count=60, batch_size=16, learning_rate=0.01)
@@ -53,3 +54,95 @@ def test_buffers_change_only_in_version_1(model, data, update_buffers):
 def test_the_seed_determines_the_weights(model):
     first, again, other = (model.serialize(model.initialize_weights(seed)) for seed in (1, 1, 2))
     assert first == again != other
+
+
+class BranchingModule(nn.Module):
+    def forward(self, images):
+        return torch.stack([row[0] if row.mean() > 0.9 else row[1] for row in images])
+
+
+class OffsetModule(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("offset", torch.zeros(28), persistent=False)
+
+    def forward(self, images):
+        return images.mean(1) + self.offset
+
+
+class CenteringModule(nn.Module):
+    def forward(self, images):
+        return (images - images.mean(0)).flatten(1)
+
+
+def create_dense_module(*layers):
+    return nn.Sequential(nn.Flatten(), nn.Linear(784, 8), *layers)
+
+
+MODULE_FACTORIES = {
+    "batch_norm": lambda: create_dense_module(nn.BatchNorm1d(8), nn.BatchNorm1d(8)),
+    "frozen": lambda: create_dense_module().requires_grad_(False),
+    "script": lambda: torch.jit.script(create_dense_module(nn.BatchNorm1d(8))),
+    "offset": OffsetModule,
+    "branching": BranchingModule,
+    "batch_statistics": lambda: create_dense_module(nn.BatchNorm1d(8, track_running_stats=False)),
+    "centering": CenteringModule,
+    "wrong_shape": lambda: nn.Linear(5, 5),
+}
+
+
+def create_named_backbone(spec):
+    return mirabel.TorchBackbone(MODULE_FACTORIES[spec.input_name], spec)
+
+
+def load_named_model(name):
+    tasks = (mirabel.TaskSpec("half", 2),)
+    return mirabel.load_model(mirabel.ModelSpec(tasks, f"{__name__}:create_named_backbone", name))
+
+
+@pytest.mark.parametrize("name", ["batch_statistics", "centering"])
+def test_a_backbone_whose_rows_depend_on_the_batch_is_refused(name):
+    with pytest.raises(InputError, match="depend on the other rows"):
+        load_named_model(name)
+
+
+def test_a_module_for_another_input_shape_is_an_input_error():
+    with pytest.raises(InputError, match=r"must map float32 \[2, 28, 28\]"):
+        load_named_model("wrong_shape")
+
+
+@pytest.mark.parametrize("name", ["frozen", "script"])
+def test_frozen_and_torchscript_backbones_train(name, data):
+    model = load_named_model(name)
+    initial = model.initialize_weights(0)
+    settings = CentralSettings(step_count=200, batch_size=16, learning_rate=0.02)
+    weights = train_centrally(model, initial, data, settings, 0, update_buffers=True)
+    probabilities = model.prepare(weights).predict(data.inputs, np.zeros(64, int))
+    assert probabilities.argmax(axis=1).tolist() == data.labels[0].tolist()
+    assert np.array_equal(weights["1.weight"], initial["1.weight"]) == (name == "frozen")
+
+
+@pytest.mark.parametrize(
+    ("name", "runtime"),
+    [
+        ("batch_norm", "onnxruntime"),
+        ("script", "onnxruntime"),
+        ("offset", "onnxruntime"),
+        ("branching", "pytorch"),
+    ],
+)
+def test_each_prepared_version_computes_the_features_of_its_own_weights(name, runtime, caplog):
+    model, generator = load_named_model(name), np.random.default_rng(0)
+    inputs = generator.integers(256, size=(5, 28, 28), dtype=np.uint8)
+    inputs[0] |= 240
+    weights = model.initialize_weights(0)
+    for _ in range(2):
+        prepared = model.prepare(model.deserialize(model.serialize(weights)), 1)
+        assert prepared.runtime == runtime
+        expected = model.backbone.compute_features(weights, inputs)
+        np.testing.assert_allclose(prepared.compute_features(inputs), expected, 1e-4, 1e-4)
+        weights = {
+            key: np.asarray(tensor + generator.random(tensor.shape), tensor.dtype)
+            for key, tensor in weights.items()
+        }
+    assert ("serving_with_pytorch" in caplog.messages) == (runtime == "pytorch")

@@ -32,6 +32,14 @@ class ForwardPass(NamedTuple):
     backward: Callable[[FloatArray], Gradients]
 
 
+class PreparedBackbone(NamedTuple):
+    """`Backbone.compute_features` for fixed weights. Several threads may call it at once."""
+
+    compute_features: Callable[[Array], FloatArray]
+    runtime: str  # shown to operators
+    precision: str = "fp32"
+
+
 @runtime_checkable
 class Backbone(Protocol):
     """A stateless function from a batch of inputs to float32 features `[rows, feature_count]`.
@@ -51,3 +59,11 @@ class Backbone(Protocol):
 
     def run_forward(self, weights: Weights, inputs: Array, update_buffers: bool) -> ForwardPass:
         """Run a training pass. Modify the buffers in place if `update_buffers`, else never."""
+
+
+@runtime_checkable
+class PreparableBackbone(Backbone, Protocol):
+    """A backbone that serves faster after some work on each version's weights."""
+
+    def prepare(self, weights: Weights, thread_count: int) -> PreparedBackbone:
+        """Runs beside the serving thread, so it must not hold the GIL for long."""

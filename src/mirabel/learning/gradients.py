@@ -1,8 +1,6 @@
-"""The gradient of the cross-entropy loss."""
+"""The gradient of the tasks' losses."""
 
 from typing import NamedTuple
-
-import numpy as np
 
 from mirabel.learning.backbone import Array, FactoredGradient, FloatArray, Gradients, Weights
 from mirabel.learning.model import HEAD_BIAS, HEAD_WEIGHT, Model
@@ -19,8 +17,8 @@ def compute_gradients(
 ) -> Gradients:
     """Return the gradient of the batch's mean loss."""
     features, run_backward = model.backbone.run_forward(weights, batch.inputs, update_buffers)
-    errors = model.classify_features(weights, features, batch.task_indices)
-    errors[np.arange(len(errors)), batch.labels] -= 1
+    probabilities = model.classify_features(weights, features, batch.task_indices)
+    errors = model.compute_errors(probabilities, batch.labels, batch.task_indices)
     errors /= len(errors)
     logit_gradients = model.scatter_logits(errors, batch.task_indices)
     gradients = run_backward(logit_gradients @ weights[HEAD_WEIGHT].T)

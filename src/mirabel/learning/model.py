@@ -1,76 +1,96 @@
-"""A backbone with one linear classification head per task, and the model file format."""
+"""A backbone with one head per task."""
 
 import functools
-import itertools
 import math
-import pkgutil
-from collections.abc import Iterator
 from mmap import mmap
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
-import safetensors.numpy
 
-from mirabel.common.errors import InputError
+from mirabel.common.cores import count_available_cores
 from mirabel.common.files import Bytes
-from mirabel.learning.backbone import Array, Backbone, FloatArray
+from mirabel.learning import factories, model_files
+from mirabel.learning.backbone import (
+    Array,
+    Backbone,
+    FloatArray,
+    PreparableBackbone,
+    PreparedBackbone,
+)
 from mirabel.learning.backbone import Weights as Weights
-from mirabel.learning.spec import ModelSpec
+from mirabel.learning.heads import HEAD_BIAS as HEAD_BIAS
+from mirabel.learning.heads import HEAD_WEIGHT as HEAD_WEIGHT
+from mirabel.learning.heads import TaskHeads, create_slices
+from mirabel.learning.model_files import InvalidModelError as InvalidModelError
+from mirabel.learning.model_files import TensorType
+from mirabel.learning.spec import ModelSpec, TaskSpec, find_task_conflict
 
-MODEL_FORMAT_VERSION = 1
+# More threads than this gain little on a batch of a few frames.
+RUNTIME_THREAD_COUNT_MAX = 8
 
-# The heads are stored side by side, `[features, classes of all tasks]`, so that a batch of mixed
-# tasks needs one matrix product.
-HEAD_WEIGHT = "heads.weight"
-HEAD_BIAS = "heads.bias"
-
-_LENGTH_BYTES = 8
-_INPUT_DTYPES: dict[str, type[np.generic]] = {"UINT8": np.uint8, "FP32": np.float32}
-
-
-class InvalidModelError(InputError):
-    """A model file does not match the model's format, tasks or tensors."""
+_BUILT_IN_FACTORY_PREFIX = "mirabel.learning.reference:"
 
 
 class Prediction(NamedTuple):
     features: FloatArray  # [rows, feature_count]
-    probabilities: FloatArray  # [rows, class_count_max]; zero past the class count of a row's task
+    probabilities: FloatArray  # as in `TaskHeads`
 
 
-class _TensorLayout(NamedTuple):
-    dtype: np.dtype[Any]
-    shape: tuple[int, ...]
-    offset: int
+class Model(TaskHeads):
+    """The architecture. It is immutable and holds no weights.
 
+    The backbone is created on first use. Until then only `spec`, `input_dtype` and the members of
+    `TaskHeads` are available without running the user's code.
+    """
 
-class Model:
-    """The architecture. It is immutable and holds no weights."""
-
-    def __init__(self, spec: ModelSpec, backbone: Backbone) -> None:
+    def __init__(self, spec: ModelSpec, backbone_owner: "Model | None" = None) -> None:
+        super().__init__(spec.tasks)
         self.spec = spec
-        self.backbone = backbone
-        self.feature_count = backbone.feature_count
-        self.input_dtype = np.dtype(_INPUT_DTYPES[spec.input_datatype])
-        self.task_count = len(spec.tasks)
-        self.class_counts = tuple(task.class_count for task in spec.tasks)
-        self.class_count_max = max(self.class_counts)
-        # The columns of the head tensors that belong to each task.
-        self.head_slices = _create_slices(self.class_counts)
+        self.input_dtype = np.dtype(factories.INPUT_DTYPES[spec.input_datatype])
+        self._backbone_owner = backbone_owner
+        self._models_by_tasks: dict[tuple[TaskSpec, ...], Model] = {spec.tasks: self}
 
-        starts = np.array([columns.start for columns in self.head_slices])[:, None]
-        is_class = np.arange(self.class_count_max) < np.array(self.class_counts)[:, None]
-        self._logit_columns = starts + np.arange(self.class_count_max) * is_class
-        self._logit_padding = np.where(is_class, 0, -np.inf).astype(np.float32)
+    @functools.cached_property
+    def _checked_backbone(self) -> factories.CheckedBackbone:
+        if self._backbone_owner is not None:
+            return self._backbone_owner._checked_backbone
+        return factories.create_checked_backbone(self.spec)
 
-        template = self.initialize_weights(0)
-        self.parameter_shapes = {
-            name: template[name].shape for name in sorted(template.keys() - backbone.buffer_names)
+    @functools.cached_property
+    def backbone(self) -> Backbone:
+        return self._checked_backbone.backbone
+
+    @functools.cached_property
+    def feature_count(self) -> int:
+        return self.backbone.feature_count
+
+    @functools.cached_property
+    def tensor_types(self) -> dict[str, TensorType]:
+        column_count, float32 = sum(self.class_counts), np.dtype(np.float32)
+        return self._checked_backbone.tensor_types | {
+            HEAD_WEIGHT: TensorType(float32, (self.feature_count, column_count)),
+            HEAD_BIAS: TensorType(float32, (column_count,)),
         }
+
+    @functools.cached_property
+    def parameter_shapes(self) -> dict[str, tuple[int, ...]]:
+        names = sorted(self.tensor_types.keys() - self.backbone.buffer_names)
+        return {name: self.tensor_types[name].shape for name in names}
+
+    @functools.cached_property
+    def parameter_slices(self) -> dict[str, slice]:
         sizes = tuple(math.prod(shape) for shape in self.parameter_shapes.values())
-        self.parameter_slices = dict(zip(self.parameter_shapes, _create_slices(sizes), strict=True))
-        self.parameter_count = sum(sizes)
-        self._record_file_layout(template)
+        return dict(zip(self.parameter_shapes, create_slices(sizes), strict=True))
+
+    @functools.cached_property
+    def parameter_count(self) -> int:
+        return sum(math.prod(shape) for shape in self.parameter_shapes.values())
+
+    @functools.cached_property
+    def file_bytes(self) -> int:
+        types = self.tensor_types.items()
+        return len(self.serialize({name: np.zeros(shape, dtype) for name, (dtype, shape) in types}))
 
     def initialize_weights(self, seed: int) -> Weights:
         column_count = sum(self.class_counts)
@@ -83,37 +103,20 @@ class Model:
         }
 
     def predict(self, weights: Weights, inputs: Array, task_indices: Array) -> Prediction:
-        """Classify row `i` of `inputs` for task `task_indices[i]`."""
+        """Answer row `i` of `inputs` for task `task_indices[i]`. `prepare` gives a faster way."""
         features = self.backbone.compute_features(weights, inputs)
         return Prediction(features, self.classify_features(weights, features, task_indices))
 
-    def classify_features(
-        self, weights: Weights, features: FloatArray, task_indices: Array
-    ) -> FloatArray:
-        """Return probabilities as in `Prediction`."""
-        all_logits = features.dot(weights[HEAD_WEIGHT])
-        all_logits += weights[HEAD_BIAS]
-        logits: FloatArray = all_logits.take(self._get_logit_indices(task_indices))
-        logits += self._logit_padding.take(task_indices, axis=0)
-        logits -= np.maximum.reduce(logits, axis=1, keepdims=True)
-        np.exp(logits, out=logits)
-        logits /= np.add.reduce(logits, axis=1, keepdims=True)
-        return logits
-
-    def scatter_logits(self, values: FloatArray, task_indices: Array) -> FloatArray:
-        """Move `values`, laid out as probabilities, to their columns in the head tensors."""
-        shape = (len(values), self.head_slices[-1].stop)
-        indices = self._get_logit_indices(task_indices)
-        sums = np.bincount(indices.ravel(), values.ravel(), math.prod(shape))
-        return sums.astype(np.float32).reshape(shape)
-
-    def _get_logit_indices(self, task_indices: Array) -> Array:
-        """Return, for each probability, its flat index in `[rows, classes of all tasks]`."""
-        indices: Array = self._logit_columns.take(task_indices, axis=0)
-        if len(indices) > 1:
-            column_count = self.head_slices[-1].stop
-            indices += np.arange(0, len(indices) * column_count, column_count)[:, None]
-        return indices
+    def prepare(self, weights: Weights, thread_count: int | None = None) -> "PreparedModel":
+        """Build what serves `weights` fastest, by default on the cores that this process has."""
+        backbone = self.backbone
+        if isinstance(backbone, PreparableBackbone):
+            thread_count = thread_count or min(count_available_cores(), RUNTIME_THREAD_COUNT_MAX)
+            prepared = backbone.prepare(weights, thread_count)
+        else:
+            compute_features = functools.partial(backbone.compute_features, weights)
+            prepared = PreparedBackbone(compute_features, "numpy")
+        return PreparedModel(self, weights, prepared)
 
     def flatten_parameters(self, weights: Weights) -> FloatArray:
         """Copy the parameters into one vector, in the order of `parameter_slices`."""
@@ -131,80 +134,91 @@ class Model:
         return {**weights, **self.view_parameters(vector)}
 
     def serialize(self, weights: Weights) -> bytes:
-        """Encode `weights` as safetensors. Equal weights give equal bytes."""
-        # safetensors writes metadata keys in hash order, so there must be only one.
-        description = {
-            "format": MODEL_FORMAT_VERSION,
-            "tasks": dict(zip(self.spec.task_names, self.class_counts, strict=True)),
-        }
-        return safetensors.numpy.save(
-            {name: np.asarray(tensor, order="C") for name, tensor in weights.items()},
-            metadata={"mirabel": msgspec.json.encode(description).decode()},
-        )
+        """Encode `weights` as a model file. Equal weights give equal bytes."""
+        return model_files.encode_model(self.spec.tasks, weights)
 
     def deserialize(self, buffer: Bytes | mmap) -> Weights:
-        """Return views of `buffer`, which must come from `serialize`. Nothing is copied."""
-        if len(buffer) != self.file_bytes or buffer[: len(self._header)] != self._header:
+        """Return views of the model file in `buffer`, which must have this model's tasks."""
+        try:
+            if model_files.decode_tasks(buffer) != model_files.remove_importances(self.spec.tasks):
+                raise InvalidModelError("it describes other tasks or classes")
+            weights = model_files.decode_tensors(buffer)
+            if mismatch := model_files.find_tensor_mismatch(weights, self.tensor_types):
+                raise InvalidModelError(mismatch)
+        except InvalidModelError as error:
             raise InvalidModelError(
-                f"the model file ({len(buffer)} bytes) does not match {self.spec.factory} with "
-                f"tasks {', '.join(self.spec.task_names)} in format {MODEL_FORMAT_VERSION} "
-                f"({self.file_bytes} bytes)"
-            )
-        return {
-            name: np.frombuffer(buffer, dtype, math.prod(shape), offset).reshape(shape)
-            for name, (dtype, shape, offset) in self._layouts.items()
-        }
+                f"the model file does not match {self.spec.factory} with tasks "
+                f"{', '.join(self.spec.task_names)}: {error}"
+            ) from None
+        return weights
 
-    def _record_file_layout(self, template: Weights) -> None:
-        """Record the header, which every version shares, so that loading parses nothing."""
-        content = self.serialize(template)
-        header_end = _LENGTH_BYTES + int.from_bytes(content[:_LENGTH_BYTES], "little")
-        entries = msgspec.json.decode(content[_LENGTH_BYTES:header_end])
-        self.file_bytes = len(content)
-        self._header = content[:header_end]
-        self._layouts = {
-            name: _TensorLayout(
-                tensor.dtype, tensor.shape, header_end + entries[name]["data_offsets"][0]
+    def read_architecture(self, buffer: Bytes | mmap) -> "Model":
+        """Return the model of the file in `buffer`, which may append tasks and classes."""
+        tasks = model_files.decode_tasks(buffer)
+        if tasks is None:
+            raise InvalidModelError(
+                "the file does not describe its tasks; create a model file with `mirabel fit`"
             )
-            for name, tensor in template.items()
-        }
+        if conflict := find_task_conflict(self.spec.tasks, tasks):
+            raise InvalidModelError(f"tasks and classes can only be appended: {conflict}")
+        return self.replace_tasks(tasks)
+
+    def replace_tasks(self, tasks: tuple[TaskSpec, ...]) -> "Model":
+        """Return a model that shares this one's backbone. Known tasks keep their importance."""
+        importances = {task.name: task.importance for task in self.spec.tasks}
+        tasks = tuple(
+            msgspec.structs.replace(task, importance=importances.get(task.name, task.importance))
+            for task in tasks
+        )
+        if tasks not in self._models_by_tasks:
+            spec = msgspec.structs.replace(self.spec, tasks=tasks)
+            self._models_by_tasks[tasks] = Model(spec, self)
+        return self._models_by_tasks[tasks]
+
+
+class PreparedModel:
+    """One version, ready to serve. Several threads may use it at once."""
+
+    def __init__(self, model: Model, weights: Weights, backbone: PreparedBackbone) -> None:
+        self.model = model
+        self.weights = weights
+        self.compute_features, self.runtime, self.precision = backbone
+
+    def predict(self, inputs: Array, task_indices: Array, rows: Array | None = None) -> FloatArray:
+        """Return the probabilities of `inputs[rows[i]]` for `task_indices[i]`, from one pass.
+
+        By default each input has one task.
+        """
+        features = self.compute_features(inputs)
+        if rows is not None:
+            features = features[rows]
+        return self.model.classify_features(self.weights, features, task_indices)
+
+    def predict_all(self, inputs: Array) -> FloatArray:
+        """Return probabilities as `[rows, task_count, class_count_max]`."""
+        shape = (len(inputs), self.model.task_count)
+        rows, task_indices = np.indices(shape).reshape(2, -1)
+        return self.predict(inputs, task_indices, rows).reshape(*shape, -1)
 
 
 @functools.cache
+def _get_model(spec: ModelSpec) -> Model:
+    return Model(spec)
+
+
 def load_model(spec: ModelSpec) -> Model:
     """Import `spec.factory`, call it, and check the backbone that it returns."""
-    try:
-        factory = pkgutil.resolve_name(spec.factory)
-    except (ImportError, AttributeError, ValueError) as error:
-        raise InputError(f"model {spec.factory!r} cannot be imported: {error}") from None
-    if not callable(factory):
-        raise InputError(f"model {spec.factory!r} is not callable; expected MODULE:FACTORY")
-    backbone = factory(spec)
-    if not isinstance(backbone, Backbone):
-        raise InputError(
-            f"model {spec.factory!r} returned {type(backbone).__name__}, expected a Backbone"
-        )
-    for defect in _find_defects(spec, backbone):
-        raise InputError(f"model {spec.factory!r}: {defect}")
-    return Model(spec, backbone)
+    model = _get_model(spec)
+    _ = model.parameter_slices
+    return model
 
 
-def _find_defects(spec: ModelSpec, backbone: Backbone) -> Iterator[str]:
-    weights = backbone.initialize_weights(0)
-    for name, tensor in weights.items():
-        if name in (HEAD_WEIGHT, HEAD_BIAS):
-            yield f"the tensor name {name!r} is reserved for the heads"
-        if name not in backbone.buffer_names and tensor.dtype != np.float32:
-            yield f"parameter {name!r} is {tensor.dtype}, expected float32"
-    dtype = _INPUT_DTYPES[spec.input_datatype]
-    features = backbone.compute_features(weights, np.zeros((2, *spec.input_shape), dtype))
-    if features.shape != (2, backbone.feature_count) or features.dtype != np.float32:
-        yield (
-            f"the features of 2 rows are {features.dtype} {features.shape}, "
-            f"expected float32 {(2, backbone.feature_count)}"
-        )
+def preload_model(spec: ModelSpec) -> Model:
+    """For a process that will fork: import `spec.factory`, and leave calling it to each child.
 
-
-def _create_slices(sizes: tuple[int, ...]) -> tuple[slice, ...]:
-    offsets = itertools.accumulate(sizes, initial=0)
-    return tuple(itertools.starmap(slice, itertools.pairwise(offsets)))
+    The children share the imported libraries, and inherit no thread pool of the user's model.
+    """
+    if spec.factory.startswith(_BUILT_IN_FACTORY_PREFIX):
+        return load_model(spec)
+    factories.import_factory_before_fork(spec.factory)
+    return _get_model(spec)

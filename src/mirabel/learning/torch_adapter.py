@@ -1,6 +1,9 @@
 """A PyTorch module as a backbone. It needs the `torch` extra."""
 
 import copy
+import functools
+import io
+import logging
 import threading
 import warnings
 from collections.abc import Callable
@@ -9,17 +12,31 @@ from typing import Any
 import numpy as np
 
 from mirabel.common.errors import InputError
-from mirabel.learning.backbone import Array, FloatArray, ForwardPass, Gradients, Weights
+from mirabel.learning.backbone import (
+    Array,
+    FloatArray,
+    ForwardPass,
+    Gradients,
+    PreparedBackbone,
+    Weights,
+)
+from mirabel.learning.factories import are_features_close, create_probe_inputs
 from mirabel.learning.spec import ModelSpec
 
 try:
     import torch
-except ImportError:
-    raise InputError("TorchBackbone needs PyTorch: pip install 'mirabel[torch]'") from None
+
+    from mirabel.learning.onnx_runtime import INPUT_NAME, OnnxGraph, OnnxSession
+except ImportError as error:
+    raise InputError(f"TorchBackbone needs {error.name}: pip install 'mirabel[torch]'") from None
+
+logger = logging.getLogger(__name__)
 
 # Served weights are views of a read-only mapping. Modules run in evaluation mode there, which
 # writes to no tensor.
 warnings.filterwarnings("ignore", "The given NumPy array is not writable", module=__name__)
+
+_ONNX_OPSET = 17
 
 
 class TorchBackbone:
@@ -28,36 +45,57 @@ class TorchBackbone:
     UINT8 inputs are divided by 255. The module is in training mode only while version 1 is
     trained. Afterwards batch-norm statistics are constant and dropout is off, and parameters with
     `requires_grad=False` are treated as buffers throughout.
+
+    It trains in PyTorch, and is served by ONNX Runtime if it can be exported.
     """
 
     def __init__(self, create_module: Callable[[], Any], spec: ModelSpec) -> None:
         self._create_module = create_module
+        self._spec = spec
         self._input_scale = 1 / 255 if spec.input_datatype == "UINT8" else 1.0
         self._template = self._create_seeded_module(0)
+        if not isinstance(self._template, torch.nn.Module):
+            raise InputError(
+                f"model {spec.factory!r}: create_module returned "
+                f"{type(self._template).__name__}, expected a torch.nn.Module"
+            )
+        self._is_script = isinstance(self._template, torch.jit.ScriptModule)
         self._thread_state = threading.local()
-        weights = _get_tensors(self._template)
+        self._export_lock = threading.Lock()
+        self._export: OnnxGraph | str | None = None  # a string says why there is no graph
+        weights = _get_arrays(self._template)
         self._parameter_names = [
             name for name, tensor in self._template.named_parameters() if tensor.requires_grad
         ]
         self.buffer_names = frozenset(weights.keys() - self._parameter_names)
-        features = self.compute_features(weights, np.zeros((1, *spec.input_shape), np.float32))
+        try:
+            features = self.compute_features(weights, create_probe_inputs(spec, 2))
+        except (RuntimeError, ValueError, TypeError, AttributeError, IndexError) as error:
+            raise InputError(
+                f"model {spec.factory!r} must map float32 {[2, *spec.input_shape]} to one tensor "
+                f"of features, but raised {type(error).__name__}: {error}"
+            ) from None
         self.feature_count = features.shape[-1]
 
     def initialize_weights(self, seed: int) -> Weights:
-        return _get_tensors(self._create_seeded_module(seed))
+        if seed == 0:
+            return {name: array.copy() for name, array in _get_arrays(self._template).items()}
+        return _get_arrays(self._create_seeded_module(seed))
 
     def compute_features(self, weights: Weights, inputs: Array) -> FloatArray:
-        tensors = {name: torch.from_numpy(tensor) for name, tensor in weights.items()}
+        module, tensors = self._bind_weights(weights, training=False)
         with torch.no_grad():
-            features: FloatArray = self._call_module(tensors, inputs, training=False).numpy()
+            features: FloatArray = self._call_module(module, tensors, inputs).numpy()
         return features
 
     def run_forward(self, weights: Weights, inputs: Array, update_buffers: bool) -> ForwardPass:
-        tensors = {name: torch.from_numpy(tensor) for name, tensor in weights.items()}
+        module, tensors = self._bind_weights(weights, training=update_buffers)
         parameters = [tensors[name].requires_grad_() for name in self._parameter_names]
-        features = self._call_module(tensors, inputs, training=update_buffers)
+        features = self._call_module(module, tensors, inputs)
 
         def run_backward(gradient: FloatArray) -> Gradients:
+            if not parameters:
+                return {}
             gradients = torch.autograd.grad(
                 features, parameters, torch.from_numpy(gradient), materialize_grads=True
             )
@@ -68,16 +106,61 @@ class TorchBackbone:
 
         return ForwardPass(features.detach().numpy(), run_backward)
 
-    def _call_module(self, tensors: dict[str, Any], inputs: Array, training: bool) -> Any:
+    def prepare(self, weights: Weights, thread_count: int) -> PreparedBackbone:
+        """The first call also exports the module, which holds the GIL for tens of milliseconds."""
+        with self._export_lock:
+            if self._export is None:
+                self._export = self._export_module(weights)
+        if isinstance(self._export, str):
+            torch.set_num_threads(thread_count)
+            return PreparedBackbone(functools.partial(self.compute_features, weights), "pytorch")
+        session = self._export.create_session(weights, thread_count)
+        return PreparedBackbone(functools.partial(self._run_session, session), "onnxruntime")
+
+    def _run_session(self, session: OnnxSession, inputs: Array) -> FloatArray:
+        return session.compute_outputs(self._scale_inputs(inputs))[0]
+
+    def _scale_inputs(self, inputs: Array) -> FloatArray:
+        scaled: FloatArray = np.multiply(inputs, self._input_scale, dtype=np.float32)
+        return scaled
+
+    def _export_module(self, weights: Weights) -> OnnxGraph | str:
+        """Return a graph that agrees with PyTorch at other batch sizes than the traced one."""
+        inputs = create_probe_inputs(self._spec, 3)
+        try:
+            graph = OnnxGraph(_trace_module(self._template, self._scale_inputs(inputs[:2])))
+            session = graph.create_session(weights, 1)
+            expected = self.compute_features(weights, inputs)
+            for count in (1, 3):
+                actual = self._run_session(session, inputs[:count])
+                if not are_features_close(actual, expected[:count]):
+                    raise ValueError("the exported graph computes other features than the module")
+        except Exception as error:  # the exporter and the runtime share no narrower base class
+            reason = f"{type(error).__name__}: {str(error)[:300]}"
+            logger.warning("serving_with_pytorch", extra={"onnx_export_error": reason})
+            return reason
+        return graph
+
+    def _bind_weights(self, weights: Weights, training: bool) -> tuple[Any, dict[str, Any]]:
+        """Return this thread's module, and the tensors to call it with."""
         # functional_call swaps the module's attributes while it runs, so threads cannot share one.
         if not hasattr(self._thread_state, "module"):
-            self._thread_state.module = copy.deepcopy(self._template).eval()
+            self._thread_state.module = _copy_structure(self._template).eval()
         module = self._thread_state.module
         if module.training != training:
             module.train(training)
-        own_tensors = {name: tensors[name] for name in (*self._parameter_names, *self.buffer_names)}
-        batch = torch.from_numpy(np.multiply(inputs, self._input_scale, dtype=np.float32))
-        return torch.func.functional_call(module, own_tensors, (batch,))
+        names = (*self._parameter_names, *self.buffer_names)
+        tensors = {name: torch.from_numpy(weights[name]) for name in names}
+        if self._is_script:  # functional_call refuses TorchScript
+            for name, own_tensor in _get_tensors(module).items():
+                own_tensor.data, tensors[name] = tensors[name], own_tensor
+        return module, tensors
+
+    def _call_module(self, module: Any, tensors: dict[str, Any], inputs: Array) -> Any:
+        batch = torch.from_numpy(self._scale_inputs(inputs))
+        if self._is_script:
+            return module(batch)
+        return torch.func.functional_call(module, tensors, (batch,))
 
     def _create_seeded_module(self, seed: int) -> Any:
         with torch.random.fork_rng(devices=[]):
@@ -85,8 +168,44 @@ class TorchBackbone:
             return self._create_module()
 
 
-def _get_tensors(module: Any) -> dict[str, Array]:
+def _trace_module(template: Any, inputs: FloatArray) -> bytes:
+    """Return an ONNX graph in which every parameter and buffer is an input."""
+    module = _copy_structure(template).eval()
+    if not isinstance(module, torch.jit.ScriptModule):
+        # A buffer that is not persistent would become a constant of the graph.
+        for child in module.modules():
+            for name, buffer in list(child.named_buffers(recurse=False)):
+                child.register_buffer(name, buffer, persistent=True)
+    output = io.BytesIO()
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")
+        # The trace would keep one branch of a condition on the data.
+        warnings.filterwarnings("error", "Converting a tensor to")
+        torch.onnx.export(
+            module,
+            (torch.from_numpy(inputs),),
+            output,
+            input_names=[INPUT_NAME],
+            dynamic_axes={INPUT_NAME: {0: "rows"}},
+            opset_version=_ONNX_OPSET,
+            export_params=False,
+            keep_initializers_as_inputs=True,
+            do_constant_folding=False,
+            dynamo=False,
+        )
+    return output.getvalue()
+
+
+def _copy_structure(module: Any) -> Any:
+    """Copy `module` but share its tensors, except in TorchScript, which copies them regardless."""
+    return copy.deepcopy(module, {id(tensor): tensor for tensor in _get_tensors(module).values()})
+
+
+def _get_tensors(module: Any) -> dict[str, Any]:
+    return dict((*module.named_parameters(), *module.named_buffers()))
+
+
+def _get_arrays(module: Any) -> dict[str, Array]:
     return {
-        name: tensor.detach().contiguous().numpy()
-        for name, tensor in (*module.named_parameters(), *module.named_buffers())
+        name: tensor.detach().contiguous().numpy() for name, tensor in _get_tensors(module).items()
     }
