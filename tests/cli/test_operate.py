@@ -70,8 +70,12 @@ def test_enroll_writes_a_complete_box_directory(target, tmp_path):
     assert (config.id, config.data_dir.name) == ("bus-17", "bus-17")
     assert config.ca_file.exists()
     run_command("revoke", "bus-17", *target)
-    run_command("enroll", "bus-17", "--output-dir", tmp_path, *target)
+    assert config.version_floor_file is None
+    record_option = ("--second-record-dir", tmp_path / "card")
+    run_command("enroll", "bus-17", "--output-dir", tmp_path, *record_option, *target)
     assert read_credential(config.credential_file) != first_credential
+    expected = msgspec.structs.replace(config, version_floor_file=tmp_path / "card/bus-17.floor")
+    assert read_toml(tmp_path / "config.toml", BoxConfig) == expected
 
 
 def test_revoke_accepts_an_enrolled_box_and_reports_a_mistyped_id(target):

@@ -73,6 +73,8 @@ def test_restart_and_resume_keep_addresses_and_versions(tmp_path, model_options)
     box_address = ("127.0.0.1", urlsplit(box.url).port)
     with socket.create_server(box_address):
         assert f"port {box_address[1]}" in run_command("up", *target, expected_status=1).stderr
+    assert (tmp_path / "records/box-0000.floor").exists()
+    assert (tmp_path / "records/coordinator-0/progress").exists()
     with start_up_command(tmp_path):
         assert layout.read_nodes().boxes[0].url == box.url
         assert run_json_command("status", *target)["fleet"]["model"]["version"] == 2

@@ -40,6 +40,14 @@ FleetPolicyOption = Annotated[str, typer.Option("--policy", help="See docs/polic
 ModelSeedOption = Annotated[
     int, typer.Option("--seed", min=0, help="The seed from which version 1 is trained.")
 ]
+SecondRecordOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--second-record-dir",
+        help="On each machine, a directory whose storage is never restored together with the data "
+        "directory. With it, a node restarts without waiting for the others.",
+    ),
+]
 DeviceOption = Annotated[
     Literal["metered", "native"],
     typer.Option("--device", help="metered: 350 work units/s. native: the CPU's own speed."),

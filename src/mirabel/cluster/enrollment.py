@@ -1,10 +1,12 @@
 """Write one node's files, and enroll or revoke a box of a running fleet."""
 
 import os
+import re
 import zlib
 from pathlib import Path
 
 import msgspec
+import tomli_w
 
 from mirabel.box.config import BoxConfig
 from mirabel.cluster.layout import FleetLayout
@@ -17,6 +19,7 @@ BOX_TEMPLATE_NAME = "box-template.toml"
 CA_FILE = Path("ca.pem")
 CREDENTIAL_FILE = Path("credential")
 PRIVATE_MODE = 0o600
+_FLOOR_LINE_PATTERN = re.compile(r"^[ \t]*version_floor_file\s*=.*\n", re.MULTILINE)
 
 
 def write_node_files(config_file: Path, config: msgspec.Struct, files: dict[Path, bytes]) -> None:
@@ -27,10 +30,22 @@ def write_node_files(config_file: Path, config: msgspec.Struct, files: dict[Path
     write_atomically(config_file, encode_toml(config))
 
 
-def enroll_and_write_files(client: OperatorClient, box_id: str, directory: Path | None) -> Path:
+def locate_floor_file(record_root: Path, box_id: str) -> Path:
+    return record_root / f"{box_id}.floor"
+
+
+def check_record_directory(record_root: Path, data_directory: Path) -> None:
+    if record_root.resolve().is_relative_to(data_directory.resolve()):
+        raise InputError(f"--second-record-dir {record_root} must be outside {data_directory}")
+
+
+def enroll_and_write_files(
+    client: OperatorClient, box_id: str, directory: Path | None, record_root: Path | None = None
+) -> Path:
     """Issue a credential for `box_id`, and return the path of its configuration file.
 
-    If the box already has a configuration in `directory`, only its credential is replaced.
+    If the box already has a configuration in `directory`, only its credential is replaced, and
+    with `record_root` its `version_floor_file`.
     """
     config_file = _locate_config_file(client, validate_box_id(box_id))
     if directory is not None:
@@ -43,6 +58,9 @@ def enroll_and_write_files(client: OperatorClient, box_id: str, directory: Path 
     config = read_toml(config_file, BoxConfig)
     if config.id != box_id:
         raise InputError(f"{config_file}: id = {config.id!r}, expected {box_id!r}")
+    if record_root is not None:
+        check_record_directory(record_root, config.data_dir)
+        _set_floor_file(config_file, locate_floor_file(record_root.absolute(), box_id))
     credential = client.enroll_box(box_id).credential
     write_atomically(config.credential_file, f"{credential}\n".encode(), mode=PRIVATE_MODE)
     return config_file
@@ -73,15 +91,27 @@ def _locate_config_file(client: OperatorClient, box_id: str) -> Path:
     return layout.directory / "enrolled" / box_id / config_file.name
 
 
+def _set_floor_file(config_file: Path, floor_file: Path) -> None:
+    """Edit the text, which preserves the operator's comments and the relative paths."""
+    text = _FLOOR_LINE_PATTERN.sub("", config_file.read_text(encoding="utf-8-sig"))
+    line = tomli_w.dumps({"version_floor_file": str(floor_file)})
+    write_atomically(config_file, (line + text).encode())
+
+
 def _copy_template(template_file: Path, box_id: str, config_file: Path) -> None:
     template = read_toml(template_file, BoxConfig)
-    data_dir = template.data_dir.with_name(box_id)
-    if data_dir.is_relative_to(template_file.parent):
-        data_dir = Path(os.path.relpath(data_dir, template_file.parent))
+    floor_file = template.version_floor_file
+
+    def keep_relative(path: Path) -> Path:
+        is_relative = path.is_relative_to(template_file.parent)
+        return Path(os.path.relpath(path, template_file.parent)) if is_relative else path
+
     config = msgspec.structs.replace(
         template,
         id=box_id,
-        data_dir=data_dir,
+        data_dir=keep_relative(template.data_dir.with_name(box_id)),
+        version_floor_file=floor_file
+        and keep_relative(locate_floor_file(floor_file.parent, box_id)),
         credential_file=CREDENTIAL_FILE,
         ca_file=CA_FILE if template.ca_file else None,
         seed=zlib.crc32(box_id.encode()),

@@ -10,6 +10,7 @@ from mirabel.wire.fleet import FleetSettings
 LOOPBACK_HOST = "127.0.0.1"
 COORDINATOR_COUNTS = (1, 3, 5)
 DEFAULT_BOX_PORT = 9000
+LOCAL_RECORD_ROOT = Path("../../records")  # `records` in the fleet's directory
 
 
 def format_box_id(index: int) -> str:
@@ -59,3 +60,4 @@ class FleetPlan:
     # Each node's data_dir is a subdirectory of this. A relative path is relative to the node's
     # configuration file; the default is `data` in the fleet's directory.
     data_root: Path = Path("../../data")
+    record_root: Path | None = None  # likewise holds each node's second record

@@ -15,6 +15,7 @@ from mirabel.cluster.enrollment import (
     CA_FILE,
     CREDENTIAL_FILE,
     PRIVATE_MODE,
+    locate_floor_file,
     write_node_files,
 )
 from mirabel.cluster.layout import FleetLayout
@@ -55,7 +56,7 @@ def check_coordinator_count(count: int) -> None:
 
 
 def check_unprovisioned(directory: Path) -> None:
-    for name in ("nodes", "operator", "data"):
+    for name in ("nodes", "operator", "data", "records"):
         if (directory / name).exists():
             raise InputError(f"{directory / name} already exists; choose another directory")
 
@@ -100,6 +101,7 @@ class _Provisioner:
         config = CoordinatorConfig(
             id=node_id,
             data_dir=plan.data_root / node_id,
+            progress_dir=plan.record_root and plan.record_root / node_id,
             host=coordinator.host if is_loopback(coordinator.host) else wildcard_host,
             port=coordinator.port,
             secret_file=_SECRET_FILE,
@@ -146,11 +148,13 @@ class _Provisioner:
         )
 
     def _create_box_config(self, box_id: str, box: BoxPlan) -> BoxConfig:
+        record_root = self._plan.record_root
         proxy_ports = box.coordinator_proxy_ports or ()
         proxy_urls = tuple(self._format_url(LOOPBACK_HOST, port) for port in proxy_ports)
         return BoxConfig(
             id=box_id,
             data_dir=self._plan.data_root / box_id,
+            version_floor_file=record_root and locate_floor_file(record_root, box_id),
             port=box.port,
             coordinator_urls=proxy_urls or self._urls,
             credential_file=CREDENTIAL_FILE,

@@ -27,6 +27,7 @@ DIGEST_HEADER = "Mirabel-Digest"
 BASE_VERSION_HEADER = "Mirabel-Base-Version"
 OFFSET_HEADER = "Mirabel-Offset"
 
+Signature = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 SoftwareVersion = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9.+!_-]{1,64}\Z")]
 
 
@@ -51,6 +52,7 @@ class ModelPointer(Message, frozen=True):
     # The variant that the box starts this version on: its canary, or one that its update founded.
     assigned_variant: int | None = None
     error_rates: tuple[float | None, ...] = ()  # as in `VersionOffer`
+    signature: Signature | None = None  # see `Witness`; omitted if the box serves this version
 
     def create_offer(self) -> VersionOffer:
         variants = tuple(
@@ -60,6 +62,14 @@ class ModelPointer(Message, frozen=True):
             for item in self.variants
         )
         return VersionOffer(self.version, variants, self.assigned_variant, self.error_rates)
+
+
+class Witness(Message, frozen=True, array_like=True):
+    """Proves to coordinators whose disks were rolled back that they committed this version."""
+
+    version: NonNegativeInt
+    digest: Digest
+    signature: Signature  # by the coordinators, over the fleet id, `version` and `digest`
 
 
 class Report(Message, frozen=True, array_like=True):
@@ -79,6 +89,8 @@ class Report(Message, frozen=True, array_like=True):
     model_wrong: tuple[NonNegativeInt, ...] = ()
     software_version: SoftwareVersion | None = None  # `None` from a box that runs 0.1.0
     settings_checksums: Annotated[bytes, msgspec.Meta(max_length=64)] = b""  # see `wire.fleet`
+    has_version_floor: bool = False  # whether it would serve after a boot with no coordinator
+    witness: Witness | None = None  # sent after a directive that contradicts it
 
 
 class Directive(Message, frozen=True, array_like=True):

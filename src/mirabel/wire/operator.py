@@ -38,6 +38,10 @@ class ReplicaStatus(Message, frozen=True, kw_only=True):
     blocked_reason: str | None = None  # why no round can commit, as far as this replica can tell
     fault: str | None = None  # a failure of this replica's disk or of its link to the store
     warnings: tuple[str, ...] = ()  # such as a shared box id; rounds still commit
+    has_second_record: bool = False  # whether this replica could restart without its peers
+    # The boxes whose last report said that they would not serve after a boot with no coordinator.
+    box_count_without_record: int = 0
+    box_ids_without_record: tuple[str, ...] = ()  # the first few
 
 
 class BoxExplanation(Message, frozen=True, kw_only=True):

@@ -38,6 +38,7 @@ def initialize_fleet(
     node_data_dir: Annotated[
         Path, typer.Option(help="On each machine, the parent of the nodes' data directories.")
     ] = Path("/var/lib/mirabel"),
+    second_record_dir: options.SecondRecordOption = None,
     round_period: options.RoundPeriodOption = 120.0,
     deadline_ms: options.DeadlineOption = 150.0,
     dataset: options.DatasetOption = None,
@@ -55,6 +56,7 @@ def initialize_fleet(
 
     from mirabel.box.config import DeviceSettings
     from mirabel.cli.fleet_setup import FleetOptions, plan_fleet, progress_console
+    from mirabel.cluster.enrollment import check_record_directory
     from mirabel.cluster.plan import DEFAULT_BOX_PORT
     from mirabel.cluster.provisioning import (
         check_coordinator_count,
@@ -64,6 +66,8 @@ def initialize_fleet(
 
     check_coordinator_count(len(addresses))
     check_unprovisioned(output_dir)
+    if second_record_dir:
+        check_record_directory(second_record_dir, node_data_dir)
     coordinators = _plan_coordinators(addresses)
     fleet_options = FleetOptions(
         dataset_file=dataset,
@@ -81,6 +85,7 @@ def initialize_fleet(
         tls=True,
         start_frozen=frozen,
         data_root=node_data_dir.absolute(),
+        record_root=second_record_dir and second_record_dir.absolute(),
     )
     with progress_console.status("Writing keys and configuration files"):
         provision_fleet(output_dir, plan)

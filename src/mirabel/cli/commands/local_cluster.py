@@ -46,6 +46,7 @@ def run_cluster(
     from mirabel.box.config import DeviceSettings
     from mirabel.cli.fleet_setup import FleetOptions, plan_fleet, progress_console
     from mirabel.cluster.local import LocalCluster, plan_local_coordinator, reserve_stored_ports
+    from mirabel.cluster.plan import LOCAL_RECORD_ROOT
     from mirabel.cluster.ports import PortReservation
     from mirabel.common.processes import raise_open_file_limit
 
@@ -75,7 +76,7 @@ def run_cluster(
                 [plan_local_coordinator(ports) for _ in range(coordinator_count)],
                 [ports.reserve_port() for _ in range(boxes)],
             )
-            plan = dataclasses.replace(plan, tls=tls)
+            plan = dataclasses.replace(plan, tls=tls, record_root=LOCAL_RECORD_ROOT)
         with contextlib.ExitStack() as stack:
             with progress_console.status("Starting the cluster"):
                 cluster = stack.enter_context(LocalCluster(data_dir, plan))

@@ -9,6 +9,7 @@ from mirabel.cli.options import (
     FleetDirectoryOption,
     JsonOption,
     OperatorConfigOption,
+    SecondRecordOption,
     create_operator_client,
     print_json,
 )
@@ -112,6 +113,7 @@ def enroll_box(
         Path | None,
         typer.Option(help="The box's directory. Default: inside the fleet's directory."),
     ] = None,
+    second_record_dir: SecondRecordOption = None,
     data_dir: FleetDirectoryOption = None,
     config: OperatorConfigOption = None,
     json: JsonOption = False,
@@ -120,7 +122,7 @@ def enroll_box(
     from mirabel.cluster.enrollment import enroll_and_write_files
 
     config_file = enroll_and_write_files(
-        create_operator_client(data_dir, config), box_id, output_dir
+        create_operator_client(data_dir, config), box_id, output_dir, second_record_dir
     )
     if json:
         print_json({"box_id": box_id, "config_file": str(config_file)})
