@@ -1,9 +1,12 @@
+import dataclasses
 import tracemalloc
 
+import msgspec
 import numpy as np
 import pytest
 
 from mirabel.learning.learner import LocalLearner
+from mirabel.learning.model import load_model
 from mirabel.learning.policies import get_policy
 from mirabel.learning.store import ExampleStore
 from mirabel.learning.updates import decode_update
@@ -140,3 +143,51 @@ def test_expired_examples_free_their_memory_and_recent_ones_stay():
     slots = store.find_recent_slots(settings.window_s)
     batch = store.draw_batch(slots, np.ones(3, np.float32), settings.window_s)
     np.testing.assert_array_equal(batch.inputs, recent.inputs.repeat(2, axis=0))
+
+
+@pytest.mark.parametrize(("value", "outlier_count"), [(-9999, 1), (3e38, 1), (-9999, 60)])
+def test_outlying_frames_do_not_stop_later_training(value, outlier_count):
+    model = load_model(msgspec.structs.replace(MODEL.spec, input_datatype="FP32"))
+    weights = model.initialize_weights(0)
+
+    def create_unit_examples(count, seed):
+        data = create_data(count, seed)
+        data = dataclasses.replace(data, inputs=(data.inputs / np.float32(36) - 3.5))
+        return serve_examples(model, weights, data, 0)
+
+    learner = LocalLearner(model, get_policy("dpp"), ComputeCosts(), seed=0)
+    learner.start_round(weights, 1)
+    first = create_unit_examples(60, 0)
+    first.inputs[:outlier_count] = value
+    learner.add_examples(first, 0.0)
+    run_steps(learner)
+    learner.start_round(weights, 2)
+    learner.add_examples(create_unit_examples(600, 1), 200.0)
+    run_steps(learner, now_s=201.0)
+    _, delta = decode_update(model, learner.build_update(compress=False))
+    trained = model.replace_parameters(weights, model.flatten_parameters(weights) + delta)
+    test = create_unit_examples(500, 2)
+    probabilities = model.predict(trained, test.inputs, test.task_indices).probabilities
+    assert np.mean(probabilities.argmax(axis=1) == test.labels) > 0.85
+
+
+def test_the_first_adam_step_of_each_round_moves_a_parameter_by_the_learning_rate():
+    overrides = {"training.optimizer": "adam", "training.learning_rate": 0.001}
+    learner = create_learner("lazy-fedavg", overrides)
+    for version in (1, 2):
+        learner.start_round(WEIGHTS, version)
+        run_steps(learner, count_max=1)
+        _, delta = decode_update(MODEL, learner.build_update(compress=False))
+        assert np.quantile(abs(delta[abs(delta) > 1e-5]), [0.05, 1]) == pytest.approx(1e-3, 0.01)
+        assert run_steps(learner, count_max=5)[0].units > 2 + 3 * 8
+
+
+def test_discarded_examples_are_neither_trained_on_nor_replayed():
+    learner = create_learner()
+    learner.add_examples(create_examples(100, task_index=1), 0.0)
+    learner.add_examples(create_examples(1, seed=1), 5.0)
+    learner.discard_examples(0, before_s=5.0)
+    batches = [step.batch for step in run_steps(learner, now_s=6.0)]
+    inputs = np.concatenate([batch.inputs[batch.task_indices == 0] for batch in batches])
+    assert len(inputs) > 0
+    assert (inputs == create_examples(1, seed=1).inputs).all()

@@ -3,6 +3,7 @@ import pytest
 
 from mirabel.learning.backbone import FactoredGradient
 from mirabel.learning.gradients import Batch, compute_gradients, expand_gradient
+from mirabel.learning.operations import OperationCounter
 from mirabel.learning.optimizer import LocalOptimizer
 from mirabel.learning.policies import get_policy
 from mirabel.learning.settings import WhiteningSettings
@@ -37,7 +38,9 @@ def test_plain_sgd_clips_the_norm_of_the_whole_gradient():
         "matrix": FactoredGradient(np.float32([[1], [2]]), np.float32([[1], [1]])),
         "bias": np.float32([4]),
     }
-    LocalOptimizer(get_policy("lazy-fedavg", overrides).training).apply_step(weights, gradients)
+    LocalOptimizer(get_policy("lazy-fedavg", overrides).training, OperationCounter()).apply_step(
+        weights, gradients
+    )
     assert [weights["matrix"].item(), weights["bias"].item()] == pytest.approx([-0.06, -0.08])
 
 
@@ -48,7 +51,7 @@ def create_offset_rows(generator, row_count):
 
 def test_whitening_removes_a_dominant_direction():
     generator = np.random.default_rng(0)
-    moment = InputMoment(100, WhiteningSettings(rank=4, damping=1))
+    moment = InputMoment(100, WhiteningSettings(rank=4, damping=1), OperationCounter())
     for _ in range(10):
         moment.add_rows(create_offset_rows(generator, 48))
     rows = create_offset_rows(generator, 5000)
@@ -62,7 +65,7 @@ def fit_regression(policy_name, input_scale=1.0):
     solution = generator.standard_normal((100, 1), np.float32) / (20 * input_scale)
     weights = {"matrix": np.zeros_like(solution)}
     overrides = {"training.learning_rate": 0.002, "training.whitening.learning_rate": 20.0}
-    optimizer = LocalOptimizer(get_policy(policy_name, overrides).training)
+    optimizer = LocalOptimizer(get_policy(policy_name, overrides).training, OperationCounter())
     for _ in range(150):
         rows = input_scale * create_offset_rows(generator, 16)
         residuals = rows @ (weights["matrix"] - solution) / 16
@@ -82,7 +85,7 @@ def test_plain_sgd_at_its_largest_stable_rate_does_not():
 @pytest.mark.parametrize("policy_name", ["dpp", "lazy-fedavg"])
 @pytest.mark.parametrize("value", [np.nan, np.inf, 0.0])
 def test_a_degenerate_first_gradient_changes_nothing_and_later_steps_work(policy_name, value):
-    optimizer = LocalOptimizer(get_policy(policy_name).training)
+    optimizer = LocalOptimizer(get_policy(policy_name).training, OperationCounter())
     weights, ones = {"matrix": np.zeros((3, 3), np.float32)}, np.ones((2, 3), np.float32)
     with np.errstate(all="ignore"):
         optimizer.apply_step(weights, {"matrix": FactoredGradient(value * ones, value * ones)})
@@ -94,7 +97,7 @@ def test_a_degenerate_first_gradient_changes_nothing_and_later_steps_work(policy
 
 def test_only_parameters_that_still_move_are_extrapolated():
     model = load_small_model()
-    trajectory = Trajectory(model, model.initialize_weights(0), extrapolation=1.0, offset=None)
+    trajectory = Trajectory(model, model.initialize_weights(0), extrapolation=1.0)
     bias = trajectory.weights["heads.bias"]
     for step in range(1, 13):
         bias[:2] = 5, step

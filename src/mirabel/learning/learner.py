@@ -8,6 +8,7 @@ from mirabel.learning.backbone import Array, FloatArray, Weights
 from mirabel.learning.examples import Examples
 from mirabel.learning.gradients import Batch, compute_gradients
 from mirabel.learning.model import Model
+from mirabel.learning.operations import OperationCounter, compute_step_units
 from mirabel.learning.optimizer import LocalOptimizer
 from mirabel.learning.policies import Policy
 from mirabel.learning.settings import FLOAT_BITS
@@ -45,12 +46,12 @@ class LocalLearner:
         self._settings = policy.training
         self._costs = costs
         self._store = ExampleStore(model, self._settings, seed)
-        self._optimizer = LocalOptimizer(self._settings)
+        self._unpaid_operations = OperationCounter()  # of the previous step
+        self._optimizer = LocalOptimizer(self._settings, self._unpaid_operations)
         self._task_weights: Array = np.full(model.task_count, 1 / model.task_count)
         self._task_priorities: Array = np.ones(model.task_count, np.float32)
         self._round: _Round | None = None
         self._sample_credit = 0.0  # new labels earn it and steps spend it
-        self._unpaid_operation_count = 0
         # An example counts toward the round of the first step after its arrival.
         self._pending_counts = np.zeros((2, model.task_count), np.int64)
 
@@ -73,9 +74,14 @@ class LocalLearner:
         if previous and previous.trajectory.step_count == 0:
             self._pending_counts[:] = 0  # they describe a model that is no longer the base
         self._round = previous = None  # frees two copies of the model before the next are made
+        self._optimizer.start_round()
         trajectory = Trajectory(model, base_weights, self._settings.extrapolation)
         counts = np.zeros_like(self._pending_counts)
         self._round = _Round(base_version, trajectory, counts, np.zeros(model.task_count))
+
+    def discard_examples(self, task_index: int, before_s: float) -> None:
+        """Stop training on the task's examples that arrived before `before_s`, replay included."""
+        self._store.discard_examples(task_index, before_s)
 
     def set_guidance(self, guidance: TaskGuidance) -> None:
         """Train on each task in proportion to its labels times its weight over its demand."""
@@ -97,22 +103,18 @@ class LocalLearner:
         if len(slots) == 0 or self._round.trajectory.step_count >= settings.step_count_max:
             return None
         batch = self._store.draw_batch(slots, self._task_priorities, now_s)
-        units = costs.batch_overhead_units + costs.training_units * len(batch.labels)
-        # The previous step's extra arithmetic is priced like a forward pass, which takes at least
-        # one multiply-add per parameter.
-        units += costs.inference_units * self._unpaid_operation_count / self._model.parameter_count
+        units = compute_step_units(self._model, costs, len(batch.labels), self._unpaid_operations)
         return Step(units, batch)
 
     def run_step(self, step: Step) -> None:
         if self._round is None:
             raise RuntimeError("run_step was called before start_round")
         trajectory, optimizer = self._round.trajectory, self._optimizer
-        paid_count = optimizer.count_extra_operations()
+        self._unpaid_operations.total = 0.0
         with np.errstate(all="ignore"):
             gradients = compute_gradients(self._model, trajectory.weights, step.batch)
             optimizer.apply_step(trajectory.weights, gradients)
-        self._unpaid_operation_count = optimizer.count_extra_operations() - paid_count
-        self._unpaid_operation_count += trajectory.record_step()
+        self._unpaid_operations.add_operations(element_count=trajectory.record_step())
         self._sample_credit -= self._settings.batch_size
         self._round.task_weight_sums += self._task_weights
         self._round.counts += self._pending_counts

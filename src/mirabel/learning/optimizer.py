@@ -5,9 +5,11 @@ from collections.abc import Mapping
 
 import numpy as np
 
+from mirabel.learning import adam
 from mirabel.learning.backbone import FactoredGradient, FloatArray, Gradients, Weights
 from mirabel.learning.gradients import expand_gradient
 from mirabel.learning.model import HEAD_WEIGHT
+from mirabel.learning.operations import OperationCounter
 from mirabel.learning.settings import TrainingSettings
 from mirabel.learning.whitening import LayerPreconditioner
 
@@ -16,13 +18,14 @@ _BLOCK_BYTES = 120_000
 
 
 class LocalOptimizer:
-    def __init__(self, settings: TrainingSettings) -> None:
+    def __init__(self, settings: TrainingSettings, counter: OperationCounter) -> None:
+        self._counter = counter
+        self._adam_states: dict[str, adam.AdamW] = {}
         self._settings = settings
         self._preconditioners: dict[str, LayerPreconditioner] = {}
 
-    def count_extra_operations(self) -> int:
-        """Return the multiply-adds spent so far on work that plain SGD does not do."""
-        return sum(layer.moment.operation_count for layer in self._preconditioners.values())
+    def start_round(self) -> None:
+        self._adam_states.clear()
 
     def apply_step(self, weights: Weights, gradients: Gradients) -> None:
         """Descend in place. A gradient that is not finite changes nothing."""
@@ -34,7 +37,9 @@ class LocalOptimizer:
         }
         others = {name: gradient for name, gradient in gradients.items() if name not in dense}
         norm = math.sqrt(max(_compute_inner_product(others, others), 0))
-        if 0 < norm < math.inf:
+        if settings.optimizer == "adam" and 0 < norm < math.inf:
+            self._apply_adam(weights, others, min(1.0, settings.gradient_norm_max / norm))
+        elif 0 < norm < math.inf:
             rate = settings.learning_rate * min(1.0, settings.gradient_norm_max / norm)
             _subtract_directions(weights, others, rate)
 
@@ -45,10 +50,19 @@ class LocalOptimizer:
             scale = min(1.0, math.sqrt(settings.whitening.loss_decrease_max / decrease))
             _subtract_directions(weights, directions, scale)
 
+    def _apply_adam(self, weights: Weights, gradients: Gradients, scale: float) -> None:
+        for name, gradient in gradients.items():
+            tensor = weights[name]
+            if name not in self._adam_states:
+                self._adam_states[name] = adam.AdamW(tensor)
+            values = scale * expand_gradient(gradient)
+            self._adam_states[name].apply_step(values, self._settings.learning_rate, 0.0)
+            self._counter.add_operations(0, adam.PASS_COUNT * tensor.size, adam.PASS_COUNT)
+
     def _precondition(self, name: str, gradient: FactoredGradient) -> FactoredGradient:
         settings = self._settings.whitening
         if name not in self._preconditioners:
-            self._preconditioners[name] = LayerPreconditioner(gradient, settings)
+            self._preconditioners[name] = LayerPreconditioner(gradient, settings, self._counter)
         layer = self._preconditioners[name]
         if name == HEAD_WEIGHT:
             outputs = gradient.output_gradients * settings.head_rate_factor

@@ -28,7 +28,8 @@ class TrainingSettings(Settings, frozen=True):
 
     enabled: bool = True
     batch_size: Annotated[int, msgspec.Meta(ge=1, le=1024)] = 12
-    # Plain SGD, for every parameter that is not whitened.
+    # For every parameter that is not whitened. Adam's state restarts with each round.
+    optimizer: Literal["sgd", "adam"] = "sgd"
     learning_rate: PositiveFloat = 0.03
     gradient_norm_max: PositiveFloat = 2.0
     whitening: WhiteningSettings = WhiteningSettings()

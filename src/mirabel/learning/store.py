@@ -40,7 +40,7 @@ class ExampleStore:
         self._times_s = np.full(capacity, -np.inf)
 
     def add_examples(self, examples: Examples, now_s: float) -> None:
-        self._drop_expired_rows(now_s)
+        self._drop_rows(self._times_s[: self._ring_capacity] <= now_s - self._settings.window_s)
         newest = examples.select_rows(slice(-self._ring_capacity, None))
         slots = (self._ring_count + np.arange(len(newest))) % self._ring_capacity
         self._ring_count += len(newest)
@@ -49,6 +49,9 @@ class ExampleStore:
             slots = (self._history_count + np.arange(len(rows))) % self._history_capacity
             self._history_count += len(rows)
             self._write_rows(self._ring_capacity + slots, newest.select_rows(np.array(rows)), now_s)
+
+    def discard_examples(self, task_index: int, before_s: float) -> None:
+        self._drop_rows((self._task_indices == task_index) & (self._times_s < before_s))
 
     def find_recent_slots(self, now_s: float) -> Array:
         times_s = self._times_s[: min(self._ring_count, self._ring_capacity)]
@@ -63,10 +66,9 @@ class ExampleStore:
         inputs = np.frombuffer(content, self._input_dtype).reshape(-1, *self._input_shape)
         return Batch(inputs, self._task_indices[slots], self._labels[slots])
 
-    def _drop_expired_rows(self, now_s: float) -> None:
-        times_s = self._times_s[: self._ring_capacity]
-        slots = np.flatnonzero((times_s > -np.inf) & (times_s <= now_s - self._settings.window_s))
-        times_s[slots] = -np.inf
+    def _drop_rows(self, mask: Array) -> None:
+        slots = np.flatnonzero(mask & (self._times_s[: len(mask)] > -np.inf))
+        self._times_s[slots] = -np.inf
         for slot in slots.tolist():
             del self._inputs[slot]
 
@@ -84,7 +86,7 @@ class ExampleStore:
         settings = self._settings
         start = self._ring_capacity
         times_s = self._times_s[start : start + min(self._history_count, self._history_capacity)]
-        ages_s = np.maximum(now_s - times_s, 0) + 1
+        ages_s = np.clip(now_s - times_s, 0, settings.replay_window_s) + 1
         weights = np.square(ages_s) * (ages_s < settings.replay_window_s)
         cumulative = weights.cumsum()
         if len(cumulative) == 0 or cumulative[-1] == 0:

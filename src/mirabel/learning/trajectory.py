@@ -24,7 +24,7 @@ class Trajectory:
         self.step_count = 0
 
     def record_step(self) -> int:
-        """Call this after each change to `weights`. Return the multiply-adds that it took."""
+        """Call this after each change to `weights`. Return the elements that it computed."""
         self.step_count += 1
         sample_count, remainder = divmod(self.step_count, _MEAN_INTERVAL_STEPS)
         if remainder or not self._extrapolation:
@@ -32,7 +32,7 @@ class Trajectory:
         self._mean -= self._vector
         self._mean *= 1 - 1 / sample_count
         self._mean += self._vector
-        return 2 * len(self._mean)
+        return 3 * len(self._mean)
 
     def compute_delta(self) -> FloatArray:
         delta = self._vector - self._mean

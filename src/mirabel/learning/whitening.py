@@ -11,6 +11,7 @@ from collections import deque
 import numpy as np
 
 from mirabel.learning.backbone import FactoredGradient, FloatArray
+from mirabel.learning.operations import OperationCounter
 from mirabel.learning.settings import WhiteningSettings
 
 _TINY = 1e-20
@@ -24,14 +25,15 @@ _REFRESH_LEVERAGE_RATIO = 2.0
 _LEVERAGE_SMOOTHING = 0.2
 _OUTPUT_SMOOTHING = 0.03
 _OUTPUT_DAMPING = 0.1
-# Charged for scaling the rows, their leverages, and the equalisation of the output gradients.
-_ELEMENTWISE_PASS_COUNT = 8
+# A row's energy is clipped to this multiple of the median of its batch, and the old moment's to
+# this multiple of the new rows'. Without both, one outlier would suppress steps for hours.
+_ENERGY_RATIO_MAX = 16.0
 
 
 class InputMoment:
     """The top eigenvectors of the inputs' second moment, tracked by incremental PCA."""
 
-    def __init__(self, width: int, settings: WhiteningSettings) -> None:
+    def __init__(self, width: int, settings: WhiteningSettings, counter: OperationCounter) -> None:
         self._rank = settings.rank
         self._memory_rows = settings.memory_rows
         self._damping = settings.damping
@@ -41,14 +43,14 @@ class InputMoment:
         self._inverse_eigenvalues = np.zeros(0, np.float32)
         self._energy = 0.0
         self._residual_energy = _TINY
-        self.operation_count = 0  # cumulative multiply-adds
+        self._counter = counter
 
     def whiten_rows(self, rows: FloatArray) -> FloatArray:
         """Shrink the top directions toward the level of the others, and divide by the energy left.
 
         The product of a typical row with its result, its leverage, is then about 1.
         """
-        self.operation_count += rows.size * (2 * len(self._basis) + _ELEMENTWISE_PASS_COUNT)
+        self._counter.add_operations(2 * rows.size * len(self._basis), 8 * rows.size, 14)
         whitened: FloatArray = ((rows @ self._basis.T) * self._inverse_eigenvalues) @ self._basis
         np.subtract(rows, whitened, out=whitened)
         whitened /= self._residual_energy
@@ -57,11 +59,17 @@ class InputMoment:
     def add_rows(self, rows: FloatArray) -> None:
         old_count = min(self._row_count, self._memory_rows)
         decay = old_count / (old_count + len(rows))
-        rows = rows * math.sqrt((1 - decay) / len(rows))
+        energies = np.square(rows, dtype=np.float64).sum(axis=1)
+        clipped = np.minimum(energies, _ENERGY_RATIO_MAX * np.median(energies))
+        if not 0 < (energy := float(clipped.mean())) < math.inf:
+            return
+        decay = min(decay, _ENERGY_RATIO_MAX * energy / max(self._energy, _TINY))
+        scales = np.sqrt(clipped / (energies + _TINY) * (1 - decay) / len(rows))
+        rows = rows * scales.astype(np.float32)[:, None]
         stacked = np.concatenate([self._basis * math.sqrt(decay), rows])
         size, width = stacked.shape
         # A symmetric product, the new basis, and a symmetric eigendecomposition.
-        self.operation_count += size * (size // 2 + self._rank) * width + 4 * size**3
+        self._counter.add_operations(size * (size + self._rank) * width + 80 * size**3, 0, 30)
         gram = stacked @ stacked.T
         if not np.isfinite(gram).all():
             return
@@ -78,8 +86,10 @@ class InputMoment:
 class LayerPreconditioner:
     """Keeps its statistics across rounds, since a commit changes them little."""
 
-    def __init__(self, gradient: FactoredGradient, settings: WhiteningSettings) -> None:
-        self.moment = InputMoment(gradient.inputs.shape[1], settings)
+    def __init__(
+        self, gradient: FactoredGradient, settings: WhiteningSettings, counter: OperationCounter
+    ) -> None:
+        self.moment = InputMoment(gradient.inputs.shape[1], settings, counter)
         self.moment.add_rows(gradient.inputs)
         self._batches: deque[FloatArray] = deque(maxlen=_REFRESH_BATCH_COUNT)
         self._step_count = 0  # since the last refresh
