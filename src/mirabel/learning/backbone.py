@@ -14,16 +14,26 @@ Weights = Mapping[str, Array]
 
 
 class FactoredGradient(NamedTuple):
-    """The gradient `inputs.T @ output_gradients` of a dense layer's `[inputs, outputs]` matrix.
-
-    The optimiser can precondition a gradient only in this form.
-    """
+    """The gradient `inputs.T @ output_gradients` of a dense layer's `[inputs, outputs]` matrix."""
 
     inputs: FloatArray
     output_gradients: FloatArray
+    bias_name: str | None = None  # the layer's bias, which lets the optimiser centre the inputs
+    is_transposed: bool = False  # the matrix is stored as `[outputs, inputs]`
 
 
-Gradients = dict[str, FloatArray | FactoredGradient]
+class KernelGradient(NamedTuple):
+    """The gradient of `[outputs, ...]` weights that apply at many positions, as a convolution's."""
+
+    values: FloatArray
+    # Returns that many random rows `[count, values[0].size]` of what the weights multiplied.
+    sample_inputs: Callable[[int, np.random.Generator], FloatArray]
+    position_count: int  # in the whole batch
+    bias_name: str | None = None
+
+
+Gradient = FloatArray | FactoredGradient | KernelGradient
+Gradients = dict[str, Gradient]
 
 
 class ForwardPass(NamedTuple):

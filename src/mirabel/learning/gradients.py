@@ -2,7 +2,15 @@
 
 from typing import NamedTuple
 
-from mirabel.learning.backbone import Array, FactoredGradient, FloatArray, Gradients, Weights
+from mirabel.learning.backbone import (
+    Array,
+    FactoredGradient,
+    FloatArray,
+    Gradient,
+    Gradients,
+    KernelGradient,
+    Weights,
+)
 from mirabel.learning.model import HEAD_BIAS, HEAD_WEIGHT, Model
 
 
@@ -22,12 +30,16 @@ def compute_gradients(
     errors /= len(errors)
     logit_gradients = model.scatter_logits(errors, batch.task_indices)
     gradients = run_backward(logit_gradients @ weights[HEAD_WEIGHT].T)
-    gradients[HEAD_WEIGHT] = FactoredGradient(features, logit_gradients)
+    gradients[HEAD_WEIGHT] = FactoredGradient(features, logit_gradients, HEAD_BIAS)
     gradients[HEAD_BIAS] = logit_gradients.sum(axis=0)
     return gradients
 
 
-def expand_gradient(gradient: FloatArray | FactoredGradient) -> FloatArray:
-    if isinstance(gradient, FactoredGradient):
-        return gradient.inputs.T @ gradient.output_gradients
-    return gradient
+def expand_gradient(gradient: Gradient) -> FloatArray:
+    if isinstance(gradient, KernelGradient):
+        return gradient.values
+    if not isinstance(gradient, FactoredGradient):
+        return gradient
+    if gradient.is_transposed:
+        return gradient.output_gradients.T @ gradient.inputs
+    return gradient.inputs.T @ gradient.output_gradients

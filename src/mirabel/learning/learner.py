@@ -57,6 +57,8 @@ class LocalLearner:
 
     def add_examples(self, examples: Examples, now_s: float, *, is_counted: bool = True) -> None:
         """Without `is_counted`, the examples are trained on but add no weight to an update."""
+        model = self._model
+        examples = examples.select_rows(model.can_train(examples.labels, examples.task_indices))
         if not self._settings.enabled or len(examples) == 0:
             return
         self._store.add_examples(examples, now_s)
@@ -64,7 +66,8 @@ class LocalLearner:
         if not is_counted:
             return
         tasks, task_count = examples.task_indices, self._model.task_count
-        is_wrong = examples.probabilities.argmax(axis=1) != examples.labels
+        answers = model.decide_labels(examples.probabilities, tasks)
+        is_wrong = model.find_wrong(answers, examples.labels, tasks)
         self._pending_counts[0] += np.bincount(tasks, minlength=task_count)
         self._pending_counts[1] += np.bincount(tasks[is_wrong], minlength=task_count)
 

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 import numpy as np
 
 from mirabel.learning import adam
-from mirabel.learning.backbone import FactoredGradient, FloatArray, Gradients, Weights
+from mirabel.learning.backbone import FactoredGradient, Gradient, Gradients, Weights
 from mirabel.learning.gradients import expand_gradient
 from mirabel.learning.model import HEAD_WEIGHT
 from mirabel.learning.operations import OperationCounter
@@ -30,6 +30,12 @@ class LocalOptimizer:
     def apply_step(self, weights: Weights, gradients: Gradients) -> None:
         """Descend in place. A gradient that is not finite changes nothing."""
         settings = self._settings
+        gradients = {
+            name: gradient
+            if isinstance(gradient, FactoredGradient) and not gradient.is_transposed
+            else expand_gradient(gradient)
+            for name, gradient in gradients.items()
+        }
         dense = {
             name: gradient
             for name, gradient in gradients.items()
@@ -73,8 +79,8 @@ class LocalOptimizer:
 
 
 def _compute_inner_product(
-    first: Mapping[str, FloatArray | FactoredGradient],
-    second: Mapping[str, FloatArray | FactoredGradient],
+    first: Mapping[str, Gradient],
+    second: Mapping[str, Gradient],
 ) -> float:
     total = 0.0
     for name, left in first.items():
@@ -88,7 +94,7 @@ def _compute_inner_product(
 
 
 def _subtract_directions(
-    weights: Weights, directions: Mapping[str, FloatArray | FactoredGradient], scale: float
+    weights: Weights, directions: Mapping[str, Gradient], scale: float
 ) -> None:
     for name, direction in directions.items():
         tensor = weights[name]
@@ -98,4 +104,4 @@ def _subtract_directions(
             for start in range(0, len(tensor), row_count):
                 tensor[start : start + row_count] -= inputs[start : start + row_count] @ outputs
         else:
-            tensor -= scale * direction
+            tensor -= scale * expand_gradient(direction)

@@ -62,7 +62,7 @@ class Perceptron:
             gradients: Gradients = {}
             for index, (weight_name, bias_name) in reversed(list(enumerate(self._names))):
                 gradient = gradient * (activations[index + 1] > 0)
-                gradients[weight_name] = FactoredGradient(activations[index], gradient)
+                gradients[weight_name] = FactoredGradient(activations[index], gradient, bias_name)
                 gradients[bias_name] = gradient.sum(axis=0)
                 if index > 0:
                     gradient = gradient @ weights[weight_name].T

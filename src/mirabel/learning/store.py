@@ -34,7 +34,7 @@ class ExampleStore:
         self._ring_count = self._history_count = 0
         # By slot. The ring's expired rows are dropped, so a quiet box uses a fraction of the limit.
         self._inputs: dict[int, bytes] = {}
-        self._labels = np.zeros(capacity, np.int16)
+        self._labels = np.zeros(capacity, np.int64)
         self._task_indices = np.zeros(capacity, np.int16)
         self._use_counts = np.zeros(capacity, np.float32)
         self._times_s = np.full(capacity, -np.inf)

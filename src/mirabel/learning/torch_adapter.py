@@ -16,7 +16,6 @@ from mirabel.learning.backbone import (
     Array,
     FloatArray,
     ForwardPass,
-    Gradients,
     PreparedBackbone,
     Weights,
 )
@@ -27,6 +26,11 @@ try:
     import torch
 
     from mirabel.learning.onnx_runtime import INPUT_NAME, OnnxGraph, OnnxSession
+    from mirabel.learning.torch_training import (
+        CALL_COUNT_PER_MODULE,
+        count_multiply_adds,
+        run_traced_forward,
+    )
 except ImportError as error:
     raise InputError(f"TorchBackbone needs {error.name}: pip install 'mirabel[torch]'") from None
 
@@ -90,21 +94,18 @@ class TorchBackbone:
 
     def run_forward(self, weights: Weights, inputs: Array, update_buffers: bool) -> ForwardPass:
         module, tensors = self._bind_weights(weights, training=update_buffers)
-        parameters = [tensors[name].requires_grad_() for name in self._parameter_names]
-        features = self._call_module(module, tensors, inputs)
+        parameters = {name: tensors[name].requires_grad_() for name in self._parameter_names}
+        run_module = functools.partial(self._call_module, module, tensors, inputs)
+        return run_traced_forward(module, parameters, run_module)
 
-        def run_backward(gradient: FloatArray) -> Gradients:
-            if not parameters:
-                return {}
-            gradients = torch.autograd.grad(
-                features, parameters, torch.from_numpy(gradient), materialize_grads=True
-            )
-            return {
-                name: tensor.numpy()
-                for name, tensor in zip(self._parameter_names, gradients, strict=True)
-            }
+    @functools.cached_property
+    def multiply_add_count(self) -> int:
+        weights, inputs = _get_arrays(self._template), create_probe_inputs(self._spec, 2)
+        return count_multiply_adds(lambda: self.compute_features(weights, inputs)) // len(inputs)
 
-        return ForwardPass(features.detach().numpy(), run_backward)
+    @functools.cached_property
+    def call_count(self) -> int:
+        return CALL_COUNT_PER_MODULE * len(list(self._template.modules()))
 
     def prepare(self, weights: Weights, thread_count: int) -> PreparedBackbone:
         """The first call also exports the module, which holds the GIL for tens of milliseconds."""
