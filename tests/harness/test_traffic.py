@@ -3,6 +3,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from mirabel.common.errors import InputError
 from mirabel.harness.conditions import BoxConditions, Link
 from mirabel.harness.scenario import DEFAULT_TASK_MIX
 from mirabel.harness.traffic import NO_LABEL, Traffic
@@ -81,6 +82,40 @@ def test_labels_clumps_and_class_skew():
     assert is_wrong[is_labelled].mean() == pytest.approx(0.2, abs=0.02)
     counts = np.bincount(arrivals.labels[arrivals.task_indices == 0])
     assert counts.max() > 0.6 * counts.sum()
+
+
+def test_label_fractions_by_task():
+    fractions = {"stop_crowding": 0.0, "door_counting": 1.0}
+    scenario = create_scenario(traffic={"label_fraction": fractions, "rate_per_s": 100})
+    arrivals = Traffic(scenario, POOLS).generate_arrivals(0, 0, 400)
+    is_labelled = arrivals.sent_labels != NO_LABEL
+    shares = [is_labelled[arrivals.task_indices == index].mean() for index in range(3)]
+    assert shares == pytest.approx([0, 1, 0.05], abs=0.01)
+    with pytest.raises(InputError, match="label_fraction key = 'doors'"):
+        Traffic(create_scenario(traffic={"label_fraction": {"doors": 1}}), POOLS)
+
+
+def test_each_box_draws_a_new_class_mix_at_its_own_phase():
+    settings = {"class_skew_alpha": 0.001, "class_mix_period_s": 25, "rate_per_s": 200}
+    traffic = Traffic(create_scenario(traffic=settings | {"box_rate_sigma": 0}), POOLS)
+    phases_s = []
+    for box_index in range(2):
+        arrivals = traffic.generate_arrivals(box_index, 0, 400)
+        times_s, labels = (column[arrivals.task_indices == 0] for column in arrivals[::3])
+        change_times_s = times_s[1:][np.diff(labels) != 0]
+        assert 6 <= len(change_times_s) <= 16
+        assert np.ptp(change_times_s % 25) < 0.2
+        phases_s.append(change_times_s[0] % 25)
+    assert abs(phases_s[0] - phases_s[1]) > 0.5
+
+
+def test_a_mislabelling_box_gets_the_next_class():
+    event = create_event("bad_update", 100, 50, mode="mislabel", boxes=[0, 0.1])
+    traffic = Traffic(create_scenario(event, traffic={"label_fraction": 1}), POOLS)
+    arrivals, other = (traffic.generate_arrivals(index, 0, 400) for index in range(2))
+    is_active = (arrivals.time_s >= 100) & (arrivals.time_s < 150)
+    np.testing.assert_array_equal(arrivals.sent_labels, (arrivals.labels + is_active) % 4)
+    np.testing.assert_array_equal(other.sent_labels, other.labels)
 
 
 def test_throttles_multiply_and_links_take_the_lower_cap():

@@ -13,6 +13,11 @@ def test_policies_that_share_the_serving_side_of_dpp(name):
     assert get_policy(name).serving == get_policy("dpp").serving
 
 
+@pytest.mark.parametrize("name", POLICY_NAMES)
+def test_every_policy_has_the_accuracy_gate(name):
+    assert get_policy(name).aggregation.gate_tolerance <= 0.15
+
+
 def test_dotted_and_nested_overrides_change_only_their_key():
     dotted = get_policy("static", {"serving.serving_share": 0.5})
     assert dotted == get_policy("static", {"serving": {"serving_share": 0.5}})

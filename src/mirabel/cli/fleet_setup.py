@@ -12,6 +12,7 @@ from mirabel.cluster.plan import BoxPlan, CoordinatorPlan, FleetPlan
 from mirabel.common.errors import InputError
 from mirabel.harness.data.assets import prepare_assets
 from mirabel.harness.data.sources import SYNTHETIC_SOURCE
+from mirabel.learning.initial_training import INITIAL_STEP_COUNT, QUICK_INITIAL_STEP_COUNT
 from mirabel.learning.policies import get_policy
 from mirabel.wire.fleet import FleetSettings
 
@@ -42,6 +43,7 @@ def plan_fleet(
             options.seed,
             options.model_factory,
             options.validation_file,
+            INITIAL_STEP_COUNT if options.dataset_file else QUICK_INITIAL_STEP_COUNT,
         )
     return FleetPlan(
         fleet=FleetSettings(

@@ -157,7 +157,7 @@ class Partition(NodeEvent, frozen=True, kw_only=True, tag="partition"):
 
 
 class BadUpdate(BoxEvent, frozen=True, kw_only=True, tag="bad_update"):
-    mode: Literal["nan", "scaled", "duplicate"]
+    mode: Literal["nan", "scaled", "duplicate", "mislabel"]
 
 
 Event = (

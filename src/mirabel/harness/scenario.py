@@ -15,6 +15,7 @@ from mirabel.common.structs import Fraction, NonNegativeInt, Settings
 from mirabel.common.toml_files import convert_settings, read_toml
 from mirabel.harness.data.sources import SYNTHETIC_SOURCE
 from mirabel.harness.events import (
+    DURATION_S_MAX,
     EVENT_KINDS,
     BaseEvent,
     Drift,
@@ -26,12 +27,14 @@ from mirabel.harness.events import (
     Seconds,
     TaskEvent,
 )
+from mirabel.learning.initial_training import INITIAL_STEP_COUNT
 from mirabel.scheduling.costs import ComputeCosts
 
 E = TypeVar("E", bound=BaseEvent)
 
 BUNDLED_DIRECTORY = Path(__file__).with_name("scenarios")
 DEFAULT_TASK_MIX = {"stop_crowding": 0.4, "door_counting": 0.4, "road_hazards": 0.2}
+DEFAULT_LABEL_FRACTION = 0.05
 BOX_COUNT_MAX = 60_000
 EVENT_COUNT_MAX = 10_000
 
@@ -47,6 +50,7 @@ class RandomStream(enum.IntEnum):
     REPORT_DELAY = 6
     LINK_RESETS = 7
     CHAOS = 8
+    MOVING_CLASS_MIX = 9
 
 
 class ComputeSettings(ComputeCosts, frozen=True):
@@ -63,14 +67,20 @@ class TrafficSettings(Settings, frozen=True):
     task_mix: dict[str, Annotated[float, msgspec.Meta(ge=0, le=1e9)]] | None = None
     box_rate_sigma: Annotated[float, msgspec.Meta(ge=0, le=5)] = 0.5
     clump_size: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 1
-    label_fraction: Fraction = 0.05
+    label_fraction: Fraction | dict[str, Fraction] = DEFAULT_LABEL_FRACTION
     label_delay_s: Seconds = 5.0
     label_noise: Fraction = 0.0
     class_skew_alpha: Annotated[float, msgspec.Meta(ge=0.001, le=1e9)] = 1.0
+    class_mix_period_s: Annotated[float, msgspec.Meta(ge=1, le=DURATION_S_MAX)] | None = None
 
     def __post_init__(self) -> None:
         if self.task_mix is not None and sum(self.task_mix.values()) == 0:
             raise ValueError(f"task_mix = {self.task_mix}: expected a share above 0")
+
+    def get_label_fraction(self, task_name: str) -> float:
+        if isinstance(self.label_fraction, dict):
+            return self.label_fraction.get(task_name, DEFAULT_LABEL_FRACTION)
+        return self.label_fraction
 
 
 class NetworkSettings(Settings, frozen=True):
@@ -81,6 +91,7 @@ class NetworkSettings(Settings, frozen=True):
 class DataSettings(Settings, frozen=True):
     source: str = SYNTHETIC_SOURCE
     model: str | None = None  # MODULE:FACTORY; the reference model by default
+    initial_step_count: Annotated[int, msgspec.Meta(ge=1, le=1_000_000)] = INITIAL_STEP_COUNT
 
 
 class Distribution(msgspec.Struct, frozen=True, order=True):
@@ -159,6 +170,8 @@ class Scenario(Settings, frozen=True, kw_only=True):
     def check_tasks(self, task_names: Sequence[str], source: str) -> None:
         """Raise an `InputError` that names `source` if a task is not in `task_names`."""
         uses = [("traffic.task_mix key", name) for name in self.traffic.task_mix or ()]
+        if isinstance(self.traffic.label_fraction, dict):
+            uses += [("traffic.label_fraction key", name) for name in self.traffic.label_fraction]
         uses += [
             (f"events[{index}].task", event.task)
             for index, event in enumerate(self.events)
@@ -205,7 +218,8 @@ def load_scenario(
     overrides = {
         "seed": scenario.seed if seed is None else seed,
         "box_count": scenario.box_count if box_count is None else box_count,
-        "data": {"source": source, "model": model or scenario.data.model},
+        "data": msgspec.structs.asdict(scenario.data)
+        | {"source": source, "model": model or scenario.data.model},
     }
     return convert_settings(msgspec.to_builtins(scenario) | overrides, Scenario, "command line")
 

@@ -4,6 +4,7 @@ Each (box, window) has its own random stream, so the arrivals do not depend on t
 boxes are divided among processes, or on the order in which windows are generated.
 """
 
+import itertools
 import math
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
@@ -11,7 +12,7 @@ from typing import NamedTuple, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from mirabel.harness.events import Drift, Surge, TaskEvent
+from mirabel.harness.events import BadUpdate, Drift, Surge, TaskEvent
 from mirabel.harness.scenario import Distribution, RandomStream, Scenario
 from mirabel.learning.spec import ModelSpec
 
@@ -66,11 +67,14 @@ class _ClassIndex:
 class _TaskProfile:
     """One task on one box."""
 
+    box_index: int
     task_index: int
     base_rate_per_s: float
-    class_mix: NDArray[np.float64]
+    label_fraction: float
+    class_mix: NDArray[np.float64]  # the first, if it moves
     surges: list[Surge]
     drifts: list[Drift]
+    mislabellings: list[BadUpdate]
 
 
 class Traffic:
@@ -118,32 +122,63 @@ class Traffic:
             generator = scenario.create_generator(RandomStream.CLASS_MIX, box_index)
             surges = scenario.select_events(Surge, box_index)
             drifts = scenario.select_events(Drift, box_index)
+            bad_updates = scenario.select_events(BadUpdate, box_index)
             self._profiles[box_index] = [
                 _TaskProfile(
+                    box_index,
                     task_index,
                     float(self.base_rates_per_s[box_index]) * self._task_mix[task_index],
-                    generator.dirichlet([scenario.traffic.class_skew_alpha] * task.class_count),
+                    scenario.traffic.get_label_fraction(task.name),
+                    self._draw_class_mix(task.class_count, generator),
                     [surge for surge in surges if surge.task == task.name],
                     [drift for drift in drifts if drift.task == task.name],
+                    [event for event in bad_updates if event.mode == "mislabel"],
                 )
                 for task_index, task in enumerate(self._pools.spec.tasks)
             ]
         return self._profiles[box_index]
+
+    def _draw_class_mix(
+        self, class_count: int, generator: np.random.Generator
+    ) -> NDArray[np.float64]:
+        return generator.dirichlet([self._scenario.traffic.class_skew_alpha] * class_count)
+
+    def _list_class_mixes(
+        self, profile: _TaskProfile, times_s: NDArray[np.float64]
+    ) -> list[tuple[NDArray[np.float64], NDArray[np.bool_]]]:
+        """Return each class mix that is in force at some of `times_s`, with a mask of those."""
+        scenario, stream = self._scenario, RandomStream.MOVING_CLASS_MIX
+        period_s = scenario.traffic.class_mix_period_s
+        if period_s is None:
+            return [(profile.class_mix, np.ones(len(times_s), np.bool_))]
+        phase = scenario.create_generator(stream, profile.box_index).random()
+        periods = (times_s / period_s + phase).astype(np.int64)
+        mixes = []
+        for period in np.unique(periods).tolist():
+            mix = profile.class_mix
+            if period > 0:
+                indices = (profile.box_index, profile.task_index, period)
+                mix = self._draw_class_mix(len(mix), scenario.create_generator(stream, *indices))
+            mixes.append((mix, periods == period))
+        return mixes
 
     def _generate_task(
         self, profile: _TaskProfile, start_s: float, generator: np.random.Generator
     ) -> Arrivals:
         settings = self._scenario.traffic
         times_s = _draw_times(profile, start_s, settings.clump_size, generator)
-        is_labelled = generator.random(len(times_s)) < settings.label_fraction
+        is_labelled = generator.random(len(times_s)) < profile.label_fraction
         rows = self._draw_rows(profile, start_s, times_s, is_labelled, generator)
         labels = self._labels[rows].astype(np.int64)
         sent_labels = labels
+        class_count = len(profile.class_mix)
         if settings.label_noise > 0:
-            class_count = len(profile.class_mix)
             wrong_labels = (labels + generator.integers(1, class_count, len(rows))) % class_count
             is_noisy = generator.random(len(rows)) < settings.label_noise
             sent_labels = np.where(is_noisy, wrong_labels, labels)
+        if profile.mislabellings:
+            masks = [(e.start_s <= times_s) & (times_s < e.end_s) for e in profile.mislabellings]
+            sent_labels = (sent_labels + np.any(masks, axis=0)) % class_count
         task_indices = np.full(len(rows), profile.task_index, np.int64)
         sent_labels = np.where(is_labelled, sent_labels, NO_LABEL)
         return Arrivals(times_s, task_indices, rows, labels, sent_labels)
@@ -166,12 +201,13 @@ class Traffic:
                 sources = [(distribution, mask & ~is_drifted) for distribution, mask in sources]
                 sources.append((self._scenario.get_distribution(drift), is_drifted))
         rows = np.empty(len(times_s), np.int64)
-        for distribution, mask in sources:
-            for labelled in (False, True):
-                selected = np.flatnonzero(mask & (is_labelled == labelled))
-                if len(selected):
-                    index = self._get_class_index(profile.task_index, distribution, labelled)
-                    rows[selected] = index.draw_rows(profile.class_mix, len(selected), generator)
+        for (distribution, mask), labelled, (class_mix, has_mix) in itertools.product(
+            sources, (False, True), self._list_class_mixes(profile, times_s)
+        ):
+            selected = np.flatnonzero(mask & has_mix & (is_labelled == labelled))
+            if len(selected):
+                index = self._get_class_index(profile.task_index, distribution, labelled)
+                rows[selected] = index.draw_rows(class_mix, len(selected), generator)
         return rows
 
     def _get_class_index(

@@ -43,8 +43,6 @@ _FEDAVG: dict[str, Any] = {
     "aggregation.server_learning_rate": 1.7,
     "aggregation.spectral_gain_max": 1.0,
     "aggregation.half_rate_update_count": 0.0,
-    # A user's FedAvg has no gate, and this one would skip the rounds in which FedAvg forgets.
-    "aggregation.gate_tolerance": 1.0,
 }
 
 # journal/baseline-tuning.md has the search for each baseline and for the oracle.

@@ -17,6 +17,7 @@ from mirabel.harness.events import Drift
 from mirabel.harness.scenario import DataSettings, Distribution, Scenario
 from mirabel.learning.datasets import read_dataset
 from mirabel.learning.gate import measure_accuracy
+from mirabel.learning.initial_training import QUICK_INITIAL_STEP_COUNT
 from mirabel.learning.model import load_model
 
 
@@ -33,7 +34,7 @@ def create_scenario(source="synthetic", task="road_hazards", seed=1):
 
 
 def test_version_1_is_good_but_imperfect_and_every_drift_defeats_it():
-    assets = prepare_assets("synthetic", 1)
+    assets = prepare_assets("synthetic", 1, step_count=QUICK_INITIAL_STEP_COUNT)
     model, source = load_model(assets.spec), open_source("synthetic", 1)
     weights = model.deserialize(assets.initial_model_file.read_bytes())
     for task_index in range(model.task_count):
@@ -71,6 +72,16 @@ def test_a_drift_grows_with_severity_and_depends_on_name_and_seed(tmp_path, shap
     assert np.array_equal(apply("x", 1), apply("x", 1))
     assert not np.array_equal(apply("x", 1), apply("y", 1))
     assert not np.array_equal(apply("x", 1), apply("x", 1, seed=2))
+
+
+def test_a_tilt_only_rotates_the_image():
+    source = open_source("synthetic", 1)
+    images = np.zeros((1, 21, 31, 3), np.uint8)
+    images[0, 10, 23] = 255  # 8 pixels right of the centre
+    for name, expected in (("tilt_left", (6, 22)), ("tilt_right", (14, 22))):
+        tilted = drift_images(images, source, Distribution(name, 1), 1, np.random.default_rng(0))
+        assert np.unravel_index(tilted[0, ..., 0].argmax(), (21, 31)) == expected
+        assert np.count_nonzero(tilted[0, ..., 0]) <= 6
 
 
 def test_no_image_of_a_dataset_is_in_two_parts(tmp_path, cache_directory):

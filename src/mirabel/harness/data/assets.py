@@ -10,17 +10,18 @@ import msgspec
 from mirabel.common.files import compute_digest
 from mirabel.harness.data.cache import get_cached_directory
 from mirabel.harness.data.sources import Part, Source, draw_part, open_source
-from mirabel.learning.central import train_centrally
 from mirabel.learning.datasets import read_dataset_for_model, write_dataset
+from mirabel.learning.examples import LabelledData
+from mirabel.learning.initial_training import (
+    INITIAL_STEP_COUNT,
+    INITIAL_TRAINING,
+    train_initial_model,
+)
 from mirabel.learning.model import Model, load_model
-from mirabel.learning.settings import CentralSettings
 from mirabel.learning.spec import ModelSpec
 
 _TRAINING_ROWS_PER_TASK = 25_000
-_VALIDATION_ROWS_PER_TASK = 1000
-_TRAINING = CentralSettings(step_count=1200, batch_size=128, learning_rate=0.002, weight_decay=0.1)
-# A small dataset needs fewer steps.
-_EPOCH_COUNT_MAX = 20
+_VALIDATION_ROWS_PER_TASK = 2000
 
 
 @dataclass(frozen=True, slots=True)
@@ -37,6 +38,7 @@ def prepare_assets(
     seed: int,
     model_factory: str | None = None,
     validation_file: Path | None = None,
+    step_count: int = INITIAL_STEP_COUNT,
 ) -> Assets:
     """Train version 1 on `source`, "synthetic" or a dataset file, unless it is in the cache."""
     examples = open_source(source, seed)
@@ -46,10 +48,11 @@ def prepare_assets(
     model = load_model(spec)
     if validation_file is not None:
         read_dataset_for_model(validation_file, spec)  # fails before the slow training
+    digests = _compute_architecture_digests(model)
     directory = get_cached_directory(
         "assets",
-        [examples.cache_key, spec, _TRAINING, _compute_architecture_digests(model)],
-        lambda directory: _create_assets(directory, examples, model, seed),
+        [examples.cache_key, spec, INITIAL_TRAINING, step_count, digests],
+        lambda directory: _create_assets(directory, examples, model, seed, step_count),
     )
     return Assets(
         spec, directory / "model.safetensors", validation_file or directory / "validation.npz"
@@ -64,14 +67,15 @@ def _compute_architecture_digests(model: Model) -> list[str]:
     return [compute_digest(code), compute_digest(model.serialize(model.initialize_weights(0)))]
 
 
-def _create_assets(directory: Path, source: Source, model: Model, seed: int) -> None:
+def draw_initial_data(source: Source) -> LabelledData:
+    """Return the examples that version 1 is trained on."""
+    return draw_part(source, Part.VERSION_1, _TRAINING_ROWS_PER_TASK)
+
+
+def _create_assets(
+    directory: Path, source: Source, model: Model, seed: int, step_count: int
+) -> None:
     validation = draw_part(source, Part.VALIDATION, _VALIDATION_ROWS_PER_TASK)
     write_dataset(directory / "validation.npz", model.spec, validation)
-    data = draw_part(source, Part.VERSION_1, _TRAINING_ROWS_PER_TASK)
-    step_count = min(
-        _TRAINING.step_count, 100 + _EPOCH_COUNT_MAX * len(data) // _TRAINING.batch_size
-    )
-    settings = msgspec.structs.replace(_TRAINING, step_count=step_count)
-    weights = model.initialize_weights(seed)
-    weights = train_centrally(model, weights, data, settings, seed, update_buffers=True)
+    weights = train_initial_model(model, draw_initial_data(source), seed, step_count)
     (directory / "model.safetensors").write_bytes(model.serialize(weights))

@@ -1,10 +1,10 @@
 """Drifts: changes of viewing conditions that apply to any image data set and preserve its labels.
 
-Every drift has the same parts, each scaled by its severity: the camera moves, contrast falls, a
-fixed pattern appears, and moving patterns are added with new random strengths in each image. The
-moving patterns span a small subspace: they corrupt a backbone's features until it learns to ignore
-them, which retraining the heads alone cannot do. Record any change in journal/synthetic-data.md
-and raise `cache.FORMAT_VERSION`.
+A tilt only rotates the camera. Every other drift has the same parts, each scaled by its severity:
+the camera moves, contrast falls, a fixed pattern appears, and moving patterns are added with new
+random strengths in each image. The moving patterns span a small subspace: they corrupt a backbone's
+features until it learns to ignore them, which retraining the heads alone cannot do. Record any
+change in journal/synthetic-data.md and raise `cache.FORMAT_VERSION`.
 """
 
 from collections.abc import Callable
@@ -20,6 +20,8 @@ Field = NDArray[np.float64]
 
 _DEVIATION_MAX = 0.1
 _FAINT_DEVIATION = 0.12
+# The angle by which the image turns counterclockwise at severity 1.
+TILT_DEGREES = {"tilt_left": 30.0, "tilt_right": -30.0}
 
 
 @dataclass(frozen=True)
@@ -74,6 +76,18 @@ def apply_drift(drift: Drift, severity: float, images: Pixels, generator: Genera
     overlay += draw_noise(generator, overlay.shape, drift.noise)
     result += severity * overlay[..., None]
     return quantize_images(result).reshape(images.shape)
+
+
+def rotate_images(images: Pixels, degrees: float) -> Pixels:
+    """Turn `images`, shaped as for `apply_drift`, counterclockwise about their centre."""
+    count, height, width = images.shape[:3]
+    y, x = np.indices((height, width)) - (np.array([height, width]) - 1)[:, None, None] / 2
+    cosine, sine = np.cos(np.radians(degrees)), np.sin(np.radians(degrees))
+    dx, dy = x * (cosine - 1) - y * sine, x * sine + y * (cosine - 1)
+    values: Floats = images.reshape(count, height, width, -1).astype(np.float32)
+    values /= 255
+    rotated = _warp_images(values, 2 * dx / width, 2 * dy / height)
+    return quantize_images(rotated).reshape(images.shape)
 
 
 def _warp_images(images: Floats, dx: Field, dy: Field) -> Floats:

@@ -15,7 +15,7 @@ import numpy as np
 
 from mirabel.common.errors import InputError
 from mirabel.harness.data.cache import get_cached_directory
-from mirabel.harness.data.drifts import apply_drift, create_drift
+from mirabel.harness.data.drifts import TILT_DEGREES, apply_drift, create_drift, rotate_images
 from mirabel.harness.data.sources import CHUNK_ROW_COUNT, Part, Source, open_source
 from mirabel.harness.events import Drift, Surge
 from mirabel.harness.scenario import Distribution, Scenario
@@ -111,7 +111,7 @@ def _estimate_label_count(
         if surge.task == task_name
     )
     request_count = box_seconds * scenario.traffic.rate_per_s * share + surge_request_count
-    return request_count * scenario.traffic.label_fraction
+    return request_count * scenario.traffic.get_label_fraction(task_name)
 
 
 def _create_pools(directory: Path, source: Source, plan: dict[PoolKey, int], seed: int) -> None:
@@ -137,10 +137,13 @@ def drift_images(
     generator: np.random.Generator,
 ) -> Array:
     """Apply the drift that `distribution.name` and `seed` select. `generator` varies each image."""
+    chunks = np.split(images, range(CHUNK_ROW_COUNT, len(images), CHUNK_ROW_COUNT))
+    if distribution.name in TILT_DEGREES:
+        degrees = distribution.severity * TILT_DEGREES[distribution.name]
+        return np.concatenate([rotate_images(chunk, degrees) for chunk in chunks])
     drift_generator = np.random.default_rng([seed, *distribution.name.encode()])
     sample, _ = source.draw_examples(Part.VALIDATION, 0, CHUNK_ROW_COUNT)
     drift = create_drift(distribution.name, sample, drift_generator)
-    chunks = np.split(images, range(CHUNK_ROW_COUNT, len(images), CHUNK_ROW_COUNT))
     return np.concatenate(
         [apply_drift(drift, distribution.severity, chunk, generator) for chunk in chunks]
     )

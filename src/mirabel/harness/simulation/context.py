@@ -55,7 +55,8 @@ def create_context(
     pools = load_pools(scenario)
     traffic = Traffic(scenario, pools)
     _check_size(scenario, traffic)
-    assets = prepare_assets(scenario.data.source, scenario.seed, scenario.data.model)
+    data = scenario.data
+    assets = prepare_assets(data.source, scenario.seed, data.model, None, data.initial_step_count)
     traces = prepare_traces(scenario, policy.serving, assets.spec, traffic, process_count)
     model = load_model(assets.spec)
     return SimulationContext(

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from mirabel.cluster.plan import format_box_id
-from mirabel.harness.events import Surge, TaskEvent
+from mirabel.harness.events import BadUpdate, Drift, Surge, TaskEvent
 from mirabel.harness.history.requests import Outcome
 from mirabel.harness.scenario import Scenario
 from mirabel.harness.simulation.messages import OpenRound
@@ -40,6 +40,12 @@ class Metrics(msgspec.Struct, frozen=True):
     hot             a task on the boxes where it ever surges or drifts
     quiet:<task>    such a task on the other boxes
     cold:<task>     a task that neither surges nor drifts
+
+    `error_rates` has the wrong share of the answers in each round period, for these groups:
+
+    drifted           a task on the boxes where it ever drifts
+    side:<task>       a task that never drifts, on a box where another does
+    undrifted:<task>  a task on the boxes that have no drift and no bad update
     """
 
     groups: dict[str, GroupRates]
@@ -48,6 +54,7 @@ class Metrics(msgspec.Struct, frozen=True):
     box_refusal_rates: list[float]
     bytes_per_box_per_round: float
     task_weights: list[tuple[float, ...]]  # the time, then each task's weight
+    error_rates: dict[str, list[float]] = {}
 
     @property
     def bad_answer_rate(self) -> float:
@@ -82,6 +89,29 @@ def compute_group_rates(
             )
     groups.setdefault("fleet", GroupRates(0.0, 0.0, [0.0] * len(counts)))
     return groups
+
+
+def compute_error_rates(
+    scenario: Scenario, task_names: Sequence[str], counts: Counts
+) -> dict[str, list[float]]:
+    is_drifted = np.zeros(counts.shape[1:3], np.bool_)
+    for drift in scenario.select_events(Drift):
+        is_drifted[drift.select_boxes(scenario.box_count), task_names.index(drift.task)] = True
+    has_drift = is_drifted.any(axis=1, keepdims=True)
+    is_undrifted = ~has_drift
+    for event in scenario.select_events(BadUpdate):
+        is_undrifted[event.select_boxes(scenario.box_count)] = False
+    masks = {"drifted": is_drifted}
+    for index, name in enumerate(task_names):
+        is_task = np.arange(len(task_names)) == index
+        masks[f"side:{name}"] = has_drift & ~is_drifted & is_task
+        masks[f"undrifted:{name}"] = is_undrifted & is_task
+    rates = {}
+    for name, mask in masks.items():
+        correct, wrong = counts[:, mask].sum(axis=1)[:, [Outcome.CORRECT, Outcome.WRONG]].T
+        if correct.any() or wrong.any():
+            rates[name] = (wrong / np.maximum(correct + wrong, 1)).tolist()
+    return rates
 
 
 def compute_round_metrics(

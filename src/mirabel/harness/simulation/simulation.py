@@ -133,13 +133,15 @@ class _Simulation:
 
     def compute_metrics(self) -> metrics.Metrics:
         scenario, counts = self._context.scenario, np.array(list(self._period_counts.values()))
+        task_names = self._context.model.spec.task_names
         return metrics.Metrics(
-            metrics.compute_group_rates(scenario, self._context.model.spec.task_names, counts),
+            metrics.compute_group_rates(scenario, task_names, counts),
             self._rounds,
             int(counts[..., [Outcome.LATE, Outcome.LOST]].sum()),
             metrics.compute_box_refusal_rates(counts),
             self._byte_count / (scenario.box_count * max(len(self._rounds), 1)),
             [(sample.time_s, *sample.weights) for sample in self._coordinator.weight_samples],
+            metrics.compute_error_rates(scenario, task_names, counts),
         )
 
     def _exchange(self, message: object, reply_type: type[list[T]]) -> list[T]:

@@ -1,0 +1,27 @@
+"""The recipe that trains version 1 from random weights. journal/measure.md has the search."""
+
+import msgspec
+import numpy as np
+
+from mirabel.learning.backbone import Weights
+from mirabel.learning.central import train_centrally
+from mirabel.learning.examples import LabelledData
+from mirabel.learning.model import Model
+from mirabel.learning.settings import CentralSettings
+
+INITIAL_STEP_COUNT = 4000  # twice as many gain nothing on the bundled data
+INITIAL_TRAINING = CentralSettings(INITIAL_STEP_COUNT, 128, learning_rate=0.003, weight_decay=0.2)
+# For a demonstration that must start within seconds. It leaves up to twice the error.
+QUICK_INITIAL_STEP_COUNT = 1200
+_EPOCH_COUNT_MAX = 20
+
+
+def train_initial_model(
+    model: Model, data: LabelledData, seed: int, step_count_max: int = INITIAL_STEP_COUNT
+) -> Weights:
+    """Return version 1. A small dataset gets fewer steps."""
+    label_count = sum(int(np.count_nonzero(labels >= 0)) for labels in data.labels)
+    step_count = 100 + _EPOCH_COUNT_MAX * label_count // INITIAL_TRAINING.batch_size
+    settings = msgspec.structs.replace(INITIAL_TRAINING, step_count=min(step_count, step_count_max))
+    weights = model.initialize_weights(seed)
+    return train_centrally(model, weights, data, settings, seed, update_buffers=True)
