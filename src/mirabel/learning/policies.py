@@ -60,6 +60,8 @@ _STATIC = {
     "aggregation.server_learning_rate": 1.8,
 }
 
+_ADAM = {"training.optimizer": "adam", "training.learning_rate": 0.0005}
+
 _ORACLE_TRAINING = {
     "step_count": 3000,
     "batch_size": 128,
@@ -73,6 +75,7 @@ _POLICY_OVERRIDES: dict[str, dict[str, Any]] = {
     "serve-first": _FEDAVG | _SERVE_FIRST,
     "static": _FEDAVG | _STATIC,
     "lazy-fedavg": _FEDAVG,
+    "fedavg-adam": _FEDAVG | _ADAM,
     "frozen": {"training.enabled": False},
     "oracle": {"training.enabled": False, "central": _ORACLE_TRAINING},
 }

@@ -97,7 +97,7 @@ def compute_error_rates(
     is_drifted = np.zeros(counts.shape[1:3], np.bool_)
     for drift in scenario.select_events(Drift):
         is_drifted[drift.select_boxes(scenario.box_count), task_names.index(drift.task)] = True
-    has_drift = is_drifted.any(axis=1, keepdims=True)
+    has_drift = is_drifted.sum(axis=1, keepdims=True) > 0
     is_undrifted = ~has_drift
     for event in scenario.select_events(BadUpdate):
         is_undrifted[event.select_boxes(scenario.box_count)] = False
