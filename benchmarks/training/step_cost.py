@@ -50,11 +50,11 @@ def measure_model(factory):
     weights = model.initialize_weights(0)
     inputs, labels = source.draw_examples(Part.LABELLED_REQUESTS, 0, ROW_COUNT)
     tasks = np.zeros(ROW_COUNT, np.intp)
-    probabilities = model.predict(weights, inputs, tasks).probabilities
+    is_wrong = model.predict(weights, inputs, tasks).probabilities.argmax(axis=1) != labels
     learners = [LocalLearner(model, policy, ComputeCosts(), 0) for policy in POLICIES.values()]
     for learner in learners:
         learner.start_round(weights, 1)
-        learner.add_examples(Examples(inputs, tasks, labels, probabilities, tasks + 1), 0.0)
+        learner.add_examples(Examples(inputs, tasks, labels, is_wrong, tasks + 1, tasks), 0.0)
     blocks = [[run_block(learner) for learner in learners] for _ in range(BLOCK_COUNT)]
     medians = np.median(blocks, axis=0)
     for name, (cpu_s, units) in zip(POLICIES, medians, strict=True):

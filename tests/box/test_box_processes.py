@@ -3,9 +3,12 @@
 import asyncio
 import contextlib
 import os
+import pkgutil
 import signal
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import aiohttp
 import msgspec
@@ -31,11 +34,21 @@ MODEL = load_model(SPEC)
 PROGRAM = """
 import sys
 from pathlib import Path
+from mirabel.box import supervisor
 from mirabel.box.config import BoxConfig
 from mirabel.box.supervisor import run_box
 from mirabel.common.toml_files import read_toml
+supervisor.PROBE_INTERVAL_S = 0.5
 run_box(read_toml(Path(sys.argv[1]), BoxConfig), None, lambda *pids: print(*pids, flush=True))
 """
+
+
+def create_threaded_backbone(spec):
+    """Like OpenMP's, this thread pool waits for ever in a process that was forked after its use."""
+    backbone, executor = pkgutil.resolve_name(SPEC.factory)(spec), ThreadPoolExecutor(1)
+    compute_features = backbone.compute_features
+    backbone.compute_features = lambda *values: executor.submit(compute_features, *values).result()
+    return backbone
 
 
 class BoxProcess:
@@ -50,6 +63,9 @@ class BoxProcess:
         self.process = await asyncio.create_subprocess_exec(
             sys.executable, "-c", PROGRAM, path, stdout=asyncio.subprocess.PIPE
         )
+        await self.wait_for_service()
+
+    async def wait_for_service(self):
         await self.read_pids()
         async with asyncio.timeout(20):
             while (await self.infer(create_images(1)))[0] != 200:
@@ -182,6 +198,30 @@ async def test_box_fails_and_leaves_no_process_when_its_server_dies(box):
     os.kill(box.pids["trainer"], signal.SIGSTOP)
     os.kill(box.pids["server"], signal.SIGKILL)
     assert await box.wait_for_exit() == 1
+
+
+async def test_server_that_hangs_is_restarted_and_needs_no_coordinator(box, fleet):
+    fleet.commit_version()
+    await box.start()
+    await asyncio.sleep(1.0)  # the server answers its first probe
+    fleet.set_mode("hung")
+    hung_pid = box.pids["server"]
+    os.kill(hung_pid, signal.SIGSTOP)
+    async with asyncio.timeout(20):
+        await box.wait_for_service()
+    assert box.pids["server"] != hung_pid
+    assert (await box.infer(create_images(1)))[1]["model_version"] == "2"
+
+
+async def test_model_with_a_thread_pool_serves(box, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
+    spec = msgspec.structs.replace(
+        SPEC, factory="tests.box.test_box_processes:create_threaded_backbone"
+    )
+    settings = msgspec.structs.replace(box.config.fleet, model=spec)
+    box.config = msgspec.structs.replace(box.config, fleet=settings)
+    await box.start()
+    assert (await box.infer(create_images(2)))[0] == 200
 
 
 async def test_plaintext_coordinator_off_loopback_is_refused(box):

@@ -1,9 +1,11 @@
+import mmap
 import os
 from pathlib import Path
 
 import numpy as np
+import pytest
 
-from mirabel.box.shared_state import SharedState
+from mirabel.box.shared_state import RING_ROW_COUNT, SharedState
 from mirabel.common.processes import fork_process
 from mirabel.learning.model import load_model
 from mirabel.scheduling.meter import IdleAccount
@@ -13,8 +15,7 @@ MODEL = load_model(SPEC)
 
 
 def append_example(state, version):
-    probabilities = np.ones(MODEL.class_count_max)
-    return state.append_example((np.full((28, 28), 9), 1, 2, probabilities, version))
+    return state.record_label(np.full((28, 28), 9), 1, 2, True, version)
 
 
 def test_full_ring_drops_new_examples_and_wraps_after_a_read():
@@ -28,6 +29,28 @@ def test_full_ring_drops_new_examples_and_wraps_after_a_read():
     assert (examples.versions.tolist(), examples.labels.tolist()) == ([-1], [2])
     assert np.all(examples.inputs == 9)
     assert len(state.read_examples()) == 0
+
+
+@pytest.mark.parametrize("page_bytes", [4096, 65536])
+def test_ring_capacity_does_not_depend_on_the_page_size(monkeypatch, page_bytes):
+    monkeypatch.setattr(mmap, "PAGESIZE", max(page_bytes, mmap.PAGESIZE))
+    state = SharedState(MODEL)
+    for row_count in (77, RING_ROW_COUNT, RING_ROW_COUNT):
+        assert all(append_example(state, index) for index in range(row_count))
+        assert state.read_examples().versions.tolist() == list(range(row_count))
+
+
+def test_swap_resets_the_live_error_and_may_add_a_task():
+    state = SharedState(MODEL)
+    state.set_serving_version(1)
+    for version in (0, 1, 1):
+        append_example(state, version)
+    assert state.read_live_error()[1:] == ((0, 2, 0), (0, 2, 0))
+    state.set_serving_version(2, variant=1, task_count=4)
+    swap, labelled, wrong = state.read_live_error()
+    assert (swap.version, swap.variant, labelled, wrong) == (2, 1, (0,) * 4, (0,) * 4)
+    state.set_serving_version(3, task_count=3)
+    assert len(state.read_demand(0).offered) == 4
 
 
 def test_concurrent_reader_sees_whole_values_and_every_example_once():
@@ -51,5 +74,5 @@ def test_concurrent_reader_sees_whole_values_and_every_example_once():
 def test_announcement_crosses_a_fork():
     state = SharedState(MODEL)
     assert state.get_announcement() is None
-    os.waitpid(fork_process(lambda: state.announce_model(3, Path("/models/é"))), 0)
-    assert state.get_announcement() == (3, Path("/models/é"))
+    os.waitpid(fork_process(lambda: state.announce_model(3, Path("/models/é"), 2)), 0)
+    assert state.get_announcement() == (3, Path("/models/é"), 2)

@@ -75,7 +75,7 @@ def test_without_training_only_a_forced_upload_is_built(policy_name, example_cou
 
 def test_a_box_with_no_wrong_answer_sends_its_counts_and_no_change():
     examples = create_examples(300)
-    correct = examples.select_rows(examples.probabilities.argmax(axis=1) == examples.labels)
+    correct = examples.select_rows(~examples.is_wrong)
     learner = create_learner(example_count=0)
     learner.add_examples(correct, 0.0)
     assert run_steps(learner)

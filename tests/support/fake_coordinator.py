@@ -111,7 +111,8 @@ class FakeReplica:
     def __init__(self, fleet):
         self.fleet = fleet
         self.url = None
-        self.mode = "healthy"  # or "hung", "unavailable", "overloaded", "drop_receipt"
+        # Or "hung", "unavailable", "disconnect", "overloaded" or "drop_receipt".
+        self.mode = "healthy"
         self.cut_after_bytes = None  # closes the connection this far into each transfer
         self.upload_delay_s = 0.0
         self.paths = []
@@ -123,7 +124,9 @@ class FakeReplica:
         self.paths.append(path)
         if self.mode == "hung":
             await asyncio.Event().wait()
-        if self.mode == "unavailable":
+        if self.mode == "disconnect":
+            request.transport.close()
+        if self.mode in ("unavailable", "disconnect"):
             return create_error(503, "unavailable")
         if path == "/v1/health":
             return web.Response(status=503 if self.mode == "overloaded" else 200)

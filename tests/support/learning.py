@@ -31,11 +31,11 @@ def create_data(row_count, seed, distribution=0):
     return LabelledData(values.clip(0, 255).astype(np.uint8), labels)
 
 
-def serve_examples(model, weights, data, task_index, version=1):
+def serve_examples(model, weights, data, task_index, version=1, variant=0):
     """Return the examples that a box collects by answering `data` for one task."""
     task_indices = np.full(len(data), task_index)
     prediction = model.predict(weights, data.inputs, task_indices)
-    versions = np.full(len(data), version)
-    return Examples(
-        data.inputs, task_indices, data.labels[task_index], prediction.probabilities, versions
-    )
+    labels = data.labels[task_index]
+    is_wrong = prediction.probabilities.argmax(axis=1) != labels
+    versions, variants = np.full(len(data), version), np.full(len(data), variant)
+    return Examples(data.inputs, task_indices, labels, is_wrong, versions, variants)

@@ -5,6 +5,7 @@ process never blocks another. Every field has one writer. A value is either one 
 or carries a checksum, which exposes a torn or reordered write on any CPU architecture.
 """
 
+import contextlib
 import mmap
 import os
 import secrets
@@ -16,23 +17,38 @@ from typing import NamedTuple
 
 import numpy as np
 
+from mirabel.learning.backbone import Array
 from mirabel.learning.examples import Examples
 from mirabel.learning.model import Model
+from mirabel.learning.spec import TASK_COUNT_MAX
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.meter import IdleAccount
 
-EXAMPLE_RING_BYTES = 16 << 20
+# The agent empties the ring every 2.5 s, so this many rows cover 1,600 labels a second.
+RING_ROW_COUNT = 4096
+RING_BYTES_MAX = 256 << 20
+SWAP_COUNT_MAX = 32
 
 _PATH_BYTES_MAX = 4096
 _RECORD_HEADER = struct.Struct("II")  # checksum and length
 _DEVICE_FORMAT = struct.Struct("dddd")
-_VERSION_FORMAT = struct.Struct("q")
+_VERSION_FORMAT = struct.Struct("qq")  # version and variant
+_SWAP_FORMAT = struct.Struct("dqq")
 _READ_ATTEMPT_COUNT = 100
 
 
 class Announcement(NamedTuple):
     version: int
     path: Path
+    variant: int = 0
+
+
+class Swap(NamedTuple):
+    """The server has answered with this model since `time_s`."""
+
+    time_s: float
+    version: int
+    variant: int
 
 
 def _allocate_counters(count: int) -> "memoryview[int]":
@@ -62,7 +78,10 @@ class _Record:
 
 
 class _ExampleRing:
-    """A queue with one producer and one consumer. Only unread slots occupy physical memory."""
+    """A queue with one producer and one consumer. Only unread rows occupy physical memory.
+
+    Rows are packed, so the capacity does not depend on the page size. Offsets only grow.
+    """
 
     def __init__(self, model: Model) -> None:
         self._dtype = np.dtype(
@@ -70,42 +89,58 @@ class _ExampleRing:
                 ("inputs", model.input_dtype, model.spec.input_shape),
                 ("task_indices", np.int64),
                 ("labels", np.int64),
-                ("probabilities", np.float32, (model.class_count_max,)),
+                ("is_wrong", np.bool),
                 ("versions", np.int64),
+                ("variants", np.int8),
             ]
         )
-        page_count = -(-(self._dtype.itemsize + _RECORD_HEADER.size) // mmap.PAGESIZE)
-        self._slot_bytes = page_count * mmap.PAGESIZE
-        self._slot_count = max(64, EXAMPLE_RING_BYTES // self._slot_bytes)
-        self._memory = mmap.mmap(-1, self._slot_bytes * self._slot_count)
-        self._write_count = _allocate_counters(1)
-        self._read_count = _allocate_counters(1)
+        self._record_bytes = _RECORD_HEADER.size + self._dtype.itemsize
+        row_count = min(RING_ROW_COUNT, max(RING_BYTES_MAX // self._record_bytes, 1))
+        # The page that holds the consumer's offset is not free yet.
+        page_count = 2 + row_count * self._record_bytes // mmap.PAGESIZE
+        self._memory = mmap.mmap(-1, page_count * mmap.PAGESIZE)
+        self._write_offset = _allocate_counters(1)
+        self._read_offset = _allocate_counters(1)
 
     def append_row(self, row: tuple[object, ...]) -> bool:
-        index = self._write_count[0]
-        if index - self._read_count[0] >= self._slot_count:
+        start = self._write_offset[0]
+        stop = start + self._record_bytes
+        if stop - _round_down_to_page(self._read_offset[0]) > len(self._memory):
             return False
         content = np.array(row, self._dtype).tobytes()
-        record = _RECORD_HEADER.pack(zlib.crc32(content), len(content)) + content
-        offset = index % self._slot_count * self._slot_bytes
-        self._memory[offset : offset + len(record)] = record
-        self._write_count[0] = index + 1
+        record = memoryview(_RECORD_HEADER.pack(zlib.crc32(content), len(content)) + content)
+        for part in self._split_range(start, stop):
+            length = part.stop - part.start
+            self._memory[part], record = record[:length], record[length:]
+        self._write_offset[0] = stop
         return True
 
     def read_rows(self) -> Examples:
         rows = bytearray()
-        for index in range(self._read_count[0], self._write_count[0]):
-            offset = index % self._slot_count * self._slot_bytes
-            checksum, _ = _RECORD_HEADER.unpack_from(self._memory, offset)
-            start = offset + _RECORD_HEADER.size
-            content = self._memory[start : start + self._dtype.itemsize]
-            if zlib.crc32(content) == checksum:
+        first, stop = self._read_offset[0], self._write_offset[0]
+        for start in range(first, stop, self._record_bytes):
+            parts = self._split_range(start, start + self._record_bytes)
+            record = memoryview(b"".join(self._memory[part] for part in parts))
+            content = record[_RECORD_HEADER.size :]
+            if _RECORD_HEADER.unpack_from(record) == (zlib.crc32(content), len(content)):
                 rows += content
-            # Release the slot's pages before the producer may reuse them.
-            self._memory.madvise(mmap.MADV_REMOVE, offset, self._slot_bytes)
-            self._read_count[0] = index + 1
+        # Release the pages before the producer may reuse them.
+        for part in self._split_range(_round_down_to_page(first), _round_down_to_page(stop)):
+            self._memory.madvise(mmap.MADV_REMOVE, part.start, part.stop - part.start)
+        self._read_offset[0] = stop
         table = np.frombuffer(rows, self._dtype)
         return Examples(**{name: table[name].copy() for name in self._dtype.names or ()})
+
+    def _split_range(self, start: int, stop: int) -> list[slice]:
+        """Return the zero to two parts of the memory that hold offsets `start` to `stop`."""
+        size = len(self._memory)
+        start, stop = start % size, start % size + stop - start
+        parts = (slice(start, min(stop, size)), slice(0, stop - size))
+        return [part for part in parts if part.stop > part.start]
+
+
+def _round_down_to_page(offset: int) -> int:
+    return offset - offset % mmap.PAGESIZE
 
 
 class SharedState:
@@ -114,42 +149,60 @@ class SharedState:
     def __init__(self, model: Model) -> None:
         self.boot_id = secrets.randbits(63)
         self.booted_at_s = time.monotonic()
-        # Readable in the server after `announce_model`.
+        # Readable in the server after `wake_server`.
         self.announcement_descriptor = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self._announcement = _Record(
-            _VERSION_FORMAT.pack(0), _VERSION_FORMAT.size + _PATH_BYTES_MAX
+            _VERSION_FORMAT.pack(0, 0), _VERSION_FORMAT.size + _PATH_BYTES_MAX
         )
         self._training_us = _allocate_counters(1)  # the trainer writes this
 
         # The server writes everything below.
-        self.offered = _allocate_counters(model.task_count)
-        self.refused = _allocate_counters(model.task_count)
-        self.labelled = _allocate_counters(model.task_count)
-        self.wrong = _allocate_counters(model.task_count)
-        self.backlog = _allocate_counters(model.task_count)  # not cumulative
-        self._serving_version = _allocate_counters(1)
+        self.offered = _allocate_counters(TASK_COUNT_MAX)
+        self.refused = _allocate_counters(TASK_COUNT_MAX)
+        self.labelled = _allocate_counters(TASK_COUNT_MAX)
+        self.wrong = _allocate_counters(TASK_COUNT_MAX)
+        self.backlog = _allocate_counters(TASK_COUNT_MAX)  # not cumulative
+        # The labels for answers of the model that is served now. A swap resets them.
+        self.model_labelled = _allocate_counters(TASK_COUNT_MAX)
+        self.model_wrong = _allocate_counters(TASK_COUNT_MAX)
+        self.late_count = _allocate_counters(1)  # requests whose reply came after the deadline
+        self._task_count = _allocate_counters(1)  # the most that a served model has had
+        self._task_count[0] = model.task_count
+        self._serving_model = _allocate_counters(2)  # version and variant
+        self._wake_count = _allocate_counters(1)
+        self._swaps = _Record(b"", SWAP_COUNT_MAX * _SWAP_FORMAT.size)
         self._device = _Record(_DEVICE_FORMAT.pack(0, 0, 0, 0), _DEVICE_FORMAT.size)
         self._examples = _ExampleRing(model)
 
-    # Called in the agent or the trainer.
+    # Called in the supervisor, the agent or the trainer.
 
-    def announce_model(self, version: int, path: Path) -> None:
+    def announce_model(self, version: int, path: Path, variant: int = 0) -> None:
         """Have the server swap to `path`, which must be verified and durable already.
 
-        The server ignores a version that is not above the one that it serves.
+        The server ignores a version that is below the one that it serves.
         """
-        self._announcement.write(_VERSION_FORMAT.pack(version) + os.fsencode(path))
+        self._announcement.write(_VERSION_FORMAT.pack(version, variant) + os.fsencode(path))
+        self.wake_server()
+
+    def wake_server(self) -> None:
         os.eventfd_write(self.announcement_descriptor, 1)
+
+    def get_wake_count(self) -> int:
+        return self._wake_count[0]
 
     def get_announcement(self) -> Announcement | None:
         content = self._announcement.read()
-        (version,) = _VERSION_FORMAT.unpack_from(content)
+        version, variant = _VERSION_FORMAT.unpack_from(content)
         path = Path(os.fsdecode(content[_VERSION_FORMAT.size :]))
-        return Announcement(version, path) if version else None
+        return Announcement(version, path, variant) if version else None
 
     def get_serving_version(self) -> int:
         """Return the version that the server answers with, or 0 if it has none."""
-        return self._serving_version[0]
+        return self._serving_model[0]
+
+    def list_swaps(self) -> list[Swap]:
+        """Return the latest `SWAP_COUNT_MAX` swaps since boot, oldest first."""
+        return list(map(Swap._make, _SWAP_FORMAT.iter_unpack(self._swaps.read())))
 
     def get_serving_s(self) -> float:
         """Return the device time that batches have taken since boot."""
@@ -169,17 +222,29 @@ class SharedState:
     def read_demand(self, sequence: int) -> DemandReport:
         # The server counts `offered` before `refused` and `labelled` before `wrong`. Reading in
         # the opposite order keeps each part at or below its total.
-        refused, wrong = tuple(self.refused), tuple(self.wrong)
+        tasks = slice(self._task_count[0])
+        refused, wrong = tuple(self.refused[tasks]), tuple(self.wrong[tasks])
         return DemandReport(
             boot_id=self.boot_id,
             sequence=sequence,
             uptime_s=time.monotonic() - self.booted_at_s,
-            offered=tuple(self.offered),
+            offered=tuple(self.offered[tasks]),
             refused=refused,
-            labelled=tuple(self.labelled),
+            labelled=tuple(self.labelled[tasks]),
             wrong=wrong,
-            backlog=tuple(self.backlog),
+            backlog=tuple(self.backlog[tasks]),
         )
+
+    def read_live_error(self) -> tuple[Swap, tuple[int, ...], tuple[int, ...]]:
+        """Return the model that is served now, with its `model_labelled` and `model_wrong`."""
+        tasks = slice(self._task_count[0])
+        swaps = self.list_swaps()
+        wrong = tuple(self.model_wrong[tasks])
+        labelled = tuple(self.model_labelled[tasks])
+        swap = swaps[-1] if swaps else Swap(self.booted_at_s, 0, 0)
+        if swaps != self.list_swaps():
+            return swap, (), ()
+        return swap, labelled, tuple(map(min, wrong, labelled))
 
     def read_examples(self) -> Examples:
         """Remove and return the queued examples, possibly none. Only one process may call this."""
@@ -187,12 +252,40 @@ class SharedState:
 
     # Called in the server.
 
-    def set_serving_version(self, version: int) -> None:
-        self._serving_version[0] = version
+    def acknowledge_wake(self) -> None:
+        """Clear the eventfd. The supervisor restarts a server whose loop stops calling this."""
+        with contextlib.suppress(BlockingIOError):
+            os.eventfd_read(self.announcement_descriptor)
+        self._wake_count[0] += 1
+
+    def set_serving_version(self, version: int, variant: int = 0, task_count: int = 0) -> None:
+        """Record a swap to a model that has `task_count` tasks."""
+        self._task_count[0] = max(self._task_count[0], task_count)
+        for task_index in range(self._task_count[0]):
+            self.model_wrong[task_index] = self.model_labelled[task_index] = 0
+        swaps = self._swaps.read() + _SWAP_FORMAT.pack(time.monotonic(), version, variant)
+        self._swaps.write(swaps[-SWAP_COUNT_MAX * _SWAP_FORMAT.size :])
+        self._serving_model[0], self._serving_model[1] = version, variant
 
     def publish_device(self, serving_s: float, idle_account: IdleAccount) -> None:
         self._device.write(_DEVICE_FORMAT.pack(serving_s, *idle_account))
 
-    def append_example(self, row: tuple[object, ...]) -> bool:
-        """Queue one row, given in the field order of `Examples`. Return False if it is full."""
-        return self._examples.append_row(row)
+    def record_label(
+        self,
+        inputs: Array,
+        task_index: int,
+        label: int,
+        is_wrong: bool,
+        version: int,
+        variant: int = 0,
+    ) -> bool:
+        """Count the label of one answer, and queue it for training. Return False if that is full.
+
+        `version` and `variant` name the model that answered.
+        """
+        self.labelled[task_index] += 1
+        self.wrong[task_index] += int(is_wrong)
+        if version == self._serving_model[0] and variant == self._serving_model[1]:
+            self.model_labelled[task_index] += 1
+            self.model_wrong[task_index] += int(is_wrong)
+        return self._examples.append_row((inputs, task_index, label, is_wrong, version, variant))

@@ -1,4 +1,4 @@
-"""A box's parent process. It forks the server, the agent and the trainer, and then only waits.
+"""A box's parent process. It forks the server, the agent and the trainer, and then watches them.
 
 This module imports all that the three children need, so that they share those pages.
 """
@@ -22,7 +22,7 @@ from mirabel.box.training.trainer import run_trainer
 from mirabel.common.errors import OperationError
 from mirabel.common.files import open_data_directory
 from mirabel.common.processes import fork_process
-from mirabel.learning.model import load_model
+from mirabel.learning.model import Model, preload_model
 from mirabel.learning.policies import get_policy
 from mirabel.security.credentials import read_credential
 
@@ -33,6 +33,11 @@ STOP_TIMEOUT_S = 4.0  # for each of the server and the agent
 # A child that keeps failing is restarted after a delay that doubles between these bounds.
 RESTART_DELAY_MIN_S = 0.1
 RESTART_DELAY_MAX_S = 10.0
+# A server that misses this many probes in a row is restarted. Before its first answer it gets the
+# larger count, since it may be building the model.
+PROBE_INTERVAL_S = 2.5
+PROBE_MISS_COUNT_MAX = 4
+STARTUP_PROBE_MISS_COUNT_MAX = 48
 
 _STOP_SIGNALS = {signal.SIGINT, signal.SIGTERM}
 _SIGNALS = _STOP_SIGNALS | {signal.SIGCHLD}
@@ -90,6 +95,30 @@ class _Child:
         self.target()
 
 
+class _Watchdog:
+    """Wakes the server's loop and checks that it ran, at no cost to a request.
+
+    It counts probes and not seconds, so a pause of the whole box is not taken for a hang.
+    """
+
+    def __init__(self, shared_state: SharedState) -> None:
+        self._shared_state = shared_state
+        self._wake_count = 0
+        self._remaining_count = STARTUP_PROBE_MISS_COUNT_MAX
+        self.probe_time_s = time.monotonic() + PROBE_INTERVAL_S
+        shared_state.wake_server()
+
+    def probe_server(self, now_s: float) -> bool:
+        """Send a probe if one is due. Return false if the server hangs."""
+        if now_s >= self.probe_time_s:
+            previous_count, self._wake_count = self._wake_count, self._shared_state.get_wake_count()
+            is_missed = self._wake_count == previous_count
+            self._remaining_count = self._remaining_count - 1 if is_missed else PROBE_MISS_COUNT_MAX
+            self.probe_time_s = now_s + PROBE_INTERVAL_S
+            self._shared_state.wake_server()
+        return self._remaining_count > 0
+
+
 def run_box(
     config: BoxConfig,
     hooks: BoxHooks | None = None,
@@ -102,7 +131,7 @@ def run_box(
     """
     hooks = hooks or BoxHooks()
     # A bad setting must stop the box here, rather than fail a child on every restart.
-    model = load_model(config.fleet.model)
+    model = preload_model(config.fleet.model)
     get_policy(config.fleet.policy, config.fleet.policy_overrides)
     read_credential(config.credential_file)
     load_tls_context(config)
@@ -110,8 +139,33 @@ def run_box(
     with contextlib.ExitStack() as stack:
         lock_descriptor = _open_data_directory(config)
         stack.callback(os.close, lock_descriptor)
+        previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS)
+        stack.callback(signal.pthread_sigmask, signal.SIG_SETMASK, previous_mask)
+        shared_state = SharedState(model)
+        while _run_children(
+            config, model, shared_state, hooks, lock_descriptor, on_processes_changed
+        ):
+            # The counters and the device's clock start again, as after a boot. The announcement
+            # stays, so the new server needs no coordinator and serves no older version.
+            announcement = shared_state.get_announcement()
+            os.close(shared_state.announcement_descriptor)
+            shared_state = SharedState(model)
+            if announcement is not None:
+                shared_state.announce_model(*announcement)
+
+
+def _run_children(
+    config: BoxConfig,
+    model: Model,
+    shared_state: SharedState,
+    hooks: BoxHooks,
+    lock_descriptor: int,
+    observer: ProcessObserver | None,
+) -> bool:
+    """Start and supervise the children, and stop them all. Return whether the server hung."""
+    with contextlib.ExitStack() as stack:
         listener = stack.enter_context(create_listener(config))
-        shared_state, channel = SharedState(model), TrainerChannel()
+        channel = stack.enter_context(contextlib.closing(TrainerChannel()))
 
         def start_trainer() -> None:
             # A starved trainer is slow even to die, and must not delay the box's next boot.
@@ -125,8 +179,6 @@ def run_box(
             "agent", hooks, lambda: run_agent(config, model, shared_state, hooks, channel)
         )
         trainer = _Child("trainer", hooks, start_trainer)
-        previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS)
-        stack.callback(signal.pthread_sigmask, signal.SIG_SETMASK, previous_mask)
         # These run in reverse: the server drains, and then the agent saves its last labels.
         stack.callback(trainer.stop, 0.0)
         stack.callback(agent.stop, STOP_TIMEOUT_S)
@@ -134,7 +186,8 @@ def run_box(
         gc.freeze()
         server.start()
         listener.close()
-        _supervise_children(server, agent, trainer, on_processes_changed)
+        watchdog = _Watchdog(shared_state)
+        return _supervise_children(server, agent, trainer, watchdog, observer)
 
 
 def _open_data_directory(config: BoxConfig) -> int:
@@ -147,9 +200,13 @@ def _open_data_directory(config: BoxConfig) -> int:
 
 
 def _supervise_children(
-    server: _Child, agent: _Child, trainer: _Child, observer: ProcessObserver | None
-) -> None:
-    """Return on a stop signal."""
+    server: _Child,
+    agent: _Child,
+    trainer: _Child,
+    watchdog: _Watchdog,
+    observer: ProcessObserver | None,
+) -> bool:
+    """Return false on a stop signal, and true after killing a server that hangs."""
     published_pids = None
     while True:
         for child in (agent, trainer):
@@ -163,14 +220,16 @@ def _supervise_children(
             observer(*pids)
             published_pids = pids
         start_times_s = [child.start_time_s for child in (agent, trainer) if not child.pid]
-        if start_times_s:
-            received = signal.sigtimedwait(_SIGNALS, max(min(start_times_s) - time.monotonic(), 0))
-        else:
-            received = signal.sigwaitinfo(_SIGNALS)
+        wake_time_s = min([watchdog.probe_time_s, *start_times_s])
+        received = signal.sigtimedwait(_SIGNALS, max(wake_time_s - time.monotonic(), 0))
         if received is not None and received.si_signo in _STOP_SIGNALS:
-            return
+            return False
         # The server exits with 0 after a SIGTERM that was sent to every process of the box.
         if (exit_status := server.reap()) == 0:
-            return
+            return False
         if exit_status is not None:
             raise OperationError(f"the server process exited with status {exit_status}")
+        if not watchdog.probe_server(time.monotonic()):
+            logger.error("server_hung", extra={"pid": server.pid})
+            server.stop(0.0)
+            return True

@@ -4,7 +4,7 @@ from dataclasses import dataclass, fields
 
 import numpy as np
 
-from mirabel.learning.backbone import Array, FloatArray
+from mirabel.learning.backbone import Array
 
 
 @dataclass(frozen=True, slots=True)
@@ -14,9 +14,10 @@ class Examples:
     inputs: Array
     task_indices: Array
     labels: Array
-    # What serving computed, which training reuses at no cost.
-    probabilities: FloatArray  # as in `Prediction`
-    versions: Array  # the model version that answered
+    is_wrong: Array  # whether the box answered wrongly
+    # The model that answered.
+    versions: Array
+    variants: Array
 
     def __len__(self) -> int:
         return len(self.labels)

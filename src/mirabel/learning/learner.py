@@ -66,10 +66,8 @@ class LocalLearner:
         if not is_counted:
             return
         tasks, task_count = examples.task_indices, self._model.task_count
-        answers = model.decide_labels(examples.probabilities, tasks)
-        is_wrong = model.find_wrong(answers, examples.labels, tasks)
         self._pending_counts[0] += np.bincount(tasks, minlength=task_count)
-        self._pending_counts[1] += np.bincount(tasks[is_wrong], minlength=task_count)
+        self._pending_counts[1] += np.bincount(tasks[examples.is_wrong], minlength=task_count)
 
     def start_round(self, base_weights: Weights, base_version: int) -> None:
         """Train from `base_weights`, which must stay valid until the next call returns."""

@@ -335,7 +335,8 @@ class CoordinatorClient:
             else:
                 self._failure_count = 0
                 return result
-        raise next((error for error in errors if isinstance(error, RefusedError)), errors[0])
+        refusal = next((error for error in errors if isinstance(error, RefusedError)), None)
+        raise refusal or UnavailableError("; ".join(sorted(map(str, errors))))
 
     def _record_failure(self, url: str) -> None:
         self._failure_count += 1

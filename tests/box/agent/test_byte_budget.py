@@ -2,7 +2,9 @@ import asyncio
 import socket
 from datetime import UTC, datetime
 
-from mirabel.box.agent.byte_budget import WRITE_AHEAD_BYTES, ByteBudget, Priority
+import pytest
+
+from mirabel.box.agent.byte_budget import DAY_S, WRITE_AHEAD_BYTES, ByteBudget, Priority
 from mirabel.box.agent.traffic import TrafficMeter
 
 MEGABYTE = 1_000_000
@@ -11,7 +13,7 @@ MEGABYTE = 1_000_000
 def open_budget(directory, *date):
     """Open a budget of 1 MB a day in April, for a model of 0.1 MB."""
     wall_time_s = datetime(*date, tzinfo=UTC).timestamp()
-    return ByteBudget(directory, 30 * MEGABYTE, 100_000, lambda: wall_time_s)
+    return ByteBudget(directory, 30 * MEGABYTE, 100_000, lambda: wall_time_s, lambda: 0.0)
 
 
 def spend_bytes(budget, byte_count):
@@ -46,6 +48,33 @@ def test_only_a_later_month_resets_the_count(tmp_path):
     spend_bytes(open_budget(tmp_path, 2030, 4, 30), 30 * MEGABYTE)
     assert not open_budget(tmp_path, 1970, 1, 1).allows_transfer(Priority.DOWNLOAD, 1)
     assert open_budget(tmp_path, 2030, 5, 1).allows_transfer(Priority.UPLOAD, 1)
+
+
+@pytest.mark.parametrize("first_date", [(1970, 1, 1), (2030, 4, 30)])
+def test_clock_that_restarts_in_1970_still_accrues_the_budget(tmp_path, first_date):
+    spend_bytes(open_budget(tmp_path, *first_date), 30 * MEGABYTE)
+    uptime_s, spent_bytes = 0, []
+
+    def get_uptime_s():
+        return uptime_s
+
+    for _ in range(45):  # one boot a day
+        uptime_s = 0
+        budget = ByteBudget(tmp_path, 30 * MEGABYTE, 100_000, get_uptime_s, get_uptime_s)
+        uptime_s, byte_count = DAY_S, 0
+        while budget.allows_transfer(Priority.DOWNLOAD, 10_000):
+            budget.add_bytes(10_000)
+            byte_count += 10_000
+        budget.write_usage(budget.get_unsaved_usage())
+        spent_bytes.append(byte_count)
+    assert 8 * MEGABYTE < sum(spent_bytes[-10:]) < 11 * MEGABYTE
+
+
+def test_file_of_the_first_release_keeps_its_count(tmp_path):
+    content = f'{{"format_version":1,"month":{12 * 2030 + 3},"used_bytes":{10 * MEGABYTE}}}'
+    (tmp_path / "traffic.json").write_text(content)
+    assert not open_budget(tmp_path, 2030, 4, 11).allows_transfer(Priority.DOWNLOAD, 2 * MEGABYTE)
+    assert open_budget(tmp_path, 2030, 4, 13).allows_transfer(Priority.DOWNLOAD, 2 * MEGABYTE)
 
 
 def test_corrupt_file_forfeits_only_the_past_allowance(tmp_path):

@@ -1,6 +1,7 @@
 import errno
 import os
 import shutil
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -61,6 +62,41 @@ async def test_version_floor_permits_a_boot_without_coordinators(box, fleet, tmp
     fleet.set_mode("unavailable")
     await box.boot(version_floor_file=tmp_path / "floor")
     await box.wait_for_version(1)
+
+
+@pytest.mark.parametrize("has_newer_model", [False, True])
+async def test_unwritable_floor_permits_its_own_version(
+    box, fleet, tmp_path, monkeypatch, caplog, has_newer_model
+):
+    floor_file = tmp_path / "floor"
+    await install_first_version(box, version_floor_file=floor_file)
+    mkstemp = tempfile.mkstemp
+
+    def create_temporary_file(**options):
+        if options["dir"] == tmp_path:
+            raise OSError(errno.EROFS, os.strerror(errno.EROFS))
+        return mkstemp(**options)
+
+    monkeypatch.setattr(tempfile, "mkstemp", create_temporary_file)
+    if has_newer_model:
+        fleet.commit_version()
+        await box.boot(version_floor_file=floor_file)
+        await wait_until_async(lambda: "model_install_failed" in caplog.messages)
+    fleet.set_mode("unavailable")
+    await box.boot(version_floor_file=floor_file)
+    await box.wait_for_version(1)
+
+
+async def test_new_cause_of_a_failure_is_logged_whichever_replica_has_it(box, fleet, caplog):
+    def list_errors():
+        return [record.error for record in caplog.records if record.msg == "report_failed"]
+
+    await box.boot()
+    fleet.set_mode("unavailable")
+    await box.wait_for_requests("/v1/reports", 9)
+    assert len(list_errors()) == 1
+    fleet.replicas[1].mode = "disconnect"
+    await wait_until_async(lambda: "ServerDisconnectedError" in list_errors()[-1])
 
 
 @pytest.mark.parametrize("fault", ["old_disk", "corrupt_floor", "missing_floor"])

@@ -29,7 +29,7 @@ def test_label_becomes_an_example_once(tmp_path):
         assert reply.document == {"accepted": 1, "unknown": 2}
         examples = server.shared_state.read_examples()
         np.testing.assert_array_equal(examples.inputs, images)
-        np.testing.assert_allclose(examples.probabilities[:, :4], probabilities, atol=1e-5)
+        assert examples.is_wrong.tolist() == [False, True]
         assert examples.labels.tolist() == labels
         assert (examples.task_indices.tolist(), examples.versions.tolist()) == ([1, 1], [4, 4])
         demand = server.shared_state.read_demand(0)

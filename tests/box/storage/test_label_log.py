@@ -1,8 +1,11 @@
 import resource
 import signal
+import struct
+import zlib
 
 import numpy as np
 import pytest
+import safetensors.numpy
 
 from mirabel.box.storage.label_log import LabelLogReader, LabelLogWriter, LabelRecord
 from tests.support.learning import create_data, load_small_model, serve_examples
@@ -35,7 +38,26 @@ def test_reader_yields_each_record_once_across_writer_restarts(tmp_path, example
         assert read_times(reader) == [start, start + 1]
     records = list(LabelLogReader(tmp_path).read_records())
     assert len(records) == 40
-    np.testing.assert_array_equal(records[0].examples.probabilities, examples.probabilities)
+    np.testing.assert_array_equal(records[0].examples.inputs, examples.inputs)
+
+
+def test_record_of_the_first_release_is_read_and_counts_in_no_round(tmp_path):
+    body = safetensors.numpy.save(
+        {
+            "inputs": np.ones((2, 6, 8), np.uint8),
+            "task_indices": np.array([0, 1]),
+            "labels": np.array([1, 1]),
+            "probabilities": np.array([[0.1, 0.9], [0.8, 0.2]], np.float32),
+            "versions": np.array([3, 3]),
+            "wall_time_s": np.array([5.0]),
+        }
+    )
+    (tmp_path / "labels").mkdir()
+    content = struct.pack("<II", len(body), zlib.crc32(body)) + body
+    (tmp_path / "labels" / "000000000001").write_bytes(content)
+    ((wall_time_s, examples, round_number),) = LabelLogReader(tmp_path).read_records()
+    assert (wall_time_s, round_number) == (5.0, 0)
+    assert (examples.is_wrong.tolist(), examples.variants.tolist()) == ([False, True], [0, 0])
 
 
 def test_log_keeps_the_newest_records_within_its_limit(tmp_path, examples):

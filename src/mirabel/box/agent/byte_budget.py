@@ -11,7 +11,7 @@ from typing import Literal
 import msgspec
 
 from mirabel.common.files import write_atomically
-from mirabel.common.structs import NonNegativeInt
+from mirabel.common.structs import NonNegativeFloat, NonNegativeInt
 
 logger = logging.getLogger(__name__)
 
@@ -19,6 +19,8 @@ DAY_S = 86_400
 # The file is written ahead of the counted traffic by this much, so that steady reports cause an
 # fsync only every few rounds. A crash can forget only the seconds that were not yet counted.
 WRITE_AHEAD_BYTES = 1 << 16
+# While the wall clock is behind, a crash forgets at most this much of the budget's clock.
+CLOCK_SAVE_INTERVAL_S = 600.0
 
 
 class Priority(IntEnum):
@@ -33,10 +35,15 @@ class Usage(msgspec.Struct, frozen=True):
     format_version: Literal[1]
     month: NonNegativeInt  # 12 * year + the month from 0
     used_bytes: NonNegativeInt
+    time_s: NonNegativeFloat | None = None  # on the budget's clock; absent before 0.2.0
 
 
 class ByteBudget:
-    """With `bytes_max` of `None`, it allows everything and writes nothing."""
+    """With `bytes_max` of `None`, it allows everything and writes nothing.
+
+    The budget has its own clock, which is stored. It is the wall clock unless that is behind, as
+    after a boot without a real-time clock. It then continues from its stored value, with uptime.
+    """
 
     def __init__(
         self,
@@ -44,11 +51,14 @@ class ByteBudget:
         bytes_max: int | None,
         model_bytes: int,
         get_wall_time_s: Callable[[], float],
+        get_uptime_s: Callable[[], float] = time.monotonic,
     ) -> None:
         self._path = data_dir / "traffic.json"
         self._bytes_max = bytes_max
         self._model_bytes = model_bytes
         self._get_wall_time_s = get_wall_time_s
+        self._get_uptime_s = get_uptime_s
+        self._clock_offset_s = -get_uptime_s()  # the budget's clock minus the uptime
         self._month = self._used_bytes = 0
         self._stored = Usage(1, 0, 0)
         if bytes_max is not None:
@@ -66,10 +76,15 @@ class ByteBudget:
 
     def get_unsaved_usage(self) -> Usage | None:
         """Return what to pass to `write_usage`, or `None` if the file covers the traffic so far."""
-        is_saved = self._stored.month == self._month and self._stored.used_bytes >= self._used_bytes
-        if self._bytes_max is None or is_saved:
+        if self._bytes_max is None:
             return None
-        return Usage(1, self._month, self._used_bytes + WRITE_AHEAD_BYTES)
+        self._advance_month()
+        stored, time_s = self._stored, self._read_clock_s()
+        is_saved = stored.month == self._month and stored.used_bytes >= self._used_bytes
+        if is_saved and time_s < (stored.time_s or 0.0) + CLOCK_SAVE_INTERVAL_S:
+            return None
+        used_bytes = stored.used_bytes if is_saved else self._used_bytes + WRITE_AHEAD_BYTES
+        return Usage(1, self._month, used_bytes, time_s)
 
     def write_usage(self, usage: Usage) -> None:
         write_atomically(self._path, msgspec.json.encode(usage))
@@ -79,23 +94,35 @@ class ByteBudget:
         try:
             self._stored = msgspec.json.decode(self._path.read_bytes(), type=Usage)
             self._month, self._used_bytes = self._stored.month, self._stored.used_bytes
+            start_s, length_s = _get_month_span(self._month)
+            earliest_s = start_s + length_s * min(self._used_bytes / bytes_max, 0.999)
+            self._clock_offset_s += self._stored.time_s or earliest_s
         except FileNotFoundError:
             pass
-        except (OSError, ValueError) as error:
+        except (OSError, ValueError, OverflowError) as error:
             logger.error("traffic_file_corrupt", extra={"path": self._path, "error": str(error)})
+            self._month = 0
             # Assume that all of the allowance so far was used.
             self._used_bytes = int(bytes_max * self._advance_month())
 
-    def _advance_month(self) -> float:
-        """Return the fraction of the budget that is available by now: one day's share in advance.
+    def _read_clock_s(self) -> float:
+        uptime_s = self._get_uptime_s()
+        self._clock_offset_s = max(self._clock_offset_s, self._get_wall_time_s() - uptime_s)
+        return uptime_s + self._clock_offset_s
 
-        A clock that steps back, as on a boot without a real-time clock, never resets the count.
-        """
-        now = time.gmtime(self._get_wall_time_s())
+    def _advance_month(self) -> float:
+        """Return the fraction of the budget that is available now: one day's share in advance."""
+        time_s = self._read_clock_s()
+        now = time.gmtime(time_s)
         month = 12 * now.tm_year + now.tm_mon - 1
         if month > self._month:
             self._month, self._used_bytes = month, 0
-        if month < self._month:
-            return 1.0
-        elapsed_s = now.tm_mday * DAY_S + now.tm_hour * 3600 + now.tm_min * 60 + now.tm_sec
-        return min(elapsed_s / (calendar.monthrange(now.tm_year, now.tm_mon)[1] * DAY_S), 1.0)
+        start_s, length_s = _get_month_span(self._month)
+        return min((time_s - start_s + DAY_S) / length_s, 1.0)
+
+
+def _get_month_span(month: int) -> tuple[int, int]:
+    """Return the Unix time at which `month` starts, and its length in seconds."""
+    year, index = divmod(month, 12)
+    day_count = calendar.monthrange(year, index + 1)[1]
+    return calendar.timegm((year, index + 1, 1, 0, 0, 0)), day_count * DAY_S

@@ -113,10 +113,22 @@ class ModelInstaller:
             return
         if held.version > self._get_announced_version():
             if self._floor:
-                await self._context.disk.run(self._floor.write_version, held.version)
+                try:
+                    await self._context.disk.run(self._floor.write_version, held.version)
+                except OSError:
+                    self._announce_floor_model(self._floor)
+                    raise
             self._minimum_version = held.version
             self._context.shared_state.announce_model(held.version, held.path)
             logger.info("model_announced", extra={"version": held.version, "digest": held.digest})
+
+    def _announce_floor_model(self, floor: VersionFloor) -> None:
+        """Serve the floor's own version after a boot, while the floor cannot be raised."""
+        if not self._get_announced_version():
+            version = floor.read_version()
+            for model in self._store.list_models():
+                if model.version == version and self._store.read_model(model) is not None:
+                    self._context.shared_state.announce_model(model.version, model.path)
 
     def _get_announced_version(self) -> int:
         announcement = self._context.shared_state.get_announcement()

@@ -30,6 +30,7 @@ from mirabel.security.credentials import read_credential
 from mirabel.security.tls import check_url, create_client_context
 from mirabel.wire.boxes import Directive, Report
 from mirabel.wire.client import CoordinatorClient, create_session, order_replicas
+from mirabel.wire.fleet import compute_settings_checksums
 
 logger = logging.getLogger(__name__)
 
@@ -50,6 +51,7 @@ class Agent:
         self._channel = channel
         self._meter = meter
         self._tasks = tasks
+        self._settings_checksums = compute_settings_checksums(config.fleet)
         self._installer = ModelInstaller(context, self._finish_install)
         self._uploader = Uploader(context)
         self._reporter = Reporter(
@@ -103,13 +105,20 @@ class Agent:
 
     def _create_report(self, demand: DemandReport) -> Report:
         state = self._context.shared_state
+        swap, model_labelled, model_wrong = state.read_live_error()
         return Report(
             self._context.config.id,
             demand,
-            state.get_serving_version(),
+            swap.version,
             state.get_serving_s(),
             state.get_training_s(),
             *self._uploader.result,
+            serving_variant=swap.variant,
+            late_count=state.late_count[0],
+            model_labelled=model_labelled,
+            model_wrong=model_wrong,
+            settings_checksums=self._settings_checksums,
+            has_version_floor=self._context.config.version_floor_file is not None,
         )
 
     def _accept_directive(self, directive: Directive) -> None:

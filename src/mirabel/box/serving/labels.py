@@ -181,11 +181,9 @@ class LabelEndpoint:
         shared_state, task_index = self._shared_state, layout.task_index
         has_room = True
         for row, label in enumerate(values, first_row):
-            shared_state.labelled[task_index] += 1
-            shared_state.wrong[task_index] += label != result.labels[row]
-            probabilities = result.probabilities[row]
-            has_room &= shared_state.append_example(
-                (result.inputs[row], task_index, label, probabilities, result.version)
+            is_wrong = label != result.labels[row]
+            has_room &= shared_state.record_label(
+                result.inputs[row], task_index, label, is_wrong, result.version
             )
         return has_room
 

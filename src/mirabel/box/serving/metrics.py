@@ -64,8 +64,8 @@ def _describe_tasks(task_names: tuple[str, ...], state: SharedState) -> Iterator
         ("box_labelled_rows_total", "Answered rows whose label has arrived.", state.labelled),
         ("box_wrong_rows_total", "Labelled rows that were answered wrongly.", state.wrong),
     ):
-        yield create_family(name, description, "task", zip(task_names, counts, strict=True))
-    backlog = zip(task_names, state.backlog, strict=True)
+        yield create_family(name, description, "task", zip(task_names, counts, strict=False))
+    backlog = zip(task_names, state.backlog, strict=False)
     description = "Rows admitted and not yet answered."
     yield create_family("box_backlog_rows", description, "task", backlog)
 

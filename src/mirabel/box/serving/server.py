@@ -1,6 +1,5 @@
 """The server process: start-up, the main loop, model swaps and the drain on SIGTERM."""
 
-import contextlib
 import functools
 import gc
 import logging
@@ -122,6 +121,7 @@ class _Server:
         listener: socket.socket,
     ) -> None:
         settings = config.server
+        self._shared_state = shared_state
         self._task_count = model.task_count
         self._serving = get_policy(config.fleet.policy, config.fleet.policy_overrides).serving
         self._deadline_s = config.fleet.deadline_ms / 1000
@@ -191,8 +191,7 @@ class _Server:
         os.eventfd_write(self._wake_descriptor, 1)
 
     def _handle_wake(self, mask: int) -> None:
-        with contextlib.suppress(BlockingIOError):
-            os.eventfd_read(self._wake_descriptor)
+        self._shared_state.acknowledge_wake()
         now_s = time.monotonic()
         if self._is_terminating and self._drain_started_at_s == math.inf:
             self._drain_started_at_s = self._sweep_at_s = now_s

@@ -19,13 +19,12 @@ import safetensors.numpy
 
 from mirabel.learning.examples import Examples
 
+FORMAT_VERSION = 2
 SEGMENT_COUNT = 8
 # Every restart opens a segment. This bounds the files without a few restarts evicting the log.
 SEGMENT_COUNT_MAX = 256
 
 _HEADER = struct.Struct("<II")  # the record's length and CRC-32
-_TIME_KEY = "wall_time_s"
-_ROUND_KEY = "round"
 _SEGMENT_PATTERN = re.compile("[0-9]{12}")
 
 
@@ -57,12 +56,7 @@ class LabelLogWriter:
 
     def append_record(self, record: LabelRecord) -> None:
         """Append `record`, or raise `OSError`, after which the same record may be retried."""
-        arrays = {
-            field.name: np.ascontiguousarray(getattr(record.examples, field.name))
-            for field in dataclasses.fields(Examples)
-        }
-        arrays |= {_TIME_KEY: np.array([record.wall_time_s]), _ROUND_KEY: np.array([record.round])}
-        body = safetensors.numpy.save(arrays)
+        body = _encode_record(record)
         content = _HEADER.pack(len(body), zlib.crc32(body)) + body
         try:
             if self._segment is None or len(content) > self._free_bytes:
@@ -131,7 +125,27 @@ class LabelLogReader:
                 return
             content = content[_HEADER.size + length :]
             self._offset += _HEADER.size + length
-            arrays = safetensors.numpy.load(bytes(body))
-            wall_time_s = float(arrays.pop(_TIME_KEY)[0])
-            round_number = int(arrays.pop(_ROUND_KEY, [0])[0])
-            yield LabelRecord(wall_time_s, Examples(**arrays), round_number)
+            if record := _decode_record(bytes(body)):
+                yield record
+
+
+def _encode_record(record: LabelRecord) -> bytes:
+    arrays = {
+        field.name: np.ascontiguousarray(getattr(record.examples, field.name))
+        for field in dataclasses.fields(Examples)
+    }
+    scalars = {"format": FORMAT_VERSION, "wall_time_s": record.wall_time_s, "round": record.round}
+    return safetensors.numpy.save(arrays | {key: np.array([scalars[key]]) for key in scalars})
+
+
+def _decode_record(body: bytes) -> LabelRecord | None:
+    """Return `None` for a format that is newer than this program."""
+    arrays = safetensors.numpy.load(body)
+    format_version = arrays.pop("format", [1])[0]
+    if format_version > FORMAT_VERSION:
+        return None
+    if format_version == 1:
+        arrays["is_wrong"] = arrays.pop("probabilities").argmax(axis=1) != arrays["labels"]
+        arrays["variants"] = np.zeros(len(arrays["labels"]), np.int8)
+    wall_time_s, round_number = arrays.pop("wall_time_s")[0], arrays.pop("round", [0])[0]
+    return LabelRecord(float(wall_time_s), Examples(**arrays), int(round_number))

@@ -4,6 +4,7 @@ A file's name holds its version and digest. One atomic rename therefore makes a 
 highest version durable together, and a file whose content is corrupt still bounds the version.
 """
 
+import contextlib
 import logging
 import re
 from pathlib import Path
@@ -99,6 +100,11 @@ class VersionFloor:
 
     def write_version(self, version: int) -> None:
         """The caller must not announce `version` to the server before this returns."""
+        if self.read_version() == version:
+            # The disk may be full or read-only. A previous agent may have died before this fsync.
+            with contextlib.suppress(OSError):
+                sync_directory(self._path.parent)
+            return
         write_atomically(self._path, msgspec.json.encode(self._create_record(version)))
 
     def _create_record(self, version: int) -> _FloorRecord:

@@ -53,6 +53,10 @@ class TrainerChannel:
         self.agent_socket.setblocking(False)
         self._trainer_socket.setblocking(False)
 
+    def close(self) -> None:
+        self.agent_socket.close()
+        self._trainer_socket.close()
+
     # Called in the agent.
 
     def send_assignment(self, assignment: Assignment | None) -> None:

@@ -20,7 +20,7 @@ from mirabel.harness.events import ClockSkew, Throttle
 from mirabel.harness.history.events import EventWriter, ReceiptObservation, Transfer
 from mirabel.harness.scenario import RandomStream, Scenario
 from mirabel.harness.shared_arrays import create_shared_array
-from mirabel.learning.model import Model, load_model
+from mirabel.learning.model import Model, preload_model
 from mirabel.learning.updates import scale_update
 from mirabel.wire.boxes import Receipt
 
@@ -124,7 +124,7 @@ class ScenarioClusterHooks(ClusterHooks):
         self._writer = EventWriter(directory.parent, "boxes")
 
     def create_box_hooks(self, config: BoxConfig) -> BoxHooks:
-        model = load_model(config.fleet.model)
+        model = preload_model(config.fleet.model)
         box_index = _parse_node_index(config.id)
         return ScenarioHooks(self._scenario, box_index, model, self._clock, self._writer)
 

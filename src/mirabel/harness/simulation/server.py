@@ -29,7 +29,9 @@ class Labels(NamedTuple):
     task_indices: Array
     labels: Array
     versions: Array
-    probabilities: Array
+    variants: Array
+    answers: Array
+    is_wrong: Array
 
     def select_rows(self, rows: Array | slice) -> "Labels":
         return Labels(*(column[rows] for column in self))
@@ -103,8 +105,7 @@ class SimulatedServer:
                 arrivals.task_indices[labelled],
                 arrivals.sent_labels[labelled],
             )
-            answers = labels.probabilities.argmax(axis=1)
-            requests["correct"][labelled] = answers == arrivals.labels[labelled]
+            requests["correct"][labelled] = labels.answers == arrivals.labels[labelled]
             parts.append(labels)
         if swap_s < end_s:
             self.version = new_version
@@ -121,7 +122,10 @@ class SimulatedServer:
             probabilities = prediction.probabilities
         times_s = reply_times_s + context.scenario.traffic.label_delay_s
         versions = np.full(len(rows), version)
-        return Labels(times_s, rows, task_indices, labels, versions, probabilities)
+        answers = model.decide_labels(probabilities, task_indices)
+        is_wrong = model.find_wrong(answers, labels, task_indices)
+        variants = np.zeros_like(versions)
+        return Labels(times_s, rows, task_indices, labels, versions, variants, answers, is_wrong)
 
     def _take_labels(self, parts: list[Labels], end_s: float) -> Labels:
         """Return the labels that arrive before `end_s`, and keep the others for later."""
@@ -145,7 +149,7 @@ class SimulatedServer:
             request_cells[requests["status"] != STATUS_NO_CONNECTION],
             request_cells[requests["status"] == STATUS_REFUSED],
             label_cells,
-            label_cells[labels.probabilities.argmax(axis=1) != labels.labels],
+            label_cells[labels.is_wrong],
         )
         counts = [np.bincount(cell, minlength=shape[0] * shape[1]).reshape(shape) for cell in cells]
         counters = self._totals + np.stack(counts, axis=1).cumsum(axis=0)
