@@ -26,9 +26,9 @@ from tests.support.waiting import wait_until_async
 class FleetAccess:
     """Credentials and clients for the provisioned fleet in `directory`."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, replica_id="coordinator-0"):
         self.layout = FleetLayout(directory)
-        self.config = read_toml(self.layout.get_config_file("coordinator-0"), CoordinatorConfig)
+        self.config = read_toml(self.layout.get_config_file(replica_id), CoordinatorConfig)
         self.urls = [replica.url for replica in self.config.replicas]
         self.model = load_model(self.config.fleet.model)
         self.operator = OperatorClient(self.layout.operator_config_file)
@@ -89,14 +89,15 @@ class FleetAccess:
 
 
 class EmbeddedReplica(FleetAccess):
-    """One replica on SQLite. It starts frozen."""
+    """One replica in the test's event loop."""
 
-    async def start(self):
+    async def start(self, waits_for_health=True):
         async def is_ready():
             if self._task.done():
                 self._task.result()
             with contextlib.suppress(OSError):
-                return (await self.send_request("GET", "/v1/health"))[0] == 200
+                reply = await self.send_request("GET", "/v1/health", url=self.config.address.url)
+                return reply[0] == 200 or not waits_for_health
 
         self._task = asyncio.create_task(serve_replica(self.config))
         await wait_until_async(is_ready)
@@ -110,21 +111,30 @@ class EmbeddedReplica(FleetAccess):
 
 
 @contextlib.asynccontextmanager
-async def run_embedded_replica(directory, round_period_s=1000.0, **options):
+async def run_embedded_replicas(directory, count, round_period_s=1000.0, **options):
+    """One replica runs on SQLite, and several on etcd. They start frozen."""
     with PortReservation() as ports:
         plan = create_plan(
             directory,
             ports,
             box_count=0,
+            coordinator_count=count,
             round_period_s=round_period_s,
             start_frozen=True,
             **options,
         )
         provision_fleet(directory, plan, bootstrap=True)
-        replica = EmbeddedReplica(directory)
-        await replica.start()
+        replicas = [EmbeddedReplica(directory, f"coordinator-{index}") for index in range(count)]
         try:
-            yield replica
+            await asyncio.gather(*(replica.start() for replica in replicas))
+            yield replicas
         finally:
-            await replica.stop()
-            await replica.session.close()
+            await asyncio.gather(*(replica.stop() for replica in replicas))
+            for replica in replicas:
+                await replica.session.close()
+
+
+@contextlib.asynccontextmanager
+async def run_embedded_replica(directory, round_period_s=1000.0, **options):
+    async with run_embedded_replicas(directory, 1, round_period_s, **options) as (replica,):
+        yield replica

@@ -1,6 +1,6 @@
 """Terminal output of the operator's commands."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import msgspec
 from rich import box
@@ -19,6 +19,7 @@ class ReplicaSummary(msgspec.Struct):
     id: str | None
     state: str  # "leader", "follower", "waiting" or "unreachable"
     detail: str | None
+    software_version: str | None = None
 
 
 class StatusSummary(msgspec.Struct):
@@ -26,29 +27,49 @@ class StatusSummary(msgspec.Struct):
     fleet: FleetState | None = None
     task_weights: dict[str, float] | None = None
     box_counts_by_version: dict[int, int] | None = None
+    blocked_reason: str | None = None  # why no round can commit
+    warnings: tuple[str, ...] = ()
 
 
 def summarize_statuses(statuses: Mapping[str, ReplicaStatus | Exception]) -> StatusSummary:
     """Combine the replicas' replies. Fleet values come from the most current replica."""
     replicas = [_summarize_replica(url, status) for url, status in statuses.items()]
+    answers = [status for status in statuses.values() if isinstance(status, ReplicaStatus)]
+    ready = [status for status in answers if status.ready]
+    summary = StatusSummary(replicas, warnings=_merge_warnings(answers))
+    if len(ready) <= len(statuses) // 2:
+        summary.blocked_reason = f"no majority: {len(ready)} of {len(statuses)} replicas are ready"
+    elif all(status.blocked_reason for status in ready):
+        summary.blocked_reason = ready[0].blocked_reason
     candidates = [
         ((status.fleet.round, status.id == status.leader_id), status)
-        for status in statuses.values()
-        if isinstance(status, ReplicaStatus) and status.ready and status.fleet
+        for status in ready
+        if status.fleet
     ]
-    if not candidates:
-        return StatusSummary(replicas)
-    _, newest = max(candidates, key=lambda candidate: candidate[0])
-    return StatusSummary(replicas, newest.fleet, newest.task_weights, newest.box_counts_by_version)
+    if candidates:
+        _, newest = max(candidates, key=lambda candidate: candidate[0])
+        summary.fleet, summary.task_weights = newest.fleet, newest.task_weights
+        summary.box_counts_by_version = newest.box_counts_by_version
+    return summary
+
+
+def _merge_warnings(statuses: Sequence[ReplicaStatus]) -> tuple[str, ...]:
+    """Return each warning once, with the replicas that give it."""
+    replica_ids: dict[str, list[str]] = {}
+    for status in statuses:
+        for warning in status.warnings:
+            replica_ids.setdefault(warning, []).append(status.id)
+    return tuple(f"{text} (from {', '.join(ids)})" for text, ids in replica_ids.items())
 
 
 def _summarize_replica(url: str, status: ReplicaStatus | Exception) -> ReplicaSummary:
     if isinstance(status, Exception):
         return ReplicaSummary(url, None, "unreachable", str(status).removeprefix(f"{url}: "))
+    version = status.software_version or "0.1.0"
     if not status.ready:
-        return ReplicaSummary(url, status.id, "waiting", status.waiting_reason)
+        return ReplicaSummary(url, status.id, "waiting", status.waiting_reason, version)
     state = "leader" if status.id == status.leader_id else "follower"
-    return ReplicaSummary(url, status.id, state, None)
+    return ReplicaSummary(url, status.id, state, status.fault, version)
 
 
 def format_fleet_state(state: FleetState) -> str:
@@ -64,10 +85,14 @@ def print_status(summary: StatusSummary) -> None:
     if summary.box_counts_by_version:
         counts = sorted(summary.box_counts_by_version.items(), reverse=True)
         _console.print("Boxes: " + ", ".join(f"{n} on version {version}" for version, n in counts))
-    table = Table("replica", "url", "state", "detail", box=box.SIMPLE_HEAD)
+    table = Table("replica", "url", "state", "software", "detail", box=box.SIMPLE_HEAD)
     for replica in summary.replicas:
-        table.add_row(replica.id, replica.url, replica.state, replica.detail)
+        table.add_row(
+            replica.id, replica.url, replica.state, replica.software_version, replica.detail
+        )
     _console.print(table)
+    for warning in summary.warnings:
+        _console.print(f"Warning: {warning}")
 
 
 def print_manifests(manifests: list[Manifest]) -> None:

@@ -1,6 +1,8 @@
 """Take a backup of a running fleet, and prepare its coordinators to start from one."""
 
+import contextlib
 import re
+import shutil
 import time
 import zipfile
 from collections.abc import Callable, Iterable
@@ -9,17 +11,31 @@ from pathlib import Path
 import msgspec
 
 from mirabel.cluster.layout import FleetLayout
-from mirabel.cluster.operator_client import OperatorClient
+from mirabel.cluster.operator_client import (
+    GENERATIONS_DIRECTORY_NAME,
+    OperatorClient,
+    OperatorConfig,
+)
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import compute_digest, open_replacement, write_atomically
 from mirabel.common.toml_files import read_toml
-from mirabel.coordinator.backup import INDEX_NAME, BackupIndex, BackupReader
+from mirabel.coordinator.access import UNORDERED_GENERATION_MAX, get_generation_key
+from mirabel.coordinator.backup import INDEX_NAME, BackupIndex, BackupReader, write_blob
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.consensus.membership import bootstrap_replica
 from mirabel.coordinator.storage.blobs import BlobKey
+from mirabel.security.credentials import (
+    AuthenticationError,
+    read_credential,
+    read_secret,
+    verify_credential,
+)
 
 BACKUP_FILE_NAME = "backup.zip"
 _RESTORE_TABLE_PATTERN = re.compile(r"^\s*\[restore\].*?(?=^\s*\[|\Z)", re.MULTILINE | re.DOTALL)
+# A clock before this Unix time (June 2025), or a day behind the backup's, has not been set.
+CLOCK_MIN_S = 1_750_000_000
+CLOCK_SKEW_MAX_S = 86_400
 
 TrackProgress = Callable[[list[BlobKey]], Iterable[BlobKey]]
 
@@ -38,8 +54,7 @@ def write_backup(client: OperatorClient, path: Path, track: TrackProgress = iter
             content = client.send_with_failover("GET", route)
             if compute_digest(content) != key.digest:
                 raise OperationError(f"the download of {key.file_name} does not match its digest")
-            compression = zipfile.ZIP_DEFLATED if key.kind == "manifest" else zipfile.ZIP_STORED
-            archive.writestr(key.file_name, content, compression, compresslevel=1)
+            write_blob(archive, key, content)
     return index
 
 
@@ -59,27 +74,72 @@ def prepare_restore(layout: FleetLayout, backup_file: Path, first_version: int |
     for config in local_configs:
         if any(config.data_dir.glob("*")):
             raise InputError(f"{config.data_dir} is not empty; stop the cluster and move it away")
-    first_version = first_version or int(time.time())
-    for config in configs.values():
-        if config.restore and first_version <= config.restore.first_version:
-            raise InputError(
-                f"first_version = {first_version} must exceed that of the previous restore, "
-                f"{config.restore.first_version}"
-            )
-    with BackupReader(backup_file, next(iter(configs.values()))) as backup:
+    first_file, *other_files = (path.with_name(BACKUP_FILE_NAME) for path in configs)
+    first_config = next(iter(configs.values()))
+    with BackupReader(backup_file, first_config) as backup:
+        first_version = first_version or _read_clock(backup.index)
         backup.check_first_version(first_version)
-        for key in backup.index.catalog.list_keys():
-            backup.read_blob(key)
-    content = backup_file.read_bytes()
+        for config in configs.values():
+            if config.restore and first_version <= config.restore.first_version:
+                raise InputError(
+                    f"first_version = {first_version} must exceed that of the previous restore, "
+                    f"{config.restore.first_version}"
+                )
+        generations = _merge_generations(layout, first_config, backup.index.generations)
+        with open_replacement(first_file, mode=0o600) as file:
+            backup.write_copy(file, msgspec.structs.replace(backup.index, generations=generations))
+    for path in other_files:
+        with first_file.open("rb") as source, open_replacement(path, mode=0o600) as file:
+            shutil.copyfileobj(source, file)
     table = f'[restore]\nbackup_file = "{BACKUP_FILE_NAME}"\nfirst_version = {first_version}\n'
     for config_file in configs:
-        write_atomically(config_file.with_name(BACKUP_FILE_NAME), content, mode=0o600)
         # Editing the text preserves the operator's comments and the relative paths.
         text = _RESTORE_TABLE_PATTERN.sub("", config_file.read_text(encoding="utf-8-sig"))
         write_atomically(config_file, f"{text.rstrip()}\n\n{table}".encode())
     for config in local_configs:
         bootstrap_replica(config)
     return first_version
+
+
+def _read_clock(index: BackupIndex) -> int:
+    now_s = int(time.time())
+    earliest_s = max(CLOCK_MIN_S, index.created_at_s - CLOCK_SKEW_MAX_S, index.highest_number)
+    if now_s <= earliest_s:
+        raise InputError(
+            f"this machine's clock says {time.ctime(now_s)}, which is before the backup; set it, "
+            "or pass a --first-version above every version and round that the fleet has had"
+        )
+    return now_s
+
+
+def _merge_generations(
+    layout: FleetLayout, config: CoordinatorConfig, saved: dict[str, int]
+) -> dict[str, int]:
+    """Add the enrollments, revocations and rotations that the fleet's directory records."""
+    generations = dict(saved)
+    operator_file = layout.operator_config_file
+    for path in operator_file.with_name(GENERATIONS_DIRECTORY_NAME).glob("[!.]*"):
+        try:
+            generation = msgspec.json.decode(path.read_bytes(), type=int)
+        except msgspec.DecodeError as error:
+            raise InputError(f"{path}: expected a credential's generation: {error}") from None
+        key = get_generation_key("box", path.name)
+        generations[key] = max(generations.get(key, 0), generation)
+    credential_files = [
+        read_toml(operator_file, OperatorConfig).credential_file,
+        *layout.directory.glob("*/*/credential"),
+    ]
+    secret = read_secret(config.secret_file)
+    for path in credential_files:
+        with contextlib.suppress(InputError, AuthenticationError):  # lost, or of a retired key
+            identity = verify_credential(secret, read_credential(path))
+            key = get_generation_key(identity.role, identity.name)
+            known = generations.get(key, 0)
+            if max(known, identity.generation) > UNORDERED_GENERATION_MAX or not known:
+                generations[key] = max(known, identity.generation)
+            elif identity.role == "operator" and identity.generation:
+                generations[key] = identity.generation  # a box may have been revoked since
+    return {key: generation for key, generation in generations.items() if generation}
 
 
 def read_coordinator_configs(layout: FleetLayout) -> dict[Path, CoordinatorConfig]:

@@ -1,9 +1,15 @@
 """A blocking client of the operator's protocol (`mirabel.wire.operator`)."""
 
+import contextlib
 import http.client
+import logging
+import queue
+import secrets
+import threading
 import time
 import urllib.error
 import urllib.request
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Annotated, TypeVar
@@ -11,17 +17,23 @@ from typing import Annotated, TypeVar
 import msgspec
 
 from mirabel.common.errors import InputError, OperationError
-from mirabel.common.files import compute_digest
+from mirabel.common.files import compute_digest, create_directory, write_atomically
 from mirabel.common.structs import IDENTIFIER_DESCRIPTION, Identifier, Settings
 from mirabel.common.toml_files import read_toml
+from mirabel.coordinator.commands import COMMAND_ID_BITS
 from mirabel.security.credentials import read_credential
 from mirabel.security.tls import check_url, create_client_context
 from mirabel.wire.boxes import ErrorReply, ModelPointer
 from mirabel.wire.manifest import Manifest
 from mirabel.wire.operator import BoxExplanation, Enrollment, FleetState, ReplicaStatus
 
+logger = logging.getLogger(__name__)
+
 T = TypeVar("T")
 
+# Beside the operator's configuration: one file for each box that was enrolled or revoked from it.
+GENERATIONS_DIRECTORY_NAME = "generations"
+_HEDGE_DELAY_S = 0.1  # a read also goes to the next replica if no reply has begun by then
 _RETRY_INTERVAL_S = 0.2
 _READ_TIMEOUT_S = 3.0
 
@@ -42,7 +54,7 @@ class ReplicaUnavailableError(OperationError):
 
 
 class OperatorClient:
-    """Tries each replica in turn until `timeout_s` has passed."""
+    """Fails over between the replicas until `timeout_s` has passed."""
 
     def __init__(
         self, config_file: Path, timeout_s: float = 15.0, credential: str | None = None
@@ -50,6 +62,7 @@ class OperatorClient:
         self.config_file = config_file
         self.config = read_toml(config_file, OperatorConfig)
         self._timeout_s = timeout_s
+        self._urls = list(self.config.coordinator_urls)  # the last one to answer is first
         for url in self.config.coordinator_urls:
             check_url(url, allow_plaintext=self.config.allow_plaintext)
         credential = credential or read_credential(self.config.credential_file)
@@ -103,7 +116,9 @@ class OperatorClient:
         return self._call("POST", f"/v1/admin/rollback/{version}", FleetState)
 
     def enroll_box(self, box_id: str) -> Enrollment:
-        return self._call("POST", f"/v1/admin/enroll/{validate_box_id(box_id)}", Enrollment)
+        enrollment = self._call("POST", f"/v1/admin/enroll/{validate_box_id(box_id)}", Enrollment)
+        self._record_generation(box_id)
+        return enrollment
 
     def read_box_revision(self, box_id: str) -> int:
         """Return 0 unless `box_id` was ever enrolled or revoked."""
@@ -111,47 +126,111 @@ class OperatorClient:
 
     def revoke_box(self, box_id: str) -> None:
         self.send_with_failover("POST", f"/v1/admin/revoke/{validate_box_id(box_id)}")
+        self._record_generation(box_id)
+
+    def _record_generation(self, box_id: str) -> None:
+        """Let a restore from an earlier backup repeat the change, which has already succeeded."""
+        directory = self.config_file.with_name(GENERATIONS_DIRECTORY_NAME)
+        try:
+            generation = self._call("GET", f"/v1/admin/generation/{box_id}", int)
+            create_directory(directory)
+            write_atomically(directory / box_id, b"%d\n" % generation)
+        except (OperationError, OSError) as error:
+            logger.warning("A restore will not repeat this change of %s: %s", box_id, error)
 
     def _call(self, method: str, path: str, reply_type: type[T]) -> T:
         return msgspec.json.decode(self.send_with_failover(method, path), type=reply_type)
 
-    def send_with_failover(self, method: str, path: str) -> bytes:
-        """Every operation is safe to repeat: a repeated rollback commits the same weights again.
+    def send_with_failover(self, method: str, path: str, body: bytes | None = None) -> bytes:
+        """Return the body of the first reply that is not a replica's failure.
 
-        A POST carries a revision, so an attempt that timed out cannot take effect after its retry.
+        Every attempt of a POST carries one revision and command id. So the command takes effect at
+        most once, and fails if a later one overtakes it while it waits for a paused replica.
         """
+        if method == "POST":
+            revision = int(self.send_with_failover("GET", path))
+            path += "&" if "?" in path else "?"
+            path += f"revision={revision}&command={secrets.randbits(COMMAND_ID_BITS)}"
         deadline = time.monotonic() + self._timeout_s
         while True:
-            errors = []
-            for url in self.config.coordinator_urls:
+            errors: list[ReplicaUnavailableError] = []
+            urls = list(self._urls)
+            while urls:
                 try:
-                    query = ""
-                    if method == "POST":
-                        query = f"?revision={int(self.send_request(url, 'GET', path))}"
-                    return self.send_request(url, method, path + query)
+                    if method == "GET":
+                        return self._read_first_reply(urls, path, errors)
+                    return self.send_request(urls.pop(0), method, path, body)
                 except ReplicaUnavailableError as error:
                     errors.append(error)
             if time.monotonic() > deadline or not any(error.request_sent for error in errors):
                 raise OperationError(f"no coordinator succeeded: {'; '.join(map(str, errors))}")
             time.sleep(_RETRY_INTERVAL_S)
 
-    def send_request(self, url: str, method: str, path: str) -> bytes:
+    def send_request(self, url: str, method: str, path: str, body: bytes | None = None) -> bytes:
         """Send one request to one replica and return the body of its reply."""
-        target = url.rstrip("/") + path
-        request = urllib.request.Request(target, method=method, headers=self._headers)
+        with _convert_errors(url), self._open_reply(url, method, path, body) as response:
+            return response.read()
+
+    def _read_first_reply(
+        self, urls: list[str], path: str, errors: list[ReplicaUnavailableError]
+    ) -> bytes:
+        """Send a hedged GET to `urls`, which it consumes. Only the first reply's body is read."""
+        outcomes = queue.SimpleQueue[tuple[str, http.client.HTTPResponse | OperationError]]()
+        first_reply_lock = threading.Lock()
+
+        def request_reply(url: str) -> None:
+            try:
+                with _convert_errors(url):
+                    response = self._open_reply(url, "GET", path)
+            except OperationError as error:
+                outcomes.put((url, error))
+                return
+            if first_reply_lock.acquire(blocking=False):
+                outcomes.put((url, response))
+            else:
+                response.close()
+
+        pending_count = 0
+        while True:
+            if urls:
+                # An executor would make the command's exit wait for a hung replica.
+                threading.Thread(target=request_reply, args=(urls.pop(0),), daemon=True).start()
+                pending_count += 1
+            try:
+                url, outcome = outcomes.get(timeout=_HEDGE_DELAY_S)
+            except queue.Empty:
+                continue
+            pending_count -= 1
+            if not isinstance(outcome, OperationError):
+                self._urls = [url, *(item for item in self._urls if item != url)]
+                with _convert_errors(url), outcome:
+                    return outcome.read()
+            if not isinstance(outcome, ReplicaUnavailableError) or not (urls or pending_count):
+                raise outcome
+            errors.append(outcome)
+
+    def _open_reply(
+        self, url: str, method: str, path: str, body: bytes | None = None
+    ) -> http.client.HTTPResponse:
+        request = urllib.request.Request(url.rstrip("/") + path, body, self._headers, method=method)
         timeout_s = min(self._timeout_s, _READ_TIMEOUT_S) if method == "GET" else self._timeout_s
-        try:
-            with self._opener.open(request, timeout=timeout_s) as response:
-                return bytes(response.read())
-        except urllib.error.HTTPError as error:
-            message = f"{url}: {_describe_failure(error)}"
-            if error.code < 500:
-                raise OperationError(message) from None
-            raise ReplicaUnavailableError(message, request_sent=True) from None
-        except urllib.error.URLError as error:
-            raise ReplicaUnavailableError(f"{url}: {error.reason}", request_sent=False) from None
-        except (OSError, http.client.HTTPException) as error:
-            raise ReplicaUnavailableError(f"{url}: {error}", request_sent=True) from None
+        response: http.client.HTTPResponse = self._opener.open(request, timeout=timeout_s)
+        return response
+
+
+@contextlib.contextmanager
+def _convert_errors(url: str) -> Iterator[None]:
+    try:
+        yield
+    except urllib.error.HTTPError as error:
+        message = f"{url}: {_describe_failure(error)}"
+        if error.code < 500:
+            raise OperationError(message) from None
+        raise ReplicaUnavailableError(message, request_sent=True) from None
+    except urllib.error.URLError as error:
+        raise ReplicaUnavailableError(f"{url}: {error.reason}", request_sent=False) from None
+    except (OSError, http.client.HTTPException) as error:
+        raise ReplicaUnavailableError(f"{url}: {error}", request_sent=True) from None
 
 
 def validate_box_id(box_id: str) -> str:

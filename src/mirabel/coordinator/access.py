@@ -1,14 +1,16 @@
 """Authentication with revocation.
 
 The metadata store holds the one valid generation of each identity that was ever enrolled or
-revoked; any other identity has generation 0. Generations are random, so that a store restored from
-a backup never makes a generation valid a second time.
+revoked; any other identity has generation 0. A generation's high bits count the identity's
+changes, so a restore can tell the later of two. Its low bits are the command's random id, so a
+restored store never makes a generation valid a second time.
 """
 
 import asyncio
 import contextlib
 import secrets
 
+from mirabel.coordinator.commands import COMMAND_ID_BITS, NO_PRECONDITION, Precondition
 from mirabel.coordinator.metadata import MetadataStore, MetadataUnavailableError
 from mirabel.security.credentials import (
     AuthenticationError,
@@ -21,6 +23,8 @@ from mirabel.security.credentials import (
 GENERATIONS_PREFIX = "v1/generations/"
 REFRESH_PERIOD_S = 1.0
 READ_INTERVAL_MIN_S = 0.02  # bounds the load on the store during an upload flood
+# Release 0.1.0 drew generations at random up to this value, so those have no order.
+UNORDERED_GENERATION_MAX = 2**48
 
 
 class AccessControl:
@@ -55,35 +59,36 @@ class AccessControl:
 
     async def read_revision(self, name: str, role: Role = "box") -> int:
         """Return a number that changes whenever `name` is enrolled or revoked."""
-        entry = await self._store.read_key(_get_key(role, name))
+        entry = await self._store.read_key(get_generation_key(role, name))
         return entry.revision if entry else 0
 
-    async def enroll(
-        self, name: str, role: Role = "box", expected_revision: int | None = None
-    ) -> str:
-        """Return a new credential for `name`, which replaces every earlier one.
+    async def read_generation(self, name: str, role: Role = "box") -> int:
+        entry = await self._store.read_key(get_generation_key(role, name))
+        return int(entry.value) if entry else 0
 
-        `expected_revision` stops a delayed request from replacing the credential of its own retry.
-        """
-        generation = 1 + secrets.randbits(48)
-        credential = issue_credential(self._secret, Identity(role, name, generation))
-        key = _get_key(role, name)
+    async def enroll(
+        self, name: str, role: Role = "box", precondition: Precondition = NO_PRECONDITION
+    ) -> str:
+        """Return a new credential for `name`, which replaces every earlier one."""
+        key, command_id = get_generation_key(role, name), precondition.command_id
+        low_bits = secrets.randbits(COMMAND_ID_BITS) if command_id is None else command_id
         while True:
-            revision = await self.read_revision(name, role)
-            if expected_revision not in (None, revision):
-                raise MetadataUnavailableError(
-                    f"another command came first: the revision is {revision}, "
-                    f"expected {expected_revision}"
-                )
-            if await self._store.compare_and_swap(key, revision, b"%d" % generation) is not None:
+            entry = await self._store.read_key(key)
+            revision, generation = (entry.revision, int(entry.value)) if entry else (0, 0)
+            is_stored = not precondition.check_revision(revision, generation % 2**COMMAND_ID_BITS)
+            if not is_stored:
+                change_count = (max(generation, UNORDERED_GENERATION_MAX) >> COMMAND_ID_BITS) + 1
+                generation = change_count << COMMAND_ID_BITS | low_bits
+            credential = issue_credential(self._secret, Identity(role, name, generation))
+            if is_stored or await self._store.compare_and_swap(key, revision, b"%d" % generation):
                 await self.refresh_cache()
                 return credential
 
     async def revoke(
-        self, name: str, role: Role = "box", expected_revision: int | None = None
+        self, name: str, role: Role = "box", precondition: Precondition = NO_PRECONDITION
     ) -> None:
         """Replace the credential of `name` with one that nobody receives."""
-        await self.enroll(name, role, expected_revision)
+        await self.enroll(name, role, precondition)
 
     async def refresh_periodically(self) -> None:
         """Keep the cache fresh until cancelled."""
@@ -117,9 +122,9 @@ class AccessControl:
             return True
 
     def _is_valid(self, identity: Identity) -> bool:
-        key = _get_key(identity.role, identity.name)
+        key = get_generation_key(identity.role, identity.name)
         return identity.generation == self._generations.get(key, 0)
 
 
-def _get_key(role: Role, name: str) -> str:
+def get_generation_key(role: Role, name: str) -> str:
     return f"{GENERATIONS_PREFIX}{role}/{name}"

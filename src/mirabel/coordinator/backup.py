@@ -9,7 +9,7 @@ import logging
 import zipfile
 import zlib
 from pathlib import Path
-from typing import Literal, Self
+from typing import BinaryIO, Literal, Self
 
 import msgspec
 from msgspec.structs import replace
@@ -40,6 +40,7 @@ class BackupIndex(Message, frozen=True, kw_only=True):
     head: Head
     catalog: Catalog
     generations: dict[str, int]  # by metadata key
+    created_at_s: float = 0.0  # Unix time, by the replica's clock
 
     @property
     def highest_number(self) -> int:
@@ -69,6 +70,13 @@ class BackupReader:
             raise InputError(f"{self._path}: {key.file_name} does not match its digest")
         return content
 
+    def write_copy(self, file: BinaryIO, index: BackupIndex) -> None:
+        """Write this backup with another index, verifying every blob."""
+        with zipfile.ZipFile(file, "w") as archive:
+            archive.writestr(INDEX_NAME, msgspec.json.encode(index))
+            for key in dict.fromkeys(self.index.catalog.list_keys()):
+                write_blob(archive, key, self.read_blob(key))
+
     def check_first_version(self, first_version: int) -> None:
         if first_version <= self.index.highest_number:
             raise InputError(
@@ -88,6 +96,11 @@ class BackupReader:
 
     def __exit__(self, *_: object) -> None:
         self._archive.close()
+
+
+def write_blob(archive: zipfile.ZipFile, key: BlobKey, content: bytes) -> None:
+    compression = zipfile.ZIP_DEFLATED if key.kind == "manifest" else zipfile.ZIP_STORED
+    archive.writestr(key.file_name, content, compression, compresslevel=1)
 
 
 async def seed_from_backup(
@@ -144,7 +157,8 @@ def _plan_restore(
         round=number + 1,
         current=version,
         catalog=catalog_key,
-        frozen=True,  # the operator first repeats the revocations that the backup lacks
+        frozen=True,
+        refuses_uploads=True,
         remaining_s=config.fleet.round_period_s,
     )
     return head, {manifest_key: manifest_bytes, catalog_key: catalog_bytes}, catalog

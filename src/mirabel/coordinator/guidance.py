@@ -5,6 +5,7 @@ import zlib
 from collections import deque
 from collections.abc import Iterable
 
+from mirabel.coordinator.mismatches import MismatchDetector
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
 from mirabel.coordinator.protocol.records import Head
 from mirabel.learning.early_commits import EarlyCommitRule
@@ -47,6 +48,7 @@ class GuidanceService:
         self._controller: TaskWeightController | None = None
         self._early_commits = EarlyCommitRule(policy.early_commits, fleet.round_period_s)
         self._unsent = {peer_id: deque[Report](maxlen=UNSENT_REPORTS_MAX) for peer_id in peer_ids}
+        self.mismatches = MismatchDetector(fleet)
         self.guidance: TaskGuidance | None = None
 
     def start_controller(self, head: Head) -> None:
@@ -83,10 +85,14 @@ class GuidanceService:
             queue.append(report)
 
     def observe_report(self, report: Report) -> None:
+        now_s = asyncio.get_running_loop().time()
+        # Boxes that share an id have separate counters, which must not be subtracted.
+        index = self.mismatches.observe_report(report, now_s)
         if self._controller is not None:
-            now_s = asyncio.get_running_loop().time()
-            self._controller.observe_report(report.box_id, report.demand, now_s)
-        self._monitor.observe_report(report)
+            sender = f"{report.box_id}/{index}" if index else report.box_id
+            self._controller.observe_report(sender, report.demand, now_s)
+        if index == 0:
+            self._monitor.observe_report(report)
 
     def take_unsent_reports(self, peer_id: str) -> tuple[Report, ...]:
         reports = tuple(self._unsent[peer_id])

@@ -17,3 +17,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     has_uploads_in_flight: bool
     guidance: TaskGuidance | None  # only from the leader
     reports: tuple[Report, ...] = ()  # those that boxes sent since the last heartbeat to this peer
+    disk_fault: str | None = None
+    close_error: str | None = None  # why its attempts to close the open round keep failing
+    missing_data: str | None = None  # what the next close needs and no reachable replica has
+    settings_checksums: bytes = b""

@@ -114,7 +114,9 @@ async def _run_tasks(node: Node) -> None:
         )
         node.guidance.start_controller(replica.view.get_head())
         logger.info("replica_ready", extra={"round": replica.view.get_head().round})
-        tasks.create_task(replica.run_upkeep())
+        tasks.create_task(replica.follow_head())
+        for disk in node.disks.values():
+            tasks.create_task(disk.probe_periodically())
         tasks.create_task(node.follow_leader())
         tasks.create_task(node.follow_manifests())
         tasks.create_task(RoundTimer(node).close_rounds())

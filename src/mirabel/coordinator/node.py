@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import importlib.metadata
 import logging
 
 from mirabel.coordinator.access import AccessControl
@@ -11,12 +12,15 @@ from mirabel.coordinator.api.peer_client import PeerClient
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.consensus.membership import Membership
 from mirabel.coordinator.guidance import GuidanceService
+from mirabel.coordinator.health import Heartbeats, find_blocked_reason
 from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.monitoring.monitor import ROUND_COUNT_MAX, FleetMonitor
+from mirabel.coordinator.protocol.failures import FailureTracker
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.replica import Environment, Replica, ReplicaSettings
 from mirabel.coordinator.storage.disk import DirectoryDisk
+from mirabel.coordinator.storage.monitored_disk import MonitoredDisk
 from mirabel.coordinator.storage.spool import UploadSpool
 from mirabel.security.credentials import read_secret
 from mirabel.wire.operator import FleetState, ReplicaStatus
@@ -24,6 +28,7 @@ from mirabel.wire.operator import FleetState, ReplicaStatus
 logger = logging.getLogger(__name__)
 
 HEARTBEAT_INTERVAL_S = 0.25
+SOFTWARE_VERSION = importlib.metadata.version("mirabel")
 
 
 class Node:
@@ -33,7 +38,13 @@ class Node:
         self.aggregator = ModelAggregator(config)
         self.membership = Membership(config)
         self.access = AccessControl(self.secret, self.membership.store)
-        self.peers = PeerClient(config, self.secret)
+        self.disks = {
+            name: MonitoredDisk(
+                DirectoryDisk(config.data_dir / name, self.membership.progress.advance)
+            )
+            for name in ("uploads", "blobs")
+        }
+        self.peers = PeerClient(config, self.secret, self.get_disk_fault)
         self.replica = self._create_replica()
         spool = UploadSpool(config.data_dir / "spool", self.aggregator.update_bytes_max)
         self.ingest = Ingest(self.replica, self.aggregator, spool)
@@ -47,21 +58,34 @@ class Node:
         )
         self.leader_id: str | None = None
         self.is_closing = False
+        self.close_failures = FailureTracker()
+        self._blocked_reason: str | None = None
+        self._warnings: tuple[str, ...] = ()
 
     @property
     def waiting_reason(self) -> str | None:
         """Why boxes should use another replica, or `None` if this one is ready."""
         if reason := self.membership.waiting_reason or self.replica.waiting_reason:
             return reason
-        replicas = self.replica.replicas
-        silent = [item for item in replicas.peer_ids if not replicas.is_responsive(item)]
-        if len(silent) >= replicas.majority:
+        silent = [
+            peer_id
+            for peer_id, state in self.peers.states.items()
+            if state.heartbeat is None or not state.heartbeat.is_recovered
+        ]
+        if len(silent) >= self.replica.replicas.majority:
             return f"no majority: {', '.join(silent)} are unreachable or recovering"
         return None
 
     def check_ready(self) -> None:
         if reason := self.waiting_reason:
             raise UnavailableError(f"{self.config.id} is not ready: {reason}")
+
+    def get_disk_fault(self) -> str | None:
+        return next(filter(None, (disk.get_fault() for disk in self.disks.values())), None)
+
+    def collect_heartbeats(self) -> Heartbeats:
+        peers = {peer_id: state.heartbeat for peer_id, state in self.peers.states.items()}
+        return {self.config.id: self.create_heartbeat()} | peers
 
     def get_fleet_state(self) -> FleetState:
         view = self.replica.view
@@ -81,6 +105,11 @@ class Node:
             fleet=self.get_fleet_state() if self.replica.view.head else None,
             task_weights=dict(zip(task_names, guidance.weights, strict=True)) if guidance else None,
             stored_models=tuple(key.digest for key in keys if key.kind == "model"),
+            software_version=SOFTWARE_VERSION,
+            blocked_reason=self._blocked_reason,
+            fault=self.get_disk_fault()
+            or self.replica.head_store.read_failures.get_lasting_failure(),
+            warnings=self._warnings,
         )
 
     def create_heartbeat(self, report_recipient: str | None = None) -> Heartbeat:
@@ -94,6 +123,10 @@ class Node:
             has_uploads_in_flight=self.ingest.has_uploads_in_flight,
             guidance=self.guidance.guidance if self.leader_id == self.config.id else None,
             reports=self.guidance.take_unsent_reports(report_recipient) if report_recipient else (),
+            disk_fault=self.get_disk_fault(),
+            close_error=self.close_failures.get_lasting_failure(),
+            missing_data=self.replica.base_failures.get_lasting_failure(),
+            settings_checksums=self.guidance.mismatches.settings_checksums,
         )
 
     def observe_heartbeat(self, heartbeat: Heartbeat) -> None:
@@ -101,6 +134,10 @@ class Node:
             self.replica.view.observe_head(heartbeat.head, heartbeat.remaining_s)
         if heartbeat.guidance is not None and self.leader_id != self.config.id:
             self.guidance.guidance = heartbeat.guidance
+        now_s = asyncio.get_running_loop().time()
+        self.guidance.mismatches.observe_settings(
+            heartbeat.status.id, heartbeat.settings_checksums, now_s
+        )
         for report in heartbeat.reports:
             self.guidance.observe_report(report)
 
@@ -140,8 +177,21 @@ class Node:
                 view = self.replica.view
                 remaining_s = self.guidance.limit_remaining_s(view.get_remaining_s())
                 view.observe_head(view.get_head(), remaining_s)
+            self._update_health()
             self.monitor.observe_replica(self.config.id, self.get_status())
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+    def _update_health(self) -> None:
+        reason = find_blocked_reason(self.collect_heartbeats(), self.config.id)
+        if reason and not self._blocked_reason and not self.replica.waiting_reason:
+            logger.warning("rounds_blocked", extra={"reason": reason})
+        self._blocked_reason = reason
+        warnings = self.guidance.mismatches.list_warnings(asyncio.get_running_loop().time())
+        if failure := self.replica.catch_up_failures.get_lasting_failure():
+            warnings += (failure,)
+        if len(warnings) > len(self._warnings):
+            logger.warning("fleet_warnings", extra={"warnings": warnings})
+        self._warnings = warnings
 
     async def follow_manifests(self) -> None:
         """Show each decided round to the monitor, and drop its partial uploads, forever."""
@@ -157,7 +207,7 @@ class Node:
             await view.wait_for_change(head, 5.0)
 
     def _create_replica(self) -> Replica:
-        config, advance_progress = self.config, self.membership.progress.advance
+        config = self.config
         settings = ReplicaSettings(
             own_id=config.id,
             replica_ids=tuple(replica.id for replica in config.replicas),
@@ -167,8 +217,8 @@ class Node:
             restored_round=config.restore.first_version if config.restore else 0,
         )
         environment = Environment(
-            upload_disk=DirectoryDisk(config.data_dir / "uploads", advance_progress),
-            blob_disk=DirectoryDisk(config.data_dir / "blobs", advance_progress),
+            upload_disk=self.disks["uploads"],
+            blob_disk=self.disks["blobs"],
             peers=self.peers,
             metadata=self.membership.store,
             aggregator=self.aggregator,

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 
-from mirabel.coordinator.heartbeat import Heartbeat
+from mirabel.coordinator.health import is_close_overdue, select_closer
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import Head
@@ -14,8 +14,6 @@ GRACE_S = 2.0
 GRACE_POLL_INTERVAL_S = 0.02
 # Boxes that were uploading to a replica that fell silent need this long to reach another.
 BOX_FAILOVER_S = 3.0
-# If the leader has not closed a round this long after its end, every replica tries.
-TAKEOVER_DELAY_S = 30.0
 CHECK_INTERVAL_S = 0.25
 RETRY_INTERVAL_S = 0.05
 
@@ -28,53 +26,54 @@ class RoundTimer:
 
     async def close_rounds(self) -> None:
         """Close each round when it is due, forever."""
-        last_error = None
         while True:
             head = self._view.get_head()
+            # A close of an older head cannot succeed, and the peers prune what it would read.
+            async with asyncio.TaskGroup() as tasks:
+                closing = tasks.create_task(self._close_when_due(head))
+                while self._view.head is head:
+                    await self._view.wait_for_change(head, CHECK_INTERVAL_S)
+                closing.cancel()
+            self._node.close_failures.record_success()
+
+    async def _close_when_due(self, head: Head) -> None:
+        while not head.frozen:
             remaining_s = self._view.get_remaining_s()
-            if head.frozen or (remaining_s > 0 and not self._is_fenced(head)):
-                await self._view.wait_for_change(head, min(remaining_s, CHECK_INTERVAL_S))
+            if remaining_s > 0 and not self._is_fenced(head):
+                await asyncio.sleep(min(remaining_s, CHECK_INTERVAL_S))
                 continue
             if self._should_close():
-                try:
-                    await self._wait_for_uploads(head)
-                    await self._close_round(head)
-                except UnavailableError as error:
-                    if last_error != str(error):
-                        logger.warning(
-                            "close_failed", extra={"round": head.round, "error": str(error)}
-                        )
-                    last_error = str(error)
-            await self._view.wait_for_change(head, RETRY_INTERVAL_S)
+                await self._wait_for_uploads(head)
+            if self._should_close():  # the leader may have changed during the grace period
+                await self._close_round(head)
+            await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _close_round(self, head: Head) -> None:
         node = self._node
-        if not self._should_close():  # the leader may have changed during the grace period
-            return
         node.is_closing = True
         try:
             await node.replica.transitions.close_round(head)
+        except UnavailableError as error:
+            message = f"cannot close round {head.round}: {error}"
+            if self._view.head is head and node.close_failures.record_failure(message):
+                logger.warning("close_failed", extra={"round": head.round, "error": str(error)})
         finally:
             node.is_closing = False
 
-    def _list_heartbeats(self) -> list[Heartbeat]:
-        return [state.heartbeat for state in self._node.peers.states.values() if state.heartbeat]
-
     def _is_fenced(self, head: Head) -> bool:
         """After an interrupted close the round takes no uploads, so it is due at once."""
-        fenced_rounds = [heartbeat.fenced_round for heartbeat in self._list_heartbeats()]
+        heartbeats = (state.heartbeat for state in self._node.peers.states.values())
+        fenced_rounds = [heartbeat.fenced_round for heartbeat in heartbeats if heartbeat]
         return max([self._node.replica.uploads.fenced_round, *fenced_rounds]) >= head.round
 
     def _should_close(self) -> bool:
-        """The leader closes. If it is silent, a stand-in does not wait for the next election."""
-        if self._view.get_remaining_s() < -TAKEOVER_DELAY_S:
-            return True
-        if any(heartbeat.is_closing for heartbeat in self._list_heartbeats()):
-            return False  # a second close would be safe, but would halve the speed of both
-        replicas, leader_id = self._node.replica.replicas, self._node.leader_id
-        candidates = sorted(filter(replicas.is_responsive, (replicas.own_id, *replicas.peer_ids)))
-        closer_id = leader_id if leader_id in candidates else candidates[0]
-        return closer_id == replicas.own_id and len(candidates) >= replicas.majority
+        node = self._node
+        if node.waiting_reason is not None:
+            return False
+        heartbeats = node.collect_heartbeats()
+        return select_closer(heartbeats, node.leader_id) == node.config.id or is_close_overdue(
+            heartbeats, self._view.get_remaining_s()
+        )
 
     async def _wait_for_uploads(self, head: Head) -> None:
         """Return once no replica has an upload in flight, or when the grace period ends."""

@@ -9,9 +9,11 @@ POST /v1/admin/resume                FleetState; the open round gets a full peri
 POST /v1/admin/rollback/{version}    FleetState
 POST /v1/admin/enroll/{box_id}       Enrollment; replaces any earlier credential
 POST /v1/admin/revoke/{box_id}       204
+GET  /v1/admin/generation/{box_id}   the generation of the box's valid credential
 
-A GET on the path of a POST returns a number. With `?revision=NUMBER`, the POST fails with 503 if
-another command has since changed the fleet, or for enroll and revoke, that box's credential.
+A GET on the path of a POST returns a revision. With `?revision=NUMBER`, the POST fails with 409 if
+another command has since changed the fleet, or for enroll and revoke, that box's credential. With
+`&command=ID`, a random number of 40 bits, a repeat of the last command succeeds without effect.
 """
 
 from mirabel.common.structs import Message

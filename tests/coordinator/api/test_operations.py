@@ -1,16 +1,22 @@
 """Downloads, reports and the operator's endpoints of one real replica."""
 
 import asyncio
+import socket
 
 import pytest
 from msgspec.structs import replace
 
+from mirabel.cluster import operator_client
+from mirabel.cluster.operator_client import OperatorClient, ReplicaUnavailableError
 from mirabel.common.errors import OperationError
+from mirabel.common.toml_files import encode_toml
+from mirabel.coordinator.node import HEARTBEAT_INTERVAL_S
 from mirabel.coordinator.protocol import records
 from mirabel.learning.deltas import apply_delta
 from mirabel.learning.early_commits import EarlyCommitRule
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import Report
+from mirabel.wire.fleet import compute_settings_checksums
 from tests.support.coordinators import run_embedded_replica
 from tests.support.waiting import wait_until_async
 
@@ -62,9 +68,9 @@ async def test_a_delayed_attempt_does_not_take_effect_after_its_retry(replica, m
     operator, attempts = replica.operator, []
     send_request = operator.send_request
 
-    def record_request(url, method, path):
+    def record_request(url, method, path, body=None):
         attempts.append((method, path))
-        return send_request(url, method, path)
+        return send_request(url, method, path, body)
 
     monkeypatch.setattr(operator, "send_request", record_request)
     await commit_round(replica)  # resumes and freezes
@@ -81,6 +87,79 @@ async def test_a_delayed_attempt_does_not_take_effect_after_its_retry(replica, m
 
     headers = {"Authorization": f"Bearer {credential}"}
     assert (await replica.send_request("GET", "/v1/model", headers=headers))[0] == 200
+
+
+@pytest.mark.parametrize("command", ["resume", "enroll"])
+async def test_a_command_that_a_later_one_overtakes_fails(replica, monkeypatch, command):
+    delayed, other = replica.operator, OperatorClient(replica.layout.operator_config_file)
+    send_request = delayed.send_request
+
+    def send_after_pause(*arguments):
+        other.freeze_fleet()  # the fleet is already frozen
+        other.revoke_box("box-a")
+        return send_request(*arguments)
+
+    monkeypatch.setattr(delayed, "send_request", send_after_pause)
+    run_command = (
+        delayed.resume_fleet if command == "resume" else lambda: delayed.enroll_box("box-a")
+    )
+    with pytest.raises(OperationError, match="another command came first"):
+        await asyncio.to_thread(run_command)
+    assert (await asyncio.to_thread(other.get_replica_status, replica.urls[0])).fleet.frozen
+
+
+async def test_a_command_whose_reply_is_lost_takes_effect_once(replica, monkeypatch):
+    operator, sent_paths = replica.operator, set()
+    send_request = operator.send_request
+
+    def lose_first_reply(url, method, path, body):
+        reply = send_request(url, method, path, body)
+        if path in sent_paths:
+            return reply
+        sent_paths.add(path)
+        raise ReplicaUnavailableError("timed out", request_sent=True)
+
+    monkeypatch.setattr(operator, "send_request", lose_first_reply)
+    assert (await asyncio.to_thread(operator.roll_back, 1)).model.version == 2
+    credential = (await asyncio.to_thread(operator.enroll_box, "box-a")).credential
+    headers = {"Authorization": f"Bearer {credential}"}
+    assert (await replica.send_request("GET", "/v1/model", headers=headers))[0] == 200
+
+
+async def test_a_read_does_not_wait_for_a_hung_replica(replica, monkeypatch):
+    monkeypatch.setattr(operator_client, "_READ_TIMEOUT_S", 1000)
+    config_file = replica.layout.operator_config_file
+    with socket.create_server(("127.0.0.1", 0)) as hung_server:
+        urls = (f"http://127.0.0.1:{hung_server.getsockname()[1]}", *replica.urls)
+        config_file.write_bytes(
+            encode_toml(replace(replica.operator.config, coordinator_urls=urls))
+        )
+        client = OperatorClient(config_file, timeout_s=1000)
+        model = await asyncio.wait_for(asyncio.to_thread(client.download_model, 1), 20)
+    assert model == replica.config.initial_model_file.read_bytes()
+
+
+async def test_status_names_shared_ids_and_differing_settings(replica):
+    async def get_warnings():
+        return (
+            await asyncio.to_thread(replica.operator.get_replica_status, replica.urls[0])
+        ).warnings
+
+    fleet = replica.config.fleet
+    for box_id, boot_ids, settings in [
+        ("rebooted", [1, 2, 1, 2, 2, 3], fleet),
+        ("copied", [1, 2] * 3, fleet),
+        ("stale", [1], replace(fleet, deadline_ms=100.0)),
+    ]:
+        report = create_report(box_id, settings_checksums=compute_settings_checksums(settings))
+        for boot_id in boot_ids:
+            demand = replace(report.demand, boot_id=boot_id)
+            await replica.create_client(box_id).send_report(replace(report, demand=demand))
+    await asyncio.sleep(2 * HEARTBEAT_INTERVAL_S)
+    assert await wait_until_async(get_warnings) == (
+        "several boxes use the same id: copied",
+        "fleet.deadline_ms differs from this replica's: stale",
+    )
 
 
 async def test_a_frozen_fleet_keeps_its_round_and_receipts_across_a_restart(tmp_path):

@@ -10,7 +10,7 @@ class RecordingReplicas:
     def list_by_preference(self):
         return ["coordinator-0"]
 
-    async def call(self, replica_id, request):
+    async def call_unless_bypassed(self, replica_id, request):
         self.read_keys.append(request.key)
         return None, self.contents[request.key]
 

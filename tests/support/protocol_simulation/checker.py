@@ -24,11 +24,11 @@ class Checker:
         self.head = None
         self.manifests = {}
         self.receipts = {}  # the payload, by round and box
-        self.rewritten_uploads = set()  # the rounds and boxes for which two updates were sent
         self._committed_keys = {}
 
     def observe_receipt(self, round_number, box_id, payload):
-        self.receipts[round_number, box_id] = payload
+        first_payload = self.receipts.setdefault((round_number, box_id), payload)
+        require(first_payload == payload, f"{box_id} has two receipts in round {round_number}")
         self._check_receipt(round_number, box_id, payload)
 
     def observe_head(self, value):
@@ -101,7 +101,7 @@ class Checker:
                     payload in item for item in machine.upload_disk.durable.values()
                 ),
             )
-        elif (round_number, box_id) in self.rewritten_uploads or manifest.status == "skipped":
+        elif manifest.status == "skipped":
             listed = [item.box_id for item in (*manifest.updates, *manifest.rejected)]
             require(box_id in listed, f"{name} has a receipt but is not in the manifest")
         else:

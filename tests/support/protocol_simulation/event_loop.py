@@ -11,6 +11,7 @@ class Process:
 
     def __init__(self):
         self.is_stopped = False
+        self.has_hung_threads = False
         self.held_callbacks = []
         self._context = contextvars.Context()
         self._context.run(CURRENT_PROCESS.set, self)
@@ -56,6 +57,10 @@ class VirtualTimeLoop(asyncio.BaseEventLoop):
         future = self.create_future()
 
         def run_function():
+            process = CURRENT_PROCESS.get()
+            if process is not None and process.has_hung_threads:
+                self.call_later(0.25, run_function)
+                return
             try:
                 outcome = (future.set_result, function(*arguments))
             except Exception as error:

@@ -10,6 +10,8 @@ FAULT_KINDS = (
     "empty_disk",
     "old_disk",
     "corrupt_file",
+    "damaged_trusted_disk",
+    "hung_disk",
     "pause",
     "partition",
     "cluster_power_loss",
@@ -22,7 +24,11 @@ def inject_fault(world, machine, kind):
         return False
     random, machines = world.random, world.machines.values()
     others_lost = sum(item.has_lost_data for item in machines if item is not machine)
-    if kind in ("empty_disk", "old_disk", "corrupt_file") and others_lost >= len(machines) // 2:
+    if kind in ("empty_disk", "old_disk", "corrupt_file") and (
+        others_lost >= len(machines) // 2 or any(item.has_damaged_round for item in machines)
+    ):
+        return False
+    if kind in ("damaged_trusted_disk", "hung_disk") and not all(map(_is_healthy, machines)):
         return False
     world.fault_counts[kind] += 1
     match kind:
@@ -38,6 +44,10 @@ def inject_fault(world, machine, kind):
                     _crash_machine(world, item, loses_power=True)
         case "corrupt_file":
             _corrupt_file(world, machine)
+        case "damaged_trusted_disk":
+            _damage_trusted_disk(world, machine)
+        case "hung_disk":
+            machine.process.has_hung_threads = True  # until the phase with faults ends
         case "pause":
             machine.process.is_stopped = True
             world.start_outside(_resume_later(world, machine, machine.process))
@@ -45,6 +55,24 @@ def inject_fault(world, machine, kind):
             machine.is_isolated = True
             world.start_outside(_reconnect_later(world, machine))
     return kind == "lost_message_or_full_disk"
+
+
+def _is_healthy(machine):
+    is_running = machine.process is not None and not machine.process.has_hung_threads
+    return is_running and machine.replica.waiting_reason is None and not machine.has_lost_data
+
+
+def _damage_trusted_disk(world, machine):
+    """Truncate every segment, and restart without the peers while one of them is cut off."""
+    machine.damaged_round, machine.trusts_disk = world.checker.head.round, True
+    _crash_machine(world, machine, loses_power=True)
+    files = machine.upload_disk.durable
+    machine.upload_disk.replace_contents(
+        {name: content[: world.random.randint(0, len(content))] for name, content in files.items()}
+    )
+    peer = world.random.choice([item for item in world.machines.values() if item is not machine])
+    peer.is_isolated = True
+    world.start_outside(_reconnect_later(world, peer))
 
 
 def _crash_machine(world, machine, loses_power):
@@ -69,7 +97,7 @@ def _corrupt_file(world, machine):
     if names and machine.replica.acceptor.ready:
         name = world.random.choice(names)
         disk.corrupt_byte(name, world.random.randrange(0, len(disk.cached[name]), 4096))
-        machine.has_lost_data = True
+        machine.mark_data_lost()
         world.start_outside(restart_later(machine.process))
 
 

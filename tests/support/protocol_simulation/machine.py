@@ -23,10 +23,24 @@ class Machine:
         self.upload_disk = SimulatedDisk(world.random, self._reach_disk_step)
         self.blob_disk = SimulatedDisk(world.random, self._reach_disk_step)
         self.snapshots = [({}, {})]
-        self.has_lost_data = False  # and has not recovered since
+        self._has_old_disk = False  # and has not recovered since
+        self.damaged_round = 0  # it may lack uploads of this round, although it trusts its disk
+        self.trusts_disk = False  # at the next boot
         self.is_isolated = False
         self.process = None
         self.replica = None
+
+    @property
+    def has_damaged_round(self):
+        head = self._world.checker.head
+        return head is not None and head.round <= self.damaged_round
+
+    @property
+    def has_lost_data(self):
+        return self._has_old_disk or self.has_damaged_round
+
+    def mark_data_lost(self):
+        self._has_old_disk, self.trusts_disk = True, False
 
     def start_process(self):
         world = self._world
@@ -62,7 +76,7 @@ class Machine:
     def restore_snapshot(self, snapshot):
         self.upload_disk.replace_contents(snapshot[0])
         self.blob_disk.replace_contents(snapshot[1])
-        self.has_lost_data = True
+        self.mark_data_lost()
 
     def _reach_disk_step(self, label):
         is_failed = self._world.reach_step(self, f"disk {label}")
@@ -70,14 +84,14 @@ class Machine:
 
     async def _run_replica(self, replica):
         await replica.load_files()
-        await replica.join_fleet(lambda: False, self._mark_recovered)
-        self._world.watch_task(asyncio.create_task(replica.run_upkeep()))
+        await replica.join_fleet(lambda: self.trusts_disk, self._mark_recovered)
+        self._world.watch_task(asyncio.create_task(replica.follow_head()))
         while True:
             with contextlib.suppress(UnavailableError, UnknownVersionError):
                 await self._act_as_leader(replica)
 
     def _mark_recovered(self):
-        self.has_lost_data = False
+        self._has_old_disk = self.trusts_disk = False
         self._world.checker.check_state()
 
     async def _act_as_leader(self, replica):
@@ -128,7 +142,11 @@ class SimulatedMetadata:
     async def read_prefix(self, prefix, after_revision=0):
         return await self._send_request(
             "read",
-            lambda: {key: item for key, item in self._entries.items() if key.startswith(prefix)},
+            lambda: {
+                key: item
+                for key, item in self._entries.items()
+                if key.startswith(prefix) and item.revision > after_revision
+            },
         )
 
     async def compare_and_swap(self, key, expected_revision, value):

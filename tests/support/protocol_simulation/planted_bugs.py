@@ -4,9 +4,10 @@ import contextlib
 import inspect
 import textwrap
 
-from mirabel.coordinator.protocol import quorum, recovery, summation
+from mirabel.coordinator.protocol import inventory, quorum, recovery, summation
 from mirabel.coordinator.protocol.archive import Archive
 from mirabel.coordinator.protocol.head import HeadStore
+from mirabel.coordinator.protocol.receipts import ReceiptRegister
 from mirabel.coordinator.protocol.recovery import Recovery
 from mirabel.coordinator.protocol.replica import Replica
 from mirabel.coordinator.protocol.transitions import Transitions
@@ -32,11 +33,29 @@ PLANTED_BUGS = {
     "append_ignores_fence": (UploadLog, "append_upload", "<= self.fenced_round", "< 0"),
     "fence_ignores_queued_appends": (UploadLog, "fence_round", "self._pending.values()", "()"),
     "boot_trusts_page_cache": (UploadLog, "load_files", "self._disk.sync_files()", "pass"),
-    "close_uses_one_inventory": (
+    "close_ignores_registered_digest": (
+        inventory,
+        "_merge_replies",
+        'registered.get(entry.box_id, "")',
+        "''",
+    ),
+    "commit_omits_lost_update": (
         Transitions,
-        "_fence_round",
-        "merge_inventories(replies)",
-        "merge_inventories(dict([replies.popitem()]))",
+        "_aggregate_uploads",
+        "inventory.lost_box_ids and",
+        "False and",
+    ),
+    "receipt_ignores_seal": (
+        ReceiptRegister,
+        "_apply_batch",
+        "= batch.is_seal",
+        "= batch.is_seal and self._round_to_seal == round_number",
+    ),
+    "close_keeps_failed_holder": (
+        Transitions,
+        "close_round",
+        "excluded_ids.append(error.replica_id)",
+        "raise",
     ),
     "every_holder_sums": (
         summation,
@@ -88,6 +107,8 @@ PLANTED_BUGS = {
 
 # These need a rare pair of faults, so the search uses only this replica count and these kinds.
 FOCUSED_SEARCHES = {
+    "commit_omits_lost_update": (3, ["damaged_trusted_disk"]),
+    "receipt_ignores_seal": (3, ["damaged_trusted_disk", "pause"]),
     "commit_omits_unreadable_update": (3, ["corrupt_file", "kill"]),
     "recovery_skips_fence": (3, ["empty_disk", "lost_message_or_full_disk"]),
     "superseded_acknowledgement_counts": (3, ["empty_disk"]),

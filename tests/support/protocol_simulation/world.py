@@ -10,6 +10,7 @@ from mirabel.common.files import compute_digest
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.replica import UploadRefusedError
 from mirabel.coordinator.storage.segments import UploadEntry
+from mirabel.coordinator.storage.upload_log import RoundFencedError
 from tests.support.protocol_simulation.checker import Checker, require
 from tests.support.protocol_simulation.event_loop import Process, VirtualTimeLoop
 from tests.support.protocol_simulation.faults import FAULT_KINDS, inject_fault
@@ -134,6 +135,8 @@ class World:
         else:
             await self._wait_until(lambda: loop.time() >= FAULT_PHASE_S, "time passes")
         self.is_faulty = False
+        for process in self.processes:
+            process.has_hung_threads = False
         healed_round = self.checker.head.round if self.checker.head else 0
         await self._wait_until(lambda: self._has_commit_after(healed_round), "a round commits")
         self.is_finished = True
@@ -163,9 +166,7 @@ class World:
             head = self.checker.head
             if head is None:
                 continue
-            is_wiped = self.is_faulty and self.random.random() < 0.02
-            if head.round == last_round and is_wiped:
-                self.checker.rewritten_uploads.add((head.round, box_id))
+            is_wiped = self.is_faulty and self.random.random() < 0.1
             if head.round > last_round or is_wiped:
                 last_round, payload = head.round, self.random.randbytes(16)
             elif (head.round, box_id) in self.checker.receipts and self.random.random() < 0.8:
@@ -179,6 +180,10 @@ class World:
                 raise UnavailableError(replica.waiting_reason)
             if await replica.check_upload(entry.round, entry.box_id, entry.digest, base_version):
                 await replica.store_upload(entry, payload)
+                try:
+                    await replica.register_receipt(entry.round, entry.box_id, entry.digest)
+                except RoundFencedError as error:
+                    raise UnavailableError(str(error)) from None
 
         machine = self.random.choice(list(self.machines.values()))
         with contextlib.suppress(UnavailableError, UploadRefusedError):

@@ -15,7 +15,7 @@ from mirabel.cli.options import (
 )
 from mirabel.common.errors import OperationError
 from mirabel.common.files import compute_digest, write_atomically
-from mirabel.wire.operator import FleetState, ReplicaStatus
+from mirabel.wire.operator import FleetState
 
 application = typer.Typer()
 
@@ -36,9 +36,8 @@ def show_status(
     statuses = create_operator_client(data_dir, config).get_statuses()
     summary = summarize_statuses(statuses)
     (print_json if json else print_status)(summary)
-    ready_count = sum(isinstance(item, ReplicaStatus) and item.ready for item in statuses.values())
-    if ready_count <= len(statuses) // 2:
-        raise OperationError(f"no majority: {ready_count} of {len(statuses)} replicas are ready")
+    if summary.blocked_reason:
+        raise OperationError(f"no round can commit: {summary.blocked_reason}")
 
 
 @application.command("versions", rich_help_panel=_PANEL)

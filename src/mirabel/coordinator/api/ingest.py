@@ -93,6 +93,7 @@ class Ingest:
         try:
             with open_body(request) as body:
                 await self._receive_body(body, claim)
+            await self._replica.register_receipt(claim.round, claim.box_id, claim.digest)
             return
         except NoQuorumError as error:
             if "fenced" not in error.refusal_codes:

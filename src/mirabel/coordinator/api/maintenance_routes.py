@@ -6,13 +6,14 @@ POST /v1/replica/operator-credential          the operator's new credential, as 
 """
 
 import logging
+import time
 
 import msgspec
 from aiohttp import hdrs, web
 
 from mirabel.coordinator.access import GENERATIONS_PREFIX
 from mirabel.coordinator.api.bodies import send_content
-from mirabel.coordinator.api.replies import create_json_reply, parse_revision
+from mirabel.coordinator.api.replies import create_json_reply, parse_precondition
 from mirabel.coordinator.backup import BackupIndex
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.storage.blobs import BlobKey
@@ -44,6 +45,7 @@ class MaintenanceRoutes:
             head=head,
             catalog=await node.replica.archive.read_catalog(head),
             generations={key: int(entry.value) for key, entry in entries.items()},
+            created_at_s=time.time(),
         )
         return create_json_reply(index)
 
@@ -60,8 +62,8 @@ class MaintenanceRoutes:
     async def _post_operator_credential(self, request: web.Request) -> web.Response:
         """This takes a replica's credential, so that a lost reply cannot lock the operator out."""
         await self._authenticate(request, "replica")
-        revision = parse_revision(request)
-        credential = await self._node.access.enroll(OPERATOR_NAME, "operator", revision)
+        precondition = parse_precondition(request)
+        credential = await self._node.access.enroll(OPERATOR_NAME, "operator", precondition)
         logger.warning("operator_credential_replaced")
         return web.Response(text=credential)
 

@@ -11,7 +11,7 @@ from mirabel.coordinator.api.replies import (
     RequestError,
     create_json_reply,
     parse_parameter,
-    parse_revision,
+    parse_precondition,
 )
 from mirabel.coordinator.explanation import explain_decided_round
 from mirabel.coordinator.metadata import MetadataUnavailableError
@@ -38,6 +38,7 @@ class OperatorRoutes:
             web.get("/v1/admin/{action:freeze|resume}", self._get_fleet_revision),
             web.get("/v1/admin/rollback/{version}", self._get_fleet_revision),
             web.get("/v1/admin/{action:enroll|revoke}/{box_id}", self._get_box_revision),
+            web.get("/v1/admin/generation/{box_id}", self._get_generation),
             web.post("/v1/admin/{action:freeze|resume}", self._post_freeze_or_resume),
             web.post("/v1/admin/rollback/{version}", self._post_rollback),
             web.post("/v1/admin/enroll/{box_id}", self._post_enrollment),
@@ -45,7 +46,14 @@ class OperatorRoutes:
         ]
 
     async def _get_health(self, _: web.Request) -> web.Response:
+        status = self._node.get_status()
+        if status.blocked_reason:
+            raise RequestError(
+                503, "rounds_blocked", f"no round can commit: {status.blocked_reason}"
+            )
         self._node.check_ready()
+        if status.fault:
+            raise RequestError(503, "replica_fault", f"{status.id}: {status.fault}")
         return create_json_reply({"ready": True})
 
     async def _get_status(self, request: web.Request) -> web.Response:
@@ -110,27 +118,31 @@ class OperatorRoutes:
         await self._authenticate(request)
         return create_json_reply(await self._node.access.read_revision(_parse_box_id(request)))
 
+    async def _get_generation(self, request: web.Request) -> web.Response:
+        await self._authenticate(request)
+        return create_json_reply(await self._node.access.read_generation(_parse_box_id(request)))
+
     async def _post_freeze_or_resume(self, request: web.Request) -> web.Response:
         await self._authorize_change(request)
         frozen = request.match_info["action"] == "freeze"
-        await self._replica.transitions.set_frozen(frozen, parse_revision(request))
+        await self._replica.transitions.set_frozen(frozen, parse_precondition(request))
         return create_json_reply(self._node.get_fleet_state())
 
     async def _post_rollback(self, request: web.Request) -> web.Response:
         await self._authorize_change(request)
         version = parse_parameter("version", request.match_info["version"], PositiveInt)
-        await self._replica.transitions.roll_back(version, parse_revision(request))
+        await self._replica.transitions.roll_back(version, parse_precondition(request))
         return create_json_reply(self._node.get_fleet_state())
 
     async def _post_enrollment(self, request: web.Request) -> web.Response:
         await self._authorize_change(request)
         box_id = _parse_box_id(request)
-        credential = await self._node.access.enroll(box_id, "box", parse_revision(request))
+        credential = await self._node.access.enroll(box_id, "box", parse_precondition(request))
         return create_json_reply(Enrollment(box_id, credential))
 
     async def _post_revocation(self, request: web.Request) -> web.Response:
         await self._authorize_change(request)
-        await self._node.access.revoke(_parse_box_id(request), "box", parse_revision(request))
+        await self._node.access.revoke(_parse_box_id(request), "box", parse_precondition(request))
         return web.Response(status=204)
 
     async def _authenticate(self, request: web.Request) -> Identity:

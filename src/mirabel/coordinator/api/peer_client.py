@@ -9,7 +9,7 @@ import contextlib
 import functools
 import math
 import struct
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass, field
 from http import HTTPStatus
 from http.client import HTTPException
@@ -46,7 +46,7 @@ FRAME_BYTES_MAX = 1 << 30
 
 # Calls to a peer that misses a heartbeat are aborted, so this bounds a call to a hung peer.
 HEARTBEAT_TIMEOUT_S = 1.5
-# This one applies only if the peer answers heartbeats while its disk hangs.
+# This one applies only to a peer that answers heartbeats and not the call.
 CALL_TIMEOUT_S = 60.0
 
 _LENGTH = struct.Struct("<I")
@@ -83,7 +83,11 @@ class PeerState:
 
 
 class PeerClient:
-    def __init__(self, config: CoordinatorConfig, secret: bytes) -> None:
+    def __init__(
+        self, config: CoordinatorConfig, secret: bytes, get_disk_fault: Callable[[], str | None]
+    ) -> None:
+        self._own_id = config.id
+        self._get_disk_fault = get_disk_fault
         self.states = {peer.id: PeerState(peer.url.rstrip("/")) for peer in config.peers}
         self._batchers = {
             peer_id: AppendBatcher(functools.partial(self._send_appends, peer_id))
@@ -112,8 +116,10 @@ class PeerClient:
         await self._session.close()
 
     def is_responsive(self, replica_id: str) -> bool:
+        if replica_id == self._own_id:
+            return self._get_disk_fault() is None
         heartbeat = self.states[replica_id].heartbeat
-        return heartbeat is not None and heartbeat.is_recovered
+        return heartbeat is not None and heartbeat.is_recovered and heartbeat.disk_fault is None
 
     async def call(
         self, replica_id: str, request: Request, payload: Bytes = b""

@@ -8,6 +8,7 @@ import msgspec
 from aiohttp import web
 
 from mirabel.common.structs import NonNegativeInt
+from mirabel.coordinator.commands import CommandConflictError, CommandId, Precondition
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.protocol.messages import RefusalError, UnavailableError
 from mirabel.coordinator.protocol.replica import UploadRefusedError
@@ -35,6 +36,7 @@ _ERROR_STATUSES: dict[type[Exception], tuple[int, str]] = {
     AuthorizationError: (403, "forbidden"),
     UnknownVersionError: (404, "unknown_version"),
     UploadRefusedError: (409, "refused"),
+    CommandConflictError: (409, "command_conflict"),
     UnavailableError: (503, "unavailable"),
     MetadataUnavailableError: (503, "unavailable"),
     ConnectionError: (503, "connection_lost"),
@@ -72,10 +74,12 @@ def create_json_reply(value: object, status: int = 200) -> web.Response:
     return web.Response(status=status, body=body, content_type="application/json")
 
 
-def parse_revision(request: web.Request) -> int | None:
-    """Return the precondition of a command, if it has one; see `mirabel.wire.operator`."""
-    text = request.query.get("revision")
-    return None if text is None else int(parse_parameter("revision", text, NonNegativeInt))
+def parse_precondition(request: web.Request) -> Precondition:
+    revision, command_id = (
+        parse_parameter(name, request.query[name], value_type) if name in request.query else None
+        for name, value_type in (("revision", NonNegativeInt), ("command", CommandId))
+    )
+    return Precondition(revision, command_id)
 
 
 def parse_parameter(name: str, text: str | None, expected_type: Any) -> Any:

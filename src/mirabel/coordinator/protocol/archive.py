@@ -90,7 +90,7 @@ class Archive:
     async def _read_any_replica(self, key: BlobKey) -> bytes | UnavailableError:
         for replica_id in self._replicas.list_by_preference():
             try:
-                _, content = await self._replicas.call(replica_id, ReadBlob(key))
+                _, content = await self._replicas.call_unless_bypassed(replica_id, ReadBlob(key))
             except UnavailableError:
                 continue
             if compute_digest(content) == key.digest:

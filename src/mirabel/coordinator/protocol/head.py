@@ -6,6 +6,7 @@ import contextlib
 import msgspec
 
 from mirabel.coordinator.metadata import MetadataStore, MetadataUnavailableError
+from mirabel.coordinator.protocol.failures import FailureTracker
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import HEAD_KEY, Head
 
@@ -62,6 +63,7 @@ class HeadStore:
     def __init__(self, metadata: MetadataStore, view: HeadView) -> None:
         self._metadata = metadata
         self._view = view
+        self.read_failures = FailureTracker()
         self._read_lock = asyncio.Lock()
         self._started_read_count = 0
         self._last_read: tuple[int, Head | None, int] = (0, None, 0)  # its number, head, revision
@@ -75,8 +77,13 @@ class HeadStore:
         async with self._read_lock:
             if self._last_read[0] <= earlier_read_count:
                 self._started_read_count += 1
-                self._last_read = (self._started_read_count, None, -1)
-                self._last_read = (self._started_read_count, *await self._read_store())
+                try:
+                    self._last_read = (self._started_read_count, *await self._read_store())
+                except UnavailableError as error:
+                    self._last_read = (self._started_read_count, None, -1)
+                    self.read_failures.record_failure(str(error))
+                    raise
+                self.read_failures.record_success()
             _, head, revision = self._last_read
         if revision < 0:
             raise UnavailableError("the metadata store is unavailable")

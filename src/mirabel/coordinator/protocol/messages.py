@@ -92,4 +92,7 @@ class Peers(Protocol):
         """Return the reply and its payload, or raise `UnavailableError` in bounded time."""
 
     def is_responsive(self, replica_id: str) -> bool:
-        """Return whether a call is likely to succeed. Only speed depends on the answer."""
+        """Return whether a call to a replica, which may be this one, is likely to succeed.
+
+        Only speed depends on the answer.
+        """

@@ -12,7 +12,7 @@ Without Stable Storage" (DISC 2017).
 """
 
 import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from mirabel.common.files import Bytes
 from mirabel.coordinator.protocol.acceptor import Acceptor
@@ -26,6 +26,7 @@ from mirabel.coordinator.protocol.messages import (
 
 # How long a write waits for the fewest replicas that suffice before it is sent to another.
 HEDGE_DELAY_S = 1.0
+RESPONSIVENESS_POLL_INTERVAL_S = 0.25
 
 
 class NoQuorumError(UnavailableError):
@@ -64,7 +65,7 @@ class ReplicaSet:
         self._peers = peers
 
     def is_responsive(self, replica_id: str) -> bool:
-        return replica_id == self.own_id or self._peers.is_responsive(replica_id)
+        return self._peers.is_responsive(replica_id)
 
     def list_by_preference(self) -> list[str]:
         return sorted((self.own_id, *self.peer_ids), key=lambda item: not self.is_responsive(item))
@@ -75,6 +76,19 @@ class ReplicaSet:
         if replica_id == self.own_id:
             return await self._acceptor.handle_request(request, payload)
         return await self._peers.call(replica_id, request, payload)
+
+    async def call_unless_bypassed(self, replica_id: str, request: Request) -> tuple[Reply, Bytes]:
+        """Like `call`, but give up once the replica is unresponsive and a majority is not."""
+        call = asyncio.create_task(self.call(replica_id, request))
+        call.add_done_callback(lambda _: call.cancelled() or call.exception())
+        try:
+            while not (await asyncio.wait([call], timeout=RESPONSIVENESS_POLL_INTERVAL_S))[0]:
+                responsive_ids = list(filter(self.is_responsive, (self.own_id, *self.peer_ids)))
+                if replica_id not in responsive_ids and len(responsive_ids) >= self.majority:
+                    raise UnavailableError(f"{replica_id} is unresponsive")
+            return call.result()
+        finally:
+            call.cancel()
 
     async def try_call(
         self, replica_id: str, request: Request, payload: Bytes = b""
@@ -88,14 +102,19 @@ class ReplicaSet:
         return reply
 
     async def write_majority(
-        self, request: Request, payload: Bytes = b"", *, linger_s: float | None = None
+        self,
+        request: Request,
+        payload: Bytes = b"",
+        *,
+        linger_s: float | None = None,
+        excluded_ids: Collection[str] = (),
     ) -> dict[str, Reply]:
         """Return the replies of a majority, or raise `NoQuorumError`.
 
         By default the request goes to as few replicas as suffice. With `linger_s` it goes to every
         responsive replica, and those beyond the majority get that much longer to answer.
         """
-        unsent = self.list_by_preference()
+        unsent = [item for item in self.list_by_preference() if item not in excluded_ids]
         calls: dict[asyncio.Task[Reply | UnavailableError], str] = {}
         replies: dict[str, Reply] = {}
         failures: dict[str, UnavailableError] = {}

@@ -56,9 +56,10 @@ class Catalog(Message, frozen=True):
         all_versions = self.versions if version is None else (*self.versions, version)
         retained = tuple(
             item
-            for item in all_versions
-            if item is all_versions[0]  # the validation gate's reference
-            or item.version > all_versions[-1].version - RETAINED_VERSION_COUNT
+            for index, item in enumerate(all_versions)
+            if index == 0  # the validation gate's reference
+            # By index, because a restore leaves a gap in the numbers.
+            or index >= len(all_versions) - RETAINED_VERSION_COUNT
             or (
                 item.version % RETAINED_VERSION_COUNT == 0
                 and item.model.round >= all_manifests[0].round
@@ -79,3 +80,6 @@ class Head(Message, frozen=True, kw_only=True):
     remaining_s: float  # of the open round, when this record was written
     task_weights: dict[str, float] | None = None  # of the last committed round
     command_count: int = 0  # the freezes, resumes and rollbacks so far
+    last_command_id: int | None = None
+    # From a restore to the first resume, while the operator repeats the revocations that it lacks.
+    refuses_uploads: bool = False

@@ -1,6 +1,7 @@
-"""One replica's part in the protocol: boot, receipts and background upkeep."""
+"""One replica's part in the protocol: boot, receipts and following the head."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
@@ -11,23 +12,25 @@ from mirabel.coordinator.metadata import MetadataStore
 from mirabel.coordinator.protocol.acceptor import Acceptor
 from mirabel.coordinator.protocol.aggregator import Aggregator
 from mirabel.coordinator.protocol.archive import Archive
+from mirabel.coordinator.protocol.failures import FailureTracker
 from mirabel.coordinator.protocol.head import HeadStore, HeadView
 from mirabel.coordinator.protocol.messages import Append, Peers, UnavailableError
 from mirabel.coordinator.protocol.quorum import NoQuorumError, ReplicaSet
+from mirabel.coordinator.protocol.receipts import ReceiptRegister
 from mirabel.coordinator.protocol.records import Head
 from mirabel.coordinator.protocol.recovery import Recovery, begin_incarnation
 from mirabel.coordinator.protocol.transitions import Transitions
 from mirabel.coordinator.storage.blobs import BlobStore
 from mirabel.coordinator.storage.disk import Disk
 from mirabel.coordinator.storage.segments import UploadEntry
-from mirabel.coordinator.storage.upload_log import UploadLog
+from mirabel.coordinator.storage.upload_log import RoundFencedError, UploadLog
 from mirabel.wire.boxes import UploadStatus
 from mirabel.wire.manifest import Manifest
 
 logger = logging.getLogger(__name__)
 
 BOOT_RETRY_INTERVAL_S = 0.1
-UPKEEP_INTERVAL_S = 1.0
+POLL_INTERVAL_S = 1.0
 # Decoding a compressed update takes so long that one thread would limit the rate of receipts.
 PRESUM_THREAD_COUNT = 4
 
@@ -66,7 +69,7 @@ class Environment:
 
 
 class Replica:
-    """With `uploads.write_groups` running, call `load_files`, `join_fleet`, then `run_upkeep`."""
+    """With `uploads.write_groups` running, call `load_files`, `join_fleet`, then `follow_head`."""
 
     def __init__(self, settings: ReplicaSettings, environment: Environment) -> None:
         self._settings = settings
@@ -82,15 +85,19 @@ class Replica:
             settings.own_id, settings.replica_ids, self.acceptor, environment.peers
         )
         self.archive = Archive(self.blobs, self.replicas)
+        self._receipts = ReceiptRegister(environment.metadata, settings.own_id)
         self.transitions = Transitions(
             self.replicas,
             self.head_store,
             self.view,
             self.archive,
+            self._receipts,
             aggregator,
             settings.round_period_s,
         )
         self.waiting_reason: str | None = "checking the data directory"
+        self.base_failures = FailureTracker()  # of reading what the next close needs
+        self.catch_up_failures = FailureTracker()
         self._round_statuses: tuple[int, dict[str, UploadStatus]] = (0, {})
         self._round_statuses_lock = asyncio.Lock()
 
@@ -136,26 +143,37 @@ class Replica:
                 self.waiting_reason = str(error)
                 await asyncio.sleep(BOOT_RETRY_INTERVAL_S)
 
-    async def run_upkeep(self) -> None:
-        """Follow the head forever: fetch what it names, and remove what it has made obsolete."""
-        last_error = None
+    async def follow_head(self) -> None:
+        """Read the head, fetch what it names and remove what it has made obsolete, forever."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._poll_head())
+            while True:
+                head = self.view.get_head()
+                await self._catch_up(head)
+                await self.view.wait_for_change(head, POLL_INTERVAL_S)
+
+    async def _poll_head(self) -> None:
+        """The replica that changed the head may have crashed before it told anyone."""
         while True:
-            head = self.view.get_head()
-            try:
-                await self.uploads.prune_rounds(head.round - 1)
-                await self.archive.catch_up(head)
-                last_error = None
-            except (UnavailableError, OSError) as error:
-                if last_error != str(error):
-                    logger.warning("catch_up_failed", extra={"error": str(error)})
-                last_error = str(error)
-            await self.view.wait_for_change(head, UPKEEP_INTERVAL_S)
-            if self.view.head is head:
-                # The replica that changed the head may have crashed before it told anyone.
-                try:
-                    await self.head_store.read_head()
-                except UnavailableError as error:
-                    logger.debug("head_read_failed", extra={"error": str(error)})
+            await asyncio.sleep(POLL_INTERVAL_S)
+            with contextlib.suppress(UnavailableError):
+                await self.head_store.read_head()
+
+    async def _catch_up(self, head: Head) -> None:
+        failures = self.base_failures
+        try:
+            await self.archive.read_catalog(head)
+            if head.current.model not in self.blobs:
+                await self.archive.read_blob(head.current.model)
+            failures.record_success()
+            failures = self.catch_up_failures
+            await self.uploads.prune_rounds(head.round - 1)
+            await self.archive.catch_up(head)
+            failures.record_success()
+        except (UnavailableError, OSError) as error:
+            # The peers prune an old head's blobs, which is no failure.
+            if self.view.head is head and failures.record_failure(str(error)):
+                logger.warning("catch_up_failed", extra={"error": str(error)})
 
     async def check_upload(
         self, round_number: int, box_id: str, digest: str, base_version: int
@@ -173,6 +191,8 @@ class Replica:
             if status.digest != digest:
                 raise UploadRefusedError("round_closed", f"round {round_number} is closed")
             return False
+        if head.refuses_uploads:
+            raise UnavailableError("the restored fleet takes no updates until it is resumed")
         if base_version != head.current.version:
             raise UploadRefusedError(
                 "wrong_base_version",
@@ -181,20 +201,28 @@ class Replica:
         return True
 
     async def store_upload(self, entry: UploadEntry, payload: Bytes) -> None:
-        """Return once a receipt is due. Call `check_upload` first, and verify the digest."""
+        """Store the upload on a majority. Call `check_upload` first, and verify the digest."""
         try:
             await self.replicas.write_majority(Append(entry), payload)
         except NoQuorumError as error:
             if error.refusal_codes.count("conflict") >= self.replicas.majority:
-                raise UploadRefusedError(
-                    "conflicting_update",
-                    f"{entry.box_id} has already sent a different update in round {entry.round}",
-                ) from None
+                raise _create_conflict_error(entry.round, entry.box_id) from None
             # A fence is not final for the box: a copy from an earlier attempt may be counted.
             raise
         if entry.digest in self.uploads.get_uploads(entry.round, entry.box_id):
             async with self._presum_queue:
                 await asyncio.to_thread(self._aggregator.presum_update, entry, payload)
+
+    async def register_receipt(self, round_number: int, box_id: str, digest: str) -> None:
+        """Call this after `store_upload`. Return once a receipt is due.
+
+        `RoundFencedError` means that only the round's manifest can say whether the upload counts.
+        """
+        result = await self._receipts.register_upload(round_number, box_id, digest)
+        if result == "conflict":
+            raise _create_conflict_error(round_number, box_id)
+        if result == "sealed":
+            raise RoundFencedError(f"round {round_number} is closing")
 
     async def get_upload_status(self, round_number: int, box_id: str) -> UploadStatus:
         """Return the manifest's verdict, or for an undecided round what this replica holds."""
@@ -223,6 +251,11 @@ class Replica:
                 f"expected at least {fenced_round}; restore from a backup"
             )
         return head
+
+
+def _create_conflict_error(round_number: int, box_id: str) -> UploadRefusedError:
+    message = f"{box_id} has already sent a different update in round {round_number}"
+    return UploadRefusedError("conflicting_update", message)
 
 
 def _index_statuses(manifest: Manifest) -> dict[str, UploadStatus]:

@@ -1,4 +1,4 @@
-"""The union of the fenced replicas' inventories, and its weighted sum, computed by the holders."""
+"""The weighted sum of a round's uploads, computed by the replicas that hold them."""
 
 import asyncio
 from collections import Counter, defaultdict
@@ -6,14 +6,17 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from mirabel.common.files import Bytes
+from mirabel.coordinator.protocol.inventory import HeldUpload
 from mirabel.coordinator.protocol.messages import Reply, Sum, SumTerm, UnavailableError
 from mirabel.coordinator.protocol.quorum import ReplicaSet
-from mirabel.coordinator.storage.segments import UploadEntry
 
 
-class HeldUpload(NamedTuple):
-    entry: UploadEntry
-    holders: list[str]  # only those that have presummed it, if any has
+class HolderFailedError(UnavailableError):
+    """A replica listed its uploads, and then did not sum them."""
+
+    def __init__(self, replica_id: str, cause: UnavailableError) -> None:
+        super().__init__(f"{replica_id} did not sum its uploads: {cause}")
+        self.replica_id = replica_id
 
 
 class PartialSums(NamedTuple):
@@ -22,40 +25,27 @@ class PartialSums(NamedTuple):
     every_replica_answered: bool
 
 
-def merge_inventories(inventories: Mapping[str, Reply]) -> dict[str, HeldUpload]:
-    """Return one upload for each box, in the order of the box ids.
-
-    Of a wiped box's different updates, the one with the most copies wins, then the lowest digest.
-    """
-    holders: dict[UploadEntry, list[str]] = defaultdict(list)
-    for replica_id, reply in inventories.items():
-        for entry in reply.entries:
-            holders[entry].append(replica_id)
-    presummed = {key: set(reply.presummed_box_ids) for key, reply in inventories.items()}
-    uploads: dict[str, HeldUpload] = {}
-    for entry in sorted(holders, key=lambda item: (item.box_id, -len(holders[item]), item.digest)):
-        preferred = [key for key in holders[entry] if entry.box_id in presummed[key]]
-        uploads.setdefault(entry.box_id, HeldUpload(entry, preferred or holders[entry]))
-    return uploads
-
-
 async def collect_partial_sums(
     replicas: ReplicaSet,
     round_number: int,
     uploads: Mapping[str, HeldUpload],
     coefficients: Mapping[str, tuple[float, ...]],
 ) -> PartialSums:
-    """Have each upload summed by one of its holders. Raise `UnavailableError` if a holder fails."""
+    """Have each upload summed by one of its holders, or raise `HolderFailedError`."""
     terms = {
         box_id: SumTerm(box_id, upload.entry.digest, coefficients[box_id])
         for box_id, upload in uploads.items()
     }
+
+    async def request_sum(replica_id: str, box_ids: Sequence[str]) -> tuple[Reply, Bytes]:
+        request = Sum(round_number, [terms[box_id] for box_id in box_ids])
+        try:
+            return await replicas.call_unless_bypassed(replica_id, request)
+        except UnavailableError as error:
+            raise HolderFailedError(replica_id, error) from None
+
     results = await asyncio.gather(
-        *(
-            replicas.call(replica_id, Sum(round_number, [terms[box_id] for box_id in box_ids]))
-            for replica_id, box_ids in _assign_uploads(uploads).items()
-        ),
-        return_exceptions=True,
+        *(request_sum(*item) for item in _assign_uploads(uploads).items()), return_exceptions=True
     )
     sums = []
     unreadable: list[str] = []
@@ -70,9 +60,8 @@ async def collect_partial_sums(
     for replica_id in replicas.list_by_preference():
         if not unreadable:
             break
-        request = Sum(round_number, [terms[box_id] for box_id in unreadable])
         try:
-            reply, total = await replicas.call(replica_id, request)
+            reply, total = await request_sum(replica_id, unreadable)
         except UnavailableError:
             every_replica_answered = False
         else:

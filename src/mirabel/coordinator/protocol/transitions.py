@@ -5,8 +5,8 @@ replica may run any of them at any time, and a crash at any step leaves only wor
 
 A round is decided in this order:
 
-1. Fence it on a majority. That majority intersects the one behind each receipt, and no receipt can
-   be issued afterwards, so the union of its inventories holds every upload with a receipt.
+1. Fence it on a majority, and seal its register of receipts. That majority intersects the one
+   behind each receipt, so the union of its inventories holds each such upload that no disk lost.
 2. Have the holders sum the uploads, and put the result through the validation gate.
 3. Store the model, the manifest and the catalog on a majority.
 4. Swap the head.
@@ -14,30 +14,27 @@ A round is decided in this order:
 
 import asyncio
 import logging
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 import msgspec
 from msgspec.structs import replace
 
+from mirabel.coordinator.commands import NO_PRECONDITION, Precondition
 from mirabel.coordinator.protocol.aggregator import Aggregator
 from mirabel.coordinator.protocol.archive import Archive
 from mirabel.coordinator.protocol.head import HeadStore, HeadView
-from mirabel.coordinator.protocol.messages import Fence, UnavailableError
+from mirabel.coordinator.protocol.inventory import RoundInventory, collect_inventory
+from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.quorum import ReplicaSet
+from mirabel.coordinator.protocol.receipts import ReceiptRegister
 from mirabel.coordinator.protocol.records import Catalog, Head, StoredVersion
-from mirabel.coordinator.protocol.summation import (
-    HeldUpload,
-    collect_partial_sums,
-    merge_inventories,
-)
+from mirabel.coordinator.protocol.summation import HolderFailedError, collect_partial_sums
 from mirabel.coordinator.storage.blobs import BlobKey, BlobKind
 from mirabel.learning.aggregation import Candidate, RoundPlan, Skip
 from mirabel.wire.manifest import CountedUpdate, Manifest, RejectedUpdate
 
 logger = logging.getLogger(__name__)
 
-# A replica beyond the majority gets this long to answer the fence and so share the summation.
-FENCE_LINGER_S = 0.1
 SWAP_CONFLICTS_MAX = 5
 
 
@@ -52,6 +49,7 @@ class Transitions:
         store: HeadStore,
         view: HeadView,
         archive: Archive,
+        receipts: ReceiptRegister,
         aggregator: Aggregator,
         round_period_s: float,
     ) -> None:
@@ -59,6 +57,7 @@ class Transitions:
         self._store = store
         self._view = view
         self._archive = archive
+        self._receipts = receipts
         self._aggregator = aggregator
         self._round_period_s = round_period_s
 
@@ -83,34 +82,50 @@ class Transitions:
         head, revision = await self._store.read_existing_head()
         if head != expected or head.frozen:
             return
-        uploads = await self._fence_round(head.round)
-        plan, outcome = await self._aggregate_uploads(head, uploads)
+        excluded_ids: list[str] = []
+        while True:
+            inventory = await collect_inventory(
+                self._replicas, self._receipts, head.round, excluded_ids
+            )
+            try:
+                plan, outcome = await self._aggregate_uploads(head, inventory)
+                break
+            except HolderFailedError as error:
+                # It may answer the next fence from memory, but any other majority will do.
+                excluded_ids.append(error.replica_id)
+                if len(excluded_ids) >= self._replicas.majority:
+                    raise
         blobs: dict[BlobKey, bytes] = {}
         if isinstance(outcome, Skip):
             version = None
-            manifest = self._describe_skip(head, uploads, outcome.reason)
+            manifest = self._describe_skip(head, inventory, outcome.reason)
         else:
             version = _add_version(blobs, head.round, head.current, outcome)
-            manifest = self._describe_commit(head, uploads, plan, version)
+            manifest = self._describe_commit(head, inventory, plan, version)
         # Rounds keep their cadence, but one that follows a long outage is not cut short.
         remaining_s = self._round_period_s - manifest.commit_delay_s
         if remaining_s < self._round_period_s / 2:
             remaining_s = self._round_period_s
         await self._commit_rounds(head, revision, [manifest], version, blobs, remaining_s)
 
-    async def roll_back(self, old_version: int, command_count: int | None = None) -> None:
+    async def roll_back(
+        self, old_version: int, precondition: Precondition = NO_PRECONDITION
+    ) -> None:
         """Commit the weights of `old_version` under a new version.
 
         The open round's updates were trained on other weights, so it is skipped. The next round,
         which is never open and so has no receipts, records the new version.
         """
         for _ in range(SWAP_CONFLICTS_MAX):
-            head, revision = await self._begin_command(command_count)
+            if (started := await self._begin_command(precondition)) is None:
+                return
+            head, revision = started
             old = (await self._archive.read_catalog(head)).find_version(old_version)
             if old is None:
                 raise UnknownVersionError(f"version {old_version} is not stored")
             candidate = Candidate(await self._archive.read_blob(old.model), None)
-            skipped = self._describe_skip(head, await self._fence_round(head.round), "rollback")
+            inventory = await collect_inventory(self._replicas, self._receipts, head.round)
+            skipped = self._describe_skip(head, inventory, "rollback")
             blobs: dict[BlobKey, bytes] = {}
             version = _add_version(blobs, head.round + 1, head.current, candidate)
             committed = replace(
@@ -128,43 +143,45 @@ class Transitions:
                 return
         raise UnavailableError("the fleet's state kept changing during the rollback")
 
-    async def set_frozen(self, frozen: bool, command_count: int | None = None) -> None:
-        """Freeze or resume. A close that is in progress fails its swap."""
+    async def set_frozen(self, frozen: bool, precondition: Precondition = NO_PRECONDITION) -> None:
+        """Freeze or resume. A close that is in progress fails its swap.
+
+        A command that changes nothing is counted too, so that it cancels a delayed earlier one.
+        """
         for _ in range(SWAP_CONFLICTS_MAX):
-            head, revision = await self._begin_command(command_count)
+            if (started := await self._begin_command(precondition)) is None:
+                return
+            head, revision = started
+            keeps_running = not frozen and not head.frozen
             changed = replace(
-                head, sequence=head.sequence + 1, frozen=frozen, remaining_s=self._round_period_s
+                head,
+                sequence=head.sequence + 1,
+                frozen=frozen,
+                remaining_s=self._view.get_remaining_s() if keeps_running else self._round_period_s,
+                refuses_uploads=head.refuses_uploads and frozen,
             )
-            if head.frozen == frozen or await self._store.swap_head(revision, changed):
+            if await self._store.swap_head(revision, changed):
                 return
         raise UnavailableError("the fleet's state kept changing")
 
-    async def _begin_command(self, expected_count: int | None) -> tuple[Head, int]:
-        """Return the head with the command counted, and its revision.
-
-        `expected_count` stops a replica that was paused from executing a command that the operator
-        has since repeated on another replica, and perhaps undone.
-        """
+    async def _begin_command(self, precondition: Precondition) -> tuple[Head, int] | None:
+        """Return the head with the command counted and its revision, or `None` if it has run."""
         head, revision = await self._store.read_existing_head()
-        if expected_count not in (None, head.command_count):
-            raise UnavailableError(
-                f"another command came first: the revision is {head.command_count}, "
-                f"expected {expected_count}"
-            )
-        return replace(head, command_count=head.command_count + 1), revision
-
-    async def _fence_round(self, round_number: int) -> dict[str, HeldUpload]:
-        replies = await self._replicas.write_majority(Fence(round_number), linger_s=FENCE_LINGER_S)
-        return merge_inventories(replies)
+        if not precondition.check_revision(head.command_count, head.last_command_id):
+            return None
+        command_count, command_id = head.command_count + 1, precondition.command_id
+        return replace(head, command_count=command_count, last_command_id=command_id), revision
 
     async def _aggregate_uploads(
-        self, head: Head, uploads: Mapping[str, HeldUpload]
+        self, head: Head, inventory: RoundInventory
     ) -> tuple[RoundPlan, Candidate | Skip]:
         base_model = await self._archive.read_blob(head.current.model)
-        readable = dict(uploads)
+        readable = dict(inventory.uploads)
         while True:
             summaries = {box_id: upload.entry.summary for box_id, upload in readable.items()}
             plan = await asyncio.to_thread(self._aggregator.plan_round, summaries)
+            if inventory.lost_box_ids and not inventory.every_replica_answered:
+                return plan, Skip("unreadable_update")
             partial = await collect_partial_sums(
                 self._replicas, head.round, readable, plan.coefficients
             )
@@ -178,9 +195,7 @@ class Transitions:
             for box_id in partial.unreadable_box_ids:
                 del readable[box_id]
 
-    def _describe_skip(
-        self, head: Head, uploads: Mapping[str, HeldUpload], reason: str
-    ) -> Manifest:
+    def _describe_skip(self, head: Head, inventory: RoundInventory, reason: str) -> Manifest:
         task_names = self._aggregator.task_names
         return Manifest(
             round=head.round,
@@ -190,12 +205,12 @@ class Transitions:
             base_version=head.current.version,
             model_digest=head.current.model.digest,
             task_weights=head.task_weights or dict.fromkeys(task_names, 1 / len(task_names)),
-            rejected=tuple(RejectedUpdate(box_id, "round_skipped") for box_id in uploads),
+            rejected=tuple(RejectedUpdate(box_id, "round_skipped") for box_id in inventory.box_ids),
             commit_delay_s=max(0.0, -self._view.get_remaining_s()),
         )
 
     def _describe_commit(
-        self, head: Head, uploads: Mapping[str, HeldUpload], plan: RoundPlan, version: StoredVersion
+        self, head: Head, inventory: RoundInventory, plan: RoundPlan, version: StoredVersion
     ) -> Manifest:
         weights = plan.backbone_weights
         return Manifest(
@@ -207,12 +222,12 @@ class Transitions:
             task_weights=dict(zip(self._aggregator.task_names, plan.task_weights, strict=True)),
             updates=tuple(
                 CountedUpdate(box_id, upload.entry.digest, weights[box_id])
-                for box_id, upload in uploads.items()
+                for box_id, upload in inventory.uploads.items()
                 if box_id in weights
             ),
             rejected=tuple(
                 RejectedUpdate(box_id, "every_copy_corrupt")
-                for box_id in uploads
+                for box_id in inventory.box_ids
                 if box_id not in weights
             ),
             commit_delay_s=max(0.0, -self._view.get_remaining_s()),

@@ -1,0 +1,83 @@
+"""Whether a round can commit, and which replica should close it, from the replicas' heartbeats.
+
+`heartbeats` has every replica, this one included, with `None` for one that does not answer.
+"""
+
+from collections.abc import Mapping
+
+from mirabel.coordinator.heartbeat import Heartbeat
+
+# A round that no replica is closing this long after its end is stuck, and so is a close that lasts
+# the second time. Every replica then tries to close it.
+UNCLOSED_DURATION_MAX_S = 30.0
+CLOSE_DURATION_MAX_S = 600.0
+
+Heartbeats = Mapping[str, Heartbeat | None]
+
+
+def find_blocked_reason(heartbeats: Heartbeats, own_id: str) -> str | None:
+    """Return why no round can commit, or `None`."""
+    own = heartbeats[own_id]
+    if own is None or own.head is None or not own.is_recovered:
+        return None  # its `waiting_reason` applies
+    for find_fault, required_count in (
+        (_find_storage_fault, len(heartbeats) // 2 + 1),
+        (_find_closing_fault, 1),
+    ):
+        faults = {key: fault for key, item in heartbeats.items() if (fault := find_fault(item))}
+        if len(heartbeats) - len(faults) < required_count:
+            return "; ".join(f"{key}: {fault}" for key, fault in sorted(faults.items()))
+    if own.missing_data or own.head.frozen:
+        return own.missing_data
+    if is_close_overdue(heartbeats, own.remaining_s):
+        return f"round {own.head.round} is still undecided {-own.remaining_s:.0f} s after its end"
+    if _is_close_running(heartbeats):
+        return None
+    errors = (
+        f"{key}: {item.close_error}"
+        for key, item in heartbeats.items()
+        if item and item.close_error
+    )
+    return next(errors, None)
+
+
+def is_close_overdue(heartbeats: Heartbeats, remaining_s: float) -> bool:
+    is_running = _is_close_running(heartbeats)
+    return -remaining_s > (CLOSE_DURATION_MAX_S if is_running else UNCLOSED_DURATION_MAX_S)
+
+
+def select_closer(heartbeats: Heartbeats, leader_id: str | None) -> str:
+    """Prefer a replica that is able to close, then one that is closing, then the leader.
+
+    A second close would be safe, but would halve the speed of both.
+    """
+
+    def rank_replica(replica_id: str) -> tuple[bool, bool, bool, bool, str]:
+        heartbeat = heartbeats[replica_id]
+        return (
+            heartbeat is None or not heartbeat.status.ready,
+            _find_closing_fault(heartbeat) is not None,
+            heartbeat is None or not heartbeat.is_closing,
+            replica_id != leader_id,
+            replica_id,
+        )
+
+    return min(heartbeats, key=rank_replica)
+
+
+def _is_close_running(heartbeats: Heartbeats) -> bool:
+    return any(
+        item and item.is_closing and not _find_closing_fault(item) for item in heartbeats.values()
+    )
+
+
+def _find_storage_fault(heartbeat: Heartbeat | None) -> str | None:
+    if heartbeat is None:
+        return "unreachable"
+    return heartbeat.disk_fault if heartbeat.is_recovered else "recovering"
+
+
+def _find_closing_fault(heartbeat: Heartbeat | None) -> str | None:
+    if heartbeat is None:
+        return "unreachable"
+    return heartbeat.status.waiting_reason or heartbeat.status.fault or heartbeat.close_error

@@ -1,0 +1,76 @@
+"""What a fleet keeps across a backup and a restore."""
+
+import asyncio
+import shutil
+import time
+
+import pytest
+
+from mirabel.cluster.backups import prepare_restore, write_backup
+from mirabel.cluster.operator_client import OperatorClient
+from mirabel.cluster.rotation import rotate_operator_credential
+from mirabel.common.errors import InputError
+from mirabel.common.toml_files import read_toml
+from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.wire.client import UnavailableError
+from tests.support.coordinators import run_embedded_replica
+
+
+async def restore_replica(replica, backup_file):
+    await replica.stop()
+    shutil.rmtree(replica.config.data_dir)
+    version = prepare_restore(replica.layout, backup_file, None)
+    replica.config = read_toml(replica.layout.get_config_file("coordinator-0"), CoordinatorConfig)
+    await replica.start()
+    return version
+
+
+async def test_restored_versions_outlive_the_next_round(tmp_path):
+    async with run_embedded_replica(tmp_path) as replica:
+        for _ in range(2):
+            await asyncio.to_thread(replica.operator.roll_back, 1)
+        await asyncio.to_thread(write_backup, replica.operator, tmp_path / "backup.zip")
+        version = await restore_replica(replica, tmp_path / "backup.zip")
+
+        # A box that was revoked from another machine must not get a receipt before the resume.
+        upload = replica.create_upload("box-a", version + 1, version)
+        with pytest.raises(UnavailableError, match="until it is resumed"):
+            await replica.create_client("box-a").put_update(replica.urls[0], upload)
+        assert (await replica.decide_round(version + 1)).reason == "no_updates"
+        assert (await asyncio.to_thread(replica.operator.roll_back, 2)).model.version == version + 1
+        await replica.send_upload(replica.create_upload("box-a", *await replica.get_open_round()))
+
+
+async def test_a_restore_keeps_the_credential_changes_that_followed_the_backup(tmp_path):
+    def change_credentials():
+        config_file = replica.layout.operator_config_file
+        rotate_operator_credential(replica.layout)
+        client = OperatorClient(config_file)
+        invalid = [client.config.credential_file.read_text(), replica.issue_credential("stolen")]
+        invalid += [client.enroll_box(name).credential for name in ("renewed", "remote")]
+        # Another machine revokes this box, so the directory's record is older than the backup's.
+        client.send_with_failover("POST", "/v1/admin/revoke/remote")
+        write_backup(client, tmp_path / "backup.zip")
+        client.revoke_box("stolen")
+        valid = [client.enroll_box("renewed").credential]
+        rotate_operator_credential(replica.layout)
+        return [*valid, client.config.credential_file.read_text()], invalid
+
+    async with run_embedded_replica(tmp_path) as replica:
+        valid, invalid = await asyncio.to_thread(change_credentials)
+        await restore_replica(replica, tmp_path / "backup.zip")
+        for credential in valid + invalid:
+            headers = {"Authorization": f"Bearer {credential.strip()}"}
+            status, _ = await replica.send_request("GET", "/v1/model", headers=headers)
+            assert status == (200 if credential in valid else 401), credential
+
+
+async def test_a_restore_refuses_a_clock_that_is_before_the_backup(tmp_path, monkeypatch):
+    async with run_embedded_replica(tmp_path) as replica:
+        await asyncio.to_thread(write_backup, replica.operator, tmp_path / "backup.zip")
+    shutil.rmtree(replica.config.data_dir)
+    for now_s in (5.0, time.time() - 30 * 86_400):
+        monkeypatch.setattr(time, "time", lambda now_s=now_s: now_s)
+        with pytest.raises(InputError, match="before the backup"):
+            prepare_restore(replica.layout, tmp_path / "backup.zip", None)
+    assert prepare_restore(replica.layout, tmp_path / "backup.zip", 1000) == 1000
