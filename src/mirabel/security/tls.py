@@ -7,6 +7,10 @@ from urllib.parse import urlsplit
 
 from mirabel.common.errors import InputError
 
+# Replicas offer this ALPN name, which the server never selects. It moves their handshakes ahead of
+# the boxes' and grants nothing else.
+REPLICA_PROTOCOL_NAME = "mirabel-replica"
+
 
 def create_server_context(certificate_file: Path, key_file: Path) -> ssl.SSLContext:
     """Return a server's context. Clients authenticate with credentials, not certificates."""
@@ -28,6 +32,13 @@ def create_client_context(ca_file: Path | None) -> ssl.SSLContext:
     except OSError as error:
         raise InputError(f"{ca_file}: cannot load CA certificates: {error.strerror}") from None
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+    return context
+
+
+def create_replica_context(ca_file: Path) -> ssl.SSLContext:
+    """Return the client context for one replica's connections to another."""
+    context = create_client_context(ca_file)
+    context.set_alpn_protocols(["http/1.1", REPLICA_PROTOCOL_NAME])
     return context
 
 

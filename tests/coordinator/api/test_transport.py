@@ -19,7 +19,11 @@ from mirabel.coordinator.api.blocking_client import BlockingClient
 from mirabel.coordinator.api.bodies import BodyReader, open_body, send_content
 from mirabel.coordinator.api.listener import Listener
 from mirabel.security.certificates import create_authority, issue_certificate
-from mirabel.security.tls import create_client_context, create_server_context
+from mirabel.security.tls import (
+    create_client_context,
+    create_replica_context,
+    create_server_context,
+)
 from tests.support.waiting import wait_until_async
 
 # Larger than the kernel's socket buffers, and not a whole number of TLS records.
@@ -152,6 +156,36 @@ async def test_a_trickling_body_is_read_in_few_calls(server, monkeypatch):
         writer.close()
     # With TLS, the last 18 kB of each half are read as they come.
     assert len(read_counts) <= (25 if server.client_context else 4)
+
+
+async def test_a_replicas_handshake_overtakes_those_of_boxes(tmp_path, monkeypatch):
+    served_ports = []
+    do_handshake = ssl.SSLSocket.do_handshake
+
+    def record_handshake(tls_socket):
+        served_ports.append(tls_socket.getpeername()[1])
+        do_handshake(tls_socket)
+
+    def send_client_hello(context):
+        hello = ssl.MemoryBIO()
+        with contextlib.suppress(ssl.SSLWantReadError):
+            context.wrap_bio(ssl.MemoryBIO(), hello, False, "a").do_handshake()
+        client = stack.enter_context(socket.create_connection(("127.0.0.1", server.port)))
+        client.sendall(hello.read())
+        return client.getsockname()[1]
+
+    async def are_all_served():
+        return len(set(served_ports)) == 41
+
+    monkeypatch.setattr(ssl.SSLSocket, "do_handshake", record_handshake)
+    with PortReservation() as ports, contextlib.ExitStack() as stack:
+        server = Server(tmp_path, True, ports.reserve_port())
+        contexts = [server.client_context] * 41
+        contexts[20] = create_replica_context(tmp_path / "ca.pem")
+        async with server.serve():
+            replica_port = [send_client_hello(context) for context in contexts][20]
+            await wait_until_async(are_all_served)
+    assert replica_port in served_ports[:2]  # the first connection finds a free turn
 
 
 async def test_a_client_that_has_left_costs_no_handshake(tmp_path):

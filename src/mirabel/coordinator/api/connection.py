@@ -7,6 +7,7 @@ reads little until a handler borrows the input, and then wakes only for the byte
 
 import asyncio
 import contextlib
+import math
 import select
 import socket
 import ssl
@@ -17,6 +18,7 @@ from typing import Any, Literal, NamedTuple
 
 from mirabel.common.files import Bytes
 from mirabel.coordinator.api.turns import TurnQueue
+from mirabel.security.tls import REPLICA_PROTOCOL_NAME
 
 # What a request holds while it waits for memory. The rest stays in the kernel and at the sender.
 READ_BYTES = 16 << 10
@@ -183,14 +185,18 @@ class Connection(asyncio.Transport):
         self.close()
 
     async def _wait_for_handshake_turn(self) -> None:
-        """Under overload the newest client goes first: it is the furthest from its timeout."""
+        """Under overload replicas go first, and then the client furthest from its timeout."""
         if self._tls_socket is None:
             return
         async with asyncio.timeout(TLS_EXCHANGE_TIMEOUT_S):
             if not self._is_aborted and not has_event(self._socket, select.POLLIN):
                 await self._wait_for_event("readable")
                 self._watch_socket(None)
-            await self._shared.handshake_turns.wait_for_turn(-self._loop.time())
+            client_hello = socket.socket.recv(self._socket, READ_BYTES, socket.MSG_PEEK)
+            is_replica = REPLICA_PROTOCOL_NAME.encode() in client_hello
+            await self._shared.handshake_turns.wait_for_turn(
+                -math.inf if is_replica else -self._loop.time()
+            )
         if has_event(self._socket, select.POLLRDHUP):
             raise ConnectionResetError("the client closed the connection before the handshake")
 

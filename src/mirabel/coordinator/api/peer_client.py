@@ -36,7 +36,7 @@ from mirabel.coordinator.protocol.messages import (
     UnavailableError,
 )
 from mirabel.security.credentials import Identity, issue_credential
-from mirabel.security.tls import create_client_context
+from mirabel.security.tls import create_replica_context
 from mirabel.wire.boxes import ErrorReply
 
 CALL_PATH = "/v1/replica/calls"
@@ -94,7 +94,7 @@ class PeerClient:
             for peer_id in self.states
         }
         credential = issue_credential(secret, Identity("replica", config.id))
-        context = create_client_context(config.tls.ca_file) if config.tls else None
+        context = create_replica_context(config.tls.ca_file) if config.tls else None
         headers = {"Authorization": f"Bearer {credential}"}
         self._append_clients = {
             peer_id: BlockingClient(

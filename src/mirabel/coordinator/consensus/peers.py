@@ -17,7 +17,7 @@ from mirabel.coordinator.consensus.etcd_client import Json
 from mirabel.coordinator.consensus.etcd_storage import MemberArchive
 from mirabel.coordinator.consensus.etcd_wal import LogPosition
 from mirabel.security.credentials import Identity, issue_credential
-from mirabel.security.tls import create_client_context
+from mirabel.security.tls import create_replica_context
 
 ROUTE_PREFIX = "/v1/membership"
 LOG_TIMEOUT_S = 30.0  # for requests that read the log, which has up to two 64 MB segments
@@ -49,7 +49,7 @@ class PeerStatus(Message, frozen=True, kw_only=True):
 class PeerClient:
     def __init__(self, config: CoordinatorConfig, secret: bytes) -> None:
         credential = issue_credential(secret, Identity("replica", config.id))
-        tls_context = create_client_context(config.tls.ca_file) if config.tls else True
+        tls_context = create_replica_context(config.tls.ca_file) if config.tls else True
         self._session = aiohttp.ClientSession(
             # A connection from before a partition or a power loss would delay the next attempt.
             connector=aiohttp.TCPConnector(ssl=tls_context, force_close=True, use_dns_cache=False),
