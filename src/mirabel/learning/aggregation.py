@@ -22,7 +22,7 @@ from mirabel.learning.weighting import RoundPlan as RoundPlan
 from mirabel.learning.weighting import plan_round as plan_round
 
 # The gate is offered these fractions of the step, in order.
-STEP_FRACTIONS = (1.0, 0.5, 0.25)
+STEP_FRACTIONS = (1.0, 0.5, 0.25, 0.06)
 
 
 class Candidate(NamedTuple):
@@ -63,30 +63,43 @@ def finish_round(
         return Skip("no_updates")
     if not any(plan.backbone_weights.values()):
         return Skip("no_examples")
-    for step in _propose_steps(model, policy, plan, total):
-        if policy.codec.delta_bits < FLOAT_BITS:
-            delta_bytes = encode_delta(model, step, policy.codec.delta_bits)
-            weights = add_delta(model, base_weights, delta_bytes)
-        else:
-            delta_bytes = None
-            vector = model.flatten_parameters(base_weights) + step
-            weights = model.replace_parameters(base_weights, vector)
+    for step in propose_steps(model, policy, total, plan.effective_count, plan.error_rate):
+        weights, delta_bytes = apply_step(model, policy, base_weights, step)
         if (defect := gate.find_defect(weights)) is None:
             return Candidate(model.serialize(weights), delta_bytes)
     return Skip(f"validation_failed: {defect}")
 
 
-def _propose_steps(
-    model: Model, policy: Policy, plan: RoundPlan, total: FloatArray
+def sum_updates(model: Model, items: Iterable[tuple[Bytes, float]]) -> FloatArray:
+    """Sum the payloads, each scaled by its coefficient. One is read at a time."""
+    total = np.zeros(model.parameter_count, np.float32)
+    term = np.empty_like(total)
+    for payload, coefficient in items:
+        total += np.multiply(decode_update(model, payload)[1], np.float32(coefficient), out=term)
+    return total
+
+
+def apply_step(
+    model: Model, policy: Policy, base_weights: Weights, step: FloatArray
+) -> tuple[Weights, bytes | None]:
+    """Return the weights after `step`, and the delta from which a box rebuilds them exactly."""
+    if policy.codec.delta_bits >= FLOAT_BITS:
+        vector = model.flatten_parameters(base_weights) + step
+        return model.replace_parameters(base_weights, vector), None
+    delta_bytes = encode_delta(model, step, policy.codec.delta_bits)
+    return add_delta(model, base_weights, delta_bytes), delta_bytes
+
+
+def propose_steps(
+    model: Model, policy: Policy, total: FloatArray, count: float, error_rate: float
 ) -> Iterator[FloatArray]:
-    """Yield ever shorter steps."""
+    """Yield ever shorter steps along `total`, which has the noise of `count` equal updates."""
     settings = policy.aggregation
-    count = plan.effective_count
     rate = settings.server_learning_rate * count / (count + settings.half_rate_update_count)
     step = total * np.float32(rate)
     if settings.spectral_gain_max > 1:
         # A model that is mostly wrong is far from the optimum, where extrapolation is unreliable.
-        exponent = settings.spectral_exponent * (1 - plan.error_rate)
+        exponent = settings.spectral_exponent * (1 - error_rate)
         exponent *= count / (count + settings.half_gain_update_count)
         flattened = step.copy()
         for name, tensor in model.view_parameters(flattened).items():

@@ -12,6 +12,7 @@ from mirabel.learning.settings import (
     CentralSettings,
     CodecSettings,
     TrainingSettings,
+    VariantSettings,
 )
 from mirabel.scheduling.controller import ControllerSettings
 from mirabel.scheduling.settings import ServingSettings
@@ -23,6 +24,7 @@ class Policy(Settings, frozen=True):
     controller: ControllerSettings = ControllerSettings()
     training: TrainingSettings = TrainingSettings()
     aggregation: AggregationSettings = AggregationSettings()
+    variants: VariantSettings = VariantSettings()
     codec: CodecSettings = CodecSettings()
     early_commits: EarlyCommitSettings = EarlyCommitSettings()
     # If set, every label is trained on centrally at no cost, which only the simulator can do.
@@ -39,6 +41,7 @@ _FEDAVG: dict[str, Any] = {
     "training.epoch_count_max": 8.0,
     "training.use_task_weights": False,
     "training.replay_fraction": 0.0,
+    "variants.enabled": False,
     "aggregation.weighting": "examples",
     "aggregation.server_learning_rate": 1.7,
     "aggregation.spectral_gain_max": 1.0,

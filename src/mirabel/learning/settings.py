@@ -60,6 +60,15 @@ class AggregationSettings(Settings, frozen=True):
     gate_tolerance: Fraction = 0.15  # the largest loss of accuracy on any task's validation data
 
 
+class VariantSettings(Settings, frozen=True):
+    """Separate models for the boxes that see a drift; see docs/variants.md."""
+
+    enabled: bool = True
+    # Boxes that see a drift do not depend on the stable model, so it can move slowly and safely.
+    stable_step_fraction: Fraction = 0.4
+    stable_gate_tolerance: Fraction = 0.005
+
+
 class CodecSettings(Settings, frozen=True):
     """The size of transfers in bits per parameter. `FLOAT_BITS` turns quantisation off."""
 

@@ -15,8 +15,11 @@ import numpy as np
 from mirabel.common.files import Bytes
 from mirabel.common.structs import Fraction, Message
 from mirabel.learning.backbone import FloatArray
+from mirabel.learning.detection import ALARM_SCORE, SCORE_MAX
 from mirabel.learning.model import Model
 from mirabel.learning.quantization import QuantizedVector, dequantize_vector, quantize_vector
+from mirabel.learning.sketches import encode_sketch
+from mirabel.learning.variants import STABLE, VARIANT_COUNT_MAX
 
 _MAGIC = b"MRU1"  # the digit is the format version
 _PREFIX = struct.Struct("<4sI")
@@ -38,11 +41,21 @@ class TrainingRecord(Message, frozen=True, array_like=True):
     task_weights: tuple[Fraction, ...]  # the mean of the fleet's weights over the box's steps
     step_count: Count
     base_version: Count = 0  # makes the updates of different rounds differ, even if they are zero
+    variant: Annotated[int, msgspec.Meta(ge=0, le=VARIANT_COUNT_MAX)] = STABLE  # its base
+    # The `ErrorDetector.score` of that variant on the box, or empty if it has no detectors.
+    drift_scores: tuple[Annotated[int, msgspec.Meta(ge=0, le=int(SCORE_MAX))], ...] = ()
+    label_fractions: tuple[Fraction, ...] = ()  # as in `TaskGuidance`
+
+    @property
+    def is_novel(self) -> bool:
+        """Whether the box sees something that its variant was not trained for."""
+        return max(self.drift_scores, default=0) >= ALARM_SCORE
 
 
 class UpdateSummary(Message, frozen=True, array_like=True):
     record: TrainingRecord
     norm: float  # measured by the coordinator, not claimed
+    sketch: bytes = b""  # only of a novel update
 
 
 class _Header(Message, frozen=True, array_like=True):
@@ -62,27 +75,24 @@ def encode_update(
     model: Model, record: TrainingRecord, delta: FloatArray, bits: float | None = None
 ) -> bytes:
     """Encode `delta` in about `bits` per parameter, or as float32 if `bits` is `None`."""
-    header = msgspec.msgpack.encode(_Header(record, bits is not None))
-    prefix = _PREFIX.pack(_MAGIC, len(header)) + header
-    prefix += bytes(-len(prefix) % _ALIGNMENT)
+    prefix = _encode_header(_Header(record, bits is not None))
     if bits is None:
         return prefix + np.ascontiguousarray(delta, "<f4").data
     return prefix + msgspec.msgpack.encode(quantize_vector(model, delta, bits))
 
 
+def replace_record(payload: bytes, **changes: object) -> bytes:
+    """Return `payload`, which `encode_update` made, with `changes` to the fields of its record."""
+    header, body = _split_payload(payload)
+    record = msgspec.structs.replace(header.record, **changes)
+    return _encode_header(_Header(record, header.quantized)) + body
+
+
 def decode_update(model: Model, payload: Bytes) -> tuple[TrainingRecord, FloatArray]:
     """Return the record and the delta, which may be a view of `payload` and may not be finite."""
-    view = memoryview(payload)
     try:
-        magic, header_length = _PREFIX.unpack_from(view)
-        if magic != _MAGIC:
-            raise ValueError(f"the magic number is {magic!r}, expected {_MAGIC!r}")
-        header_end = _PREFIX.size + header_length
-        if header_end > _HEADER_BYTES_MAX:
-            raise ValueError(f"the header has {header_end} bytes, at most {_HEADER_BYTES_MAX}")
-        header = _decode_header(view[_PREFIX.size : header_end])
+        header, body = _split_payload(payload)
         _check_record(model, header.record)
-        body = view[header_end + -header_end % _ALIGNMENT :]
         if header.quantized:
             return header.record, dequantize_vector(model, _decode_quantized(body))
         if len(body) != 4 * model.parameter_count:
@@ -101,7 +111,8 @@ def inspect_update(model: Model, payload: Bytes) -> UpdateSummary:
         squared_norm = float(delta @ delta)
     if not math.isfinite(squared_norm):
         raise InvalidUpdateError(f"the squared norm is {squared_norm}, expected a finite value")
-    return UpdateSummary(record, math.sqrt(squared_norm))
+    sketch = encode_sketch(delta) if record.is_novel else b""
+    return UpdateSummary(record, math.sqrt(squared_norm), sketch)
 
 
 def scale_update(model: Model, payload: Bytes, factor: float) -> bytes:
@@ -120,7 +131,27 @@ def create_random_update(
     return encode_update(model, record, deviation * delta, bits)
 
 
+def _encode_header(header: _Header) -> bytes:
+    content = msgspec.msgpack.encode(header)
+    prefix = _PREFIX.pack(_MAGIC, len(content)) + content
+    return prefix + bytes(-len(prefix) % _ALIGNMENT)
+
+
+def _split_payload(payload: Bytes) -> tuple[_Header, memoryview]:
+    view = memoryview(payload)
+    magic, header_length = _PREFIX.unpack_from(view)
+    if magic != _MAGIC:
+        raise ValueError(f"the magic number is {magic!r}, expected {_MAGIC!r}")
+    header_end = _PREFIX.size + header_length
+    if header_end > _HEADER_BYTES_MAX:
+        raise ValueError(f"the header has {header_end} bytes, at most {_HEADER_BYTES_MAX}")
+    header = _decode_header(view[_PREFIX.size : header_end])
+    return header, view[header_end + -header_end % _ALIGNMENT :]
+
+
 def _check_record(model: Model, record: TrainingRecord) -> None:
     for name in ("example_counts", "wrong_counts", "task_weights"):
         if (length := len(getattr(record, name))) != model.task_count:
             raise ValueError(f"{name} has {length} elements, expected {model.task_count}")
+    if (length := len(record.drift_scores)) not in (0, model.task_count):
+        raise ValueError(f"drift_scores has {length} elements, expected 0 or {model.task_count}")

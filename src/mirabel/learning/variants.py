@@ -56,11 +56,15 @@ class Variant(Message, frozen=True, kw_only=True):
     trained_version: int  # the last version that changed it
     task_indices: tuple[int, ...] = ()
     contributor_count: int = 0
-    # Its contributors so far, or `None` once there are `PUBLIC_CONTRIBUTOR_COUNT_MIN`.
+    # Its founders, or `None` if there were at least `PUBLIC_CONTRIBUTOR_COUNT_MIN`.
     private_box_ids: frozenset[str] | None = None
     # The boxes whose updates the round that committed this version moved here.
     assigned_box_ids: frozenset[str] = frozenset()
     canary_tag: str | None = None  # KEY=VALUE; a canary is never trained, evicted or offered
+
+    def is_visible(self, box_id: str) -> bool:
+        is_member = self.private_box_ids is None or box_id in self.private_box_ids
+        return is_member and self.canary_tag is None
 
 
 class GateReference(Message, frozen=True):
@@ -81,12 +85,7 @@ class VariantTable(Message, frozen=True):
     gate_reference: GateReference | None = None
 
     def create_offer(self, version: int, box_id: str) -> VersionOffer:
-        visible = [
-            item
-            for item in self.variants
-            if item.canary_tag is None
-            and (item.private_box_ids is None or box_id in item.private_box_ids)
-        ]
+        visible = [item for item in self.variants if item.is_visible(box_id)]
         accuracies = () if self.gate_reference is None else self.gate_reference.accuracies
         return VersionOffer(
             version,

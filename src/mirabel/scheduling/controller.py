@@ -30,6 +30,8 @@ Vector = NDArray[np.float64]
 _LOGIT_RANGE = 6.0
 # The queues have converged after this many integration steps, so a longer gap needs no more.
 _STEP_COUNT_MAX = 2000
+_LABEL_FRACTION_WINDOW_S = 120.0
+_PRIOR_LABEL_COUNT = 5.0
 
 
 class ControllerSettings(Settings, frozen=True):
@@ -66,6 +68,9 @@ class DemandEstimator:
         self._backlog_sums = [0.0] * task_count
         self._labelled = [0.0] * task_count
         self._wrong = [0.0] * task_count
+        # Offered requests and labels over a window that is long against the labels' delay.
+        self._recent_offered = [0.0] * task_count
+        self._recent_labelled = [0.0] * task_count
         self.rate_per_s: Vector = np.zeros(task_count)
         self.backlog: Vector = np.zeros(task_count)
 
@@ -78,6 +83,16 @@ class DemandEstimator:
         """The posterior mean under a uniform prior."""
         rates: Vector = np.add(self._wrong, 1) / np.add(self._labelled, 2)
         return rates
+
+    @property
+    def label_fractions(self) -> tuple[float, ...]:
+        """Labels per offered request. A task with few of them tends to the fleet's fraction."""
+        labelled, offered = np.array(self._recent_labelled), np.array(self._recent_offered)
+        if not (labelled.any() and offered.any()):
+            return ()
+        prior_offered = _PRIOR_LABEL_COUNT * offered.sum() / labelled.sum()
+        fractions = (labelled + _PRIOR_LABEL_COUNT) / (offered + prior_offered)
+        return tuple(np.minimum(fractions, 1).tolist())
 
     def observe_report(self, box_id: str, report: DemandReport, now_s: float) -> None:
         counters = (report.offered, report.refused, report.labelled, report.wrong, report.backlog)
@@ -101,6 +116,9 @@ class DemandEstimator:
         gain = -math.expm1(-elapsed_s / self._settings.demand_window_s)
         self.rate_per_s += gain * (np.maximum(self._rate_sums, 0) - self.rate_per_s)
         self.backlog += gain * (np.maximum(self._backlog_sums, 0) - self.backlog)
+        decay = math.exp(-elapsed_s / _LABEL_FRACTION_WINDOW_S)
+        self._recent_offered = [decay * count for count in self._recent_offered]
+        self._recent_labelled = [decay * count for count in self._recent_labelled]
         decay = math.exp(-elapsed_s / self._settings.error_window_s)
         for task, labelled in enumerate(self._labelled):
             if labelled > self._settings.label_count_min:
@@ -119,6 +137,8 @@ class DemandEstimator:
             self._set_demand(box, task, rate, min(report.backlog[task], rate_max))
             labelled = min(max(report.labelled[task] - previous.labelled[task], 0), count_max)
             self._labelled[task] += labelled
+            self._recent_offered[task] += min(offered, count_max)
+            self._recent_labelled[task] += labelled
             self._wrong[task] += min(max(report.wrong[task] - previous.wrong[task], 0), labelled)
 
     def _set_demand(self, box: _BoxState, task: int, rate: float, backlog: float) -> None:
@@ -182,7 +202,8 @@ class TaskWeightController:
             if self._observed_s > self._settings.warmup_s:
                 self._integrate_queues(elapsed_s)
         weights = self._floor + (1 - self._settings.floor_share) * self._compute_shares()
-        return TaskGuidance(tuple(weights.tolist()), tuple(self._estimator.rate_per_s.tolist()))
+        demand = tuple(self._estimator.rate_per_s.tolist())
+        return TaskGuidance(tuple(weights.tolist()), demand, self._estimator.label_fractions)
 
     def _integrate_queues(self, elapsed_s: float) -> None:
         backlog_per_s = self._settings.backlog_weight * self._estimator.backlog / self._deadline_s

@@ -21,3 +21,4 @@ class TaskGuidance(Message, frozen=True):
 
     weights: tuple[float, ...]  # sums to 1
     demand_per_s: tuple[float, ...]
+    label_fractions: tuple[float, ...] = ()  # labels per offered request; empty if unknown

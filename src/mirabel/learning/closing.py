@@ -1,0 +1,272 @@
+"""The close of a round in two pure steps, so that the sums between them run where the bytes are.
+
+`RoundCloser.plan_round` needs only summaries. The caller then computes one `sum_updates` for each
+target variant, and `RoundCloser.finish_round` turns the totals into the next version.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from mirabel.common.structs import Message
+from mirabel.learning.aggregation import apply_step, propose_steps
+from mirabel.learning.backbone import FloatArray, Weights
+from mirabel.learning.contributions import average_task_weights, compute_score, weight_updates
+from mirabel.learning.examples import LabelledData
+from mirabel.learning.forking import route_updates
+from mirabel.learning.model import Model
+from mirabel.learning.policies import Policy
+from mirabel.learning.updates import TrainingRecord, UpdateSummary
+from mirabel.learning.validation import ValidationGate, Verdict, advance_reference
+from mirabel.learning.variants import (
+    PUBLIC_CONTRIBUTOR_COUNT_MIN,
+    STABLE,
+    GateReference,
+    Variant,
+    VariantTable,
+)
+
+# A refused step is attributed to an update that makes up at least this share of it.
+_DOMINANT_SHARE_MIN = 0.3
+
+
+class BaseVersion(NamedTuple):
+    version: int
+    table: VariantTable
+    weights: Mapping[int, Weights]  # by variant; only those that updates name are read
+
+
+class Contribution(Message, frozen=True):
+    variant: int
+    weight: float  # before norm clipping; a variant's weights sum to 1 unless all are 0
+    note: str | None = None
+
+
+class TargetPlan(Message, frozen=True):
+    """One model of the next version: its parent plus a step along the sum of its updates."""
+
+    parent: int  # a variant of the base version
+    coefficients: dict[str, float]  # by box
+    error_rate: float = 0.0
+    effective_count: float = 1.0
+    founded_task_indices: tuple[int, ...] | None = None  # set if this round founds the variant
+    dominant_box_id: str | None = None
+
+
+class RoundPlan(Message, frozen=True):
+    targets: dict[int, TargetPlan]  # by variant
+    counted: dict[str, Contribution]  # unless the gate refuses the variant's step
+    rejected: dict[str, str]
+    task_weights: tuple[float, ...]
+    has_variants: bool = False  # drifted boxes train variants, so the stable model is protected
+
+
+class NewModel(NamedTuple):
+    model_bytes: bytes
+    delta_bytes: bytes | None  # rebuilds it from `parent`
+    parent: int  # a variant of the base version
+
+
+@dataclass(frozen=True)
+class RoundResult:
+    """Every update is in exactly one of `counted` and `rejected`."""
+
+    table: VariantTable  # a variant that it lacks is evicted
+    skip_reason: str | None = None
+    models: dict[int, NewModel] = field(default_factory=dict)  # by variant; only those that changed
+    counted: dict[str, Contribution] = field(default_factory=dict)
+    rejected: dict[str, str] = field(default_factory=dict)
+    gate_accuracies: dict[str, float] | None = None  # of the stable model's last candidate
+
+
+class RoundCloser:
+    def __init__(
+        self,
+        model: Model,
+        policy: Policy,
+        validation: LabelledData | None,
+        thread_count: int | None = None,
+    ) -> None:
+        self._model = model
+        self._policy = policy
+        self.gate = ValidationGate(model, validation, thread_count)
+
+    def create_table(self, weights: Weights) -> VariantTable:
+        """Return the table of a version with no variants, whose stable model is the reference."""
+        return VariantTable(gate_reference=self.gate.create_reference(weights, None))
+
+    def compute_score(self, record: TrainingRecord) -> float:
+        """In one group, coefficients are proportional to this, unless clipped or split off."""
+        return compute_score(self._policy, record)
+
+    def get_group(self, record: TrainingRecord) -> tuple[int, bool]:
+        return record.variant, record.is_novel
+
+    def plan_round(
+        self,
+        base: BaseVersion,
+        summaries: Mapping[str, UpdateSummary],
+        variants_enabled: bool = True,
+    ) -> RoundPlan:
+        """Without `variants_enabled`, nothing is forked and drifted boxes train the stable model."""
+        has_variants = variants_enabled and self._policy.variants.enabled
+        routing = route_updates(base.table, summaries, has_variants)
+        records = [summaries[box_id].record for box_id in sorted(summaries)]
+        task_weights = average_task_weights(self._model.task_count, records)
+        plan = RoundPlan({}, {}, routing.rejected, task_weights, has_variants)
+        for variant, box_ids in routing.members.items():
+            self._add_target(plan, base, variant, {key: summaries[key] for key in box_ids}, variant)
+        for variant, fork in routing.forks.items():
+            members = {key: summaries[key] for key in fork.box_ids}
+            self._add_target(plan, base, variant, members, fork.parent, fork.task_indices)
+        for box_id, variant in routing.moved.items():
+            plan.counted[box_id] = Contribution(variant, 0.0, "moved")
+        return plan
+
+    def finish_round(
+        self, base: BaseVersion, plan: RoundPlan, totals: Mapping[int, FloatArray]
+    ) -> RoundResult:
+        """`totals` has the sum of each of `plan.targets`."""
+        models: dict[int, NewModel] = {}
+        refusals: dict[int, str] = {}
+        reference, gate_accuracies = base.table.gate_reference, None
+        for variant, target in plan.targets.items():
+            if not any(target.coefficients.values()):
+                refusals[variant] = "no_examples"
+                continue
+            if variant == STABLE:
+                reference = self.gate.create_reference(base.weights[STABLE], reference)
+            new_model, verdict = self._find_model(base, plan, variant, totals[variant], reference)
+            if variant == STABLE and reference is not None and verdict.accuracies is not None:
+                gate_accuracies = self._name_accuracies(verdict.accuracies)
+                if new_model is not None:
+                    reference = advance_reference(reference, verdict.accuracies)
+            if new_model is None:
+                refusals[variant] = f"validation_failed: {verdict.defect}"
+            else:
+                models[variant] = new_model
+        counted, rejected = _divide_updates(plan, refusals, is_skipped=not models)
+        if not models:
+            reason = "no_examples" if rejected else "no_updates"
+            reason = refusals[min(refusals)] if refusals else reason
+            return RoundResult(base.table, reason, {}, {}, rejected, gate_accuracies)
+        table = VariantTable(_list_variants(base, plan, models, counted), reference)
+        return RoundResult(table, None, models, counted, rejected, gate_accuracies)
+
+    def _add_target(
+        self,
+        plan: RoundPlan,
+        base: BaseVersion,
+        variant: int,
+        summaries: Mapping[str, UpdateSummary],
+        parent: int,
+        founded_task_indices: tuple[int, ...] | None = None,
+    ) -> None:
+        tensors = [base.weights[parent][name].ravel() for name in self._model.parameter_shapes]
+        model_norm = math.sqrt(sum(float(tensor @ tensor) for tensor in tensors))
+        weighting = weight_updates(self._policy, list(summaries.values()), model_norm)
+        coefficients = dict(zip(summaries, weighting.coefficients.tolist(), strict=True))
+        lengths = {key: coefficients[key] * summary.norm for key, summary in summaries.items()}
+        longest = max(lengths, key=lengths.__getitem__)
+        is_dominant = lengths[longest] >= _DOMINANT_SHARE_MIN * sum(lengths.values())
+        plan.targets[variant] = TargetPlan(
+            parent,
+            coefficients,
+            weighting.error_rate,
+            weighting.effective_count,
+            founded_task_indices,
+            longest if is_dominant else None,
+        )
+        is_isolated = len(summaries) < PUBLIC_CONTRIBUTOR_COUNT_MIN
+        if founded_task_indices is None:
+            private = (item.variant for item in base.table.variants if item.private_box_ids)
+            is_isolated = variant in private
+        for box_id, weight, note in zip(
+            summaries, weighting.weights.tolist(), weighting.notes, strict=True
+        ):
+            plan.counted[box_id] = Contribution(
+                variant, weight, "isolated" if is_isolated else note
+            )
+
+    def _find_model(
+        self,
+        base: BaseVersion,
+        plan: RoundPlan,
+        variant: int,
+        total: FloatArray,
+        reference: GateReference | None,
+    ) -> tuple[NewModel | None, Verdict]:
+        """Return the longest step along `total` that the gate accepts, and its last verdict."""
+        model, policy, target = self._model, self._policy, plan.targets[variant]
+        tolerance = policy.aggregation.gate_tolerance
+        if variant == STABLE and plan.has_variants:
+            total = total * policy.variants.stable_step_fraction
+            tolerance = min(tolerance, policy.variants.stable_gate_tolerance)
+        for step in propose_steps(model, policy, total, target.effective_count, target.error_rate):
+            weights, delta_bytes = apply_step(model, policy, base.weights[target.parent], step)
+            if variant == STABLE and reference is not None:
+                verdict = self.gate.check_accuracy(weights, reference.best_accuracies, tolerance)
+            else:
+                verdict = self.gate.check_finite(weights)  # no data describes a variant's inputs
+            if verdict.defect is None:
+                return NewModel(model.serialize(weights), delta_bytes, target.parent), verdict
+        return None, verdict
+
+    def _name_accuracies(self, accuracies: Sequence[float | None]) -> dict[str, float] | None:
+        pairs = zip(self._model.spec.task_names, accuracies, strict=True)
+        return {name: value for name, value in pairs if value is not None} or None
+
+
+def _divide_updates(
+    plan: RoundPlan, refusals: Mapping[int, str], is_skipped: bool
+) -> tuple[dict[str, Contribution], dict[str, str]]:
+    """Return the counted updates, and the reason for each of the others."""
+    counted, rejected = {}, dict(plan.rejected)
+    for box_id, contribution in plan.counted.items():
+        reason = refusals.get(contribution.variant)
+        if reason is None and not is_skipped:
+            counted[box_id] = contribution
+        elif reason is None or reason == "no_examples":
+            rejected[box_id] = "round_skipped" if is_skipped else "no_examples"
+        elif plan.targets[contribution.variant].dominant_box_id == box_id:
+            rejected[box_id] = "dominated_refused_step"
+        else:
+            rejected[box_id] = "round_skipped" if is_skipped else "validation_failed"
+    return counted, rejected
+
+
+def _list_variants(
+    base: BaseVersion,
+    plan: RoundPlan,
+    models: Mapping[int, NewModel],
+    counted: Mapping[str, Contribution],
+) -> tuple[Variant, ...]:
+    version = base.version + 1
+    variants = {item.variant: item for item in base.table.variants}
+    assigned = {key: item.variant for key, item in counted.items() if item.note == "moved"}
+    for number in models.keys() - {STABLE}:
+        target = plan.targets[number]
+        count = sum(coefficient > 0 for coefficient in target.coefficients.values())
+        if target.founded_task_indices is not None:
+            assigned |= dict.fromkeys(target.coefficients, number)
+            is_private = count < PUBLIC_CONTRIBUTOR_COUNT_MIN
+            variants[number] = Variant(
+                variant=number,
+                created_version=version,
+                trained_version=version,
+                task_indices=target.founded_task_indices,
+                private_box_ids=frozenset(target.coefficients) if is_private else None,
+            )
+        variants[number] = replace(
+            variants[number], trained_version=version, contributor_count=count
+        )
+    return tuple(
+        replace(
+            variants[number],
+            assigned_box_ids=frozenset(key for key in assigned if assigned[key] == number),
+        )
+        for number in sorted(variants)
+    )

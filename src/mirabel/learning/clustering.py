@@ -1,0 +1,82 @@
+"""Groups the updates of drifted boxes by drift, from the cosines between their sketches.
+
+Boxes that see one drift move their models in a common direction, and boxes that see different
+drifts in nearly orthogonal ones. The recursive bisection follows clustered federated learning
+(Sattler, Müller and Samek), with a test that keeps noise from splitting a group.
+"""
+
+import math
+
+import numpy as np
+
+from mirabel.learning.backbone import Array, FloatArray
+from mirabel.learning.sketches import SKETCH_BYTES
+
+# Two groups differ if the mean cosine between them is under this share of the mean within them.
+_BETWEEN_RATIO_MAX = 0.5
+# An update is an outlier if its mean cosine with its group is under this share of the median's.
+_OUTLIER_RATIO_MAX = 0.2
+_COSINE_ERROR = 1 / math.sqrt(SKETCH_BYTES)
+_Z_SCORE_MIN = 3.0
+_GROUP_SIZE_MIN = 2
+_DEPTH_MAX = 4
+_POWER_ITERATION_COUNT = 12
+
+
+def cluster_sketches(sketches: FloatArray) -> list[Array]:
+    """Partition the row indices of the unit rows `sketches`, in time linear in their number."""
+    clusters = []
+    for group in _bisect_rows(sketches, np.arange(len(sketches)), _DEPTH_MAX):
+        is_member = _find_members(sketches[group])
+        clusters += [group[is_member], *group[~is_member, None]]
+    return [cluster for cluster in clusters if len(cluster)]
+
+
+def _bisect_rows(sketches: FloatArray, indices: Array, depth: int) -> list[Array]:
+    if depth == 0 or len(indices) < 2 * _GROUP_SIZE_MIN:
+        return [indices]
+    rows = sketches[indices]
+    is_left = _split_along_top_component(rows)
+    left, right = rows[is_left], rows[~is_left]
+    if min(len(left), len(right)) < _GROUP_SIZE_MIN:
+        return [indices]
+    pair_counts = [math.comb(len(side), 2) for side in (left, right)]
+    within = (_compute_mean_cosine(left) + _compute_mean_cosine(right)) / 2
+    between = float(left.mean(axis=0) @ right.mean(axis=0))
+    variance = sum(1 / (4 * count) for count in pair_counts) + 1 / (len(left) * len(right))
+    # Choosing the best split of pure noise gains about two standard errors per sqrt(rows).
+    margin = _COSINE_ERROR * max(_Z_SCORE_MIN * math.sqrt(variance), 3 / math.sqrt(len(rows)))
+    if between > _BETWEEN_RATIO_MAX * within or within - between < margin:
+        return [indices]
+    sides = (indices[is_left], indices[~is_left])
+    return [group for side in sides for group in _bisect_rows(sketches, side, depth - 1)]
+
+
+def _split_along_top_component(rows: FloatArray) -> Array:
+    centered = rows - rows.mean(axis=0)
+    projections = centered @ centered[np.argmax(np.einsum("ij,ij->i", centered, centered))]
+    for _ in range(_POWER_ITERATION_COUNT):
+        projections = centered @ (projections @ centered)
+        projections /= np.abs(projections).max() or 1
+    # Two-means in one dimension, since the groups may differ much in size.
+    is_left: Array = projections < 0
+    for _ in range(_POWER_ITERATION_COUNT):
+        if is_left.any() and not is_left.all():
+            is_left = projections < (projections[is_left].mean() + projections[~is_left].mean()) / 2
+    return is_left
+
+
+def _compute_mean_cosine(rows: FloatArray) -> float:
+    total = rows.sum(axis=0)
+    return float(total @ total - np.vdot(rows, rows)) / (len(rows) * (len(rows) - 1))
+
+
+def _find_members(rows: FloatArray) -> Array:
+    """Mark the rows that share the group's direction. Unrelated false alarms have none."""
+    if len(rows) == 1:
+        return np.ones(1, np.bool_)
+    cosines = (rows @ rows.sum(axis=0) - np.einsum("ij,ij->i", rows, rows)) / (len(rows) - 1)
+    if cosines.mean() < _COSINE_ERROR / math.sqrt(math.comb(len(rows), 2)):
+        return np.zeros(len(rows), np.bool_)
+    is_member: Array = cosines >= _OUTLIER_RATIO_MAX * np.median(cosines)
+    return is_member

@@ -1,0 +1,74 @@
+"""Detects that a model's error on one box and task has risen, from the labels alone.
+
+This is Page's CUSUM for a Bernoulli rate, run for a small and a large rise at once. The rate before
+the change is estimated on the box, because it depends on the box's class mix.
+"""
+
+import math
+
+# A score is a log-likelihood ratio. A task that has not drifted reaches `s` about once in
+# 30 * exp(s) labels.
+SCORE_MAX = 20.0
+SUSPECTED_SCORE = 3.0
+ALARM_SCORE = 6.0
+
+_RISES = (0.15, 0.4)
+_LEVEL_RANGE = (0.04, 0.7)
+_RAISED_LEVEL_MAX = 0.97
+_MEMORY_LABEL_COUNT = 200.0
+
+
+def compute_evidence(is_wrong: bool, level: float, rise: float) -> float:
+    """Return one label's log-likelihood ratio for an error rate of `level + rise` over `level`."""
+    raised = min(level + rise, _RAISED_LEVEL_MAX)
+    return math.log(raised / level if is_wrong else (1 - raised) / (1 - level))
+
+
+class ErrorDetector:
+    def __init__(self, error_rate: float, label_count: float) -> None:
+        """Start as if `label_count` labels had shown `error_rate`."""
+        self._label_count = label_count
+        self._wrong_count = error_rate * label_count
+        self.reset_scores()
+
+    def reset_scores(self) -> None:
+        """Forget the labels that the level has not absorbed."""
+        self._scores = [0.0] * len(_RISES)
+        self._onsets_s = [0.0] * len(_RISES)
+        self._pending_label_count = self._pending_wrong_count = 0
+
+    @property
+    def score(self) -> float:
+        return max(self._scores)
+
+    @property
+    def onset_s(self) -> float:
+        """When the labels behind `score` began to arrive."""
+        return self._onsets_s[self._scores.index(self.score)]
+
+    @property
+    def level(self) -> float:
+        """The error rate before any change, plus one standard error of that estimate."""
+        rate = self._wrong_count / self._label_count
+        rate += math.sqrt(rate * (1 - rate) / (self._label_count + 1))
+        return min(max(rate, _LEVEL_RANGE[0]), _LEVEL_RANGE[1])
+
+    def observe_label(self, is_wrong: bool, now_s: float) -> None:
+        level = self.level
+        for index, rise in enumerate(_RISES):
+            if self._scores[index] == 0:
+                self._onsets_s[index] = now_s
+            score = self._scores[index] + compute_evidence(is_wrong, level, rise)
+            self._scores[index] = min(max(score, 0.0), SCORE_MAX)
+        self._pending_label_count += 1
+        self._pending_wrong_count += is_wrong
+        if self.score == 0:
+            self._absorb_labels()
+
+    def _absorb_labels(self) -> None:
+        self._label_count += self._pending_label_count
+        self._wrong_count += self._pending_wrong_count
+        retained = min(_MEMORY_LABEL_COUNT / self._label_count, 1.0)
+        self._label_count *= retained
+        self._wrong_count *= retained
+        self.reset_scores()

@@ -1,0 +1,119 @@
+"""Decides which variant each update of a round is counted in, and which variants begin and end."""
+
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+from mirabel.learning.clustering import cluster_sketches
+from mirabel.learning.detection import ALARM_SCORE, SUSPECTED_SCORE
+from mirabel.learning.sketches import decode_sketches
+from mirabel.learning.updates import TrainingRecord, UpdateSummary
+from mirabel.learning.variants import (
+    PUBLIC_CONTRIBUTOR_COUNT_MIN,
+    STABLE,
+    VARIANT_COUNT_MAX,
+    Variant,
+    VariantTable,
+)
+
+# A cluster founds a variant if its scores exceed an alarm's by this much in all: one box that is
+# certain, or a few that agree.
+_FOUNDING_EXCESS_SCORE = 6
+# A task counts as drifted for a variant if this share of its founders suspect it.
+_DRIFTED_SHARE_MIN = 0.25
+# A cluster may evict a public variant that it outnumbers by this factor.
+_EVICTION_SIZE_RATIO = 2
+
+
+@dataclass(frozen=True)
+class Fork:
+    parent: int
+    box_ids: list[str]
+    task_indices: tuple[int, ...]
+
+
+@dataclass
+class Routing:
+    """Every update is in `members`, `forks`, `moved` or `rejected`, once."""
+
+    members: dict[int, list[str]] = field(default_factory=lambda: defaultdict(list))  # by variant
+    forks: dict[int, Fork] = field(default_factory=dict)  # by number, whose variant it evicts
+    # Boxes that join an existing variant, for want of a free number. It is not their update's base.
+    moved: dict[str, int] = field(default_factory=dict)
+    rejected: dict[str, str] = field(default_factory=dict)
+
+
+def route_updates(
+    table: VariantTable, summaries: Mapping[str, UpdateSummary], can_fork: bool
+) -> Routing:
+    variants = {item.variant: item for item in table.variants}
+    routing = Routing()
+    novel: dict[int, list[str]] = defaultdict(list)
+    for box_id in sorted(summaries):
+        record = summaries[box_id].record
+        variant = variants.get(record.variant)
+        if record.variant != STABLE and (variant is None or not variant.is_visible(box_id)):
+            routing.rejected[box_id] = "unknown_variant"
+        elif can_fork and record.is_novel:
+            novel[record.variant].append(box_id)
+        else:
+            routing.members[record.variant].append(box_id)
+    forks = []
+    for parent, box_ids in novel.items():
+        inherited = () if parent == STABLE else variants[parent].task_indices
+        sketches = decode_sketches([summaries[box_id].sketch for box_id in box_ids])
+        for cluster in cluster_sketches(sketches):
+            cluster_ids = [box_ids[index] for index in cluster]
+            records = [summaries[box_id].record for box_id in cluster_ids]
+            excess = sum(max(record.drift_scores) - ALARM_SCORE for record in records)
+            if excess >= _FOUNDING_EXCESS_SCORE:
+                forks.append(Fork(parent, cluster_ids, _list_drifted_tasks(records, inherited)))
+            else:
+                routing.rejected |= dict.fromkeys(cluster_ids, "drift_unconfirmed")
+    for fork in sorted(forks, key=lambda fork: -len(fork.box_ids)):
+        _assign_number(routing, table, fork)
+    return routing
+
+
+def _list_drifted_tasks(
+    records: Sequence[TrainingRecord], inherited: tuple[int, ...]
+) -> tuple[int, ...]:
+    counts = Counter(
+        task
+        for record in records
+        for task, score in enumerate(record.drift_scores)
+        if score >= SUSPECTED_SCORE
+    )
+    count_min = min(_DRIFTED_SHARE_MIN * len(records), max(counts.values()))
+    return tuple(sorted({*inherited, *(task for task in counts if counts[task] >= count_min)}))
+
+
+def _assign_number(routing: Routing, table: VariantTable, fork: Fork) -> None:
+    """Give `fork` a free number or that of a variant in less use, or else share a variant."""
+    taken = {*routing.forks, *(item.variant for item in table.variants)}
+    if free := set(range(1, VARIANT_COUNT_MAX + 1)) - taken:
+        routing.forks[min(free)] = fork
+        return
+    others = [
+        item
+        for item in table.variants
+        if item.canary_tag is None and item.variant not in {*routing.forks, *routing.moved.values()}
+    ]
+
+    def count_members(variant: Variant) -> int:
+        return len(routing.members.get(variant.variant, ()))
+
+    victim = min(others, key=lambda item: (count_members(item), item.trained_version), default=None)
+    if len(fork.box_ids) < PUBLIC_CONTRIBUTOR_COUNT_MIN:
+        routing.rejected |= dict.fromkeys(fork.box_ids, "no_free_variant")
+    elif victim is not None and (
+        victim.private_box_ids or _EVICTION_SIZE_RATIO * count_members(victim) <= len(fork.box_ids)
+    ):
+        evicted_ids = routing.members.pop(victim.variant, [])
+        routing.rejected |= dict.fromkeys(evicted_ids, "variant_evicted")
+        routing.forks[victim.variant] = fork
+    elif fork.parent != STABLE and fork.parent not in routing.forks:
+        routing.members[fork.parent] += fork.box_ids
+    else:
+        shared = min(routing.forks) if victim is None else victim.variant
+        routing.moved |= dict.fromkeys(fork.box_ids, shared)
