@@ -111,7 +111,7 @@ class RoundCloser:
         summaries: Mapping[str, UpdateSummary],
         variants_enabled: bool = True,
     ) -> RoundPlan:
-        """Without `variants_enabled`, nothing is forked and drifted boxes train the stable model."""
+        """Without `variants_enabled`, nothing is forked: drifted boxes train their own base."""
         has_variants = variants_enabled and self._policy.variants.enabled
         routing = route_updates(base.table, summaries, has_variants)
         records = [summaries[box_id].record for box_id in sorted(summaries)]

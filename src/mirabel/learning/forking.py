@@ -69,7 +69,7 @@ def route_updates(
             if excess >= _FOUNDING_EXCESS_SCORE:
                 forks.append(Fork(parent, cluster_ids, _list_drifted_tasks(records, inherited)))
             else:
-                routing.rejected |= dict.fromkeys(cluster_ids, "drift_unconfirmed")
+                routing.members[parent] += cluster_ids
     for fork in sorted(forks, key=lambda fork: -len(fork.box_ids)):
         _assign_number(routing, table, fork)
     return routing

@@ -28,7 +28,7 @@ _STABLE_PRIOR_LABEL_COUNT = 12.0
 _UNKNOWN_PRIOR = (0.5, 6.0)
 # A download may be a whole model, so it takes more evidence than a trial of weights that are held.
 _DOWNLOAD_SCORE = 5.0
-# A candidate differs from the served model if their wrong counts are this many standard errors apart.
+# Two models differ if their wrong counts on the same rows are this many standard errors apart.
 _DIFFERENCE_Z_SCORE = 1.7
 # A box whose serving leaves no compute for a trial moves without one, at this score and delay.
 _UNTESTED_SWITCH_SCORE = 10.0
@@ -180,7 +180,7 @@ class VariantSelector:
         candidate = self._candidates[_get_identity(self._offer.find_variant(trial.variant))]
         candidate.tried_row_count = len(trial.rows)
         gains = np.subtract([row.is_wrong for row in trial.rows], is_wrong, dtype=int)
-        z_score = gains.sum() / math.sqrt(max(np.count_nonzero(gains), 1))
+        z_score = gains.sum() / math.sqrt(np.count_nonzero(gains) or 1)
         is_complete = len(trial.rows) >= self._row_count_max
         # Of two equal variants, the one with more contributors learns faster.
         is_merge = is_complete and z_score >= 0 and self._is_larger_sibling(candidate.offer)

@@ -63,15 +63,13 @@ class VariantLearner:
         if not (self._is_enabled and is_counted):
             return
         model = self._model
-        is_served = examples.versions >= self._first_version
-        examples = examples.select_rows(
-            is_served & model.can_train(examples.labels, examples.task_indices)
-        )
-        tasks, labels = examples.task_indices, examples.labels
-        answers = model.decide_labels(examples.probabilities, tasks)
-        is_wrong = model.find_wrong(answers, labels, tasks)
-        for task_index, row, label, wrong in zip(
-            tasks.tolist(), examples.inputs, labels.tolist(), is_wrong.tolist(), strict=True
+        # A label may arrive long after its answer, which another variant may have given.
+        is_served = examples.variants == self._selector.variant
+        is_served &= model.can_train(examples.labels, examples.task_indices)
+        examples = examples.select_rows(is_served & (examples.versions >= self._first_version))
+        columns = (examples.task_indices, examples.labels, examples.is_wrong)
+        for row, task_index, label, wrong in zip(
+            examples.inputs, *(column.tolist() for column in columns), strict=True
         ):
             self._selector.observe_row(LabelledRow(now_s, task_index, row.copy(), label, wrong))
         self._discard_outdated_examples(ALARM_SCORE)
@@ -88,12 +86,12 @@ class VariantLearner:
         """Answer a request to try `variant`. `weights` must stay valid while it is referenced."""
         self._selector.add_candidate(variant, weights)
 
-    def plan_step(self, now_s: float) -> Step | TrialStep | None:
+    def plan_step(self, now_s: float, trials_only: bool = False) -> Step | TrialStep | None:
         if self._is_enabled and (trial := self._selector.plan_trial(now_s)):
             costs = self._costs
             units = costs.batch_overhead_units + costs.inference_units * len(trial.rows)
             return TrialStep(units, trial)
-        return self._learner.plan_step(now_s)
+        return None if trials_only else self._learner.plan_step(now_s)
 
     def run_step(self, step: Step | TrialStep) -> None:
         if isinstance(step, Step):

@@ -11,6 +11,15 @@ from mirabel.wire.boxes import Receipt
 from mirabel.wire.manifest import Manifest
 
 WEIGHT_SUM_TOLERANCE = 1e-4
+# A round that commits a version with variants may reject an update for these reasons.
+_VARIANT_REASONS = {
+    "validation_failed",
+    "dominated_refused_step",
+    "no_examples",
+    "unknown_variant",
+    "no_free_variant",
+    "variant_evicted",
+}
 
 
 def check_updates(run: RunInfo, events: EventLog) -> Finding:
@@ -64,9 +73,9 @@ def _check_receipts(
     manifests: Sequence[Manifest], receipts: Sequence[Receipt], wiped: set[tuple[int, str]]
 ) -> Iterator[Case]:
     open_round = manifests[-1].round + 1 if manifests else 1
-    committed_rounds = {manifest.round for manifest in manifests if manifest.status == "committed"}
+    committed = {m.round: m for m in manifests if m.status == "committed"}
     digests = {(m.round, update.box_id): update.digest for m in manifests for update in m.updates}
-    rejected = {(m.round, update.box_id) for m in manifests for update in m.rejected}
+    rejected = {(m.round, item.box_id): item.reason for m in manifests for item in m.rejected}
     for receipt in receipts:
         key = (receipt.round, receipt.box_id)
         subject = f"{receipt.box_id} has a receipt for round {receipt.round}"
@@ -75,7 +84,8 @@ def _check_receipts(
         if key not in digests and key not in rejected:
             yield "receipt_dropped", f"{subject}, but no manifest of that round lists it"
         elif key not in digests:
-            if receipt.round in committed_rounds:
+            manifest = committed.get(receipt.round)
+            if manifest and not (manifest.variants and rejected[key] in _VARIANT_REASONS):
                 yield "receipt_not_counted", f"{subject}, which committed and rejected it"
         # A box that lost its disk may send a second update, and either one may be counted.
         elif digests[key] != receipt.digest and key not in wiped:
