@@ -4,10 +4,11 @@ import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
-from mirabel.harness.comparison.experiments import Result, split_policy
+from mirabel.harness.comparison.experiments import Result
 from mirabel.harness.comparison.table import PolicyRow, format_number, summarize_policies
 from mirabel.harness.events import Drift
 from mirabel.harness.scenario import load_scenario
+from mirabel.learning.policies import split_policy
 
 BASELINES = ("lazy-fedavg", "static", "serve-first")
 RECOVERY_SCENARIOS = ("stadium_exit", "storm")

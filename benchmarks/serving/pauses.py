@@ -29,7 +29,6 @@ from mirabel.cluster.ports import PortReservation
 from mirabel.common.processes import fork_process, raise_open_file_limit
 from mirabel.common.toml_files import convert_settings
 from mirabel.harness.clock import RunClock
-from mirabel.harness.comparison.experiments import split_policy
 from mirabel.harness.data.pools import PoolKey, ScenePools
 from mirabel.harness.history.requests import Outcome, classify_outcomes, list_request_files
 from mirabel.harness.history.run import create_history
@@ -37,6 +36,7 @@ from mirabel.harness.load.generator import count_shards, start_shards
 from mirabel.harness.runner.playback import create_workload, describe_run
 from mirabel.harness.scenario import Scenario
 from mirabel.harness.workers import Workers
+from mirabel.learning.policies import split_policy
 
 SURGING_FRACTION = 0.3
 WARM_UP_S = 4

@@ -23,6 +23,7 @@ def test_bundled_scenario_loads_with_overrides(name):
     ("text", "expected"),
     [
         ('name = "test"', "duration_s"),
+        ('name = "a\\u001b[2J"\nduration_s = 9', "none of them a control character"),
         (HEAD + "box_cuont = 3", "box_cuont"),
         (HEAD + "box_count = 0", "box_count = 0"),
         (HEAD + "box_count = 60001", "box_count = 60001"),

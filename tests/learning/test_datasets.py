@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from mirabel.common.errors import InputError
-from mirabel.learning import datasets
+from mirabel.learning import array_datasets
 from mirabel.learning.datasets import read_dataset, read_dataset_for_model, write_dataset
 
 IMAGES = np.random.default_rng(0).integers(256, size=(6, 28, 28), dtype=np.uint8)
@@ -73,7 +73,7 @@ def test_other_tensors_and_missing_labels_survive_a_round_trip(path):
         ({"images": IMAGES, "labels_a": LABELS * 0 - 1}, "has no label"),
         ({"images": IMAGES, "labels_a": list("abcabc")}, "expected numbers"),
         ({"images": IMAGES, "labels_a": LABELS.astype(object)}, "holds Python objects"),
-        ({"images": IMAGES, "labels_a": LABELS, "format_version": 2}, r"format_version = \[2\]"),
+        ({"images": IMAGES, "labels_a": LABELS, "format_version": 3}, r"format_version = \[3\]"),
     ],
 )
 def test_an_invalid_file_names_the_cause(path, arrays, message):
@@ -100,7 +100,7 @@ def test_damaged_files_give_input_errors(path):
 
 
 def test_the_size_limit_applies_before_decompression(path, monkeypatch):
-    monkeypatch.setattr(datasets, "DATASET_BYTES_MAX", 10_000)
+    monkeypatch.setattr(array_datasets, "DATASET_BYTES_MAX", 10_000)
     with zipfile.ZipFile(path, "w", zipfile.ZIP_DEFLATED) as archive:
         archive.writestr("images.npy", bytes(20_000))
     with pytest.raises(InputError, match="20000 bytes uncompressed exceeds the limit"):
@@ -113,10 +113,37 @@ def test_validation_data_follows_the_models_tasks(path):
     np.savez(path, images=IMAGES, labels_b=LABELS * 0, labels_a=LABELS % 2)
     assert [labels.max() for labels in read_dataset_for_model(path, spec).labels] == [1, 0]
     for arrays, message in (
-        ({"images": IMAGES, "labels_a": LABELS, "labels_b": LABELS}, "labels_b contains 2"),
+        ({"images": IMAGES, "labels_a": LABELS, "labels_b": LABELS}, "b contains the class 2"),
         ({"images": IMAGES, "labels_a": LABELS}, "tasks are a, expected a, b"),
         ({"images": IMAGES[:, :9], "labels_a": LABELS}, r"inputs are UINT8 \[9, 28\]"),
     ):
         np.savez(path, **arrays)
         with pytest.raises(InputError, match=message):
             read_dataset_for_model(path, spec)
+
+
+def test_counts_class_sets_and_class_names_survive_a_round_trip(path):
+    np.savez(
+        path,
+        images=IMAGES[:3],
+        labels_weather=[1, 0, -1],
+        classes_weather=["dry", "wet", "snow"],
+        counts_people=[12, np.nan, 0],
+        multilabels_objects=[[1, 0, 1], [0, 0, 0], [-1, -1, -1]],
+    )
+    for _ in range(2):
+        spec, data = read_dataset(path)
+        assert [(task.kind, task.class_count) for task in spec.tasks] == [
+            ("classification", 3),
+            ("count", 1),
+            ("multi_label", 3),
+        ]
+        assert spec.tasks[0].class_names == ("dry", "wet", "snow")
+        assert np.stack(data.labels).tolist() == [[1, 0, -1], [12, -1, 0], [0b101, 0, -1]]
+        write_dataset(path, spec, data)
+
+
+def test_more_classes_than_can_be_trained_are_refused_at_once(path):
+    np.savez(path, images=IMAGES, **{f"labels_{index}": LABELS * 2000 for index in range(3)})
+    with pytest.raises(InputError, match="12003 classes in all, the limit is 8192"):
+        read_dataset(path)

@@ -5,7 +5,7 @@ import pytest
 from mirabel.learning.central import train_centrally
 from mirabel.learning.examples import LabelledData
 from mirabel.learning.model import HEAD_BIAS, InvalidModelError, load_model
-from mirabel.learning.model_files import decode_tasks
+from mirabel.learning.model_files import decode_description
 from mirabel.learning.settings import CentralSettings
 from mirabel.learning.spec import ModelSpec, TaskSpec
 from tests.support.learning import SMALL_SPEC, load_small_model
@@ -105,7 +105,7 @@ def test_a_model_of_unnamed_classes_keeps_format_1():
     model = load_small_model()
     content = model.serialize(model.initialize_weights(0))
     assert rb"{\"format\":1,\"tasks\":{\"first\":4,\"second\":2,\"third\":3}}" in content
-    assert decode_tasks(content) == SMALL_SPEC.tasks
+    assert decode_description(content).tasks == SMALL_SPEC.tasks
 
 
 def serialize_with_tasks(*tasks):

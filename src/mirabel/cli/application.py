@@ -14,6 +14,7 @@ import typer
 
 from mirabel.cli import commands
 from mirabel.common.errors import InputError, OperationError
+from mirabel.common.text import escape_control_characters
 
 
 def _print_version(requested: bool) -> None:
@@ -52,5 +53,5 @@ def run_application() -> None:
     try:
         create_application()(prog_name="mirabel")
     except (InputError, OperationError, OSError) as error:
-        print("mirabel:", *str(error).splitlines(), file=sys.stderr)
+        print("mirabel:", *map(escape_control_characters, str(error).splitlines()), file=sys.stderr)
         sys.exit(2 if isinstance(error, InputError) else 1)

@@ -1,64 +1,97 @@
 """The part of creating a fleet that `up` and `init` share."""
 
+import contextlib
 import secrets
-from collections.abc import Sequence
+import tempfile
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from rich.console import Console
-
 from mirabel.box.config import DeviceSettings
+from mirabel.cli.model_setup import create_model
 from mirabel.cluster.plan import BoxPlan, CoordinatorPlan, FleetPlan
 from mirabel.common.errors import InputError
-from mirabel.harness.data.assets import prepare_assets
-from mirabel.harness.data.sources import SYNTHETIC_SOURCE
-from mirabel.learning.initial_training import INITIAL_STEP_COUNT, QUICK_INITIAL_STEP_COUNT
-from mirabel.learning.policies import get_policy
+from mirabel.learning.array_datasets import encode_dataset
+from mirabel.learning.datasets import DatasetOptions
+from mirabel.learning.initial_model import ModelSources
+from mirabel.learning.initial_training import QUICK_INITIAL_STEP_COUNT
+from mirabel.learning.policies import split_deployable_policy
+from mirabel.learning.spec import ModelSpec
 from mirabel.wire.fleet import FleetSettings
-
-progress_console = Console(stderr=True, markup=False, highlight=False)
 
 
 @dataclass(frozen=True, kw_only=True)
 class FleetOptions:
-    dataset_file: Path | None
-    validation_file: Path | None
-    model_factory: str | None
+    sources: ModelSources
     policy: str
     round_period_s: float
     deadline_ms: float
-    seed: int
     device: DeviceSettings
 
 
+@contextlib.contextmanager
 def plan_fleet(
-    options: FleetOptions, coordinators: Sequence[CoordinatorPlan], box_ports: Sequence[int]
-) -> FleetPlan:
-    """Train version 1, unless it is cached, and describe the fleet that starts from it."""
-    if get_policy(options.policy, {}).central is not None:
-        raise InputError(f"--policy {options.policy} exists only in `simulate`")
-    with progress_console.status("Preparing version 1 of the model"):
-        assets = prepare_assets(
-            options.dataset_file or SYNTHETIC_SOURCE,
-            options.seed,
-            options.model_factory,
-            options.validation_file,
-            INITIAL_STEP_COUNT if options.dataset_file else QUICK_INITIAL_STEP_COUNT,
+    options: FleetOptions,
+    coordinators: Sequence[CoordinatorPlan],
+    box_ports: Sequence[int],
+    print_line: Callable[[str], None],
+) -> Iterator[FleetPlan]:
+    """Create version 1 and describe its fleet. The plan's files exist until the block ends."""
+    policy_name, policy_overrides = split_deployable_policy(options.policy)
+    with tempfile.TemporaryDirectory(prefix="mirabel-") as directory:
+        spec, model_file, validation_file = _create_files(
+            options.sources, Path(directory), print_line
         )
-    return FleetPlan(
-        fleet=FleetSettings(
-            fleet_id=f"fleet-{secrets.token_hex(4)}",
-            model=assets.spec,
-            policy=options.policy,
-            deadline_ms=options.deadline_ms,
-            round_period_s=options.round_period_s,
-        ),
-        initial_model_file=assets.initial_model_file,
-        validation_file=assets.validation_file,
-        coordinators=tuple(coordinators),
-        boxes=tuple(
-            BoxPlan(port=port, device=options.device, seed=index)
-            for index, port in enumerate(box_ports)
-        ),
-        default_device=options.device,
+        yield FleetPlan(
+            fleet=FleetSettings(
+                fleet_id=f"fleet-{secrets.token_hex(4)}",
+                model=spec,
+                policy=policy_name,
+                policy_overrides=policy_overrides,
+                deadline_ms=options.deadline_ms,
+                round_period_s=options.round_period_s,
+            ),
+            initial_model_file=model_file,
+            validation_file=validation_file,
+            coordinators=tuple(coordinators),
+            boxes=tuple(
+                BoxPlan(port=port, device=options.device, seed=index)
+                for index, port in enumerate(box_ports)
+            ),
+            default_device=options.device,
+        )
+
+
+def _create_files(
+    sources: ModelSources, directory: Path, print_line: Callable[[str], None]
+) -> tuple[ModelSpec, Path, Path | None]:
+    """Return the model's spec, version 1's file and the gate's file."""
+    if sources.dataset is None and sources.weights_file is None:
+        return _prepare_demonstration(sources, print_line)
+    model, weights, validation = create_model(sources, print_line)
+    model_file, validation_file = directory / "model.safetensors", directory / "validation.npz"
+    model_file.write_bytes(model.serialize(weights))
+    if not validation:
+        return model.spec, model_file, None
+    validation_file.write_bytes(encode_dataset(model.spec, validation))
+    return model.spec, model_file, validation_file
+
+
+def _prepare_demonstration(
+    sources: ModelSources, print_line: Callable[[str], None]
+) -> tuple[ModelSpec, Path, Path]:
+    """A trial with neither data nor weights uses the scenes that the bundled scenarios send."""
+    from mirabel.harness.data.assets import prepare_assets
+    from mirabel.harness.data.sources import SYNTHETIC_SOURCE
+
+    if sources.dataset_options != DatasetOptions():
+        raise InputError("--task and --image-size need --dataset")
+    print_line("Version 1 is trained on synthetic scenes; --dataset and --weights bring your own")
+    assets = prepare_assets(
+        SYNTHETIC_SOURCE,
+        sources.seed,
+        sources.factory,
+        sources.validation,
+        QUICK_INITIAL_STEP_COUNT,
     )
+    return assets.spec, assets.initial_model_file, assets.validation_file

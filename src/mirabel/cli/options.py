@@ -22,10 +22,38 @@ OperatorConfigOption = Annotated[
 ]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 DatasetOption = Annotated[
-    Path | None, typer.Option("--dataset", help="An .npz dataset. Default: synthetic scenes.")
+    Path | None,
+    typer.Option(
+        "--dataset", help="A CSV file that lists images, a directory of images, or an .npz file."
+    ),
+]
+TaskOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--task",
+        metavar="COLUMN[=KIND]",
+        help="A column of the CSV file to learn: classification (the default), count or "
+        "multi-label. Repeatable. Default: every column.",
+    ),
+]
+ImageSizeOption = Annotated[
+    str | None,
+    typer.Option(
+        "--image-size",
+        metavar="SIDE|WxH",
+        help="What image files are resized to. Add x1 for grey. Default: 224.",
+    ),
+]
+WeightsOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--weights",
+        help="A safetensors file, used without training. Heads that it lacks are fitted on "
+        "--dataset.",
+    ),
 ]
 ValidationOption = Annotated[
-    Path | None, typer.Option("--validation", help="Held-out .npz data for the validation gate.")
+    Path | None, typer.Option("--validation", help="Held-out data for the validation gate.")
 ]
 ModelOption = Annotated[
     str | None, typer.Option("--model", metavar="MODULE:FACTORY", help="Your own backbone.")
@@ -62,6 +90,16 @@ def create_operator_client(data_dir: Path | None, config_file: Path | None) -> "
     if config_file is None:
         raise InputError("pass --data-dir DIR for a local cluster, or --config FILE")
     return OperatorClient(config_file)
+
+
+def print_line(text: str) -> None:
+    """Print at once, also into a file or a pipe."""
+    print(text, flush=True)
+
+
+def check_output_file(path: Path) -> None:
+    if path.is_dir() or not path.parent.is_dir():
+        raise InputError(f"{path}: expected the path of a file in an existing directory")
 
 
 def print_json(value: object) -> None:

@@ -17,6 +17,10 @@ Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 IDENTIFIER_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z"
 IDENTIFIER_DESCRIPTION = "1 to 64 letters, digits, '_' or '-', starting with a letter or digit"
 Identifier = Annotated[str, msgspec.Meta(pattern=IDENTIFIER_PATTERN)]
+# Text that is safe to print: it has no control character, so no terminal escape sequence.
+PRINTABLE_PATTERN = r"\A[^\x00-\x1f\x7f-\x9f]{1,200}\Z"
+PRINTABLE_DESCRIPTION = "1 to 200 characters, none of them a control character"
+PrintableText = Annotated[str, msgspec.Meta(pattern=PRINTABLE_PATTERN)]
 Digest = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 
 

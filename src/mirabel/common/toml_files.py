@@ -10,7 +10,12 @@ import msgspec
 import tomli_w
 
 from mirabel.common.errors import InputError
-from mirabel.common.structs import IDENTIFIER_DESCRIPTION, IDENTIFIER_PATTERN
+from mirabel.common.structs import (
+    IDENTIFIER_DESCRIPTION,
+    IDENTIFIER_PATTERN,
+    PRINTABLE_DESCRIPTION,
+    PRINTABLE_PATTERN,
+)
 
 T = TypeVar("T")
 
@@ -74,6 +79,8 @@ def _describe_error(document: dict[str, Any], message: str) -> str:
     reason, location = match.groups()
     if repr(IDENTIFIER_PATTERN) in reason:
         reason = f"Expected {IDENTIFIER_DESCRIPTION}"
+    elif repr(PRINTABLE_PATTERN) in reason:
+        reason = f"Expected {PRINTABLE_DESCRIPTION}"
     value: Any = document
     for key in re.findall(r"\w+", location):
         value = value[int(key)] if isinstance(value, list) else value[key]

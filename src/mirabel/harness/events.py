@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from mirabel.common.structs import Fraction, Identifier, Settings
+from mirabel.common.structs import Fraction, Identifier, PrintableText, Settings
 
 DURATION_S_MAX = 7 * 86_400
 
@@ -94,7 +94,7 @@ class Surge(TaskEvent, frozen=True, kw_only=True, tag="surge"):
 
 class Drift(TaskEvent, frozen=True, kw_only=True, tag="drift"):
     severity: Fraction = 1.0
-    name: Annotated[str, msgspec.Meta(min_length=1, max_length=200)] | None = None
+    name: PrintableText | None = None
 
 
 class Throttle(BoxEvent, frozen=True, kw_only=True, tag="throttle"):

@@ -11,7 +11,7 @@ import numpy as np
 
 from mirabel.cluster.plan import COORDINATOR_COUNTS
 from mirabel.common.errors import InputError
-from mirabel.common.structs import Fraction, NonNegativeInt, Settings
+from mirabel.common.structs import Fraction, NonNegativeInt, PrintableText, Settings
 from mirabel.common.toml_files import convert_settings, read_toml
 from mirabel.harness.data.sources import SYNTHETIC_SOURCE
 from mirabel.harness.events import (
@@ -102,7 +102,7 @@ class Distribution(msgspec.Struct, frozen=True, order=True):
 
 
 class Scenario(Settings, frozen=True, kw_only=True):
-    name: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
+    name: PrintableText
     seed: NonNegativeInt = 1
     duration_s: PositiveSeconds
     box_count: Annotated[int, msgspec.Meta(ge=1, le=BOX_COUNT_MAX)] = 1000

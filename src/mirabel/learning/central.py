@@ -1,6 +1,7 @@
 """Training with all data in one process, for version 1 and the oracle."""
 
 import math
+from collections.abc import Callable
 
 import numpy as np
 
@@ -21,6 +22,7 @@ def train_centrally(
     settings: CentralSettings,
     seed: int,
     update_buffers: bool = False,
+    on_step: Callable[[], None] = lambda: None,
 ) -> Weights:
     """Return `weights` after AdamW with a cosine schedule on uniform samples of `data`'s labels.
 
@@ -40,4 +42,5 @@ def train_centrally(
         rate *= (1 + math.cos(math.pi * step / settings.step_count)) / 2
         for name, gradient in compute_gradients(model, trained, batch, update_buffers).items():
             optimizers[name].apply_step(expand_gradient(gradient), rate, settings.weight_decay)
+        on_step()
     return trained

@@ -1,210 +1,185 @@
-"""Dataset files: `.npz` archives with `images` and one `labels_<task>` array per task.
+"""Read a dataset in any of its forms, and match its tasks and classes to a model's by name.
 
-docs/datasets.md describes the format and its limits.
+docs/datasets.md describes the forms and their limits.
 """
 
-import io
-import re
-import tokenize
-import zipfile
-import zlib
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from mirabel.common.errors import InputError
 from mirabel.common.files import write_atomically
-from mirabel.common.structs import IDENTIFIER_DESCRIPTION, IDENTIFIER_PATTERN
+from mirabel.learning.array_datasets import encode_dataset, read_array_dataset
 from mirabel.learning.backbone import Array
 from mirabel.learning.examples import LabelledData
-from mirabel.learning.spec import CLASS_COUNT_MAX, TASK_COUNT_MAX, ModelSpec, TaskSpec
+from mirabel.learning.image_datasets import TABLE_SUFFIXES, read_image_dataset
+from mirabel.learning.spec import NO_LABEL, ModelSpec, TaskKind, TaskSpec
 
-DATASET_FORMAT_VERSION = 1
-DATASET_BYTES_MAX = 8 << 30  # uncompressed
-_LABEL_PREFIX = "labels_"
-_INPUT_KEYS = ("images", "inputs")
-_DEFAULT_IMAGE_SHAPE = (28, 28)
-_CHANNEL_COUNTS = (3, 4)
-_CORRUPTION_ERRORS = (
-    ValueError,
-    EOFError,
-    MemoryError,
-    RuntimeError,
-    SyntaxError,
-    tokenize.TokenError,
-    zipfile.BadZipFile,
-    zlib.error,
-)
+DEFAULT_IMAGE_SHAPE = (224, 224, 3)
+# Every training step computes the logits of all tasks.
+TOTAL_CLASS_COUNT_MAX = 8192
 
 
-def read_dataset(path: Path) -> tuple[ModelSpec, LabelledData]:
-    """Read `path`. Tasks keep the file's order, and each has classes 0 to its highest label."""
+@dataclass(frozen=True, kw_only=True)
+class DatasetOptions:
+    """How to read image files. An `.npz` archive states all of this itself."""
+
+    image_shape: tuple[int, ...] | None = None
+    # The columns to read. Without any, every column is a classification task.
+    task_kinds: Mapping[str, TaskKind] = field(default_factory=dict)
+    known_tasks: tuple[TaskSpec, ...] = ()  # their columns are read too, as their kinds
+    reads_only_known_tasks: bool = False
+
+
+def read_dataset(
+    path: Path, options: DatasetOptions | None = None
+) -> tuple[ModelSpec, LabelledData]:
+    """Read an `.npz` archive, a CSV file that lists images, or a directory of images."""
+    options = options or DatasetOptions()
     try:
-        return _convert_arrays(_read_arrays(path))
+        if path.is_dir() or path.suffix.lower() in TABLE_SUFFIXES:
+            spec, data = read_image_dataset(
+                path,
+                options.image_shape or DEFAULT_IMAGE_SHAPE,
+                options.task_kinds,
+                options.known_tasks,
+                reads_other_columns=not (options.task_kinds or options.reads_only_known_tasks),
+            )
+        elif options.task_kinds:
+            raise InputError("--task selects columns of a CSV file; an .npz file names its tasks")
+        else:
+            spec, data = read_array_dataset(path)
+        if options.image_shape not in (None, spec.input_shape):
+            raise InputError(
+                f"inputs are {spec.input_datatype} {list(spec.input_shape)}, "
+                f"expected the shape {list(options.image_shape or ())}"
+            )
+        if (class_count := sum(task.class_count for task in spec.tasks)) > TOTAL_CLASS_COUNT_MAX:
+            raise InputError(
+                f"the tasks have {class_count} classes in all, the limit is {TOTAL_CLASS_COUNT_MAX}"
+            )
     except OSError as error:
         raise InputError(f"{path}: {error.strerror or error}") from None
     except InputError as error:
         raise InputError(f"{path}: {error}") from None
+    return spec, data
 
 
-def read_dataset_for_model(path: Path, spec: ModelSpec) -> LabelledData:
-    """Read data for an existing model, such as its validation set, in the model's task order."""
-    file_spec, data = read_dataset(path)
-    actual = (file_spec.input_datatype, file_spec.input_shape)
-    if actual != (spec.input_datatype, spec.input_shape):
-        raise InputError(
-            f"{path}: inputs are {file_spec.input_datatype} {list(file_spec.input_shape)}, "
-            f"expected {spec.input_datatype} {list(spec.input_shape)}"
-        )
-    if set(file_spec.task_names) != set(spec.task_names):
-        raise InputError(
-            f"{path}: tasks are {', '.join(file_spec.task_names)}, "
-            f"expected {', '.join(spec.task_names)}"
-        )
-    labels = dict(zip(file_spec.task_names, data.labels, strict=True))
-    for task in spec.tasks:
-        if (highest := labels[task.name].max()) >= task.class_count:
+def read_dataset_for_model(path: Path, spec: ModelSpec, *, exact: bool = True) -> LabelledData:
+    """Read data for an existing model, such as its validation set, in the model's task order.
+
+    With `exact`, the file must have the model's tasks and no other class. Without it, what the
+    model lacks is dropped, and a task that the file lacks has no labels.
+    """
+    options = DatasetOptions(
+        image_shape=spec.input_shape, known_tasks=spec.tasks, reads_only_known_tasks=True
+    )
+    file_spec, data = read_dataset(path, options)
+    try:
+        if file_spec.input_datatype != spec.input_datatype:
             raise InputError(
-                f"{path}: {_LABEL_PREFIX}{task.name} contains {highest}, "
-                f"expected classes below {task.class_count}"
+                f"inputs are {file_spec.input_datatype}, expected {spec.input_datatype}"
             )
-    return LabelledData(data.inputs, tuple(labels[name] for name in spec.task_names))
+        if exact:
+            _check_same_tasks(spec, file_spec)
+        return align_labels(spec.tasks, file_spec.tasks, data)
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from None
 
 
 def write_dataset(path: Path, spec: ModelSpec, data: LabelledData) -> None:
-    arrays = {
-        "format_version": np.array(DATASET_FORMAT_VERSION),
-        "images" if spec.input_name == "image" else "inputs": data.inputs,
-    }
-    for name, labels in zip(spec.task_names, data.labels, strict=True):
-        arrays[_LABEL_PREFIX + name] = labels
-    buffer = io.BytesIO()
-    np.savez(buffer, allow_pickle=False, **arrays)
-    write_atomically(path, buffer.getbuffer())
+    write_atomically(path, encode_dataset(spec, data))
 
 
-def _read_arrays(path: Path) -> dict[str, Array]:
-    """Return the arrays by key. Keys are lower-cased, except for task names."""
-    arrays: dict[str, Array] = {}
-    try:
-        archive = zipfile.ZipFile(path)
-    except (zipfile.BadZipFile, NotImplementedError, ValueError):
-        raise InputError("not a complete .npz archive; write it with numpy.savez") from None
-    with archive:
-        if (size := sum(member.file_size for member in archive.infolist())) > DATASET_BYTES_MAX:
-            raise InputError(f"{size} bytes uncompressed exceeds the limit of {DATASET_BYTES_MAX}")
-        for member in archive.infolist():
-            key = _normalize_key(member.filename.removesuffix(".npy"))
-            if key in arrays:
-                raise InputError(f"the key {key!r} appears twice")
-            arrays[key] = _read_array(archive, member, key)
-    return arrays
-
-
-def _normalize_key(key: str) -> str:
-    if key.lower() in (*_INPUT_KEYS, "format_version"):
-        return key.lower()
-    if not key.lower().startswith(_LABEL_PREFIX):
-        raise InputError(f"unknown key {key[:80]!r}; expected images and labels_<task>")
-    task_name = key[len(_LABEL_PREFIX) :]
-    if not re.match(IDENTIFIER_PATTERN, task_name):
-        raise InputError(f"key {key[:80]!r}: a task name has {IDENTIFIER_DESCRIPTION}")
-    return _LABEL_PREFIX + task_name
-
-
-def _read_array(archive: zipfile.ZipFile, member: zipfile.ZipInfo, key: str) -> Array:
-    try:
-        with archive.open(member) as file:
-            array = np.lib.format.read_array(file, allow_pickle=False)
-    except _CORRUPTION_ERRORS as error:
-        if "allow_pickle" in str(error):
-            raise InputError(f"{key} holds Python objects; save it as a numeric array") from None
-        raise InputError(f"{key} cannot be read: {error!r:.160}") from None
-    if array.dtype.kind not in "biuf":
-        raise InputError(f"{key} has the type {array.dtype}, expected numbers")
-    return array
-
-
-def _convert_arrays(arrays: dict[str, Array]) -> tuple[ModelSpec, LabelledData]:
-    version = arrays.pop("format_version", np.array(DATASET_FORMAT_VERSION))
-    if version.ravel().tolist() != [DATASET_FORMAT_VERSION]:
-        raise InputError(f"format_version = {version.ravel()[:3]}, expected 1")
-    input_keys = [key for key in _INPUT_KEYS if key in arrays]
-    if len(input_keys) != 1:
-        raise InputError(f"expected exactly one of images and inputs, found {len(input_keys)}")
-    (input_key,) = input_keys
-    inputs = arrays.pop(input_key)
-    if inputs.ndim < 2 or inputs.size == 0:
-        raise InputError(f"{input_key} has the shape {inputs.shape}, expected one row per example")
-    inputs = _convert_images(inputs) if input_key == "images" else _convert_inputs(inputs)
-    if not 1 <= len(arrays) <= TASK_COUNT_MAX:
-        raise InputError(
-            f"found {len(arrays)} labels_<task> arrays, expected 1 to {TASK_COUNT_MAX}"
-        )
-    labels = {key: _convert_labels(key, array, len(inputs)) for key, array in arrays.items()}
-    spec = ModelSpec(
-        tasks=tuple(
-            TaskSpec(key.removeprefix(_LABEL_PREFIX), max(int(array.max()) + 1, 2))
-            for key, array in labels.items()
-        ),
-        input_name=input_key.removesuffix("s"),
-        input_shape=inputs.shape[1:],
-        input_datatype="UINT8" if inputs.dtype == np.uint8 else "FP32",
-    )
-    return spec, LabelledData(inputs, tuple(labels.values()))
-
-
-def _convert_images(images: Array) -> Array:
-    """Return UINT8 `[n, height, width]`, or `[n, height, width, channels]` for colour."""
-    original_shape = images.shape
-    if images.shape[1:] == (np.prod(_DEFAULT_IMAGE_SHAPE),):
-        images = images.reshape(-1, *_DEFAULT_IMAGE_SHAPE)
-    elif images.ndim == 4 and images.shape[3] == 1:
-        images = images[..., 0]
-    elif images.ndim == 4 and images.shape[1] == 1:
-        images = images[:, 0]
-    elif images.ndim == 4 and images.shape[3] not in _CHANNEL_COUNTS:
-        images = images.transpose(0, 2, 3, 1)  # channels first, as PyTorch has them
-    if images.ndim != 3 and (images.ndim != 4 or images.shape[3] not in _CHANNEL_COUNTS):
-        raise InputError(
-            f"images has the shape {original_shape}, expected [n, height, width] with optional "
-            "channels; store other tensors under the key inputs"
-        )
-    if images.dtype != np.uint8:
-        lowest, highest = images.min(), images.max()
-        if not 0 <= lowest <= highest <= 255:
-            raise InputError(
-                f"images has values from {lowest:g} to {highest:g}, expected 0 to 255 or 0.0 to "
-                "1.0; store normalised tensors under the key inputs"
+def append_tasks(known: Sequence[TaskSpec], found: Sequence[TaskSpec]) -> tuple[TaskSpec, ...]:
+    """Return `known`, with the classes and then the tasks that only `found` has appended."""
+    tasks = []
+    remaining = list(found)
+    for task in known:
+        if (other := _find_task(task.name, remaining)) is not None:
+            remaining.remove(other)
+            indices = _map_classes(task, other)
+            added_names = tuple(
+                name
+                for name, index in zip(other.class_names, indices, strict=False)
+                if index >= task.class_count
             )
-        is_unit_range = images.dtype.kind in "bf" and highest <= 1
-        images = np.rint(images * np.float32(255 if is_unit_range else 1))
-    return np.ascontiguousarray(images, np.uint8)
+            class_count = max(task.class_count, max(indices) + 1)
+            try:
+                task = msgspec.convert(
+                    msgspec.to_builtins(task)
+                    | {"class_count": class_count, "class_names": task.class_names + added_names},
+                    TaskSpec,
+                )
+            except msgspec.ValidationError as error:
+                raise InputError(str(error)) from None
+        tasks.append(task)
+    return (*tasks, *remaining)
 
 
-def _convert_inputs(inputs: Array) -> Array:
-    with np.errstate(over="ignore"):
-        inputs = np.ascontiguousarray(inputs, np.uint8 if inputs.dtype == np.uint8 else np.float32)
-    if not np.isfinite(inputs).all():
-        raise InputError("inputs contains NaN or a value outside the range of float32")
-    return inputs
+def align_labels(
+    tasks: Sequence[TaskSpec], file_tasks: Sequence[TaskSpec], data: LabelledData
+) -> LabelledData:
+    """Return `data`, whose labels are those of `file_tasks`, with labels for `tasks`."""
+    labels = []
+    for task in tasks:
+        if (file_task := _find_task(task.name, file_tasks)) is None:
+            labels.append(np.full(len(data), NO_LABEL))
+        else:
+            labels.append(
+                _convert_labels(task, file_task, data.labels[file_tasks.index(file_task)])
+            )
+    return LabelledData(data.inputs, tuple(labels))
 
 
-def _convert_labels(key: str, labels: Array, row_count: int) -> Array:
-    """Return class indices, with -1 where the file has -1 or NaN."""
-    if labels.shape not in ((row_count,), (row_count, 1)):
-        is_one_hot = labels.ndim == 2 and len(labels) == row_count
-        if not (is_one_hot and np.isin(labels, (0, 1)).all() and (labels.sum(axis=1) == 1).all()):
-            raise InputError(f"{key} has the shape {labels.shape}, expected ({row_count},)")
-        labels = labels.argmax(axis=1)
-    values = np.nan_to_num(labels.ravel().astype(np.float64), nan=-1)
-    is_invalid = (values != np.rint(values)) | (values < -1) | (values >= CLASS_COUNT_MAX)
-    if is_invalid.any():
-        row = is_invalid.argmax()
+def _check_same_tasks(spec: ModelSpec, file_spec: ModelSpec) -> None:
+    extended = append_tasks(spec.tasks, file_spec.tasks)
+    if not len(extended) == len(spec.tasks) == len(file_spec.tasks):
         raise InputError(
-            f"{key}[{row}] = {labels.ravel()[row]}, expected a class from 0 to "
-            f"{CLASS_COUNT_MAX - 1}, or -1 for no label"
+            f"tasks are {', '.join(file_spec.task_names)}, expected {', '.join(spec.task_names)}"
         )
-    if values.max() < 0:
-        raise InputError(f"{key} has no label")
-    return values.astype(np.int64)
+    for task, extended_task in zip(spec.tasks, extended, strict=True):
+        if extended_task != task:
+            unknown = (extended_task.class_count - 1, *extended_task.class_names)[-1]
+            raise InputError(
+                f"{task.name} contains the class {unknown!r}, "
+                f"which is not among the model's {task.class_count}"
+            )
+
+
+def _find_task(name: str, tasks: Sequence[TaskSpec]) -> TaskSpec | None:
+    """The names of CSV columns are read in lower case."""
+    by_name = {task.name.lower(): task for task in tasks} | {task.name: task for task in tasks}
+    return by_name.get(name) or by_name.get(name.lower())
+
+
+def _map_classes(task: TaskSpec, file_task: TaskSpec) -> list[int]:
+    """Return the index of each class of `file_task` in `task`, or past its end for a new class."""
+    if file_task.kind != task.kind:
+        raise InputError(f"task {task.name} is of kind {file_task.kind}, expected {task.kind}")
+    if not file_task.class_names:
+        return list(range(file_task.class_count))
+    if not task.class_names:
+        raise InputError(f"the model's task {task.name} has numbered classes, but these are named")
+    indices = {name.lower(): index for index, name in enumerate(task.class_names)}
+    indices |= {name: index for index, name in enumerate(task.class_names)}
+    added_names = [name for name in file_task.class_names if name not in indices]
+    indices |= {name: index for index, name in enumerate(added_names, task.class_count)}
+    return [indices[name] for name in file_task.class_names]
+
+
+def _convert_labels(task: TaskSpec, file_task: TaskSpec, labels: Array) -> Array:
+    indices = _map_classes(task, file_task)
+    if task.kind == "count":
+        return labels
+    if task.kind == "classification":
+        converted = np.array(indices)[labels]
+        return np.where((labels < 0) | (converted >= task.class_count), NO_LABEL, converted)
+    converted = np.zeros_like(labels)
+    for file_index, index in enumerate(indices):
+        if index < task.class_count:
+            converted |= (labels >> file_index & 1) << index
+    return np.where(labels < 0, NO_LABEL, converted)

@@ -3,6 +3,7 @@
 import msgspec
 import numpy as np
 
+from mirabel.common.progress import report_progress
 from mirabel.learning.backbone import Weights
 from mirabel.learning.central import train_centrally
 from mirabel.learning.examples import LabelledData
@@ -24,4 +25,7 @@ def train_initial_model(
     step_count = 100 + _EPOCH_COUNT_MAX * label_count // INITIAL_TRAINING.batch_size
     settings = msgspec.structs.replace(INITIAL_TRAINING, step_count=min(step_count, step_count_max))
     weights = model.initialize_weights(seed)
-    return train_centrally(model, weights, data, settings, seed, update_buffers=True)
+    with report_progress("Training steps", settings.step_count) as advance:
+        return train_centrally(
+            model, weights, data, settings, seed, update_buffers=True, on_step=lambda: advance(1)
+        )

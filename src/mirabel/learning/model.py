@@ -135,13 +135,17 @@ class Model(TaskHeads):
 
     def serialize(self, weights: Weights) -> bytes:
         """Encode `weights` as a model file. Equal weights give equal bytes."""
-        return model_files.encode_model(self.spec.tasks, weights)
+        return model_files.encode_model(self.spec, weights)
 
     def deserialize(self, buffer: Bytes | mmap) -> Weights:
         """Return views of the model file in `buffer`, which must have this model's tasks."""
         try:
-            if model_files.decode_tasks(buffer) != model_files.remove_importances(self.spec.tasks):
+            actual = model_files.decode_description(buffer)
+            expected = model_files.describe_model(self.spec)
+            if actual is None or actual.tasks != expected.tasks:
                 raise InvalidModelError("it describes other tasks or classes")
+            if actual.input != expected.input:
+                raise InvalidModelError(f"it is for {actual.input}, expected {expected.input}")
             weights = model_files.decode_tensors(buffer)
             if mismatch := model_files.find_tensor_mismatch(weights, self.tensor_types):
                 raise InvalidModelError(mismatch)
@@ -154,14 +158,14 @@ class Model(TaskHeads):
 
     def read_architecture(self, buffer: Bytes | mmap) -> "Model":
         """Return the model of the file in `buffer`, which may append tasks and classes."""
-        tasks = model_files.decode_tasks(buffer)
-        if tasks is None:
+        description = model_files.decode_description(buffer)
+        if description is None:
             raise InvalidModelError(
                 "the file does not describe its tasks; create a model file with `mirabel fit`"
             )
-        if conflict := find_task_conflict(self.spec.tasks, tasks):
+        if conflict := find_task_conflict(self.spec.tasks, description.tasks):
             raise InvalidModelError(f"tasks and classes can only be appended: {conflict}")
-        return self.replace_tasks(tasks)
+        return self.replace_tasks(description.tasks)
 
     def replace_tasks(self, tasks: tuple[TaskSpec, ...]) -> "Model":
         """Return a model that shares this one's backbone. Known tasks keep their importance."""

@@ -1,13 +1,14 @@
 """The model file: safetensors, with a description of the tasks in the metadata key `mirabel`.
 
-Format 1 lists each task's class count. Format 2 adds kinds and class names. A model is written in
-the lowest format that can describe it, so that every release rebuilds the same bytes from a delta.
+Format 1 lists each task's class count. Format 2 adds kinds, class names and the input. A model is
+written in the lowest format that can hold its tasks, so that every release rebuilds the same bytes
+from a delta.
 """
 
 import math
 from collections.abc import Mapping
 from mmap import mmap
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import msgspec
 import numpy as np
@@ -15,15 +16,15 @@ import safetensors.numpy
 
 from mirabel.common.errors import InputError
 from mirabel.common.files import Bytes
-from mirabel.common.structs import Identifier, NonNegativeInt
+from mirabel.common.structs import Identifier, NonNegativeInt, PositiveInt
 from mirabel.learning.backbone import Array, Weights
-from mirabel.learning.spec import Tasks, TaskSpec
+from mirabel.learning.spec import ModelSpec, Tasks, TaskSpec
 
 HEADER_BYTES_MAX = 64 << 20
 
 _LENGTH_BYTES = 8
 _METADATA_KEY = "mirabel"
-_DTYPES = {"BOOL": np.dtype(np.bool), "C64": np.dtype("<c8")} | {
+_DTYPES = {"BOOL": np.dtype(np.bool), "C64": np.dtype("<c8"), "BF16": np.dtype("<u2")} | {
     f"{kind.upper()}{8 * size}": np.dtype(f"<{kind}{size}")
     for kind, sizes in (("f", (2, 4, 8)), ("i", (1, 2, 4, 8)), ("u", (1, 2, 4, 8)))
     for size in sizes
@@ -42,12 +43,24 @@ class TensorType(NamedTuple):
         return f"{self.dtype} {list(self.shape)}"
 
 
+class InputType(NamedTuple):
+    name: Identifier
+    shape: tuple[PositiveInt, ...]
+    datatype: Literal["UINT8", "FP32"]
+
+
+class ModelDescription(NamedTuple):
+    tasks: tuple[TaskSpec, ...]
+    input: InputType | None  # None in format 1
+
+
 class _Format1(msgspec.Struct, tag_field="format", tag=1):
     tasks: dict[Identifier, int]
 
 
 class _Format2(msgspec.Struct, tag_field="format", tag=2):
     tasks: Tasks
+    input: InputType
 
 
 class _TensorEntry(msgspec.Struct):
@@ -56,14 +69,24 @@ class _TensorEntry(msgspec.Struct):
     data_offsets: tuple[NonNegativeInt, NonNegativeInt]
 
 
-def encode_model(tasks: tuple[TaskSpec, ...], weights: Weights) -> bytes:
-    """Equal tasks and weights give equal bytes."""
-    tasks = remove_importances(tasks)
-    description: _Format1 | _Format2 = _Format2(tasks)
+def describe_model(spec: ModelSpec) -> ModelDescription:
+    """Return what a file says of `spec`. A task's importance is a setting of the fleet."""
+    tasks = tuple(msgspec.structs.replace(task, importance=1.0) for task in spec.tasks)
     if all(
         task.class_count > 1 and task == TaskSpec(task.name, task.class_count) for task in tasks
     ):
-        description = _Format1({task.name: task.class_count for task in tasks})
+        return ModelDescription(tasks, None)
+    return ModelDescription(
+        tasks, InputType(spec.input_name, spec.input_shape, spec.input_datatype)
+    )
+
+
+def encode_model(spec: ModelSpec, weights: Weights) -> bytes:
+    """Equal specs and weights give equal bytes."""
+    tasks, input_type = describe_model(spec)
+    description: _Format1 | _Format2 = _Format1({task.name: task.class_count for task in tasks})
+    if input_type is not None:
+        description = _Format2(tasks, input_type)
     # safetensors writes metadata keys in hash order, so there must be only one.
     return safetensors.numpy.save(
         {name: np.asarray(tensor, order="C") for name, tensor in weights.items()},
@@ -71,13 +94,8 @@ def encode_model(tasks: tuple[TaskSpec, ...], weights: Weights) -> bytes:
     )
 
 
-def remove_importances(tasks: tuple[TaskSpec, ...]) -> tuple[TaskSpec, ...]:
-    """Return `tasks` as a file describes them. Importance is a setting of the fleet."""
-    return tuple(msgspec.structs.replace(task, importance=1.0) for task in tasks)
-
-
-def decode_tasks(buffer: Bytes | mmap) -> tuple[TaskSpec, ...] | None:
-    """Return the file's tasks, or `None` for a safetensors file that another program wrote."""
+def decode_description(buffer: Bytes | mmap) -> ModelDescription | None:
+    """Return `None` for a safetensors file that another program wrote."""
     entries, _ = _decode_header(buffer)
     try:
         metadata = msgspec.convert(entries.get("__metadata__"), dict[str, str] | None) or {}
@@ -85,14 +103,15 @@ def decode_tasks(buffer: Bytes | mmap) -> tuple[TaskSpec, ...] | None:
             return None
         description = msgspec.json.decode(metadata[_METADATA_KEY], type=_Format1 | _Format2)
         if isinstance(description, _Format2):
-            return description.tasks
+            if len({task.name for task in description.tasks}) < len(description.tasks):
+                raise InvalidModelError("the metadata names a task twice")
+            return ModelDescription(description.tasks, description.input)
         tasks = [{"name": name, "class_count": count} for name, count in description.tasks.items()]
-        validated: tuple[TaskSpec, ...] = msgspec.convert(tasks, Tasks)
+        return ModelDescription(msgspec.convert(tasks, Tasks), None)
     except (msgspec.DecodeError, RecursionError) as error:
         raise InvalidModelError(
             f"the metadata is not of model format 1 or 2: {str(error)[:200]}"
         ) from None
-    return validated
 
 
 def decode_tensors(buffer: Bytes | mmap) -> dict[str, Array]:
@@ -117,6 +136,8 @@ def decode_tensors(buffer: Bytes | mmap) -> dict[str, Array]:
             tensors[name] = np.frombuffer(buffer, dtype, count, offset).reshape(entry.shape)
         except ValueError as error:
             raise InvalidModelError(f"tensor {name[:80]!r}: {error}") from None
+        if entry.dtype == "BF16":  # the upper half of a float32; only imported files have it
+            tensors[name] = np.asarray(tensors[name].astype(np.uint32) << 16).view(np.float32)
         offset = end
     if offset != len(buffer):
         raise InvalidModelError(f"the file has {len(buffer) - offset} bytes after its last tensor")

@@ -1,5 +1,6 @@
 """Named combinations of serving, control and learning settings."""
 
+import tomllib
 from collections.abc import Mapping
 from typing import Any
 
@@ -94,6 +95,29 @@ def get_policy(name: str, overrides: Mapping[str, Any] | None = None) -> Policy:
     for values in (_POLICY_OVERRIDES[name], overrides or {}):
         _merge_values(document, values)
     return convert_settings(document | {"name": name}, Policy, "policy_overrides")
+
+
+def split_policy(text: str) -> tuple[str, dict[str, object]]:
+    """Read a name with optional overrides, such as "dpp,training.batch_size=32"."""
+    name, *assignments = (part.strip() for part in text.split(","))
+    overrides = {}
+    for assignment in assignments:
+        key, separator, value = assignment.partition("=")
+        if not separator:
+            raise InputError(f"policy = {text!r}: expected KEY=VALUE, got {assignment!r}")
+        try:
+            overrides[key.strip()] = tomllib.loads(f"value = {value}")["value"]
+        except tomllib.TOMLDecodeError:
+            overrides[key.strip()] = value.strip()  # a string without quotes
+    return name, overrides
+
+
+def split_deployable_policy(text: str) -> tuple[str, dict[str, object]]:
+    """As `split_policy`, and check that a real fleet can run it."""
+    name, overrides = split_policy(text)
+    if get_policy(name, overrides).central is not None:
+        raise InputError(f"--policy {name} exists only in `simulate`")
+    return name, overrides
 
 
 def _merge_values(document: dict[str, Any], values: Mapping[str, Any]) -> None:

@@ -96,8 +96,10 @@ class TaskSpec(Settings, frozen=True, omit_defaults=True):
     def _find_class_index(self, value: object) -> int:
         if type(value) is int and 0 <= value < self.class_count:
             return value
-        if isinstance(value, str) and value in self.class_names:
-            return self.class_names.index(value)
+        if isinstance(value, str):
+            for name in (value, value.lower()):  # the classes of a CSV file are in lower case
+                if name in self.class_names:
+                    return self.class_names.index(name)
         names = f" or one of {reprlib.repr(list(self.class_names))}" if self.class_names else ""
         raise ValueError(
             f"{reprlib.repr(value)} is not a class of {self.name}, "

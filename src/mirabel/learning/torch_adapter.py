@@ -72,6 +72,10 @@ class TorchBackbone:
             name for name, tensor in self._template.named_parameters() if tensor.requires_grad
         ]
         self.buffer_names = frozenset(weights.keys() - self._parameter_names)
+        # A checkpoint may lack these: buffers that are not persistent, and unused counters.
+        self.unsaved_names = (weights.keys() - self._template.state_dict().keys()) | {
+            name for name in weights if name.endswith("num_batches_tracked")
+        }
         try:
             features = self.compute_features(weights, create_probe_inputs(spec, 2))
         except (RuntimeError, ValueError, TypeError, AttributeError, IndexError) as error:

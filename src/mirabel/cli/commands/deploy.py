@@ -42,8 +42,11 @@ def initialize_fleet(
     round_period: options.RoundPeriodOption = 120.0,
     deadline_ms: options.DeadlineOption = 150.0,
     dataset: options.DatasetOption = None,
+    tasks: options.TaskOption = None,
+    image_size: options.ImageSizeOption = None,
     validation: options.ValidationOption = None,
     model: options.ModelOption = None,
+    weights: options.WeightsOption = None,
     policy: options.FleetPolicyOption = "dpp",
     device: options.DeviceOption = "native",
     seed: options.ModelSeedOption = 1,
@@ -55,7 +58,8 @@ def initialize_fleet(
     import dataclasses
 
     from mirabel.box.config import DeviceSettings
-    from mirabel.cli.fleet_setup import FleetOptions, plan_fleet, progress_console
+    from mirabel.cli.fleet_setup import FleetOptions, plan_fleet
+    from mirabel.cli.model_setup import parse_dataset_options
     from mirabel.cluster.enrollment import check_record_directory
     from mirabel.cluster.plan import DEFAULT_BOX_PORT
     from mirabel.cluster.provisioning import (
@@ -63,6 +67,8 @@ def initialize_fleet(
         check_unprovisioned,
         provision_fleet,
     )
+    from mirabel.common.progress import print_step
+    from mirabel.learning.initial_model import ModelSources
 
     check_coordinator_count(len(addresses))
     check_unprovisioned(output_dir)
@@ -70,24 +76,29 @@ def initialize_fleet(
         check_record_directory(second_record_dir, node_data_dir)
     coordinators = _plan_coordinators(addresses)
     fleet_options = FleetOptions(
-        dataset_file=dataset,
-        validation_file=validation,
-        model_factory=model,
+        sources=ModelSources(
+            dataset=dataset,
+            dataset_options=parse_dataset_options(tasks, image_size),
+            validation=validation,
+            weights_file=weights,
+            factory=model,
+            seed=seed,
+        ),
         policy=policy,
         round_period_s=round_period,
         deadline_ms=deadline_ms,
-        seed=seed,
         device=DeviceSettings(kind=device),
     )
     box_ports = [DEFAULT_BOX_PORT + index % boxes_per_machine for index in range(boxes)]
-    plan = dataclasses.replace(
-        plan_fleet(fleet_options, coordinators, box_ports),
-        tls=True,
-        start_frozen=frozen,
-        data_root=node_data_dir.absolute(),
-        record_root=second_record_dir and second_record_dir.absolute(),
-    )
-    with progress_console.status("Writing keys and configuration files"):
+    with plan_fleet(fleet_options, coordinators, box_ports, options.print_line) as plan:
+        plan = dataclasses.replace(
+            plan,
+            tls=True,
+            start_frozen=frozen,
+            data_root=node_data_dir.absolute(),
+            record_root=second_record_dir and second_record_dir.absolute(),
+        )
+        print_step("Writing keys and configuration files")
         provision_fleet(output_dir, plan)
     print(f"Copy each directory in {output_dir / 'nodes'} to its machine, and run there:")
     print("  mirabel coordinator config.toml    (with --bootstrap the first time)")

@@ -33,8 +33,11 @@ def run_cluster(
     round_period: options.RoundPeriodOption = 120.0,
     deadline_ms: options.DeadlineOption = 150.0,
     dataset: options.DatasetOption = None,
+    tasks: options.TaskOption = None,
+    image_size: options.ImageSizeOption = None,
     validation: options.ValidationOption = None,
     model: options.ModelOption = None,
+    weights: options.WeightsOption = None,
     policy: options.FleetPolicyOption = "dpp",
     device: options.DeviceOption = "metered",
     seed: options.ModelSeedOption = 1,
@@ -44,47 +47,60 @@ def run_cluster(
     import dataclasses
 
     from mirabel.box.config import DeviceSettings
-    from mirabel.cli.fleet_setup import FleetOptions, plan_fleet, progress_console
+    from mirabel.cli.fleet_setup import FleetOptions, plan_fleet
+    from mirabel.cli.model_setup import parse_dataset_options
     from mirabel.cluster.local import LocalCluster, plan_local_coordinator, reserve_stored_ports
     from mirabel.cluster.plan import LOCAL_RECORD_ROOT
     from mirabel.cluster.ports import PortReservation
     from mirabel.common.processes import raise_open_file_limit
+    from mirabel.common.progress import print_step
+    from mirabel.learning.initial_model import ModelSources
 
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, signal.default_int_handler)
     raise_open_file_limit()
     layout = FleetLayout(data_dir)
-    with contextlib.suppress(KeyboardInterrupt), PortReservation() as ports:
+    with (
+        contextlib.suppress(KeyboardInterrupt),
+        PortReservation() as ports,
+        contextlib.ExitStack() as stack,
+    ):
         plan = None
         if layout.operator_config_file.exists():
             _check_resume_options(context, layout)
             reserve_stored_ports(layout, ports)
         else:
             fleet_options = FleetOptions(
-                dataset_file=dataset,
-                validation_file=validation,
-                model_factory=model,
+                sources=ModelSources(
+                    dataset=dataset,
+                    dataset_options=parse_dataset_options(tasks, image_size),
+                    validation=validation,
+                    weights_file=weights,
+                    factory=model,
+                    seed=seed,
+                ),
                 policy=policy,
                 round_period_s=round_period,
                 deadline_ms=deadline_ms,
-                seed=seed,
                 device=DeviceSettings(kind=device),
             )
             coordinator_count = _choose_coordinator_count(coordinators)
-            plan = plan_fleet(
+            planning = plan_fleet(
                 fleet_options,
                 [plan_local_coordinator(ports) for _ in range(coordinator_count)],
                 [ports.reserve_port() for _ in range(boxes)],
+                print_step,
             )
-            plan = dataclasses.replace(plan, tls=tls, record_root=LOCAL_RECORD_ROOT)
-        with contextlib.ExitStack() as stack:
-            with progress_console.status("Starting the cluster"):
-                cluster = stack.enter_context(LocalCluster(data_dir, plan))
-            nodes = cluster.read_nodes()
-            print(f"Ready. Every node is listed in {layout.nodes_file}. Ctrl-C stops the cluster.")
-            for node in nodes.coordinators + nodes.boxes[:4]:
-                print(f"  {node.id:15} {node.url}", flush=True)
-            cluster.wait()
+            plan = dataclasses.replace(
+                stack.enter_context(planning), tls=tls, record_root=LOCAL_RECORD_ROOT
+            )
+        print_step("Starting the cluster")
+        cluster = stack.enter_context(LocalCluster(data_dir, plan))
+        nodes = cluster.read_nodes()
+        print(f"Ready. Every node is listed in {layout.nodes_file}. Ctrl-C stops the cluster.")
+        for node in nodes.coordinators + nodes.boxes[:4]:
+            print(f"  {node.id:15} {node.url}", flush=True)
+        cluster.wait()
 
 
 def _choose_coordinator_count(requested_count: int | None) -> int:
@@ -106,6 +122,7 @@ def _check_resume_options(context: typer.Context, layout: FleetLayout) -> None:
     from mirabel.cluster.local import check_local_coordinator_count
     from mirabel.common.toml_files import read_toml
     from mirabel.coordinator.config import CoordinatorConfig
+    from mirabel.learning.policies import get_policy, split_policy
 
     config = read_toml(layout.get_config_file("coordinator-0"), CoordinatorConfig)
     box_files = layout.list_config_files("box")
@@ -125,14 +142,23 @@ def _check_resume_options(context: typer.Context, layout: FleetLayout) -> None:
         source = context.get_parameter_source(name)
         if name == "data_dir" or source is None or source.name == "DEFAULT":
             continue
-        option = f"--{name.replace('_', '-')}"
+        option = "--task" if name == "tasks" else f"--{name.replace('_', '-')}"
         if name not in stored_values:
             print(f"Resuming with the stored models and data; {option} applies to a new cluster.")
+        elif name == "policy":
+            policy_name, overrides = split_policy(value)
+            stored = config.fleet.policy, config.fleet.policy_overrides
+            if get_policy(policy_name, stored[1] | overrides) != get_policy(*stored):
+                raise InputError(_describe_conflict(option, value, stored, layout))
         elif value != stored_values[name]:
-            raise InputError(
-                f"{option} is {value}, but the cluster in {layout.directory} has "
-                f"{stored_values[name]}; omit the option or choose another directory"
-            )
+            raise InputError(_describe_conflict(option, value, stored_values[name], layout))
+
+
+def _describe_conflict(option: str, value: object, stored: object, layout: FleetLayout) -> str:
+    return (
+        f"{option} is {value}, but the cluster in {layout.directory} has {stored}; "
+        "omit the option or choose another directory"
+    )
 
 
 @application.command("restart", rich_help_panel=_PANEL)

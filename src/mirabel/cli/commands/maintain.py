@@ -27,15 +27,12 @@ def back_up_fleet(
     """Save the stored models, the manifests and the revocations of a running fleet."""
     from functools import partial
 
-    from rich.progress import track
-
-    from mirabel.cli.fleet_setup import progress_console
     from mirabel.cluster.backups import write_backup
+    from mirabel.common.progress import track_progress
 
-    if output.is_dir() or not output.parent.is_dir():
-        raise InputError(f"{output}: expected the path of a file in an existing directory")
+    options.check_output_file(output)
     client = options.create_operator_client(data_dir, config)
-    show_progress = partial(track, description="Saving", console=progress_console, transient=True)
+    show_progress = partial(track_progress, "Saving")
     version = write_backup(client, output, show_progress).head.current.version
     if json:
         options.print_json({"version": version, "path": str(output)})

@@ -1,15 +1,13 @@
 """The commands that work in virtual time, and the converter for their second data set."""
 
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
 
 from mirabel.cli.commands.run import BoxCountOption, OutputOption, ScenarioArgument, SeedOption
 from mirabel.cli.options import DatasetOption, ModelOption
-
-if TYPE_CHECKING:
-    from rich.progress import Progress
+from mirabel.common.progress import report_progress
 
 application = typer.Typer()
 
@@ -42,17 +40,15 @@ def simulate_policy(
     scenario = load_scenario(scenario_name, seed, box_count, dataset_file, model_factory)
     policy = parse_policy(policy_text)
     output_directory.mkdir(parents=True, exist_ok=True)
-    with _create_progress() as progress:
-        task = progress.add_task("Simulating", total=scenario.duration_s)
+    with report_progress("Simulated seconds", scenario.duration_s) as advance:
         simulate_scenario(
             scenario,
             policy,
             output_directory,
             worker_count,
-            lambda _: progress.update(task, advance=scenario.round_period_s, refresh=True),
+            lambda _: advance(scenario.round_period_s),
         )
-        progress.update(task, description="Checking", completed=scenario.duration_s, refresh=True)
-        summary = write_results(output_directory)
+    summary = write_results(output_directory)
     print_verdict(summary, output_directory.absolute())
     raise typer.Exit(0 if summary.passed else 1)
 
@@ -87,13 +83,12 @@ def compare_policies(
         for text in dict.fromkeys(policy_texts or POLICY_NAMES)
         for seed in dict.fromkeys(seeds or range(first_seed, first_seed + _DEFAULT_SEED_COUNT))
     ]
-    with _create_progress() as progress:
-        task = progress.add_task(f"{len(experiments)} simulations", total=len(experiments))
+    with report_progress("Simulations", len(experiments)) as advance:
         results = run_experiments(
             experiments,
             output_directory / "runs",
             worker_count or count_available_cores(),
-            lambda _: progress.update(task, advance=1, refresh=True),
+            lambda _: advance(1),
         )
     rows = summarize_policies(results)
     write_table(output_directory / "comparison.csv", rows)
@@ -118,14 +113,3 @@ def convert_fashion_mnist(
     output_file.parent.mkdir(parents=True, exist_ok=True)
     write_dataset(output_file, spec, data)
     typer.echo(f"Wrote {len(data):,} images to {output_file}")
-
-
-def _create_progress() -> "Progress":
-    from rich.console import Console
-    from rich.progress import Progress
-
-    # The simulator forks, so there must be no refresh thread.
-    console = Console(stderr=True)
-    return Progress(
-        console=console, auto_refresh=False, transient=True, disable=not console.is_terminal
-    )

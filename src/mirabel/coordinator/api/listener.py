@@ -15,6 +15,7 @@ from mirabel.coordinator.api.turns import TurnQueue
 logger = logging.getLogger(__name__)
 
 CONNECTIONS_MAX = 50_000
+_WILDCARD_HOSTS = ("", "0.0.0.0", "::")
 LISTEN_BACKLOG = 8192
 ACCEPTS_PER_ITERATION_MAX = 64
 # A handshake takes about as long as this many chunks, so under overload each gets half the time.
@@ -44,9 +45,18 @@ class Listener:
 
     @contextlib.contextmanager
     def listen(self, host: str, port: int) -> Iterator[None]:
-        """Accept connections on every address of `host` until the block ends."""
+        """Accept connections on every address of `host` until the block ends.
+
+        A wildcard means IPv4 and IPv6, as it does to etcd: a replica's name may resolve to either.
+        """
+        name = None if host in _WILDCARD_HOSTS else host
+        has_ipv6 = name is not None or socket.has_dualstack_ipv6()
         results = socket.getaddrinfo(
-            host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE
+            name,
+            port,
+            socket.AF_UNSPEC if has_ipv6 else socket.AF_INET,
+            socket.SOCK_STREAM,
+            flags=socket.AI_PASSIVE,
         )
         with contextlib.ExitStack() as stack:
             for family, _, _, _, address in set(results):

@@ -1,7 +1,6 @@
 """Many simulations in parallel, each stored as one JSON file."""
 
 import functools
-import tomllib
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -13,7 +12,7 @@ from mirabel.harness.scenario import Scenario
 from mirabel.harness.simulation.metrics import Metrics
 from mirabel.harness.simulation.processes import run_in_processes
 from mirabel.harness.simulation.simulation import simulate_scenario
-from mirabel.learning.policies import Policy, get_policy
+from mirabel.learning.policies import Policy, get_policy, split_policy
 
 FORMAT_VERSION = 1
 
@@ -35,21 +34,6 @@ class Result(msgspec.Struct, frozen=True):
 
 def parse_policy(text: str) -> Policy:
     return get_policy(*split_policy(text))
-
-
-def split_policy(text: str) -> tuple[str, dict[str, object]]:
-    """Read a name with optional overrides, such as "dpp,training.batch_size=32"."""
-    name, *assignments = (part.strip() for part in text.split(","))
-    overrides = {}
-    for assignment in assignments:
-        key, separator, value = assignment.partition("=")
-        if not separator:
-            raise InputError(f"policy = {text!r}: expected KEY=VALUE, got {assignment!r}")
-        try:
-            overrides[key.strip()] = tomllib.loads(f"value = {value}")["value"]
-        except tomllib.TOMLDecodeError:
-            overrides[key.strip()] = value.strip()  # a string without quotes
-    return name, overrides
 
 
 def run_experiments(

@@ -12,7 +12,8 @@ from rich.box import SIMPLE
 from rich.console import Console
 from rich.table import Column, Table
 
-from mirabel.harness.comparison.experiments import Result, split_policy
+from mirabel.harness.comparison.experiments import Result
+from mirabel.learning.policies import split_policy
 
 ORACLE = "oracle"
 

@@ -13,9 +13,7 @@ from mirabel.box.serving.settings import ServerSettings
 from mirabel.cluster.local import plan_local_coordinator
 from mirabel.cluster.plan import BoxPlan, CoordinatorPlan, FleetPlan
 from mirabel.cluster.ports import PortReservation
-from mirabel.common.errors import InputError
 from mirabel.harness.clock import RunClock
-from mirabel.harness.comparison.experiments import split_policy
 from mirabel.harness.conditions import BoxConditions
 from mirabel.harness.data.assets import Assets
 from mirabel.harness.events import Partition
@@ -23,7 +21,7 @@ from mirabel.harness.faults.links import BoxLink
 from mirabel.harness.faults.partitions import Partitions
 from mirabel.harness.faults.proxy import Route
 from mirabel.harness.scenario import Scenario
-from mirabel.learning.policies import get_policy
+from mirabel.learning.policies import split_deployable_policy
 from mirabel.wire.fleet import FleetSettings
 
 SHARED_HOST_KEY = "serving.shared_host"
@@ -41,9 +39,7 @@ def count_boxes_in_memory() -> int:
 
 def resolve_policy(text: str, box_count: int) -> tuple[str, dict[str, object]]:
     """Return the name and overrides in `text`. A dense fleet batches on quiet boxes too."""
-    name, overrides = split_policy(text)
-    if get_policy(name, overrides).central is not None:
-        raise InputError(f"--policy {name} exists only in `simulate`")
+    name, overrides = split_deployable_policy(text)
     if box_count > _DENSE_BOXES_PER_CORE * len(os.sched_getaffinity(0)):
         overrides = {SHARED_HOST_KEY: True} | overrides
     return name, overrides

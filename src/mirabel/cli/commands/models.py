@@ -1,0 +1,76 @@
+"""Commands that make model files and dataset files."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from mirabel.cli import options
+from mirabel.common.errors import InputError
+
+application = typer.Typer()
+
+_PANEL = "Prepare models and data"
+
+
+@application.command("fit", rich_help_panel=_PANEL)
+def fit_model(
+    output_file: Annotated[Path, typer.Option("--output", "-o", help="The model file to write.")],
+    dataset: options.DatasetOption = None,
+    tasks: options.TaskOption = None,
+    image_size: options.ImageSizeOption = None,
+    validation: options.ValidationOption = None,
+    model: options.ModelOption = None,
+    weights: options.WeightsOption = None,
+    seed: options.ModelSeedOption = 1,
+    validation_output: Annotated[
+        Path | None,
+        typer.Option(help="Also write the held-out rows, as an .npz file for the gate."),
+    ] = None,
+) -> None:
+    """Write a model file for `publish` or `--weights`, appending the dataset's new tasks."""
+    from mirabel.cli.model_setup import create_model, parse_dataset_options
+    from mirabel.common.files import write_atomically
+    from mirabel.learning.datasets import write_dataset
+    from mirabel.learning.initial_model import ModelSources
+
+    if dataset is None and weights is None:
+        raise InputError("pass --dataset, --weights or both")
+    if validation_output and dataset is None and validation is None:
+        raise InputError("--validation-output needs --dataset or --validation")
+    for path in filter(None, (output_file, validation_output)):
+        options.check_output_file(path)
+    sources = ModelSources(
+        dataset=dataset,
+        dataset_options=parse_dataset_options(tasks, image_size),
+        validation=validation,
+        weights_file=weights,
+        factory=model,
+        seed=seed,
+    )
+    created = create_model(sources, options.print_line)
+    write_atomically(output_file, created.model.serialize(created.weights))
+    print(f"Wrote {output_file}")
+    if validation_output and created.validation:
+        write_dataset(validation_output, created.model.spec, created.validation)
+        print(f"Wrote {validation_output}")
+
+
+@application.command("convert-dataset", rich_help_panel=_PANEL)
+def convert_dataset(
+    dataset: Annotated[Path, typer.Argument(help="A CSV file, or a directory of images.")],
+    output_file: Annotated[Path, typer.Argument(metavar="FILE", help="The .npz file to write.")],
+    tasks: options.TaskOption = None,
+    image_size: options.ImageSizeOption = None,
+) -> None:
+    """Decode a dataset of image files once, print what it holds, and write it as one file."""
+    from mirabel.cli.model_setup import describe_dataset, parse_dataset_options
+    from mirabel.learning.datasets import read_dataset, write_dataset
+
+    options.check_output_file(output_file)
+    if output_file.suffix.lower() != ".npz":
+        raise InputError(f"{output_file}: expected a name that ends in .npz")
+    spec, data = read_dataset(dataset, parse_dataset_options(tasks, image_size))
+    print(*describe_dataset(dataset, spec, data), sep="\n")
+    write_dataset(output_file, spec, data)
+    print(f"Wrote {output_file}")

@@ -1,0 +1,150 @@
+import socket
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from mirabel.cluster.layout import FleetLayout
+from mirabel.common import progress
+from mirabel.common.errors import InputError
+from mirabel.common.toml_files import read_toml
+from mirabel.coordinator.api.listener import Listener
+from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.learning import initial_model
+from mirabel.learning.datasets import read_dataset
+from mirabel.learning.model import HEAD_WEIGHT, load_model
+from tests.support.commands import invoke_command
+from tests.support.learning import SMALL_SPEC, create_data, load_small_model
+
+DATA = create_data(600, seed=0)
+
+
+@pytest.fixture
+def dataset_file(tmp_path):
+    labels = {
+        f"labels_{name}": DATA.labels[index] for index, name in enumerate(SMALL_SPEC.task_names)
+    }
+    np.savez(tmp_path / "data.npz", images=DATA.inputs, **labels)
+    return tmp_path / "data.npz"
+
+
+def initialize_fleet(tmp_path, *options, address="127.0.0.1"):
+    """Return the output and the coordinator's configuration."""
+    directory = tmp_path / "fleet"
+    arguments = ("--output-dir", directory, "--coordinator", address, "--model", SMALL_SPEC.factory)
+    output = invoke_command("init", *arguments, *options)
+    config_file = FleetLayout(directory).get_config_file("coordinator-0")
+    return output, read_toml(config_file, CoordinatorConfig)
+
+
+@pytest.fixture
+def model_file(tmp_path):
+    model = load_small_model()
+    (tmp_path / "model.safetensors").write_bytes(model.serialize(model.initialize_weights(5)))
+    return tmp_path / "model.safetensors"
+
+
+@pytest.mark.parametrize("has_validation", [False, True])
+def test_version_1_trains_on_every_row_but_the_gates(
+    tmp_path, dataset_file, monkeypatch, has_validation
+):
+    trained = []
+
+    def record_training(model, data, seed):
+        trained.extend(row.tobytes() for row in data.inputs)
+        return model.initialize_weights(seed)
+
+    monkeypatch.setattr(initial_model, "train_initial_model", record_training)
+    options = ("--validation", dataset_file) if has_validation else ()
+    output, config = initialize_fleet(tmp_path, "--dataset", dataset_file, *options)
+    held_out = [row.tobytes() for row in read_dataset(config.validation_file)[1].inputs]
+    assert len(trained) == (600 if has_validation else 540)
+    assert {*trained, *held_out} == {row.tobytes() for row in DATA.inputs}
+    assert "600 rows of UINT8 [6, 8]" in output
+    assert "second (classification, 600 labels): 0: " in output
+
+
+def test_a_model_file_becomes_version_1_unchanged(tmp_path, dataset_file, model_file):
+    _, config = initialize_fleet(tmp_path, "--weights", model_file, "--dataset", dataset_file)
+    assert config.initial_model_file.read_bytes() == model_file.read_bytes()
+    assert len(read_dataset(config.validation_file)[1]) == 600
+
+
+def test_a_policy_takes_overrides_and_weights_need_no_dataset(tmp_path, model_file):
+    options = ("--weights", model_file, "--image-size", "8x6x1")
+    output, config = initialize_fleet(tmp_path, *options, "--policy", "dpp,training.batch_size=8")
+    assert (config.fleet.policy, config.fleet.model) == ("dpp", SMALL_SPEC)
+    assert config.fleet.policy_overrides == {"training.batch_size": 8}
+    assert config.validation_file is None
+    assert "no data for the gate" in output
+
+
+def test_heads_are_fitted_on_another_programs_checkpoint(tmp_path, dataset_file):
+    tensors = load_small_model().backbone.initialize_weights(7)
+    checkpoint = {f"module.{name}": tensor.astype(np.float16) for name, tensor in tensors.items()}
+    path = tmp_path / "pretrained.safetensors"
+    safetensors.numpy.save_file(checkpoint | {"fc.bias": np.zeros(9)}, path)
+    output, config = initialize_fleet(tmp_path, "--weights", path, "--dataset", dataset_file)
+    assert "not used: 'fc.bias'" in output
+    model = load_model(config.fleet.model)
+    weights = model.deserialize(config.initial_model_file.read_bytes())
+    for name, tensor in tensors.items():
+        np.testing.assert_array_equal(weights[name], tensor.astype(np.float16))
+    test_data = create_data(500, seed=1)
+    answers = model.prepare(weights).predict_all(test_data.inputs).argmax(axis=2)
+    assert (test_data.labels == answers.T).mean(axis=1).min() > 0.85
+
+
+def test_fit_appends_a_task_and_a_class_and_keeps_the_other_heads(tmp_path, model_file):
+    dataset_file, output_file = tmp_path / "more.npz", tmp_path / "next.safetensors"
+    counts = 5 + 10 * DATA.labels[1]
+    np.savez(dataset_file, images=DATA.inputs, counts_people=counts, labels_second=DATA.labels[2])
+    options = ("--weights", model_file, "--dataset", dataset_file, "--model", SMALL_SPEC.factory)
+    assert "Fitting heads for second, people" in invoke_command("fit", *options, "-o", output_file)
+    base, content = load_small_model(), output_file.read_bytes()
+    model = base.read_architecture(content)
+    assert model.class_counts == (4, 3, 3, 1)
+    old, new = base.deserialize(model_file.read_bytes()), model.deserialize(content)
+    for index in (0, 2):
+        expected = old[HEAD_WEIGHT][:, base.head_slices[index]]
+        np.testing.assert_array_equal(new[HEAD_WEIGHT][:, model.head_slices[index]], expected)
+    estimates = model.prepare(new).predict_all(DATA.inputs)[:, 3, 0]
+    assert np.abs(estimates - counts).mean() < 2.5
+
+
+@pytest.mark.parametrize(
+    ("change_content", "message"),
+    [
+        (lambda content: content[:-4], "truncated or damaged"),
+        (lambda content: b"PK\x03\x04" + content, "a pickled file is not read"),
+        (lambda content: b"", "no safetensors header"),
+        (lambda content: content[:-4] + b"\xff" * 4, "NaN or infinity"),
+        (lambda content: content.replace(b"layers.0", b"blocks.0"), "is missing, but .* --model"),
+        (lambda content: content.replace(b'format\\":1', b'format\\":9'), "not of model format"),
+    ],
+)
+def test_bad_weights_are_refused(tmp_path, dataset_file, model_file, change_content, message):
+    model_file.write_bytes(change_content(model_file.read_bytes()))
+    with pytest.raises(InputError, match=message):
+        initialize_fleet(tmp_path, "--weights", model_file, "--dataset", dataset_file)
+    assert not (tmp_path / "fleet").exists()
+
+
+async def test_a_coordinator_with_a_name_listens_on_both_address_families(
+    tmp_path, dataset_file, model_file
+):
+    options = ("--weights", model_file, "--dataset", dataset_file)
+    _, config = initialize_fleet(tmp_path, *options, address="c0.example.net")
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        port = probe.getsockname()[1]
+    with Listener(None, None).listen(config.host, port):
+        for address in ("127.0.0.1", "::1"):
+            with socket.create_connection((address, port), timeout=5) as connection:
+                assert connection.getpeername()[0] == address
+
+
+def test_redirected_progress_is_whole_lines(capsys, monkeypatch):
+    monkeypatch.setattr(progress, "_LOG_INTERVAL_S", 0)
+    assert list(progress.track_progress("Reading", "ab")) == ["a", "b"]
+    lines = capsys.readouterr().err.splitlines()
+    assert [line[:15] for line in lines] == ["Reading: 1 of 2", *["Reading: 2 of 2"] * 2]
