@@ -9,7 +9,7 @@ command -v etcd >/dev/null && exit 0
 for manager in micromamba mamba conda; do
     if command -v "$manager" >/dev/null &&
         "$manager" create --yes --quiet --prefix "$(realpath -m "$1")" \
-            --override-channels --channel conda-forge "etcd>=3.4.20"; then
+            --override-channels --channel conda-forge "etcd>=3.4.20,<3.6"; then
         exit 0
     fi
 done

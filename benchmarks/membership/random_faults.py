@@ -1,4 +1,4 @@
-"""Kill, pause, wipe and roll back real replicas at random, and check that no write is lost.
+"""Inject random faults in real replicas, and check that no write is lost and that writes resume.
 
 Usage: python -m benchmarks.membership.random_faults [--seeds 20] [--replicas 3]
 The first `etcd` on PATH is tested. The logs of a failed seed are kept.
@@ -24,6 +24,7 @@ def main() -> None:
     parser.add_argument("--progress-dir", action="store_true")
     arguments = parser.parse_args()
     totals = collections.Counter(failed_seeds=0)
+    resume_s_max = 0.0
     for seed in range(arguments.first_seed, arguments.first_seed + arguments.seeds):
         directory = Path(tempfile.mkdtemp(prefix=f"random-faults-{seed}-"))
         with create_replicas(
@@ -33,7 +34,8 @@ def main() -> None:
             election_timeout_ms=500,
         ) as replicas:
             try:
-                counts, violations = run_random_faults(replicas, seed, arguments.phases)
+                counts, violations, resume_s = run_random_faults(replicas, seed, arguments.phases)
+                resume_s_max = max(resume_s_max, resume_s)
             except TimeoutError as error:
                 counts, violations = {}, [str(error)]
         totals.update(counts, seeds=1, failed_seeds=bool(violations))
@@ -41,6 +43,7 @@ def main() -> None:
         if not violations:
             shutil.rmtree(directory)
     print(dict(totals))
+    print(f"writes resumed at most {resume_s_max:.1f} s after the last fault")
     sys.exit(bool(totals["failed_seeds"]))
 
 

@@ -11,10 +11,13 @@ import time
 
 import psutil
 
+from mirabel.harness.faults.disks import damage_file
 from tests.support.replicas import UnavailableError, start_replicas, wait_until_joined
 from tests.support.waiting import wait_until
 
 FAULTS_PER_PHASE_MAX = 8
+RESUME_TIMEOUT_S = 15.0  # from the end of the last fault until a write is acknowledged
+COMPACTING_ENTRY_COUNT = 1100
 
 
 class CounterClients:
@@ -67,6 +70,7 @@ class FaultInjector:
         self.counts = collections.Counter()
         self._replicas = replicas
         self._random = random.Random(seed)
+        self._random_probe = random.Random(seed)  # the number of probes depends on timing
         self._dead = set()
         self._damaged = set()
 
@@ -79,6 +83,9 @@ class FaultInjector:
             self.restart_replica: 3,
             self.lose_disk: 4,
             self.interrupt_rejoin: 2,
+            self.kill_during_rejoin: 2,
+            self.hang_disk: 1,
+            self.compact_log: 1,
             self.pause_replica: 2,
             self.resume_replica: 1,
             self.kill_member: 1,
@@ -94,18 +101,36 @@ class FaultInjector:
         time.sleep(self._random.choice([0.0, 0.1, 0.5, 1.0]) * self._random.random())
 
     def heal_replicas(self):
+        """Return the time until a write that began after the last fault was acknowledged."""
+        start_s = time.monotonic()
         for replica in self._replicas:
+            replica.config.data_dir.with_suffix(".hung").unlink(missing_ok=True)
             if replica in self._dead:
                 replica.start()
             replica.send_signal(signal.SIGCONT)
         self._dead.clear()
+        with contextlib.suppress(TimeoutError):
+            wait_until(self._try_write, 2 * RESUME_TIMEOUT_S)
+        resume_s = time.monotonic() - start_s
         wait_until_joined(self._replicas)
+        # A member that was paused while it was a voter reports nothing until it is asked to write.
+        for replica in self._replicas:
+            replica.write_value(str(start_s), key="progress")
         self._damaged.clear()
+        return resume_s
+
+    def _try_write(self):
+        replica = self._random_probe.choice(self._replicas)
+        with contextlib.suppress(UnavailableError):
+            return not replica.get_waiting_reason() and replica.call(
+                "write_value", f"probe-{time.monotonic()}", 0, ""
+            )
 
     def kill_replica(self, replica, may_save_disk=True):
         if replica not in self._dead:
             self.counts["kill"] += 1
             replica.kill()
+            replica.config.data_dir.with_suffix(".hung").unlink(missing_ok=True)
             self._dead.add(replica)
             if may_save_disk and replica not in self._damaged and self._random.random() < 0.3:
                 replica.save_disk()
@@ -125,11 +150,33 @@ class FaultInjector:
             return
         self._damaged.add(replica)
         self.kill_replica(replica)
-        replica.start(crash_step=self._random.choice(["add", "remove", "clear", "promote"]))
+        self._damage_disk(replica)
+        replica.start(crash_step=self._random.choice(["add", "remove", "switch", "promote"]))
         with contextlib.suppress(subprocess.TimeoutExpired):
             replica.process.wait(2)
             self.counts["interrupted_rejoin"] += 1
         replica.kill()
+
+    def kill_during_rejoin(self, replica):
+        """Kill another replica at a random point of a restart, which may be on a lost disk."""
+        self.counts["kill_during_rejoin"] += 1
+        self._random.choice([self.restart_replica, self.lose_disk])(replica)
+        self._wait_until_serving()
+        time.sleep(0.4 * self._random.random())
+        self.kill_replica(self._random.choice([r for r in self._replicas if r is not replica]))
+
+    def hang_disk(self, replica):
+        """The replica answers, but its member and its own syncs wait until the phase ends."""
+        if replica not in self._dead:
+            self.counts["hung_disk"] += 1
+            replica.config.data_dir.with_suffix(".hung").touch()
+            self._signal_member(replica, signal.SIGSTOP, "member_pause")
+
+    def compact_log(self, replica):
+        """After their next restart, the members can send a lagging one only a snapshot."""
+        with contextlib.suppress(UnavailableError):
+            replica.call("write_entries", COMPACTING_ENTRY_COUNT, timeout_s=10)
+            self.counts["compaction"] += 1
 
     def restart_cluster(self, _):
         self.counts["cluster_restart"] += 1
@@ -199,30 +246,44 @@ class FaultInjector:
         if len(self._damaged | {replica}) > len(self._replicas) // 2:
             return
         self._damaged.add(replica)
-        if self._random.random() < 0.5:
-            self.counts["wipe"] += 1
+        may_damage = any(replica.config.data_dir.glob("etcd/*/member/snap/db"))
+        kind = self._random.choice(
+            ["wipe", "old_disk", "damaged_file"] if may_damage else ["wipe", "old_disk"]
+        )
+        self.counts[kind] += 1
+        if kind == "damaged_file":
+            config = replica.config
+            description = damage_file(
+                [config.data_dir, *filter(None, [config.progress_dir])], self._random
+            )
+            with replica.log_file.open("a") as log:
+                print(f"injected: {description}", file=log)
+        elif kind == "wipe":
             replica.wipe_disk()
         else:
-            self.counts["old_disk"] += 1
             replica.restore_disk()
 
 
 def run_random_faults(replicas, seed, phase_count):
-    """Return the counts of faults and recoveries, and the violations of linearizability."""
+    """Return the counts of faults and recoveries, the violations, and the longest outage."""
     for replica in replicas:
         replica.save_disk()  # a copy that still has the bootstrap mark
     start_replicas(replicas)
     injector = FaultInjector(replicas, seed)
+    resume_times_s = []
     with CounterClients(replicas) as clients:
         for _ in range(phase_count):
             for _ in range(injector.draw_fault_count()):
                 injector.inject_fault()
-            injector.heal_replicas()
+            resume_s = injector.heal_replicas()
+            resume_times_s.append(resume_s)
+            if resume_s > RESUME_TIMEOUT_S:
+                clients.violations.append(f"writes resumed {resume_s:.1f} s after the last fault")
             time.sleep(0.5)
     for replica in replicas:
         if int(replica.read_value("counter") or 0) < clients.highest_observed:
             clients.violations.append(f"{replica.config.id} ends below {clients.highest_observed}")
     counts = injector.counts + collections.Counter(writes=len(clients.acknowledged) - 1)
-    for event in ("etcd_learner_added", "etcd_log_copied", "etcd_restarting"):
+    for event in ("etcd_learner_added", "etcd_logs_compared", "etcd_restarting"):
         counts[event] = sum(replica.count_events(event) for replica in replicas)
-    return counts, clients.violations
+    return counts, clients.violations, max(resume_times_s)

@@ -19,11 +19,12 @@ from mirabel.coordinator.consensus.etcd_storage import MemberStorage
 from mirabel.coordinator.consensus.membership import Membership
 from mirabel.coordinator.consensus.peers import PeerClient
 from mirabel.coordinator.metadata import MetadataUnavailableError
+from mirabel.harness.faults.disks import hang_disk_while
 
 
 def install_crash(step):
-    """Kill this process after the member API call `step`, or after `clear`."""
-    call_member_api, clear = PeerClient.call_member_api, MemberStorage.clear
+    """Kill this process after the member API call `step`, or after `switch`."""
+    call_member_api, switch = PeerClient.call_member_api, MemberStorage.switch_to_empty
 
     def crash_after(completed_step, result):
         if completed_step == step:
@@ -34,11 +35,14 @@ def install_crash(step):
         return crash_after(action, await call_member_api(self, peer, action, request))
 
     PeerClient.call_member_api = call_and_crash
-    MemberStorage.clear = lambda self: crash_after("clear", clear(self))
+    MemberStorage.switch_to_empty = lambda self, is_learner: crash_after(
+        "switch", switch(self, is_learner)
+    )
 
 
 async def run_replica(config):
     open_data_directory(config.data_dir, "test", 1)
+    hang_disk_while(config.data_dir.with_suffix(".hung").exists)
     membership = Membership(config)
     store = membership.store
 
@@ -51,13 +55,26 @@ async def run_replica(config):
         await asyncio.to_thread(membership.progress.advance)
         return revision
 
+    async def write_entries(count):
+        """Lengthen the log. etcd compacts it every 1,000 entries."""
+
+        async def write_share():
+            for _ in range(count // 20):
+                await store.compare_and_swap("absent", 1, b"")
+
+        await asyncio.gather(*(write_share() for _ in range(20)))
+
     async def list_keys(prefix, after_revision=0):
         return sorted(await store.read_prefix(prefix, after_revision))
 
     async def get_waiting_reason():
         return membership.waiting_reason
 
-    methods = (read_value, write_value, list_keys, get_waiting_reason, store.elect_leader)
+    async def get_disk_state():
+        return "current" if membership.is_disk_current else "unproven"
+
+    methods = (read_value, write_value, write_entries, list_keys, store.elect_leader)
+    methods += (get_waiting_reason, get_disk_state)
     methods_by_name = {method.__name__: method for method in methods}
 
     async def handle_call(request):
@@ -73,7 +90,8 @@ async def run_replica(config):
     await runner.setup()
     await web.TCPSite(runner, config.host, config.port).start()
     await membership.start()
-    membership.progress.mark_recovered()
+    if not config.data_dir.with_suffix(".recovering").exists():
+        membership.progress.mark_recovered()
     await asyncio.Event().wait()
 
 

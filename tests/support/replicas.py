@@ -18,6 +18,7 @@ from mirabel.cluster.ports import PortReservation
 from mirabel.common.processes import exit_with_parent
 from mirabel.common.toml_files import encode_toml
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings, ReplicaAddress
+from mirabel.coordinator.consensus.etcd_storage import MemberStorage
 from mirabel.coordinator.consensus.membership import bootstrap_replica
 from mirabel.harness.faults.disks import copy_sparse_file
 from mirabel.security.credentials import generate_secret
@@ -110,6 +111,19 @@ class Replica:
 
     def wipe_disk(self):
         shutil.rmtree(self.config.data_dir, ignore_errors=True)
+
+    def get_storage(self):
+        return MemberStorage(self.config.data_dir, self.config.progress_dir)
+
+    def wait_for_published_log(self, holders):
+        """Wait until each of `holders` has stored the present length of this replica's log."""
+        index = self.get_storage().read_position().last_index
+        wait_until(
+            lambda: all(
+                item.get_storage().read_log_indices().get(self.config.id, 0) >= index
+                for item in holders
+            )
+        )
 
     def call(self, *arguments, timeout_s=3.0):
         connection = http.client.HTTPConnection("127.0.0.1", self.config.port, timeout=timeout_s)

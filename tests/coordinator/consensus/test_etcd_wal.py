@@ -1,47 +1,45 @@
 """The log reader on constructed records. test_rejoin.py checks it against real etcd."""
 
-import io
-
+import google_crc32c
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from mirabel.coordinator.consensus import etcd_wal
-from mirabel.coordinator.consensus.etcd_storage import MemberArchive, MemberStorage
-from mirabel.coordinator.consensus.etcd_wal import LogPosition, Record, RecordType
-
-METADATA = (RecordType.METADATA, bytes([8, 5, 16, 9]))
+from mirabel.coordinator.consensus.etcd_storage import MemberStorage
+from mirabel.coordinator.consensus.etcd_wal import read_position
 
 
 def create_entry(term, index):
-    return RecordType.ENTRY, bytes([8, 0, 16, term, 24, index])
+    return 2, bytes([8, 0, 16, term, 24, index])
 
 
 def create_snapshot(term, index):
-    return RecordType.SNAPSHOT, bytes([8, index, 16, term])
+    return 5, bytes([8, index, 16, term])
 
 
 def create_state(commit_index):
-    return RecordType.STATE, bytes([8, 1, 16, 0, 24, commit_index])
+    return 3, bytes([8, 1, 16, 0, 24, commit_index])
 
 
-def create_segments(*segments):
-    crc, encoded = 0, []
-    for contents in segments:
-        records = []
-        for record_type, data in [(RecordType.CRC, b""), METADATA, *contents]:
-            crc = etcd_wal.google_crc32c.extend(crc, data)
-            records.append(Record(record_type, crc, data))
-        encoded.append(etcd_wal.encode_segment(records))
-    return encoded
+def encode_segment(records):
+    crc, frames = 0, []
+    for record_type, data in [(4, b""), (1, bytes([8, 5, 16, 9])), *records]:
+        crc = google_crc32c.extend(crc, data)
+        crc_varint = bytes([*(crc >> shift & 0x7F | 0x80 for shift in range(0, 28, 7)), crc >> 28])
+        body = bytes([8, record_type, 16]) + crc_varint + bytes([26, len(data)]) + data
+        padding_bytes = -len(body) % 8
+        header = len(body) | (0x80 | padding_bytes) << 56
+        frames.append(header.to_bytes(8, "little") + body + bytes(padding_bytes))
+    return b"".join(frames)
 
 
-def find_position(segment):
-    return etcd_wal.find_log_position(etcd_wal.read_records(io.BytesIO(segment)))
+def find_position(directory, segment):
+    (directory / "0.wal").write_bytes(segment)
+    return read_position([directory / "0.wal"])
 
 
 @pytest.mark.parametrize(
-    ("contents", "expected"),
+    ("records", "expected"),
     [
         ([], (0, 0)),
         ([create_entry(2, 7), create_entry(2, 8), create_entry(3, 7)], (3, 7)),
@@ -51,50 +49,35 @@ def find_position(segment):
     ],
     ids=["empty", "overwritten", "own snapshot", "unfinished snapshot", "received snapshot"],
 )
-def test_position_is_the_end_of_the_log(contents, expected):
-    [segment] = create_segments(contents)
-    assert find_position(segment + bytes(64)) == expected
+def test_position_is_the_end_of_the_log(tmp_path, records, expected):
+    assert find_position(tmp_path, encode_segment(records) + bytes(64)) == expected
 
 
-@given(st.data())
-def test_damaged_log_never_reads_as_longer(data):
-    entries = [create_entry(2, index) for index in range(1, 6)]
-    segment = bytearray(create_segments(entries)[0])
-    offset = data.draw(st.integers(0, len(segment) - 1))
-    segment[offset] = data.draw(st.integers(0, 255))
+@given(data=st.data())
+def test_damaged_log_never_reads_as_longer(tmp_path_factory, data):
+    segment = bytearray(encode_segment([create_entry(2, index) for index in range(1, 6)]))
+    segment[data.draw(st.integers(0, len(segment) - 1))] = data.draw(st.integers(0, 255))
     length = data.draw(st.integers(0, len(segment)))
-    assert find_position(segment[:length]) in [(0, 0), *((2, index) for index in range(1, 6))]
+    position = find_position(tmp_path_factory.getbasetemp(), segment[:length])
+    assert position in [(0, 0), *((2, index) for index in range(1, 6))]
 
 
-def test_installed_archive_has_the_new_member_id_and_one_crc_chain(tmp_path):
-    segments = create_segments([create_entry(2, 7)], [create_entry(2, 8)], [create_state(8)])
-    names = ["0.wal", "1.wal", "2.wal"]
-    archive = MemberArchive(
-        LogPosition(2, 8), dict(zip(names, segments, strict=True)), {"db": b"x"}
-    )
-    MemberStorage(tmp_path, None).install_archive(archive, member_id=2**64 - 1)
+def test_replaced_files_are_kept_until_the_new_member_has_joined(tmp_path):
+    def write_log(storage, index):
+        storage.create_directories()
+        storage.wal_directory.mkdir()
+        find_position(storage.wal_directory, encode_segment([create_entry(2, index)]))
 
     storage = MemberStorage(tmp_path, None)
-    assert storage.read_member_id() == 2**64 - 1
-    assert storage.read_position() == (2, 8)
-    copy = storage.export_archive()
-    assert copy.snapshots == {"db": b"x"}
-    assert list(etcd_wal.replace_member_id(copy.segments.values(), 5)) == segments
-
-
-def test_interrupted_install_keeps_the_previous_log(tmp_path, monkeypatch):
-    def create_archive(index):
-        [segment] = create_segments([create_entry(2, index)])
-        return MemberArchive(LogPosition(2, index), {"0.wal": segment}, {})
-
-    def fail_rename(*_):
-        raise OSError("injected")
-
-    MemberStorage(tmp_path, None).install_archive(create_archive(7), 1)
-    with monkeypatch.context() as patch, pytest.raises(OSError, match="injected"):
-        patch.setattr("pathlib.Path.rename", fail_rename)
-        MemberStorage(tmp_path, None).install_archive(create_archive(8), 1)
+    write_log(storage, 7)
+    voter_log = storage.wal_directory / "0.wal"
+    storage.switch_to_empty(is_learner=True)
     assert MemberStorage(tmp_path, None).read_position() == (2, 7)
-    MemberStorage(tmp_path, None).install_archive(create_archive(9), 1)
+    write_log(storage, 8)
+    assert MemberStorage(tmp_path, None).read_position() == (0, 0)
+    storage.switch_to_empty(is_learner=True)
+    write_log(storage, 9)
+    assert voter_log.exists() and len(list(tmp_path.glob("etcd-wal/*"))) == 2
+    storage.complete_join()
     assert MemberStorage(tmp_path, None).read_position() == (2, 9)
     assert len(list(tmp_path.glob("etcd*/*"))) == 2

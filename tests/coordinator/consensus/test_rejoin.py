@@ -1,7 +1,8 @@
-"""Replicas with real etcd members return with old or empty disks."""
+"""Replicas with real etcd members return with old, empty or damaged disks."""
 
 import asyncio
 import contextlib
+import shutil
 import signal
 import time
 
@@ -9,6 +10,7 @@ import msgspec
 import pytest
 
 from mirabel.cluster.ports import PortReservation
+from mirabel.common.errors import OperationError
 from mirabel.coordinator.config import EtcdSettings, ReplicaAddress
 from mirabel.coordinator.consensus.etcd_client import EtcdGateway, EtcdStore
 from mirabel.coordinator.consensus.etcd_process import EtcdProcess
@@ -125,7 +127,8 @@ def test_rejoin_resumes_after_a_crash_at_every_step(tmp_path):
         start_replicas(replicas)
         rejoining = replicas[0]
         rejoining.kill()
-        for step in ("add", "remove", "clear", "promote"):
+        rejoining.wipe_disk()
+        for step in ("add", "remove", "switch", "promote"):
             rejoining.start(crash_step=step)
             assert rejoining.process.wait(30) == -signal.SIGKILL
             replicas[1].write_value(step)
@@ -140,7 +143,8 @@ def test_interrupted_rejoins_block_no_other_replica(tmp_path):
         start_replicas(replicas)
         for replica in replicas[:2]:
             replica.kill()
-            replica.start(crash_step="clear")
+            replica.wipe_disk()
+            replica.start(crash_step="switch")
             assert replica.process.wait(30) == -signal.SIGKILL
         replicas[2].write_value("20")
         replicas[2].kill()
@@ -172,7 +176,7 @@ def test_old_copy_with_the_bootstrap_mark_never_starts_a_new_cluster(tmp_path):
         assert restored.count_events("etcd_bootstrapping") <= 1
 
 
-def test_progress_counter_vouches_for_a_current_disk_only(tmp_path):
+def test_second_record_proves_only_a_current_disk(tmp_path):
     with create_replicas(tmp_path, has_progress_dir=True) as replicas:
         dead, restarted, _ = replicas
         start_replicas(replicas)
@@ -188,6 +192,135 @@ def test_progress_counter_vouches_for_a_current_disk_only(tmp_path):
         restarted.restore_disk()
         restarted.start()
         assert_waits_without_member(restarted, dead)
+        with pytest.raises(OperationError, match="empty or old"):
+            asyncio.run(trust_disk(restarted.config))
+
+
+def count_events(replicas, event):
+    return sum(replica.count_events(event) for replica in replicas)
+
+
+def test_damaged_database_with_the_longest_log_harms_no_other_copy(tmp_path):
+    with create_replicas(tmp_path) as replicas:
+        first, second, damaged = replicas
+        start_replicas(replicas)
+        damaged.write_value("1")
+        first.kill()
+        damaged.write_value("20")
+        second.kill()
+        with contextlib.suppress(UnavailableError):
+            damaged.call("write_value", "uncommitted", 0, "", timeout_s=0.1)
+        damaged.kill()
+        intact_directories = [item.get_storage().data_directory for item in (first, second)]
+        with (damaged.get_storage().data_directory / "member/snap/db").open("r+b") as database:
+            used_bytes = len(database.read().rstrip(b"\0"))
+            database.seek(8192)  # after bbolt's two meta pages
+            database.write(bytes(used_bytes - 8192))
+        start_replicas(replicas)
+        assert [replica.read_value() for replica in replicas] == ["20"] * 3
+        assert all(directory.exists() for directory in intact_directories)
+        assert "is damaged" in damaged.log_file.read_text()
+
+
+@pytest.mark.parametrize("damage", ["value", "log"])
+def test_damage_that_etcd_does_not_notice_is_repaired(tmp_path, damage):
+    with create_replicas(tmp_path, has_progress_dir=True) as replicas:
+        damaged = replicas[0]
+        start_replicas(replicas)
+        damaged.write_value("value-20")
+        damaged.wait_for_published_log([damaged])
+        damaged.kill()
+        storage = damaged.get_storage()
+        if damage == "value":
+            path = storage.data_directory / "member/snap/db"
+            path.write_bytes(path.read_bytes().replace(b"value-20", b"value-21"))
+        else:
+            with next(storage.wal_directory.glob("*.wal")).open("r+b") as log:
+                log.seek(log.read(1 << 20).index(b"value-20") // 512 * 512)
+                log.write(bytes(4096))
+        start_replicas([damaged])
+        assert damaged.read_value() == "value-20"
+        assert not storage.data_directory.exists()
+
+
+def test_empty_disk_stops_no_peer_while_the_others_lack_a_quorum(tmp_path):
+    with create_replicas(tmp_path) as replicas:
+        emptied, running, paused = replicas
+        start_replicas(replicas)
+        running.call("write_entries", 1100, timeout_s=30)
+        for replica in (running, paused):  # a restarted member has only the log since its snapshot
+            replica.kill()
+            start_replicas([replica])
+        running.write_value("20")
+        emptied.kill()
+        emptied.wipe_disk()
+        members = running.list_members() + paused.list_members()
+        members[1].send_signal(signal.SIGSTOP)
+        emptied.start()
+        wait_for_reason(emptied, "waiting for the other replicas to form a quorum")
+        members[1].send_signal(signal.SIGCONT)
+        wait_until_joined(replicas)
+        assert emptied.read_value() == "20"
+        assert running.list_members() + paused.list_members() == members
+
+
+def test_restart_changes_no_membership_unless_the_peers_know_the_disk_to_be_old(tmp_path):
+    with create_replicas(tmp_path) as replicas:
+        restarted, dying, running = replicas
+        start_replicas(replicas)
+        restarted.save_disk()
+        restarted.write_value("20")
+        restarted.wait_for_published_log([running])
+        learner_count = count_events(replicas, "etcd_learner_added")
+        restarted.kill()
+        restarted.restore_disk()
+        start_replicas([restarted])
+        assert count_events(replicas, "etcd_learner_added") == learner_count + 1
+
+        restarted.kill()
+        restarted.start()
+        wait_until(restarted.list_members)
+        dying.kill()
+        running.write_value("21")
+        assert restarted.read_value() == "21"
+        assert count_events(replicas, "etcd_learner_added") == learner_count + 1
+
+
+def test_operator_cannot_trust_an_emptied_disk_before_it_has_recovered(tmp_path):
+    with create_replicas(tmp_path) as replicas:
+        emptied = replicas[0]
+        start_replicas(replicas)
+        emptied.config.data_dir.with_suffix(".recovering").touch()
+        emptied.kill()
+        emptied.wipe_disk()
+        for _ in range(2):
+            start_replicas([emptied])
+            with pytest.raises(OperationError, match="has not caught up"):
+                asyncio.run(trust_disk(emptied.config))
+            assert emptied.call("get_disk_state") == "unproven"
+            emptied.kill()
+
+
+def test_single_replica_with_a_second_record_refuses_an_old_disk(tmp_path):
+    with create_replicas(tmp_path, 1, has_progress_dir=True) as [replica]:
+        replica.config = msgspec.structs.replace(replica.config, etcd=None)
+        start_replicas([replica])
+        wait_until((replica.config.progress_dir / "progress").exists)
+        replica.write_value("4")
+        replica.save_disk()
+        replica.write_value("10")
+        replica.kill()
+        replica.restore_disk()
+        replica.start()
+        wait_for_reason(replica, "data_dir is older than progress_dir")
+        with pytest.raises(OperationError, match="empty or old"):
+            asyncio.run(trust_disk(replica.config))
+        replica.kill()
+        shutil.rmtree(replica.config.progress_dir)
+        replica.start()
+        wait_for_reason(replica, "progress_dir is missing")
+        asyncio.run(trust_disk(replica.config))
+        wait_until_joined([replica])
 
 
 def test_operator_lifts_the_wait_and_replaces_the_dead_replica_at_a_new_address(tmp_path):

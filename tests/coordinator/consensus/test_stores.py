@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import pytest
 
+from mirabel.common.errors import OperationError
 from mirabel.coordinator.consensus.etcd_process import _find_executable
 from mirabel.security.certificates import create_authority, derive_authority, issue_certificate
 from mirabel.security.credentials import Identity, generate_secret, issue_credential, read_secret
@@ -139,7 +140,7 @@ def test_etcd_ports_require_a_certificate_from_the_fleets_secret(
     assert request_version(derive_authority(read_secret(config.secret_file), "mirabel etcd")) == 200
 
 
-@pytest.mark.parametrize("path", ["status", "archive", "member/remove", "trust"])
+@pytest.mark.parametrize("path", ["status", "barrier", "member/remove", "trust"])
 def test_membership_routes_require_a_replicas_credential(etcd_replicas, path):
     config = etcd_replicas[0].config
     secret = read_secret(config.secret_file)
@@ -154,11 +155,21 @@ def test_membership_routes_require_a_replicas_credential(etcd_replicas, path):
 
 
 @pytest.mark.parametrize(
-    ("version", "is_outdated"), [("3.4.16", True), ("3.4.20", False), ("3.6.0-rc.1", False)]
+    ("version", "is_outdated"), [("3.4.16", True), ("3.4.20", False), ("3.5.30", False)]
 )
 def test_an_etcd_with_slow_failover_causes_a_warning(tmp_path, caplog, version, is_outdated):
-    executable = tmp_path / "etcd"
+    _find_executable(write_fake_etcd(tmp_path, version))
+    assert ("etcd_outdated" in caplog.messages) == is_outdated
+
+
+@pytest.mark.parametrize("version", ["3.3.27", "3.4.15", "3.5.2", "3.6.0-rc.1", "4.0.0", "none"])
+def test_an_untested_etcd_is_refused(tmp_path, version):
+    with pytest.raises(OperationError, match=r"expected 3\.4 from 3\.4\.16 or 3\.5 from"):
+        _find_executable(write_fake_etcd(tmp_path, version))
+
+
+def write_fake_etcd(directory, version):
+    executable = directory / "etcd"
     executable.write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
     executable.chmod(0o755)
-    _find_executable(str(executable))
-    assert ("etcd_outdated" in caplog.messages) == is_outdated
+    return str(executable)

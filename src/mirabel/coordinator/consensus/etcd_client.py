@@ -14,9 +14,11 @@ import aiohttp
 import msgspec
 
 from mirabel.common.connection_pool import LifoConnector
+from mirabel.common.files import compute_digest
 from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
 
 RETRY_DELAY_S = 0.02
+BULK_TIMEOUT_S = 5.0
 CANDIDATE_TTL_S = 2
 CANDIDATES_PREFIX = "candidates/"
 
@@ -70,6 +72,17 @@ class EtcdGateway:
         except MetadataUnavailableError:
             return False
         return True
+
+    async def commit_barrier(self) -> None:
+        await self.call("kv/put", {"key": _encode_base64(b"barrier")})
+
+    async def compute_digest(self, revision: int = 0) -> tuple[int, str]:
+        """Return a revision, by default the latest, and a digest of every key at that revision."""
+        everything = _encode_base64(b"\0")
+        request = {"key": everything, "range_end": everything, "revision": revision}
+        reply = await self.call("kv/range", request, BULK_TIMEOUT_S if not revision else None)
+        content = msgspec.json.encode(reply.get("kvs", []), order="sorted")
+        return revision or int(reply["header"]["revision"]), compute_digest(content)
 
     async def close(self) -> None:
         await self._session.close()

@@ -24,11 +24,17 @@ from mirabel.security.certificates import derive_authority, issue_certificate
 
 logger = logging.getLogger(__name__)
 
-VERSION_MIN = (3, 4)  # learners and pre-vote
+# For each release series that the tests have run against, the oldest version that they ran.
+TESTED_VERSIONS = ((3, 4, 16), (3, 5, 16))
 # An older leader drops a read that precedes its first commit, which blocks all reads for 5 s.
 FAST_FAILOVER_VERSION_MIN = (3, 4, 20)
 # A leadership transfer takes a few round trips. After it, etcd only waits for its connections.
 STOP_TIMEOUT_S = 0.3
+# An exit with one of these messages says nothing about the content of the member's files.
+_ENVIRONMENT_ERROR_PATTERN = re.compile(
+    "no space left|quota exceeded|input/output error|read-only file system|permission denied|"
+    "too many open files|cannot allocate memory|out of memory|cannot assign|already in use"
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -93,18 +99,21 @@ class EtcdProcess:
             preexec_fn=partial(exit_with_parent, os.getpid()),
         )
 
-    async def wait_for_exit(self) -> str:
-        """Forward the member's log until it exits, and return a description of the exit."""
+    async def wait_for_exit(self) -> tuple[str, bool]:
+        """Forward the log until the member exits. Return why, and whether its files may be why."""
         process = self._process
         if process is None or process.stderr is None:
             raise RuntimeError("the etcd member was never started")
-        last_message = ""
+        last_message, is_environment_error = "", False
         async for line in process.stderr:
             text = line.decode(errors="replace").rstrip()
             logger.debug("etcd_output", extra={"line": text})
             if text.startswith(("{", "panic:")) or not last_message:
                 last_message = text[:500]
-        return f"etcd exited with status {await process.wait()}: {last_message}"
+            is_environment_error |= bool(_ENVIRONMENT_ERROR_PATTERN.search(text))
+        status = await process.wait()
+        reason = f"etcd exited with status {status}: {last_message}"
+        return reason, status >= 0 and not is_environment_error
 
     async def kill(self) -> None:
         if self._process is not None:
@@ -155,8 +164,7 @@ class EtcdProcess:
             flags[f"{prefix}trusted-ca-file"] = self._ca_path
             flags[f"{prefix}cert-file"] = flags[f"{prefix}key-file"] = self._key_pair_path
         # Behind NAT or a proxy, a peer's source address is not in its certificate.
-        prefix = "experimental-" if self._version < (3, 6) else ""
-        flags[f"{prefix}peer-skip-client-san-verification"] = "true"
+        flags["experimental-peer-skip-client-san-verification"] = "true"
         return flags
 
 
@@ -165,14 +173,16 @@ def _find_executable(name: str) -> tuple[str, tuple[int, ...]]:
     if executable is None:
         raise OperationError(
             f"etcd.executable = {name!r} was not found; replicated coordinators need etcd 3.4 or "
-            "later (Debian's etcd-server or conda-forge's etcd)"
+            "3.5 (Debian's etcd-server or conda-forge's etcd)"
         )
     output = subprocess.run([executable, "--version"], capture_output=True, text=True).stdout
     match = re.search(r"Version: (\d+)\.(\d+)\.(\d+)", output)
-    if match is None or (version := tuple(map(int, match.groups()))) < VERSION_MIN:
-        raise OperationError(
-            f"{executable} --version printed {output[:40]!r}, expected 3.4 or later"
+    version = tuple(map(int, match.groups())) if match else ()
+    if not any(version[:2] == oldest[:2] and version >= oldest for oldest in TESTED_VERSIONS):
+        expected = " or ".join(
+            "{0}.{1} from {0}.{1}.{2}".format(*oldest) for oldest in TESTED_VERSIONS
         )
+        raise OperationError(f"{executable} --version printed {output[:40]!r}, expected {expected}")
     if version < FAST_FAILOVER_VERSION_MIN:
         reason = f"{executable} is older than 3.4.20, so a failover can take 5 s longer"
         logger.warning("etcd_outdated", extra={"reason": reason})

@@ -1,50 +1,28 @@
-"""The files of a replica's etcd member. Every method blocks on the disk.
+"""The files of a replica's etcd member. Only etcd writes their content. Every method blocks.
 
 A member's files are `data_dir/etcd/N` and its write-ahead log `etcd-wal/N`, which is in
-`progress_dir` if there is one. The highest N that has both is current, so renaming a new log into
-place replaces both atomically.
+`progress_dir` if there is one. The highest N that has both is current.
 """
 
-import io
-import itertools
-import os
+import contextlib
 import shutil
-from collections.abc import Iterator
+import zlib
 from pathlib import Path
-from typing import Annotated
+from typing import Literal
 
 import msgspec
 
 from mirabel.common.files import create_directory, sync_directory, write_atomically
-from mirabel.common.structs import Message
 from mirabel.coordinator.consensus import etcd_wal
-from mirabel.coordinator.consensus.etcd_wal import EMPTY_LOG, LogPosition, Record
-
-_READ_BYTES = 64 << 10
-
-FileName = Annotated[str, msgspec.Meta(pattern=r"\A\w[\w.-]{0,99}\Z")]
-
-
-class MemberArchive(Message, frozen=True):
-    """A copy of a stopped member's files."""
-
-    position: LogPosition
-    segments: dict[FileName, bytes]  # in order
-    snapshots: dict[FileName, bytes]  # including the database
-
-    def read_records(self) -> Iterator[Record]:
-        for segment in self.segments.values():
-            yield from etcd_wal.read_records(io.BytesIO(segment))
 
 
 class MemberStorage:
     def __init__(self, data_dir: Path, progress_dir: Path | None, suffix: str = "") -> None:
         self._data_root = data_dir.absolute() / f"etcd{suffix}"
         self._wal_root = (progress_dir or data_dir).absolute() / f"etcd-wal{suffix}"
-        self._number = max(
-            _list_numbers(self._data_root) & _list_numbers(self._wal_root),
-            default=self._get_unused_number(),
-        )
+        self._indices_path = data_dir / f"etcd-indices{suffix}"
+        numbers = _list_numbers(self._data_root) & _list_numbers(self._wal_root)
+        self._number = max(numbers, default=self._get_unused_number())
 
     @property
     def data_directory(self) -> Path:
@@ -54,85 +32,59 @@ class MemberStorage:
     def wal_directory(self) -> Path:
         return self._wal_root / str(self._number)
 
+    @property
+    def _learner_path(self) -> Path:
+        return self.data_directory / "learner"
+
     def create_directories(self) -> None:
         """Create the parents durably. etcd does not sync them."""
         create_directory(self.data_directory / "member" / "snap")
         create_directory(self._wal_root)
         self.data_directory.chmod(0o700)
 
-    def has_log(self) -> bool:
-        return self.data_directory.is_dir() and bool(self._list_segments())
+    def read_position(self) -> etcd_wal.LogPosition:
+        """Return the end of the log, which is empty for a learner. The member may be running."""
+        if self._learner_path.exists():
+            return etcd_wal.EMPTY_LOG
+        return etcd_wal.read_position(sorted(self.wal_directory.glob("*.wal")))
 
-    def read_position(self) -> LogPosition:
-        """Return the end of the log. The member may be running."""
-        paths = self._list_segments()
-        for first_index in reversed(range(len(paths))):
-            position = etcd_wal.find_log_position(_read_records(paths[first_index:]))
-            if position != EMPTY_LOG:
-                return position
-        return EMPTY_LOG
+    def switch_to_empty(self, is_learner: bool) -> None:
+        """Use new directories. A voter's files are kept until `complete_join`."""
+        if self._learner_path.exists():
+            self._delete_members({self._number})
+        self._number = self._get_unused_number()
+        self.create_directories()
+        if is_learner:
+            write_atomically(self._learner_path, b"1\n")
 
-    def read_member_id(self) -> int | None:
-        return etcd_wal.find_member_id(_read_records(self._list_segments()))
+    def complete_join(self) -> None:
+        self._learner_path.unlink(missing_ok=True)
+        sync_directory(self.data_directory)
+        self._delete_members(set(range(self._get_unused_number())) - {self._number})
 
-    def export_archive(self) -> MemberArchive:
-        """Copy the files of the member, which must be stopped."""
-        snapshot_paths = (self.data_directory / "member" / "snap").glob("*")
-        return MemberArchive(
-            position=self.read_position(),
-            segments={
-                path.name: etcd_wal.encode_segment(_read_records([path]))
-                for path in self._list_segments()
-            },
-            snapshots={path.name: path.read_bytes() for path in snapshot_paths},
-        )
+    def read_log_indices(self) -> dict[str, int]:
+        """Return an index that each replica's log has reached. A damaged file proves nothing."""
+        with contextlib.suppress(FileNotFoundError, zlib.error, msgspec.DecodeError):
+            content = zlib.decompress(self._indices_path.read_bytes())  # it has a checksum
+            return msgspec.json.decode(content, type=tuple[Literal[1], dict[str, int]])[1]
+        return {}
 
-    def install_archive(self, archive: MemberArchive, member_id: int) -> None:
-        """Replace the member's files. A crash leaves either the old files or the new ones."""
-        number = self._get_unused_number()
-        _write_files(self._data_root / str(number) / "member" / "snap", archive.snapshots)
-        segments = etcd_wal.replace_member_id(archive.segments.values(), member_id)
-        partial_directory = self._wal_root / f"{number}.partial"
-        _write_files(partial_directory, dict(zip(archive.segments, segments, strict=True)))
-        partial_directory.rename(self._wal_root / str(number))
-        sync_directory(self._wal_root)
-        self._switch_to(number)
+    def write_log_indices(self, log_indices: dict[str, int]) -> None:
+        write_atomically(self._indices_path, zlib.compress(msgspec.json.encode((1, log_indices))))
 
-    def clear(self) -> None:
-        """Delete the member's files. Call this only once the cluster has removed the member."""
-        self._switch_to(self._get_unused_number())
-
-    def _switch_to(self, number: int) -> None:
-        self._number = number
+    def _delete_members(self, numbers: set[int]) -> None:
         for root in (self._wal_root, self._data_root):
-            for directory in root.glob("*"):
-                if directory.name != str(number):
-                    # The rename means that a crash cannot leave part of a log under a valid name.
-                    deleted_directory = directory.rename(f"{directory}.deleted")
-                    sync_directory(root)
-                    shutil.rmtree(deleted_directory)
+            for number in _list_numbers(root) & numbers:
+                # The rename means that a crash cannot leave part of a log under a valid name.
+                (root / str(number)).rename(root / f"{number}.deleted")
+                sync_directory(root)
+            for directory in root.glob("*.deleted"):
+                shutil.rmtree(directory)
 
     def _get_unused_number(self) -> int:
-        paths = itertools.chain(self._data_root.glob("[0-9]*"), self._wal_root.glob("[0-9]*"))
+        paths = [*self._data_root.glob("[0-9]*"), *self._wal_root.glob("[0-9]*")]
         return 1 + max((int(path.name.partition(".")[0]) for path in paths), default=0)
-
-    def _list_segments(self) -> list[Path]:
-        return sorted(self.wal_directory.glob("*.wal"))
 
 
 def _list_numbers(root: Path) -> set[int]:
     return {int(path.name) for path in root.glob("*") if path.name.isdecimal()}
-
-
-def _read_records(paths: list[Path]) -> Iterator[Record]:
-    for path in paths:
-        with path.open("rb", buffering=_READ_BYTES) as segment:
-            # Readahead would zero-fill the preallocated tail, stalling the core for up to 70 ms.
-            os.posix_fadvise(segment.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
-            yield from etcd_wal.read_records(segment)
-
-
-def _write_files(directory: Path, contents: dict[str, bytes]) -> None:
-    create_directory(directory)
-    for name, content in contents.items():
-        write_atomically(directory / name, content, mode=0o600)

@@ -1,17 +1,31 @@
 """A replica's membership of the metadata store: etcd if configured, otherwise SQLite."""
 
-from aiohttp import web
+import asyncio
+import functools
+import logging
+from collections.abc import Awaitable, Callable
+
+from aiohttp import hdrs, web
 
 from mirabel.common.errors import OperationError
 from mirabel.common.files import create_directory, write_atomically
 from mirabel.coordinator.config import CoordinatorConfig, check_config
 from mirabel.coordinator.consensus.etcd_membership import EtcdMembership
-from mirabel.coordinator.consensus.peers import PeerClient, PeerError
+from mirabel.coordinator.consensus.peers import ROUTE_PREFIX, PeerClient, PeerError
 from mirabel.coordinator.consensus.progress import ProgressCounter
 from mirabel.coordinator.consensus.rejoin import BOOTSTRAP_FILE_NAME, may_bootstrap
 from mirabel.coordinator.consensus.sqlite_store import SqliteStore
-from mirabel.coordinator.metadata import MetadataStore
-from mirabel.security.credentials import read_secret
+from mirabel.coordinator.metadata import MetadataStore, MetadataUnavailableError
+from mirabel.security.credentials import (
+    AuthenticationError,
+    AuthorizationError,
+    read_secret,
+    verify_authorization,
+)
+
+logger = logging.getLogger(__name__)
+
+Handler = Callable[[web.Request, str], Awaitable[web.Response]]  # also takes the sender's id
 
 
 def bootstrap_replica(config: CoordinatorConfig) -> None:
@@ -30,35 +44,45 @@ async def trust_disk(config: CoordinatorConfig) -> None:
     check_config(config)
     client = PeerClient(config, read_secret(config.secret_file))
     try:
-        await client.trust_disk(config.address)
+        await client.send_command(config.address, "trust")
     except PeerError as error:
-        raise OperationError(f"{config.address.url}: {error}") from None
+        raise OperationError(f"{config.id}: {error}") from None
     finally:
         await client.close()
 
 
 class _SqliteMembership:
-    """A single replica has no peer to compare with, so its disk is current by definition."""
+    """A single replica has no peer to compare with. Only its second record can contradict it."""
 
-    is_disk_current = True
-    waiting_reason = None
-
-    def __init__(self, config: CoordinatorConfig) -> None:
+    def __init__(self, config: CoordinatorConfig, progress: ProgressCounter) -> None:
         path = config.data_dir / f"metadata{config.cluster_suffix}.sqlite"
         if not path.exists() and not may_bootstrap(config):
             raise OperationError(
                 f"{config.data_dir} has no data; restore a backup or bootstrap a fleet"
             )
         self._bootstrap_path = config.data_dir / BOOTSTRAP_FILE_NAME
-        self.store = SqliteStore(path)
-        self.routes: list[web.RouteDef] = []
+        self._is_trusted = asyncio.Event()
+        self.store = SqliteStore(path, progress.advance)
+        self.handlers: dict[str, Handler] = {}
+        self.waiting_reason: str | None = None
+        if progress.is_old:
+            self.waiting_reason = "data_dir is older than progress_dir; restore a backup"
+        elif progress.has_counted and not progress.is_current:
+            self.waiting_reason = "progress_dir is missing or old; mount it, or run trust-disk"
 
     async def start(self) -> None:
+        if self.waiting_reason:
+            logger.error("replica_waiting", extra={"reason": self.waiting_reason})
+            await self._is_trusted.wait()
+        self.waiting_reason = None
         await self.store.read_key("")  # creates the database
         self._bootstrap_path.unlink(missing_ok=True)
 
     async def stop(self) -> None:
         await self.store.close()
+
+    async def trust_disk(self) -> None:
+        self._is_trusted.set()
 
 
 class Membership:
@@ -69,14 +93,18 @@ class Membership:
 
     def __init__(self, config: CoordinatorConfig) -> None:
         check_config(config)
-        self.progress = ProgressCounter(config.data_dir, config.progress_dir)
-        self._backend: EtcdMembership | _SqliteMembership
-        if config.etcd is None:
-            self._backend = _SqliteMembership(config)
-        else:
-            secret = read_secret(config.secret_file)
-            self._backend = EtcdMembership(config, config.etcd, secret, self.progress.is_current)
-        self.routes = self._backend.routes
+        self._secret = read_secret(config.secret_file)
+        self._is_trusted = False
+        self.progress = ProgressCounter(config.data_dir, config.progress_dir, config.cluster_suffix)
+        self._backend = (
+            EtcdMembership(config, config.etcd, self._secret, self.progress)
+            if config.etcd
+            else _SqliteMembership(config, self.progress)
+        )
+        self.routes = [
+            web.post(f"{ROUTE_PREFIX}/{path}", functools.partial(self._handle_request, handler))
+            for path, handler in {**self._backend.handlers, "trust": self._handle_trust}.items()
+        ]
         self.store: MetadataStore = self._backend.store
 
     @property
@@ -86,13 +114,33 @@ class Membership:
 
     @property
     def is_disk_current(self) -> bool:
-        """Whether the progress counter or the operator vouches for the data directory."""
-        return self._backend.is_disk_current
+        """Whether the second record or the operator has shown the data directory to be current."""
+        return self.progress.is_current or (self._is_trusted and not self.progress.is_old)
 
-    async def start(self) -> MetadataStore:
+    async def start(self) -> None:
         """Join the store, which may take indefinitely; `waiting_reason` says why."""
         await self._backend.start()
-        return self.store
 
     async def stop(self) -> None:
         await self._backend.stop()
+
+    async def _handle_request(self, handler: Handler, request: web.Request) -> web.Response:
+        header = request.headers.get(hdrs.AUTHORIZATION)
+        try:
+            return await handler(
+                request, verify_authorization(self._secret, header, "replica").name
+            )
+        except AuthenticationError as error:
+            raise web.HTTPUnauthorized(text=str(error)) from None
+        except AuthorizationError as error:
+            raise web.HTTPForbidden(text=str(error)) from None
+        except (MetadataUnavailableError, OSError) as error:
+            raise web.HTTPServiceUnavailable(text=str(error)) from None
+
+    async def _handle_trust(self, request: web.Request, sender_id: str) -> web.Response:
+        if self.progress.is_old:
+            raise web.HTTPConflict(text="the disk was empty or old, and has not caught up yet")
+        await self._backend.trust_disk()
+        logger.warning("disk_trusted_by_operator")
+        self._is_trusted = True
+        return web.Response(status=204)

@@ -1,12 +1,14 @@
 """The protocol between the replicas' `Membership` objects. It needs a replica's credential.
 
 POST /v1/membership/status           StatusRequest -> PeerStatus, both MessagePack
-POST /v1/membership/archive          MemberArchive as MessagePack; 409 if there is a quorum
+POST /v1/membership/barrier          204 once a new entry is committed
 POST /v1/membership/member/{action}  etcd's member API: list, remove, add or promote
 POST /v1/membership/trust            204; the operator declares this replica's disk current
 """
 
 import asyncio
+import secrets
+from typing import Any
 
 import aiohttp
 import msgspec
@@ -14,13 +16,12 @@ import msgspec
 from mirabel.common.structs import Identifier, Message
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings, ReplicaAddress
 from mirabel.coordinator.consensus.etcd_client import Json
-from mirabel.coordinator.consensus.etcd_storage import MemberArchive
 from mirabel.coordinator.consensus.etcd_wal import LogPosition
 from mirabel.security.credentials import Identity, issue_credential
 from mirabel.security.tls import create_replica_context
 
 ROUTE_PREFIX = "/v1/membership"
-LOG_TIMEOUT_S = 30.0  # for requests that read the log, which has up to two 64 MB segments
+LOG_TIMEOUT_S = 10.0  # for requests that read the log, which has up to two 64 MB segments
 
 
 class PeerError(Exception):
@@ -28,9 +29,11 @@ class PeerError(Exception):
 
 
 class StatusRequest(Message, frozen=True):
-    attempt_id: Identifier  # new each time the sender's member stops and must rejoin
+    attempt_id: Identifier  # new each time the sender's process starts
     restart_member: bool = False  # unless it has a quorum or `is_reset` already holds
     read_position: bool = False
+    log_index: int = 0  # if set, the sender's log has reached this index
+    digest_revision: int = 0  # if set, asks for a digest of the database at this revision
 
 
 class PeerStatus(Message, frozen=True, kw_only=True):
@@ -43,7 +46,11 @@ class PeerStatus(Message, frozen=True, kw_only=True):
     # vote or acknowledgement from the requester in memory.
     is_reset: bool
     may_bootstrap: bool
-    position: LogPosition | None = None
+    position: LogPosition | None = None  # empty if the peer's files must not run
+    is_log_current: bool = False
+    requester_log_index: int = 0  # the last `log_index` that the requester has sent
+    digest: str | None = None
+    supports_barrier: bool = False  # false from a replica that runs 0.1.0
 
 
 class PeerClient:
@@ -59,10 +66,12 @@ class PeerClient:
         self.timeout_s = (config.etcd or EtcdSettings()).request_timeout_s
         self._cluster_suffix = config.cluster_suffix
         self.errors: dict[str, str] = {}  # why each missing peer did not answer the last poll
+        self.attempt_id = secrets.token_hex(8)
         self.attempt_ids: dict[str, str] = {}  # the latest that each peer has sent
 
-    async def poll_statuses(self, request: StatusRequest) -> dict[ReplicaAddress, PeerStatus]:
-        """Return the status of each peer that answers."""
+    async def poll_statuses(self, **fields: Any) -> dict[ReplicaAddress, PeerStatus]:
+        """Send a `StatusRequest` with `fields`. Return the status of each peer that answers."""
+        request = StatusRequest(self.attempt_id, **fields)
         statuses = {}
         errors = {}
         timeout_s = LOG_TIMEOUT_S if request.read_position else self.timeout_s
@@ -84,18 +93,14 @@ class PeerClient:
         self.errors = errors
         return statuses
 
-    async def fetch_archive(self, peer: ReplicaAddress) -> MemberArchive:
-        body = await self._post(peer, "archive", b"", LOG_TIMEOUT_S)
-        return msgspec.msgpack.decode(body, type=MemberArchive)
-
     async def call_member_api(self, peer: ReplicaAddress, action: str, request: Json) -> Json:
         body = await self._post(
             peer, f"member/{action}", msgspec.json.encode(request), 3 * self.timeout_s
         )
         return msgspec.json.decode(body, type=Json)
 
-    async def trust_disk(self, replica: ReplicaAddress) -> None:
-        await self._post(replica, "trust", b"", 3 * self.timeout_s)
+    async def send_command(self, replica: ReplicaAddress, name: str) -> None:
+        await self._post(replica, name, b"", 3 * self.timeout_s)
 
     async def close(self) -> None:
         await self._session.close()

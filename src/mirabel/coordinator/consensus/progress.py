@@ -5,9 +5,8 @@ import secrets
 import threading
 from pathlib import Path
 
-from mirabel.common.files import create_directory, write_atomically
+from mirabel.common.files import create_directory, sync_directory, write_atomically
 
-_FILE_NAME = "progress"
 _RECORD_FORMAT = b"1 %s %020d\n"  # format version, lineage, count
 
 
@@ -26,23 +25,27 @@ class ProgressCounter:
     """A count of acknowledgements, kept both in the data directory and on separate storage.
 
     A copy of the data directory has a lower count once the replica has acknowledged anything that
-    the copy lacks. Without `progress_dir`, the counter does no I/O and proves nothing.
+    the copy lacks. Without `progress_dir`, nothing is counted.
     """
 
-    def __init__(self, data_dir: Path, progress_dir: Path | None) -> None:
-        self._paths = [data_dir / _FILE_NAME, progress_dir / _FILE_NAME] if progress_dir else []
+    def __init__(self, data_dir: Path, progress_dir: Path | None, suffix: str = "") -> None:
+        name = f"progress{suffix}"
+        self._paths = [data_dir / name, progress_dir / name] if progress_dir else []
+        self._incomplete_path = data_dir / "incomplete"
         self._lock = threading.Lock()
-        self._lineage = b""
-        self._count = 0
-        self.is_current = False
-        if not self._paths:
+        self._has_recovered = False
+        if not progress_dir:
             # This run's acknowledgements go uncounted, so an earlier count must prove nothing.
-            (data_dir / _FILE_NAME).unlink(missing_ok=True)
-            return
-        local, separate = (_read_record(path) for path in self._paths)
-        if local and separate and local[0] == separate[0] and local[1] >= separate[1]:
-            self._lineage, self._count = local
-            self.is_current = True
+            (data_dir / name).unlink(missing_ok=True)
+        local, separate = map(_read_record, self._paths) if progress_dir else (None, None)
+        self._lineage, self._count = local or (b"", 0)
+        self.has_counted = bool(local or separate)
+        self.is_rolled_back = bool(
+            separate and (self._lineage != separate[0] or self._count < separate[1])
+        )
+        # Whether the directory is known to lack something. Not even the operator overrides this.
+        self.is_old = self.is_rolled_back or self._incomplete_path.exists()
+        self.is_current = bool(separate and not self.is_old and self._count <= separate[1] + 1)
 
     def advance(self) -> None:
         """Call this between an fsync and its acknowledgement. It blocks, and is thread-safe."""
@@ -58,16 +61,24 @@ class ProgressCounter:
                     file.write(_RECORD_FORMAT % (self._lineage, self._count))
                     os.fdatasync(file)
 
+    def mark_incomplete(self) -> None:
+        """Record that the directory was empty or old, until `mark_recovered`. It blocks."""
+        with self._lock:
+            if not (self._has_recovered or self._incomplete_path.exists()):
+                self.is_current, self.is_old = False, True
+                write_atomically(self._incomplete_path, b"1\n")
+
     def mark_recovered(self) -> None:
         """Call this once everything recovered from the peers is durable. It blocks."""
         with self._lock:
-            if self.is_current:
-                return
-            self._lineage = secrets.token_hex(16).encode()
-            for path in self._paths:
-                create_directory(path.parent)
-                write_atomically(path, _RECORD_FORMAT % (self._lineage, self._count))
-            self.is_current = True
+            if not self.is_current:
+                self._lineage = secrets.token_hex(16).encode()
+                for path in self._paths:
+                    create_directory(path.parent)
+                    write_atomically(path, _RECORD_FORMAT % (self._lineage, self._count))
+                self._incomplete_path.unlink(missing_ok=True)
+                sync_directory(self._incomplete_path.parent)
+            self.is_current, self.is_old, self._has_recovered = True, False, True
 
 
 def _read_record(path: Path) -> tuple[bytes, int] | None:

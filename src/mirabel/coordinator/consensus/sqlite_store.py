@@ -2,6 +2,7 @@
 
 import asyncio
 import sqlite3
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -26,7 +27,8 @@ RETURNING revision
 class SqliteStore:
     """Each operation is one statement, and one thread runs them in order."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, on_synced: Callable[[], None] = lambda: None) -> None:
+        self._on_synced = on_synced  # runs between a write's fsync and its return
         self._path = path
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
         self._connection: sqlite3.Connection | None = None
@@ -70,11 +72,14 @@ class SqliteStore:
                 )
                 connection.executescript(_SCHEMA)
                 self._connection = connection
-            return self._connection.execute(statement, parameters).fetchall()
+            rows = self._connection.execute(statement, parameters).fetchall()
+            if rows and statement is _COMPARE_AND_SWAP:
+                self._on_synced()
+            return rows
 
         if self._is_closed:
             raise MetadataUnavailableError("the replica is stopping")
         try:
             return await asyncio.get_running_loop().run_in_executor(self._executor, fetch_rows)
-        except sqlite3.Error as error:
+        except (sqlite3.Error, OSError) as error:
             raise MetadataUnavailableError(f"{self._path}: {error}") from error
