@@ -29,6 +29,9 @@ class StatusSummary(msgspec.Struct):
     box_counts_by_version: dict[int, int] | None = None
     blocked_reason: str | None = None  # why no round can commit
     warnings: tuple[str, ...] = ()
+    # The nodes with no second record, which could not restart alone. Only a few boxes are named.
+    node_count_without_record: int = 0
+    node_ids_without_record: tuple[str, ...] = ()
 
 
 def summarize_statuses(statuses: Mapping[str, ReplicaStatus | Exception]) -> StatusSummary:
@@ -41,6 +44,13 @@ def summarize_statuses(statuses: Mapping[str, ReplicaStatus | Exception]) -> Sta
         summary.blocked_reason = f"no majority: {len(ready)} of {len(statuses)} replicas are ready"
     elif all(status.blocked_reason for status in ready):
         summary.blocked_reason = ready[0].blocked_reason
+    node_ids = tuple(status.id for status in answers if not status.has_second_record)
+    # A single replica restarts alone anyway, but without the record it cannot detect an old disk.
+    summary.node_count_without_record, summary.node_ids_without_record = len(node_ids), node_ids
+    if answers:
+        fullest = max(answers, key=lambda status: status.box_count_without_record)
+        summary.node_count_without_record += fullest.box_count_without_record
+        summary.node_ids_without_record += fullest.box_ids_without_record
     candidates = [
         ((status.fleet.round, status.id == status.leader_id), status)
         for status in ready
@@ -91,6 +101,12 @@ def print_status(summary: StatusSummary) -> None:
             replica.id, replica.url, replica.state, replica.software_version, replica.detail
         )
     _console.print(table)
+    if node_ids := summary.node_ids_without_record:
+        omitted_count = summary.node_count_without_record - len(node_ids)
+        _console.print(
+            f"No second record, so no safe restart alone: {', '.join(node_ids)}"
+            + (f" and {omitted_count} more boxes" if omitted_count else "")
+        )
     for warning in summary.warnings:
         _console.print(f"Warning: {warning}")
 

@@ -105,6 +105,8 @@ async def _run_tasks(node: Node) -> None:
         loading = tasks.create_task(replica.load_files())
         await membership.start()
         tasks.create_task(node.access.refresh_periodically())
+        await node.witnesses.load_evidence()
+        tasks.create_task(node.witnesses.refresh_periodically())
         await loading
         restore_fleet = functools.partial(seed_from_backup, node.config, replica, membership.store)
         await replica.join_fleet(

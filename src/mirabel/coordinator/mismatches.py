@@ -49,6 +49,9 @@ class MismatchDetector:
             for name in list_differing_settings(self.settings_checksums, checksums):
                 self._causes[f"fleet.{name} differs from this replica's"][node_id] = now_s
 
+    def observe_unsigned_claim(self, box_id: str, now_s: float) -> None:
+        self._causes["boxes claim a version above the current one, without proof"][box_id] = now_s
+
     def list_warnings(self, now_s: float) -> tuple[str, ...]:
         for warning, times_s in self._causes.items():
             self._causes[warning] = {

@@ -22,6 +22,7 @@ from mirabel.coordinator.protocol.replica import Environment, Replica, ReplicaSe
 from mirabel.coordinator.storage.disk import DirectoryDisk
 from mirabel.coordinator.storage.monitored_disk import MonitoredDisk
 from mirabel.coordinator.storage.spool import UploadSpool
+from mirabel.coordinator.witness import WitnessCheck
 from mirabel.security.credentials import read_secret
 from mirabel.wire.operator import FleetState, ReplicaStatus
 
@@ -46,6 +47,13 @@ class Node:
         }
         self.peers = PeerClient(config, self.secret, self.get_disk_fault)
         self.replica = self._create_replica()
+        self.witnesses = WitnessCheck(
+            self.secret,
+            config.fleet.fleet_id,
+            self.membership.store,
+            self.replica.head_store,
+            self.replica.view,
+        )
         spool = UploadSpool(config.data_dir / "spool", self.aggregator.update_bytes_max)
         self.ingest = Ingest(self.replica, self.aggregator, spool)
         self.monitor = FleetMonitor(config.id, config.fleet)
@@ -65,6 +73,9 @@ class Node:
     @property
     def waiting_reason(self) -> str | None:
         """Why boxes should use another replica, or `None` if this one is ready."""
+        return self.witnesses.halt_reason or self._find_unavailable_reason()
+
+    def _find_unavailable_reason(self) -> str | None:
         if reason := self.membership.waiting_reason or self.replica.waiting_reason:
             return reason
         silent = [
@@ -76,8 +87,8 @@ class Node:
             return f"no majority: {', '.join(silent)} are unreachable or recovering"
         return None
 
-    def check_ready(self) -> None:
-        if reason := self.waiting_reason:
+    def check_ready(self, *, allows_halt: bool = False) -> None:
+        if reason := self._find_unavailable_reason() if allows_halt else self.waiting_reason:
             raise UnavailableError(f"{self.config.id} is not ready: {reason}")
 
     def get_disk_fault(self) -> str | None:
@@ -110,6 +121,7 @@ class Node:
             fault=self.get_disk_fault()
             or self.replica.head_store.read_failures.get_lasting_failure(),
             warnings=self._warnings,
+            has_second_record=self.config.progress_dir is not None,
         )
 
     def create_heartbeat(self, report_recipient: str | None = None) -> Heartbeat:

@@ -52,7 +52,6 @@ class ModelPointer(Message, frozen=True):
     # The variant that the box starts this version on: its canary, or one that its update founded.
     assigned_variant: int | None = None
     error_rates: tuple[float | None, ...] = ()  # as in `VersionOffer`
-    signature: Signature | None = None  # see `Witness`; omitted if the box serves this version
 
     def create_offer(self) -> VersionOffer:
         variants = tuple(
@@ -70,6 +69,11 @@ class Witness(Message, frozen=True, array_like=True):
     version: NonNegativeInt
     digest: Digest
     signature: Signature  # by the coordinators, over the fleet id, `version` and `digest`
+
+    def contradicts(self, current: ModelPointer) -> bool:
+        if self.version == current.version:
+            return self.digest != current.digest
+        return self.version > current.version
 
 
 class Report(Message, frozen=True, array_like=True):
@@ -91,6 +95,7 @@ class Report(Message, frozen=True, array_like=True):
     settings_checksums: Annotated[bytes, msgspec.Meta(max_length=64)] = b""  # see `wire.fleet`
     has_version_floor: bool = False  # whether it would serve after a boot with no coordinator
     witness: Witness | None = None  # sent after a directive that contradicts it
+    witness_version: NonNegativeInt | None = None  # of the witness that the box holds, or 0
 
 
 class Directive(Message, frozen=True, array_like=True):
@@ -102,6 +107,7 @@ class Directive(Message, frozen=True, array_like=True):
     frozen: bool
     model: ModelPointer  # the open round's base
     guidance: TaskGuidance
+    signature: Signature | None = None  # of `model`, if it is above the report's `witness_version`
 
 
 class Receipt(Message, frozen=True):

@@ -7,7 +7,7 @@ import typer
 
 from mirabel.cli import options
 from mirabel.cluster.layout import FleetLayout
-from mirabel.common.errors import InputError
+from mirabel.common.errors import InputError, OperationError
 
 application = typer.Typer()
 
@@ -91,19 +91,39 @@ def rotate_keys(
 
 
 @application.command("trust-disk", rich_help_panel=_PANEL)
-def trust_replica_disk(
-    config_file: Annotated[Path, typer.Argument(help="The waiting replica's config.toml.")],
+def trust_replica_disks(
+    config_file: Annotated[
+        Path | None, typer.Argument(help="One waiting replica's config.toml.")
+    ] = None,
+    data_dir: Annotated[
+        Path | None, typer.Option(help="The fleet's directory, for every replica that is up.")
+    ] = None,
 ) -> None:
-    """Let a restarted replica proceed without its peers. An old disk would lose commits."""
+    """Let restarted replicas proceed without their peers. An old disk would lose commits."""
     import asyncio
 
+    from mirabel.cluster.backups import read_coordinator_configs
     from mirabel.common.toml_files import read_toml
     from mirabel.coordinator.config import CoordinatorConfig
     from mirabel.coordinator.consensus.membership import trust_disk
 
-    config = read_toml(config_file, CoordinatorConfig)
-    asyncio.run(trust_disk(config))
-    print(f"{config.id} treats its disk as current until it restarts.")
+    if config_file and not data_dir:
+        configs = [read_toml(config_file, CoordinatorConfig)]
+    elif data_dir and not config_file:
+        configs = list(read_coordinator_configs(FleetLayout(data_dir)).values())
+    else:
+        raise InputError("pass either a replica's config.toml or --data-dir DIR")
+    errors = []
+    for config in configs:
+        try:
+            asyncio.run(trust_disk(config))
+            print(f"{config.id} treats its disk as current until it restarts.")
+        except OperationError as error:
+            errors.append(str(error))
+    if len(errors) > len(configs) // 2:
+        raise OperationError("; ".join(errors))
+    for message in errors:
+        print(f"Skipped {message}")
 
 
 @application.command("bootstrap", rich_help_panel=_PANEL)

@@ -76,9 +76,16 @@ class BoxRoutes:
             node.guidance.accept_report(report)
         except (ValueError, RecursionError) as error:
             raise RequestError(400, "invalid_report", str(error)) from None
+        if await node.witnesses.check_report(report):
+            now_s = asyncio.get_running_loop().time()
+            node.guidance.mismatches.observe_unsigned_claim(report.box_id, now_s)
+        node.check_ready()
         if node.guidance.guidance is None:
             raise UnavailableError("the controller has not started")
         state = node.get_fleet_state()
+        lacks_witness = (
+            report.witness_version is not None and report.witness_version < state.model.version
+        )
         directive = Directive(
             round=state.round,
             remaining_s=state.remaining_s,
@@ -86,6 +93,7 @@ class BoxRoutes:
             frozen=state.frozen,
             model=state.model,
             guidance=node.guidance.guidance,
+            signature=node.witnesses.sign_version(state.model) if lacks_witness else None,
         )
         return web.Response(body=msgspec.msgpack.encode(directive))
 

@@ -70,5 +70,5 @@ class MaintenanceRoutes:
     async def _authenticate(self, request: web.Request, role: Role) -> Identity:
         header = request.headers.get(hdrs.AUTHORIZATION)
         identity = await self._node.access.authenticate(header, role)
-        self._node.check_ready()
+        self._node.check_ready(allows_halt=True)  # a halted fleet continues from its own backup
         return identity

@@ -15,6 +15,7 @@ from mirabel.coordinator.api.replies import (
 )
 from mirabel.coordinator.explanation import explain_decided_round
 from mirabel.coordinator.metadata import MetadataUnavailableError
+from mirabel.coordinator.mismatches import LISTED_ID_COUNT_MAX
 from mirabel.coordinator.node import Node
 from mirabel.security.credentials import Identity
 from mirabel.wire.operator import BoxExplanation, Enrollment
@@ -61,7 +62,14 @@ class OperatorRoutes:
         with contextlib.suppress(MetadataUnavailableError):
             await self._authenticate(request)
         box_counts = self._node.monitor.count_boxes_by_version()
-        status = msgspec.structs.replace(self._node.get_status(), box_counts_by_version=box_counts)
+        records = self._node.monitor.telemetry.boxes
+        box_ids = sorted(key for key, item in records.items() if not item.report.has_version_floor)
+        status = msgspec.structs.replace(
+            self._node.get_status(),
+            box_counts_by_version=box_counts,
+            box_count_without_record=len(box_ids),
+            box_ids_without_record=tuple(box_ids[:LISTED_ID_COUNT_MAX]),
+        )
         return create_json_reply(status)
 
     async def _get_manifests(self, request: web.Request) -> web.Response:

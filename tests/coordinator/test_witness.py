@@ -1,0 +1,86 @@
+"""Boxes expose coordinators that were rolled back."""
+
+import asyncio
+import shutil
+
+import msgspec
+import pytest
+
+from mirabel.box.agent.concurrency import DiskThread
+from mirabel.box.agent.witness import WitnessStore
+from mirabel.box.shared_state import SharedState
+from mirabel.cluster.backups import prepare_restore, write_backup
+from mirabel.wire.boxes import Report, Witness
+from mirabel.wire.client import UnavailableError
+from tests.support.coordinators import EmbeddedReplica, run_embedded_replica
+from tests.support.waiting import wait_until_async
+
+
+def create_report(replica, serving_version, **fields):
+    demand = SharedState(replica.model).read_demand(1)
+    return Report("bus-7", demand, serving_version, 0.0, 0.0, **fields)
+
+
+async def send_report(replica, store, serving_version):
+    """Return whether the box would report again at once."""
+    report = store.attach_witness(create_report(replica, serving_version))
+    return await store.observe_directive(await replica.create_client("bus-7").send_report(report))
+
+
+async def get_status(replica):
+    return await asyncio.to_thread(replica.operator.get_replica_status, replica.urls[0])
+
+
+async def test_signed_version_above_the_head_halts_the_fleet_until_a_restore(tmp_path):
+    async with run_embedded_replica(tmp_path) as replica:
+        data_dir, disk = replica.config.data_dir, DiskThread()
+        await replica.stop()
+        shutil.copytree(data_dir, tmp_path / "old")
+        await replica.start()
+        await asyncio.to_thread(replica.operator.roll_back, 1)
+        assert not await send_report(replica, WitnessStore(tmp_path, disk), 2)
+        await replica.stop()
+        shutil.rmtree(data_dir)
+        (tmp_path / "old").rename(data_dir)
+        await replica.start()
+
+        store = WitnessStore(tmp_path, disk)  # the box has rebooted
+        assert await send_report(replica, store, 0)
+        with pytest.raises(UnavailableError, match="bus-7 proves that version 2"):
+            await send_report(replica, store, 0)
+        await replica.stop()
+        await replica.start(waits_for_health=False)
+        await wait_until_async(lambda: is_halted_after_recovery(replica))
+        assert (await replica.send_request("GET", "/v1/model"))[0] == 503
+
+        await asyncio.to_thread(write_backup, replica.operator, tmp_path / "fleet.zip")
+        await replica.stop()
+        shutil.rmtree(data_dir)
+        prepare_restore(replica.layout, tmp_path / "fleet.zip", None)
+        restored = EmbeddedReplica(tmp_path)
+        await restored.start()
+        assert not await send_report(restored, store, 2)
+        assert (await get_status(restored)).ready
+        await restored.stop()
+        await restored.session.close()
+
+
+async def is_halted_after_recovery(replica):
+    status = await get_status(replica)
+    return status.fleet and "the disks are old" in status.waiting_reason
+
+
+async def test_unsigned_claim_only_names_the_box(tmp_path):
+    async with run_embedded_replica(tmp_path) as replica:
+        client = replica.create_client("bus-7")
+        directive = await client.send_report(create_report(replica, 0, witness_version=0))
+        forged = Witness(10, directive.model.digest, directive.signature)
+        report = create_report(replica, 10, witness=forged, witness_version=10)
+        assert (await client.send_report(report)).signature is None
+
+        async def get_warnings():
+            return (await get_status(replica)).warnings
+
+        assert "without proof: bus-7" in (await wait_until_async(get_warnings))[0]
+        status = msgspec.structs.asdict(await get_status(replica))
+        assert status["ready"] and status["box_ids_without_record"] == ("bus-7",)
