@@ -10,6 +10,7 @@ from torch import nn
 import mirabel
 
 PRETRAINED_REPOSITORY = "timm/resnet18.a1_in1k"
+PRETRAINED_FILE = "model.safetensors"
 IMAGENET_MEAN = (0.485, 0.456, 0.406)
 IMAGENET_DEVIATION = (0.229, 0.224, 0.225)
 
@@ -60,9 +61,12 @@ def create_backbone(spec: mirabel.ModelSpec) -> mirabel.Backbone:
 
 def download_weights() -> str:
     """Return the path of the pretrained safetensors file, downloading it (47 MB) on first use."""
-    from huggingface_hub import hf_hub_download
+    from huggingface_hub import hf_hub_download, try_to_load_from_cache
 
-    return hf_hub_download(PRETRAINED_REPOSITORY, "model.safetensors")
+    cached = try_to_load_from_cache(PRETRAINED_REPOSITORY, PRETRAINED_FILE)
+    if isinstance(cached, str):
+        return cached
+    return hf_hub_download(PRETRAINED_REPOSITORY, PRETRAINED_FILE)
 
 
 def create_pretrained_module() -> nn.Module:

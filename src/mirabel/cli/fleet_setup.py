@@ -84,8 +84,8 @@ def _prepare_demonstration(
     from mirabel.harness.data.assets import prepare_assets
     from mirabel.harness.data.sources import SYNTHETIC_SOURCE
 
-    if sources.dataset_options != DatasetOptions():
-        raise InputError("--task and --image-size need --dataset")
+    if sources.dataset_options != DatasetOptions() or sources.precision == "int8":
+        raise InputError("--task, --image-size and --precision need --dataset")
     print_line("Version 1 is trained on synthetic scenes; --dataset and --weights bring your own")
     assets = prepare_assets(
         SYNTHETIC_SOURCE,

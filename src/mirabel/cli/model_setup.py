@@ -68,7 +68,7 @@ def create_model(sources: ModelSources, print_line: Callable[[str], None]) -> Cr
     inputs = read_model_inputs(sources)
     for line in _describe_inputs(sources, inputs):
         print_line(line)
-    weights = create_weights(inputs, sources.seed)
+    weights = create_weights(sources, inputs)
     created = CreatedModel(inputs.model, weights, inputs.validation)
     for line in _describe_result(created):
         print_line(line)

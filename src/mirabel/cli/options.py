@@ -44,6 +44,14 @@ ImageSizeOption = Annotated[
         help="What image files are resized to. Add x1 for grey. Default: 224.",
     ),
 ]
+PrecisionOption = Annotated[
+    Literal["fp32", "int8"] | None,
+    typer.Option(
+        "--precision",
+        help="int8 serves a PyTorch model faster, at some cost in accuracy. "
+        "Default: that of --weights, or fp32.",
+    ),
+]
 WeightsOption = Annotated[
     Path | None,
     typer.Option(

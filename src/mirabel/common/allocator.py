@@ -11,6 +11,7 @@ _M_MMAP_THRESHOLD = -3
 _M_ARENA_MAX = -8
 # Above the 256 KiB that asyncio allocates for every read from a socket.
 _THRESHOLD_BYTES = 1 << 19
+_MMAP_THRESHOLD_BYTES_MAX = 32 << 20  # the most that glibc accepts
 
 _libc = ctypes.CDLL(None)
 
@@ -20,6 +21,15 @@ def release_large_blocks_on_free() -> None:
     if hasattr(_libc, "mallopt"):
         _libc.mallopt(_M_MMAP_THRESHOLD, _THRESHOLD_BYTES)
         _libc.mallopt(_M_TRIM_THRESHOLD, _THRESHOLD_BYTES)
+    use_single_arena()
+
+
+def keep_freed_memory() -> None:
+    """For the server: freeing an ONNX Runtime session holds the GIL, for ResNet-18 20 ms while its
+    pages are unmapped and 2 ms otherwise. The next version's session reuses the memory."""
+    if hasattr(_libc, "mallopt"):
+        _libc.mallopt(_M_MMAP_THRESHOLD, _MMAP_THRESHOLD_BYTES_MAX)
+        _libc.mallopt(_M_TRIM_THRESHOLD, -1)
     use_single_arena()
 
 

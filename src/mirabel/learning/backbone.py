@@ -12,6 +12,10 @@ FloatArray = NDArray[np.float32]
 # Named tensors. The arrays may be read-only views of a mapped file.
 Weights = Mapping[str, Array]
 
+# A model that has this tensor is served in 8-bit integers. It holds what `calibrate` returned,
+# and passes unchanged from each version to the next, as a buffer does.
+INT8_RANGES = "int8.ranges"
+
 
 class FactoredGradient(NamedTuple):
     """The gradient `inputs.T @ output_gradients` of a dense layer's `[inputs, outputs]` matrix."""
@@ -77,3 +81,9 @@ class PreparableBackbone(Backbone, Protocol):
 
     def prepare(self, weights: Weights, thread_count: int) -> PreparedBackbone:
         """Runs beside the serving thread, so it must not hold the GIL for long."""
+
+
+@runtime_checkable
+class QuantizableBackbone(PreparableBackbone, Protocol):
+    def calibrate(self, weights: Weights, inputs: Array) -> Array:
+        """Return the tensor `INT8_RANGES`, measured on typical `inputs`."""

@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 
 from mirabel.common.errors import InputError
-from mirabel.learning.backbone import Array, Weights
+from mirabel.learning.backbone import INT8_RANGES, Array, Weights
 from mirabel.learning.heads import HEAD_BIAS, HEAD_WEIGHT
 from mirabel.learning.model import Model
 from mirabel.learning.model_files import (
@@ -69,7 +69,7 @@ def import_backbone(model: Model, checkpoint: Checkpoint) -> tuple[dict[str, Arr
                 f"{model.tensor_types[name]}; check --model"
             )
         weights[name] = convert_tensor(checkpoint, prefix + name, initial.dtype)
-    used_names = {prefix + name for name in weights} | {HEAD_WEIGHT, HEAD_BIAS}
+    used_names = {prefix + name for name in weights} | {HEAD_WEIGHT, HEAD_BIAS, INT8_RANGES}
     return weights, sorted(tensors.keys() - used_names)
 
 

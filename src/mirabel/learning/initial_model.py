@@ -2,13 +2,14 @@
 
 from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 import numpy as np
 
 from mirabel.common.errors import InputError
 from mirabel.common.progress import report_progress
-from mirabel.learning.backbone import Array, Weights
+from mirabel.learning.backbone import INT8_RANGES, Array, QuantizableBackbone, Weights
 from mirabel.learning.checkpoints import (
     Checkpoint,
     convert_tensor,
@@ -34,6 +35,7 @@ from mirabel.learning.spec import ModelSpec, TaskSpec
 _GATE_SHARE = 0.1
 _GATE_ROWS_PER_TASK_MAX = 1000
 _TASK_LABEL_COUNT_MIN = 10
+_CALIBRATION_ROW_COUNT = 128
 
 _Head = dict[str, Array]
 
@@ -48,6 +50,10 @@ class ModelSources:
     weights_file: Path | None = None
     factory: str | None = None
     seed: int = 1
+    # INT8 serves ResNet-18 about twice as fast. It is off by default because it changes the
+    # features, and boxes train in float32; turn it on when a box refuses frames for lack of time
+    # and the accuracy that `fit` prints is acceptable. See journal/model-runtime.md.
+    precision: Literal["fp32", "int8"] | None = None  # None keeps that of `weights_file`
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -62,6 +68,7 @@ class ModelInputs:
     backbone_weights: Weights | None
     heads_by_task: dict[str, _Head]
     unused_tensor_names: list[str]
+    int8_ranges: Array | None
 
 
 def read_model_inputs(sources: ModelSources) -> ModelInputs:
@@ -88,6 +95,8 @@ def read_model_inputs(sources: ModelSources) -> ModelInputs:
                 f"{sources.dataset}: task {task.name} has {label_count} labels to train on, "
                 f"expected at least {_TASK_LABEL_COUNT_MIN}; a few hundred are better"
             )
+    if sources.precision == "int8" and not isinstance(model.backbone, QuantizableBackbone):
+        raise InputError(f"--precision int8 needs a TorchBackbone, and {model.spec.factory} is not")
     return ModelInputs(
         model=model,
         data=data,
@@ -96,12 +105,13 @@ def read_model_inputs(sources: ModelSources) -> ModelInputs:
         backbone_weights=backbone_weights,
         heads_by_task=heads,
         unused_tensor_names=unused_names,
+        int8_ranges=checkpoint.tensors.get(INT8_RANGES) if checkpoint else None,
     )
 
 
-def create_weights(inputs: ModelInputs, seed: int) -> Weights:
+def create_weights(sources: ModelSources, inputs: ModelInputs) -> Weights:
     """Train the whole model if there are no weights, or else fit only the heads that they lack."""
-    model, training = inputs.model, inputs.training
+    model, training, seed = inputs.model, inputs.training, sources.seed
     if inputs.backbone_weights is None:
         if training is None:
             raise InputError("pass --dataset or --weights")
@@ -120,6 +130,13 @@ def create_weights(inputs: ModelInputs, seed: int) -> Weights:
     # Initial weights can hide this, for example behind a scale that starts at zero.
     if defect := find_row_dependence(model.spec, model.backbone, weights):
         raise InputError(f"model {model.spec.factory!r}: {defect}")
+    if sources.precision == "int8" and isinstance(model.backbone, QuantizableBackbone):
+        if not (data := inputs.data or inputs.validation):
+            raise InputError("--precision int8 needs --dataset, to measure the activations' ranges")
+        rows = np.random.default_rng(seed).permutation(len(data))[:_CALIBRATION_ROW_COUNT]
+        return {**weights, INT8_RANGES: model.backbone.calibrate(weights, data.inputs[rows])}
+    if sources.precision is None and inputs.int8_ranges is not None:
+        return {**weights, INT8_RANGES: inputs.int8_ranges}
     return weights
 
 

@@ -17,7 +17,7 @@ import safetensors.numpy
 from mirabel.common.errors import InputError
 from mirabel.common.files import Bytes
 from mirabel.common.structs import Identifier, NonNegativeInt, PositiveInt
-from mirabel.learning.backbone import Array, Weights
+from mirabel.learning.backbone import INT8_RANGES, Array, Weights
 from mirabel.learning.spec import ModelSpec, Tasks, TaskSpec
 
 HEADER_BYTES_MAX = 64 << 20
@@ -153,7 +153,7 @@ def find_tensor_mismatch(weights: Weights, expected: Mapping[str, TensorType]) -
     for name, tensor_type in expected.items():
         if actual.get(name) != tensor_type:
             return f"tensor {name!r} is {actual.get(name, 'missing')}, expected {tensor_type}"
-    if unknown_names := actual.keys() - expected.keys():
+    if unknown_names := actual.keys() - expected.keys() - {INT8_RANGES}:
         return f"the model has no tensor {min(unknown_names)[:80]!r}"
     return None
 

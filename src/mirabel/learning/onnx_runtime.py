@@ -1,5 +1,7 @@
 """Serve an ONNX graph whose weights change at each version. It needs the `torch` extra."""
 
+import functools
+
 import numpy as np
 import onnx
 import onnxruntime
@@ -34,6 +36,8 @@ class OnnxSession:
         options.log_severity_level = _LOG_FATAL_ONLY
         # An idle worker that spins would take the CPU from the trainer and from other software.
         options.add_session_config_entry("session.force_spinning_stop", "1")
+        if any(tensor.dtype == np.int8 for tensor in tensors.values()) and _check_saturation():
+            options.add_session_config_entry("session.x64quantprecision", "1")
         # The tensors are passed by reference: protobuf would copy them while it holds the GIL.
         proto = onnx.ModelProto()
         proto.CopyFrom(graph)
@@ -46,8 +50,8 @@ class OnnxSession:
             )
             entry.external_data.add(key="location", value="memory")
         arrays = [np.asarray(tensor, order="C") for tensor in tensors.values()]
-        values = [onnxruntime.OrtValue.ortvalue_from_numpy(array) for array in arrays]
-        options.add_external_initializers(list(tensors), values)
+        self._values = [onnxruntime.OrtValue.ortvalue_from_numpy(array) for array in arrays]
+        options.add_external_initializers(list(tensors), self._values)
         self._session = onnxruntime.InferenceSession(
             proto.SerializeToString(), options, providers=["CPUExecutionProvider"]
         )
@@ -56,3 +60,24 @@ class OnnxSession:
     def compute_outputs(self, inputs: Array) -> list[FloatArray]:
         outputs: list[FloatArray] = self._session.run(None, {INPUT_NAME: inputs})
         return outputs
+
+
+@functools.cache
+def _check_saturation() -> bool:
+    """Return whether 8-bit products overflow here, as they do on x86 without VNNI.
+
+    The runtime's remedy halves the speed, and it also applies it on some CPUs that need none.
+    """
+    graph = onnx.parser.parse_model(
+        """<ir_version: 8, opset_import: ["": 17]>
+        product (uint8[4, 64] left, int8[64, 16] right) => (int32[4, 16] sums) {
+            sums = MatMulInteger(left, right)
+        }"""
+    )
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = 1
+    session = onnxruntime.InferenceSession(
+        graph.SerializeToString(), options, providers=["CPUExecutionProvider"]
+    )
+    operands = {"left": np.full((4, 64), 255, np.uint8), "right": np.full((64, 16), 127, np.int8)}
+    return bool((session.run(None, operands)[0] != 64 * 255 * 127).any())

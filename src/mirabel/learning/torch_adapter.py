@@ -4,6 +4,7 @@ import copy
 import functools
 import io
 import logging
+import math
 import threading
 import warnings
 from collections.abc import Callable
@@ -13,6 +14,7 @@ import numpy as np
 
 from mirabel.common.errors import InputError
 from mirabel.learning.backbone import (
+    INT8_RANGES,
     Array,
     FloatArray,
     ForwardPass,
@@ -25,6 +27,7 @@ from mirabel.learning.spec import ModelSpec
 try:
     import torch
 
+    from mirabel.learning.onnx_int8 import calibrate_graph, create_int8_session
     from mirabel.learning.onnx_runtime import INPUT_NAME, OnnxGraph, OnnxSession
     from mirabel.learning.torch_training import (
         CALL_COUNT_PER_MODULE,
@@ -41,6 +44,7 @@ logger = logging.getLogger(__name__)
 warnings.filterwarnings("ignore", "The given NumPy array is not writable", module=__name__)
 
 _ONNX_OPSET = 17
+_CALIBRATION_BATCH_SIZE = 8
 
 
 class TorchBackbone:
@@ -113,14 +117,39 @@ class TorchBackbone:
 
     def prepare(self, weights: Weights, thread_count: int) -> PreparedBackbone:
         """The first call also exports the module, which holds the GIL for tens of milliseconds."""
+        graph = self._get_export(weights)
+        if isinstance(graph, str):
+            torch.set_num_threads(thread_count)
+            return PreparedBackbone(functools.partial(self.compute_features, weights), "pytorch")
+        session, precision = None, "fp32"
+        if INT8_RANGES in weights:
+            try:
+                ranges = weights[INT8_RANGES].tobytes()
+                session = create_int8_session(graph, weights, ranges, thread_count)
+                precision = "int8"
+            except ValueError as error:
+                logger.warning("serving_in_fp32", extra={"reason": str(error)})
+        session = session or graph.create_session(weights, thread_count)
+        return PreparedBackbone(
+            functools.partial(self._run_session, session), "onnxruntime", precision
+        )
+
+    def calibrate(self, weights: Weights, inputs: Array) -> Array:
+        graph = self._get_export(weights)
+        if isinstance(graph, str):
+            raise InputError(f"INT8 needs a module that can be exported to ONNX: {graph}")
+        batch_count = math.ceil(len(inputs) / _CALIBRATION_BATCH_SIZE)
+        batches = np.array_split(self._scale_inputs(inputs), batch_count)
+        try:
+            return np.frombuffer(calibrate_graph(graph, weights, batches), np.uint8)
+        except ValueError as error:
+            raise InputError(f"model {self._spec.factory!r} cannot use INT8: {error}") from None
+
+    def _get_export(self, weights: Weights) -> OnnxGraph | str:
         with self._export_lock:
             if self._export is None:
                 self._export = self._export_module(weights)
-        if isinstance(self._export, str):
-            torch.set_num_threads(thread_count)
-            return PreparedBackbone(functools.partial(self.compute_features, weights), "pytorch")
-        session = self._export.create_session(weights, thread_count)
-        return PreparedBackbone(functools.partial(self._run_session, session), "onnxruntime")
+            return self._export
 
     def _run_session(self, session: OnnxSession, inputs: Array) -> FloatArray:
         return session.compute_outputs(self._scale_inputs(inputs))[0]

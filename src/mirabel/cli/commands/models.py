@@ -22,6 +22,7 @@ def fit_model(
     validation: options.ValidationOption = None,
     model: options.ModelOption = None,
     weights: options.WeightsOption = None,
+    precision: options.PrecisionOption = None,
     seed: options.ModelSeedOption = 1,
     validation_output: Annotated[
         Path | None,
@@ -45,6 +46,7 @@ def fit_model(
         dataset_options=parse_dataset_options(tasks, image_size),
         validation=validation,
         weights_file=weights,
+        precision=precision,
         factory=model,
         seed=seed,
     )
