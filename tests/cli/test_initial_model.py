@@ -143,6 +143,12 @@ async def test_a_coordinator_with_a_name_listens_on_both_address_families(
                 assert connection.getpeername()[0] == address
 
 
+def test_a_coordinators_id_cannot_be_enrolled(tmp_path, dataset_file, model_file):
+    initialize_fleet(tmp_path, "--weights", model_file, "--dataset", dataset_file)
+    with pytest.raises(InputError, match="reserved for a coordinator"):
+        invoke_command("enroll", "coordinator-0", "--data-dir", tmp_path / "fleet")
+
+
 def test_redirected_progress_is_whole_lines(capsys, monkeypatch):
     monkeypatch.setattr(progress, "_LOG_INTERVAL_S", 0)
     assert list(progress.track_progress("Reading", "ab")) == ["a", "b"]

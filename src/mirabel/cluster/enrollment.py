@@ -47,6 +47,8 @@ def enroll_and_write_files(
     If the box already has a configuration in `directory`, only its credential is replaced, and
     with `record_root` its `version_floor_file`.
     """
+    if re.fullmatch(r"coordinator-[0-9]+", box_id):
+        raise InputError(f"box id {box_id!r} is reserved for a coordinator; choose another id")
     config_file = _locate_config_file(client, validate_box_id(box_id))
     if directory is not None:
         config_file = directory / config_file.name
