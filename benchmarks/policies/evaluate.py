@@ -2,23 +2,28 @@
 
     python benchmarks/policies/evaluate.py --output-dir DIR
 
-The defaults are the published comparison, on seeds that nothing was tuned on. To tune, pass other
-seeds, several variants and --rank:
+The defaults are the published comparison (suite.py), on seeds that nothing was tuned on. To tune,
+pass other seeds, several settings and --rank:
 
-    ... --rank --seeds 1 2 3 --policies oracle lazy-fedavg,training.learning_rate={0.05,0.1,0.2}
+    ... --rank --seeds 1 2 3 --scenarios storm --models convnet --boxes 40 \\
+        --policies lazy-fedavg,training.learning_rate={0.05,0.1,0.2}
 
 To use N machines, run with --shard I N on each, copy the directories into one, and pass
 --report-only.
 """
 
 import argparse
+import itertools
 import os
 import sys
 from pathlib import Path
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+os.environ.setdefault("OMP_NUM_THREADS", "1")
+sys.path.append(str(Path(__file__).parents[2] / "examples" / "fashion_mnist"))
 
 from goals import print_goals, print_ranking
+from suite import MODELS, WORKLOADS
 
 from mirabel.harness.comparison.experiments import Experiment, Result, read_results, run_experiments
 from mirabel.harness.data.cache import get_cached_directory
@@ -26,27 +31,10 @@ from mirabel.harness.data.fashion_mnist import read_fashion_mnist
 from mirabel.harness.scenario import load_scenario
 from mirabel.harness.simulation.processes import count_available_cores
 from mirabel.learning.datasets import write_dataset
-from mirabel.learning.policies import POLICY_NAMES
+from mirabel.learning.policies import split_policy
 
-SCENARIOS = (
-    "stadium_exit",
-    "storm",
-    "drift_only",
-    "two_surges",
-    "scarce_labels",
-    "budget_280",
-    "budget_315",
-    "budget_385",
-    "budget_420",
-    "surge_only",
-)
+SCENARIOS = tuple(dict.fromkeys(workload.scenario for workload in WORKLOADS))
 DATA_NAMES = ("synthetic", "fashion-mnist")
-# The baselines have no validation gate by default, but its shorter steps sometimes help them.
-GATED_BASELINES = (
-    "lazy-fedavg,aggregation.gate_tolerance=0.15",
-    "static,aggregation.gate_tolerance=0.15",
-    "serve-first,aggregation.gate_tolerance=0.15",
-)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -54,14 +42,18 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--output-dir", type=Path, required=True)
-    parser.add_argument("--policies", nargs="+", default=(*POLICY_NAMES, *GATED_BASELINES))
-    parser.add_argument("--scenarios", nargs="+", default=SCENARIOS)
+    parser.add_argument("--policies", nargs="+", help="run these in place of the suite's")
+    parser.add_argument("--only", nargs="+", help="run only the suite's policies with these names")
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=SCENARIOS)
+    parser.add_argument("--models", nargs="+", choices=MODELS, default=tuple(MODELS))
     parser.add_argument("--data", nargs="+", choices=DATA_NAMES, default=DATA_NAMES)
     parser.add_argument("--seeds", nargs="+", type=int, default=range(101, 106))
-    parser.add_argument("--boxes", type=int, default=200)
+    parser.add_argument("--boxes", type=int, help="default: each workload's own")
     parser.add_argument("--shard", nargs=2, type=int, default=(0, 1), metavar=("I", "N"))
     parser.add_argument("--report-only", action="store_true")
-    parser.add_argument("--rank", action="store_true", help="rank variants instead of the goals")
+    parser.add_argument(
+        "--rank", action="store_true", help="rank the policies instead of the goals"
+    )
     return parser.parse_args()
 
 
@@ -75,14 +67,19 @@ def prepare_dataset(name: str) -> Path | None:
 
 
 def list_experiments(arguments: argparse.Namespace) -> list[Experiment]:
-    """Return this shard's experiments. Neighbours share version 1, pools and serving traces."""
-    experiments = [
-        Experiment(load_scenario(scenario, seed, arguments.boxes, prepare_dataset(data)), policy)
-        for seed in arguments.seeds
-        for data in arguments.data
-        for scenario in arguments.scenarios
-        for policy in arguments.policies
-    ]
+    """Return this shard's experiments. Neighbours share version 1 and the pools."""
+    experiments = []
+    for seed, data, workload in itertools.product(arguments.seeds, arguments.data, WORKLOADS):
+        if workload.scenario not in arguments.scenarios or workload.model not in arguments.models:
+            continue
+        box_count = arguments.boxes or workload.box_count
+        dataset, factory = prepare_dataset(data), MODELS[workload.model]
+        scenario = load_scenario(workload.scenario, seed, box_count, dataset, factory)
+        experiments += [
+            Experiment(scenario, policy)
+            for policy in arguments.policies or workload.list_policies()
+            if arguments.only is None or split_policy(policy)[0] in arguments.only
+        ]
     index, count = arguments.shard
     return experiments[len(experiments) * index // count : len(experiments) * (index + 1) // count]
 
@@ -103,10 +100,8 @@ def main() -> None:
             count_available_cores(),
             print_progress,
         )
-    if arguments.shard[1] > 1:
+    if arguments.shard[1] > 1 or arguments.only:
         return
-    results.sort(key=lambda result: result.data, reverse=True)
-    results.sort(key=lambda result: (*SCENARIOS, result.scenario).index(result.scenario))
     if arguments.rank:
         print_ranking(results)
     elif not print_goals(results):

@@ -3,6 +3,17 @@
 import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+import numpy as np
+from suite import (
+    BASELINES,
+    MODELS,
+    RESERVING_POLICY,
+    UNWEIGHTED_POLICY,
+    WORKLOADS,
+    Workload,
+)
 
 from mirabel.harness.comparison.experiments import Result
 from mirabel.harness.comparison.table import PolicyRow, format_number, summarize_policies
@@ -10,131 +21,171 @@ from mirabel.harness.events import Drift
 from mirabel.harness.scenario import load_scenario
 from mirabel.learning.policies import split_policy
 
-BASELINES = ("lazy-fedavg", "static", "serve-first")
-RECOVERY_SCENARIOS = ("stadium_exit", "storm")
-EXCESS_RATIO_MIN = 2.0
-WEIGHT_SHORTFALL_MAX = 0.10
-GAP_CLOSED_MIN = 0.70
-HARM_MAX = 0.03
+# Below this excess a ratio is mostly noise, so the goal counts as met and points are given alone.
+RATIO_EXCESS_MIN = 0.01
+RESERVING_RATIO_MIN = 1.7
+TASK_WEIGHT_GAIN_MIN = 0.04
+COMMIT_GAPS_MAX = (0.07, 0.04)  # from the oracle on `stadium_exit`, after one and two commits
+UNDRIFTED_LOSS_MAX = 0.01
+SIDE_LOSS_MAX = 0.03
+SMALL_FLEET_LOSS_MAX = 0.005
+DRIFT_EXTRA_REFUSAL_MAX = 0.015
 EXTRA_REFUSAL_MAX = 0.001
-# A box counts as under capacity if greedy batching refuses less than this of its requests.
-UNDER_CAPACITY_REFUSAL_MAX = 0.01
+BYTES_MAX = 400_000
 
-Workloads = dict[tuple[str, str], dict[str, PolicyRow]]  # by scenario and data
 Line = tuple[list[str], bool]  # the cells, and whether the goal is met
 
 
-def group_workloads(results: Iterable[Result]) -> Workloads:
+@dataclass(frozen=True)
+class Comparison:
+    """Every policy on one workload and data set."""
+
+    workload: Workload
+    data: str
+    rows: dict[str, PolicyRow]
+
+    @property
+    def drifts(self) -> list[Drift]:
+        return load_scenario(self.workload.scenario).select_events(Drift)
+
+    def select_best(self, *names: str) -> PolicyRow:
+        rows = [row for text, row in self.rows.items() if split_policy(text)[0] in names]
+        return min(rows, key=lambda row: row.bad_answer_rate)
+
+    def compute_commit_errors(self, row: PolicyRow) -> list[float]:
+        """Return the drifted error in the rounds after the first and second commit of the drift."""
+        period_s = load_scenario(self.workload.scenario).round_period_s
+        first = int(self.drifts[0].start_s // period_s) + 1
+        rates = np.mean([run.metrics.error_rates["drifted"] for run in row.results], axis=0)
+        return list(rates[first : first + 2])
+
+    def compute_worst_loss(self, prefix: str) -> float | None:
+        """Return the most that `dpp` lost against `frozen` on any seed, task and round."""
+        frozen = {run.seed: run.metrics.error_rates for run in self.rows["frozen"].results}
+        losses = [
+            np.subtract(rates, frozen[run.seed][group]).max()
+            for run in self.rows["dpp"].results
+            for group, rates in run.metrics.error_rates.items()
+            if group.startswith(prefix)
+        ]
+        return max(losses, default=None)
+
+
+def group_results(results: Iterable[Result]) -> dict[tuple, dict[str, PolicyRow]]:
     groups = defaultdict(list)
     for result in results:
-        groups[result.scenario, result.data].append(result)
+        groups[result.scenario, result.model, result.box_count, result.data].append(result)
     return {key: summarize_policies(group) for key, group in groups.items()}
 
 
 def print_goals(results: list[Result]) -> bool:
-    """Return whether every goal is met. `results` must have every policy on every workload."""
-    workloads = group_workloads(results)
+    """Return whether every goal is met. A workload in `results` must have all of its policies."""
+    groups = group_results(results)
+    comparisons = [
+        Comparison(workload, data, groups[key])
+        for workload in WORKLOADS
+        for data in sorted({result.data for result in results}, reverse=True)
+        if (key := (workload.scenario, MODELS[workload.model], workload.box_count, data)) in groups
+    ]
     tables = {
-        "frozen | oracle | dpp | dpp excess (sd) | "
-        + " | ".join(f"{name} excess (ratio)" for name in BASELINES): check_excess,
-        "skipped rounds | lowest weight share minus request share | gap closed (worst seed)": (
-            check_recovery
-        ),
-        "worst group | worse than frozen by | in its worst round | extra refusals, worst box": (
-            check_harm
-        ),
+        "oracle | dpp | excess (sd) | best baseline | its excess | ratio | goal ratio | "
+        "dpp c1, c2 | baseline c1, c2 | oracle c1, c2": check_excess,
+        "c1 gap | c2 gap": check_recovery,
+        "setting | bad answers | dpp | ratio": check_settings,
+        "dpp minus frozen | undrifted loss | side loss": check_harm,
+        "extra refusals | late | skipped rounds | kB": check_costs,
     }
     all_met = True
     for header, check in tables.items():
-        print(f"\n| scenario | data | {header} | goal |\n{'| --- ' * (header.count('|') + 4)}|")
-        for (scenario, data), rows in workloads.items():
-            for cells, is_met in check(scenario, rows):
-                print("|", " | ".join([scenario, data, *cells, "met" if is_met else "MISSED"]), "|")
+        header = f"scenario | model | data | {header} | met"
+        print(f"\n| {header} |\n{'| --- ' * (header.count('|') + 1)}|")
+        for comparison in comparisons:
+            workload = comparison.workload
+            name = workload.scenario + (", 8 boxes" if workload.box_count == 8 else "")
+            for cells, is_met in check(comparison):
+                cells = [name, workload.model, comparison.data, *cells, "yes" if is_met else "NO"]
+                print("|", " | ".join(cells), "|")
                 all_met &= is_met
     return all_met
 
 
-def select_best_variant(rows: dict[str, PolicyRow], name: str) -> PolicyRow:
-    """Return the baseline `name`, or its variant with overrides if that does better here."""
-    variants = [row for text, row in rows.items() if split_policy(text)[0] == name]
-    return min(variants, key=lambda row: row.bad_answer_rate)
-
-
-def check_excess(scenario: str, rows: dict[str, PolicyRow]) -> Iterator[Line]:
-    dpp = rows["dpp"]
-    cells = [format_number(rows[name].bad_answer_rate) for name in ("frozen", "oracle", "dpp")]
-    cells.append(f"{format_number(dpp.excess)} ({format_number(dpp.excess_deviation)})")
-    baselines = [select_best_variant(rows, name) for name in BASELINES]
-    for row in baselines:
-        mark = "*" if row.policy in BASELINES else ""  # better without the validation gate
-        ratio = format_number(row.compute_ratio(dpp), 1, 2)
-        cells.append(f"{format_number(row.excess)}{mark} ({ratio})")
-    ratio_min = EXCESS_RATIO_MIN if load_scenario(scenario).select_events(Drift) else 1.0
-    yield cells, ratio_min * dpp.excess <= min(row.excess for row in baselines)
-
-
-def check_recovery(scenario_name: str, rows: dict[str, PolicyRow]) -> Iterator[Line]:
-    if scenario_name not in RECOVERY_SCENARIOS:
+def check_excess(comparison: Comparison) -> Iterator[Line]:
+    ratio_min = comparison.workload.ratio_min
+    if ratio_min is None:
         return
-    scenario = load_scenario(scenario_name)
-    # The round that is open after the second commit since the drift began.
-    index = int(scenario.select_events(Drift)[0].start_s // scenario.round_period_s) + 2
-    frozen, oracle, dpp = (
-        {run.seed: run.metrics.groups["hot"].round_rates[index] for run in rows[name].results}
-        for name in ("frozen", "oracle", "dpp")
-    )
-    closed = [(frozen[seed] - dpp[seed]) / (frozen[seed] - oracle[seed]) for seed in dpp]
-    rounds = [
-        item
-        for run in rows["dpp"].results
-        for item in run.metrics.rounds
-        if item.surging_request_share > 0
-    ]
-    skipped_count = sum(item.status != "committed" for item in rounds)
-    margin = min(item.surging_weight_share - item.surging_request_share for item in rounds)
-    mean_closed = statistics.fmean(closed)
+    dpp, oracle = comparison.rows["dpp"], comparison.select_best("oracle")
+    baseline = comparison.select_best(*BASELINES)
+    has_ratio = dpp.excess >= RATIO_EXCESS_MIN
     cells = [
-        f"{skipped_count} of {len(rounds)}",
-        f"{100 * margin:+.1f}",
-        f"{mean_closed:.0%} ({min(closed):.0%})",
+        format_number(oracle.bad_answer_rate),
+        format_number(dpp.bad_answer_rate),
+        f"{format_number(dpp.excess)} ({format_number(dpp.excess_deviation)})",
+        split_policy(baseline.policy)[0],
+        format_number(baseline.excess),
+        format_number(baseline.compute_ratio(dpp) if has_ratio else None, 1, 2),
+        f"{ratio_min:g}",
+        *(
+            ", ".join(map(format_number, comparison.compute_commit_errors(row)))
+            for row in (dpp, baseline, oracle)
+        ),
     ]
-    is_met = margin >= -WEIGHT_SHORTFALL_MAX and mean_closed >= GAP_CLOSED_MIN
-    yield cells, is_met and skipped_count == 0
+    yield cells, baseline.excess >= (ratio_min if has_ratio else 1) * dpp.excess
 
 
-def check_harm(scenario: str, rows: dict[str, PolicyRow]) -> Iterator[Line]:
-    dpp, frozen = rows["dpp"], rows["frozen"]
-    harms = {
-        group: rate - frozen.group_rates[group]
-        for group, rate in dpp.group_rates.items()
-        if group != "hot"
-    }
-    group = max(harms, key=harms.__getitem__)
-    round_pairs = zip(dpp.get_round_rates(group), frozen.get_round_rates(group), strict=True)
-    greedy = {run.seed: run.metrics.box_refusal_rates for run in rows["serve-first"].results}
-    extra_refusal = max(
-        rate - greedy_rate
-        for run in dpp.results
-        for rate, greedy_rate in zip(run.metrics.box_refusal_rates, greedy[run.seed], strict=True)
-        if greedy_rate < UNDER_CAPACITY_REFUSAL_MAX
-    )
+def check_recovery(comparison: Comparison) -> Iterator[Line]:
+    if comparison.workload.scenario == "stadium_exit":
+        rows = (comparison.rows["dpp"], comparison.select_best("oracle"))
+        gaps = np.subtract(*map(comparison.compute_commit_errors, rows))
+        yield [format_number(gap) for gap in gaps], all(gaps <= COMMIT_GAPS_MAX)
+
+
+def check_settings(comparison: Comparison) -> Iterator[Line]:
+    dpp = comparison.rows["dpp"]
+    for policy in comparison.workload.extra_policies:
+        row = comparison.rows[policy]
+        ratio = comparison.select_best(*BASELINES).compute_ratio(row)
+        is_met = row.bad_answer_rate >= dpp.bad_answer_rate
+        if policy == RESERVING_POLICY:
+            is_met = ratio is None or ratio >= RESERVING_RATIO_MIN
+        elif policy == UNWEIGHTED_POLICY:
+            is_met = row.bad_answer_rate - dpp.bad_answer_rate >= TASK_WEIGHT_GAIN_MIN
+        rates = [format_number(item.bad_answer_rate) for item in (row, dpp)]
+        yield [f"`{policy.partition(',')[2]}`", *rates, format_number(ratio, 1, 2)], is_met
+
+
+def check_harm(comparison: Comparison) -> Iterator[Line]:
+    loss = comparison.rows["dpp"].bad_answer_rate - comparison.rows["frozen"].bad_answer_rate
+    undrifted_loss, side_loss = map(comparison.compute_worst_loss, ("undrifted:", "side:"))
+    is_met = undrifted_loss <= UNDRIFTED_LOSS_MAX and (side_loss or 0) <= SIDE_LOSS_MAX
+    if comparison.workload.scenario == "surge_only":
+        is_met &= loss <= SMALL_FLEET_LOSS_MAX
+    yield [format_number(value) for value in (loss, undrifted_loss, side_loss)], is_met
+
+
+def check_costs(comparison: Comparison) -> Iterator[Line]:
+    dpp = comparison.rows["dpp"]
+    extra_refusals = dpp.refusal_rate - comparison.select_best("serve-first").refusal_rate
+    late_count = sum(run.metrics.missed_count for run in dpp.results)
+    statuses = [item.status for run in dpp.results for item in run.metrics.rounds]
     cells = [
-        group,
-        f"{100 * harms[group]:+.1f}",
-        f"{100 * max(rate - frozen_rate for rate, frozen_rate in round_pairs):+.1f}",
-        f"{100 * extra_refusal:+.2f}",
+        format_number(extra_refusals, digits=2),
+        str(late_count),
+        f"{statuses.count('skipped')} of {len(statuses)}",
+        format_number(dpp.bytes_per_box_per_round, 1e-3, 0),
     ]
-    yield cells, harms[group] <= HARM_MAX and extra_refusal <= EXTRA_REFUSAL_MAX
+    refusals_max = DRIFT_EXTRA_REFUSAL_MAX if comparison.drifts else EXTRA_REFUSAL_MAX
+    is_met = extra_refusals <= refusals_max and late_count == 0
+    yield cells, is_met and dpp.bytes_per_box_per_round <= BYTES_MAX
 
 
 def print_ranking(results: list[Result]) -> None:
-    """Print each variant's bad-answer rate on each workload, lowest mean first."""
-    workloads = group_workloads(results)
+    """Print each policy's bad-answer rate on each workload, lowest mean first."""
+    workloads = group_results(results)
     rates = defaultdict(list)
     for rows in workloads.values():
         for policy, row in rows.items():
             rates[policy].append(row.bad_answer_rate)
-    print("mean", *(f"{scenario}/{data}" for scenario, data in workloads), "policy")
+    print("mean", *("/".join(map(str, key)) for key in workloads), "policy")
     complete = {policy: values for policy, values in rates.items() if len(values) == len(workloads)}
     for policy, values in sorted(complete.items(), key=lambda item: statistics.fmean(item[1])):
         print(*(f"{100 * rate:5.2f}" for rate in (statistics.fmean(values), *values)), policy)

@@ -1,51 +1,111 @@
-"""Whole rounds: learners, the codec, aggregation and the gate together."""
+"""Whole rounds: learners, the codec, aggregation, variants and the gate together."""
 
-from mirabel.learning.aggregation import compute_partial_sum, finish_round, plan_round
-from mirabel.learning.central import train_centrally
-from mirabel.learning.deltas import apply_delta
-from mirabel.learning.gate import ValidationGate, measure_accuracy
-from mirabel.learning.learner import LocalLearner
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from mirabel.learning.closing import BaseVersion, RoundCloser
 from mirabel.learning.policies import get_policy
-from mirabel.learning.settings import CentralSettings
-from mirabel.learning.updates import inspect_update
+from mirabel.learning.variant_learner import VariantLearner
 from mirabel.scheduling.costs import ComputeCosts
-from tests.support.learning import create_data, load_small_model, serve_examples
+from tests.support.learning import (
+    advance_version,
+    close_round,
+    create_data,
+    load_small_model,
+    serve_examples,
+    train_small_model,
+)
+
+MODEL = load_small_model()
 
 
-def train_for_units(learner, now_s, units):
-    while units > 0 and (step := learner.plan_step(now_s)):
-        learner.run_step(step)
-        units -= step.units
+class Fleet:
+    def __init__(self, box_count, overrides=None):
+        policy, weights = get_policy("dpp", overrides), train_small_model()
+        self._closer = RoundCloser(MODEL, policy, create_data(300, 1))
+        self._learners = [
+            VariantLearner(MODEL, policy, ComputeCosts(), i) for i in range(box_count)
+        ]
+        self._now_s = 0.0
+        self._served = [(0, 1)] * box_count  # each box's variant and version
+        self.base = BaseVersion(1, self._closer.create_table(weights), {0: weights})
 
-
-def test_rounds_restore_accuracy_after_a_drift():
-    model, policy = load_small_model(), get_policy("dpp")
-    settings = CentralSettings(step_count=300, learning_rate=0.01)
-    weights = train_centrally(model, model.initialize_weights(0), create_data(999, 0), settings, 0)
-    gate = ValidationGate(model, weights, create_data(300, 1))
-    test_data = create_data(500, 2, distribution=1)
-    assert measure_accuracy(model, weights, 0, test_data.inputs, test_data.labels[0]) < 0.5
-
-    learners = [LocalLearner(model, policy, ComputeCosts(), seed) for seed in range(6)]
-    for version in (1, 2, 3):
+    def run_round(self, distributions, mislabelling_index=None):
+        """`distributions` has each box's distribution for task 0."""
         payloads = {}
-        for index, learner in enumerate(learners):
-            now_s = 120.0 * version
-            learner.start_round(weights, version)
-            for task_index in range(3):
-                is_drifted = task_index == 0 and index < 3
-                data = create_data(100, [version, index, task_index], int(is_drifted))
-                examples = serve_examples(model, weights, data, task_index, version)
-                learner.add_examples(examples, now_s)
-            train_for_units(learner, now_s, 5000)
-            if payload := learner.build_update(compress=True):
+        for index, distribution in enumerate(distributions):
+            label_offset = int(index == mislabelling_index)
+            if payload := self._train_box(index, distribution, label_offset):
                 payloads[f"box-{index}"] = payload
-        summaries = {box_id: inspect_update(model, item) for box_id, item in payloads.items()}
-        plan = plan_round(model, policy, summaries)
-        items = [(item, plan.coefficients[box_id]) for box_id, item in payloads.items()]
-        total = compute_partial_sum(model, items)
-        model_bytes, delta_bytes = finish_round(model, policy, weights, plan, total, gate)
-        assert apply_delta(model, model.serialize(weights), delta_bytes) == model_bytes
-        weights = model.deserialize(model_bytes)
+        self._now_s += 120
+        self.result = close_round(self._closer, self.base, payloads)
+        self.base = advance_version(self.base, self.result)
 
-    assert measure_accuracy(model, weights, 0, test_data.inputs, test_data.labels[0]) > 0.85
+    def get_variant(self, index):
+        offer = self.base.table.create_offer(self.base.version, f"box-{index}")
+        return offer.resolve_variant(*self._served[index])
+
+    def measure_error(self, index, distribution, task_index=0):
+        weights, data = (
+            self.base.weights[self.get_variant(index)],
+            create_data(500, 2, distribution),
+        )
+        return serve_examples(MODEL, weights, data, task_index).is_wrong.mean()
+
+    def _train_box(self, index, distribution, label_offset):
+        learner, (version, table, weights) = self._learners[index], self.base
+        offer, variant = table.create_offer(version, f"box-{index}"), self.get_variant(index)
+        learner.start_round(weights[variant], offer, variant)
+        for now_s in self._now_s + np.arange(0, 120, 12):
+            for task, class_count in enumerate(MODEL.class_counts):
+                data = create_data(12, [int(now_s), index, task], distribution * (task == 0))
+                labels = tuple((column + label_offset) % class_count for column in data.labels)
+                data = replace(data, labels=labels)
+                examples = serve_examples(MODEL, weights[variant], data, task, version, variant)
+                learner.add_examples(examples, now_s)
+            for _ in range(12):
+                if step := learner.plan_step(now_s):
+                    learner.run_step(step)
+                if (request := learner.get_request(now_s)) and request.action == "try":
+                    learner.add_candidate(request.variant, weights[request.variant])
+                elif request:
+                    variant = request.variant
+                    learner.start_round(weights[variant], offer, variant)
+        self._served[index] = (variant, version)
+        return learner.build_update(compress=True)
+
+
+@pytest.mark.parametrize("has_variants", [True, False])
+def test_rounds_restore_accuracy_after_a_drift(has_variants):
+    fleet = Fleet(6, {"variants.enabled": has_variants})
+    assert fleet.measure_error(0, 1) > 0.5
+    for _ in range(3):
+        fleet.run_round([1, 1, 1, 0, 0, 0])
+    assert fleet.measure_error(0, 1) < 0.15
+    assert len(fleet.base.table.variants) == has_variants
+
+
+def test_boxes_follow_their_drifts_from_variant_to_variant_and_back():
+    fleet = Fleet(10)
+    for _ in range(3):
+        fleet.run_round([1] * 4 + [2] * 4 + [0, 0])
+    first, second = fleet.get_variant(0), fleet.get_variant(4)
+    assert {first, second} == {1, 2}
+    assert list(map(fleet.get_variant, range(10))) == [first] * 4 + [second] * 4 + [0, 0]
+    assert max(fleet.measure_error(0, 1), fleet.measure_error(4, 2)) < 0.15
+    assert fleet.measure_error(9, 0) < 0.03
+    for _ in range(2):
+        fleet.run_round([0] + [1] * 3 + [2] * 4 + [2, 0])
+    assert [fleet.get_variant(index) for index in (0, 8)] == [0, second]
+
+
+def test_a_mislabelling_box_is_isolated_and_named():
+    fleet = Fleet(8)
+    initial_errors = [fleet.measure_error(1, 0, task) for task in range(3)]
+    for _ in range(3):
+        fleet.run_round([0] * 8, mislabelling_index=0)
+        assert fleet.result.counted["box-0"].note == "isolated"
+        errors = [fleet.measure_error(1, 0, task) for task in range(3)]
+        assert np.subtract(errors, initial_errors).max() <= 0.01

@@ -2,9 +2,15 @@
 
 import numpy as np
 
+from mirabel.learning.aggregation import sum_updates
+from mirabel.learning.central import train_centrally
+from mirabel.learning.closing import BaseVersion
+from mirabel.learning.deltas import apply_delta
 from mirabel.learning.examples import Examples, LabelledData
 from mirabel.learning.model import load_model
+from mirabel.learning.settings import CentralSettings
 from mirabel.learning.spec import ModelSpec, TaskSpec
+from mirabel.learning.updates import inspect_update
 
 SMALL_SPEC = ModelSpec(
     tasks=(TaskSpec("first", 4), TaskSpec("second", 2), TaskSpec("third", 3)),
@@ -39,3 +45,36 @@ def serve_examples(model, weights, data, task_index, version=1, variant=0):
     is_wrong = prediction.probabilities.argmax(axis=1) != labels
     versions, variants = np.full(len(data), version), np.full(len(data), variant)
     return Examples(data.inputs, task_indices, labels, is_wrong, versions, variants)
+
+
+def train_small_model():
+    """Return weights that answer `create_data`'s distribution 0 almost without error."""
+    model, settings = load_small_model(), CentralSettings(step_count=300, learning_rate=0.01)
+    return train_centrally(model, model.initialize_weights(0), create_data(999, 0), settings, 0)
+
+
+def close_round(closer, base, payloads):
+    """Return the `RoundResult` of `payloads`, by box."""
+    model = load_small_model()
+    summaries = {box_id: inspect_update(model, item) for box_id, item in payloads.items()}
+    plan = closer.plan_round(base, summaries)
+    totals = {
+        variant: sum_updates(model, [(payloads[key], c) for key, c in target.coefficients.items()])
+        for variant, target in plan.targets.items()
+    }
+    result = closer.finish_round(base, plan, totals)
+    assert sorted([*result.counted, *result.rejected]) == sorted(payloads)
+    return result
+
+
+def advance_version(base, result):
+    """Return the version that `result` commits, rebuilt from its deltas as a box would."""
+    if result.skip_reason is not None:
+        return base
+    model, weights = load_small_model(), dict(base.weights)
+    for variant, (model_bytes, delta_bytes, parent) in result.models.items():
+        if delta_bytes is not None:
+            parent_bytes = model.serialize(base.weights[parent])
+            assert apply_delta(model, parent_bytes, delta_bytes) == model_bytes
+        weights[variant] = model.deserialize(model_bytes)
+    return BaseVersion(base.version + 1, result.table, weights)

@@ -30,6 +30,7 @@ class Result(msgspec.Struct, frozen=True):
     policy: str
     metrics: Metrics
     format_version: int = FORMAT_VERSION
+    model: str | None = None  # MODULE:FACTORY, or `None` for the reference model
 
 
 def parse_policy(text: str) -> Policy:
@@ -54,7 +55,15 @@ def run_experiments(
     for index, metrics in run_in_processes(jobs, Metrics, process_count):
         scenario, policy = experiments[index].scenario, experiments[index].policy
         data = Path(scenario.data.source).stem
-        result = Result(scenario.name, data, scenario.seed, scenario.box_count, policy, metrics)
+        result = Result(
+            scenario.name,
+            data,
+            scenario.seed,
+            scenario.box_count,
+            policy,
+            metrics,
+            model=scenario.data.model,
+        )
         name = compute_digest(msgspec.json.encode(experiments[index]))[:16]
         write_atomically(directory / f"{name}.json", msgspec.json.encode(result), durable=False)
         results[index] = result

@@ -1,0 +1,131 @@
+"""Which variants a round founds and evicts, and who may see them."""
+
+import numpy as np
+import pytest
+
+from mirabel.learning.closing import BaseVersion, RoundCloser
+from mirabel.learning.clustering import cluster_sketches
+from mirabel.learning.policies import get_policy
+from mirabel.learning.sketches import SKETCH_BYTES, decode_sketches, encode_sketch
+from mirabel.learning.updates import TrainingRecord, encode_update, inspect_update
+from mirabel.learning.variants import Variant, VariantTable
+from tests.support.learning import (
+    advance_version,
+    close_round,
+    create_data,
+    load_small_model,
+    train_small_model,
+)
+
+MODEL = load_small_model()
+WEIGHTS = train_small_model()
+CLOSER = RoundCloser(MODEL, get_policy("dpp"), create_data(300, 1))
+
+
+def draw_vectors(direction, count, cosine=0.3, size=MODEL.parameter_count):
+    """Return rows that have about `cosine` with each other, and 0 with another direction's."""
+    common = np.random.default_rng([direction, 0]).standard_normal(size)
+    noise = np.random.default_rng([direction, 1]).standard_normal((count, size))
+    return (np.sqrt(cosine) * common + np.sqrt(1 - cosine) * noise).astype(np.float32)
+
+
+def create_updates(name, count, variant=0, score=0, scale=1e-3):
+    record = TrainingRecord((50,) * 3, (9,) * 3, (0.6, 0.2, 0.2), 50, 1, variant, (0, score, 0))
+    vectors = scale * draw_vectors(int.from_bytes(name.encode()), count)
+    return {f"{name}{i}": encode_update(MODEL, record, row) for i, row in enumerate(vectors)}
+
+
+def create_base(*variants):
+    """Each of `variants` has the fields of one `Variant`, and they are numbered from 1."""
+    table = VariantTable(
+        tuple(
+            Variant(variant=number, created_version=2, **{"trained_version": 9} | fields)
+            for number, fields in enumerate(variants, 1)
+        )
+    )
+    return BaseVersion(9, table, dict.fromkeys(range(len(variants) + 1), WEIGHTS))
+
+
+def test_sketches_preserve_cosines():
+    vectors = np.concatenate([draw_vectors(seed, 4, size=50_000) for seed in (1, 2)])
+    rows = decode_sketches([encode_sketch(vector) for vector in vectors])
+    vectors /= np.linalg.norm(vectors, axis=1, keepdims=True)
+    np.testing.assert_allclose(rows @ rows.T, vectors @ vectors.T, atol=0.1)
+
+
+@pytest.mark.parametrize("sizes", [(3,), (40,), (3000,), (5, 5), (1500, 40), (30, 20, 10, 6)])
+def test_clusters_are_the_drifts(sizes):
+    parts = [draw_vectors(seed, size, 0.15, SKETCH_BYTES) for seed, size in enumerate(sizes)]
+    rows = np.concatenate(parts)
+    clusters = cluster_sketches(rows / np.linalg.norm(rows, axis=1, keepdims=True))
+    expected = np.split(np.arange(len(rows)), np.cumsum(sizes)[:-1])
+    assert sorted(map(list, clusters)) == list(map(list, expected))
+
+
+def test_each_drift_founds_a_variant_and_stays_out_of_the_stable_model():
+    quiet, base = create_updates("quiet", 5), create_base()
+    drifted = create_updates("rain", 6, score=20) | create_updates("crowd", 4, score=20)
+    result = close_round(CLOSER, base, quiet | drifted)
+    assert result.models[0] == close_round(CLOSER, base, quiet).models[0]
+    assert [(item.task_indices, item.contributor_count) for item in result.table.variants] == [
+        ((1,), 6),
+        ((1,), 4),
+    ]
+    for box_id, expected in (("quiet0", 0), ("rain0", 1), ("crowd0", 2)):
+        offer = result.table.create_offer(10, box_id)
+        assert len(offer.variants) == 2
+        assert offer.resolve_variant(0, 9) == result.counted[box_id].variant == expected
+    later = close_round(CLOSER, advance_version(base, result), quiet)
+    assert (later.models.keys(), len(later.table.variants)) == ({0}, 2)
+    assert later.table.create_offer(11, "rain0").assigned_variant is None
+
+
+def test_one_weak_alarm_founds_nothing():
+    result = close_round(CLOSER, create_base(), create_updates("unsure", 1, score=8))
+    assert (result.table.variants, result.counted["unsure0"].variant) == ((), 0)
+
+
+def test_nothing_is_forked_while_variants_are_off():
+    payloads = create_updates("rain", 6, score=20)
+    summaries = {box_id: inspect_update(MODEL, item) for box_id, item in payloads.items()}
+    assert CLOSER.plan_round(create_base(), summaries, variants_enabled=False).targets.keys() == {0}
+
+
+def test_a_variant_of_two_boxes_goes_only_to_them():
+    base = create_base()
+    result = close_round(CLOSER, base, create_updates("pair", 2, score=20))
+    assert {item.note for item in result.counted.values()} == {"isolated"}
+    assert result.table.create_offer(10, "pair1").assigned_variant == 1
+    assert result.table.create_offer(10, "other").variants == ()
+    result = close_round(CLOSER, advance_version(base, result), create_updates("other", 1, 1))
+    assert result.rejected == {"other0": "unknown_variant"}
+
+
+def test_the_longest_unused_variant_is_evicted_but_never_a_canary():
+    canary = {"trained_version": 1, "canary_tag": "depot=north"}
+    base = create_base(canary, {"trained_version": 5}, {"trained_version": 3}, {})
+    result = close_round(CLOSER, base, create_updates("rain", 3, score=20))
+    assert [item.created_version for item in result.table.variants] == [2, 2, 10, 2]
+    offer = result.table.create_offer(10, "other")
+    assert [item.variant for item in offer.variants] == [2, 3, 4]
+    assert (offer.resolve_variant(2, 9), offer.resolve_variant(3, 9)) == (2, 0)
+
+
+def test_with_every_number_in_use_a_box_evicts_nothing_and_a_small_group_shares():
+    base, members = create_base({}, {}, {}, {}), {}
+    for variant in range(1, 5):
+        members |= create_updates(f"member{variant}-", 8 - variant, variant)
+    alone = close_round(CLOSER, base, members | create_updates("alone", 1, score=20))
+    assert alone.rejected == {"alone0": "no_free_variant"}
+    small = close_round(CLOSER, base, members | create_updates("rain", 4, score=20))
+    assert (small.rejected, small.counted["rain0"].note) == ({}, "moved")
+    assert small.table.create_offer(10, "rain0").assigned_variant == 4
+    large = close_round(CLOSER, base, members | create_updates("rain", 8, score=20))
+    assert set(large.rejected.items()) == {(f"member4-{i}", "variant_evicted") for i in range(4)}
+
+
+def test_a_refused_stable_step_does_not_hold_back_a_variant():
+    payloads = create_updates("bad", 4, scale=100) | create_updates("rain", 3, 1)
+    result = close_round(CLOSER, create_base({}), payloads)
+    assert result.models.keys() == {1}
+    assert set(result.rejected.values()) == {"validation_failed"}

@@ -1,0 +1,98 @@
+"""Detection and the choice of a variant. A model here is its error rate on the box's labels."""
+
+import numpy as np
+import pytest
+
+from mirabel.learning.detection import ALARM_SCORE, ErrorDetector
+from mirabel.learning.selection import LabelledRow, VariantSelector
+from mirabel.learning.variants import VariantOffer, VersionOffer
+
+
+class Box:
+    """Gets a label for task 0 every second, and acts on every request as an agent would."""
+
+    def __init__(self, *variants, start_variant=0):
+        self.offer = VersionOffer(5, variants, error_rates=(0.1, 0.1))
+        self.selector = VariantSelector(2)
+        self.selector.start_model({"variant": start_variant}, self.offer, start_variant)
+        self.generator = np.random.default_rng(0)
+        self.now_s = 0.0
+        self.downloads = []
+        self.trial_row_count = 0
+
+    def run(self, duration_s, error_rates, has_compute=True):
+        selector = self.selector
+        for _ in range(duration_s):
+            self.now_s += 1
+            # One draw per input, so that a better model is right wherever a worse one is.
+            difficulty = self.generator.random()
+            is_wrong = difficulty < error_rates[selector.variant]
+            selector.observe_row(LabelledRow(self.now_s, 0, difficulty, 0, is_wrong))
+            if has_compute and (trial := selector.plan_trial(self.now_s)):
+                rate = error_rates[trial.weights["variant"]]
+                selector.record_trial(trial, [row.input < rate for row in trial.rows])
+                self.trial_row_count += len(trial.rows)
+            if request := selector.get_request(self.now_s):
+                weights = {"variant": request.variant}
+                if request.action == "try":
+                    self.downloads.append(request.variant)
+                    selector.add_candidate(request.variant, weights)
+                else:
+                    selector.start_model(weights, self.offer, request.variant)
+        return selector.variant
+
+
+def create_offer(variant, contributor_count=10, task_index=0):
+    return VariantOffer(variant, 3, (task_index,), contributor_count)
+
+
+def count_labels_until_alarm(error_rates, seed):
+    detector = ErrorDetector(0.1, 12)
+    for index, is_wrong in enumerate(np.random.default_rng(seed).random(len(error_rates))):
+        detector.observe_label(is_wrong < error_rates[index], index)
+        if detector.score >= ALARM_SCORE:
+            return index
+    return np.inf
+
+
+@pytest.mark.parametrize(("error_rate", "label_count_max"), [(0.7, 15), (0.3, 120)])
+def test_a_rise_is_detected(error_rate, label_count_max):
+    rates = [0.1] * 100 + [error_rate] * 1000
+    delays = [count_labels_until_alarm(rates, seed) - 100 for seed in range(21)]
+    assert 0 < np.median(delays) < label_count_max
+
+
+@pytest.mark.parametrize("error_rate", [0.02, 0.1, 0.2])
+def test_a_steady_error_rate_rarely_alarms_even_if_the_class_mix_is_hard(error_rate):
+    counts = [count_labels_until_alarm([error_rate] * 500, seed) for seed in range(50)]
+    assert np.isfinite(counts).sum() <= 2
+
+
+def test_a_box_without_a_drift_downloads_and_tries_nothing():
+    box = Box(create_offer(1))
+    assert (box.run(600, [0.1, 0.3]), box.downloads, box.trial_row_count) == (0, [], 0)
+
+
+def test_a_drifted_box_moves_to_the_variant_that_fits_and_returns_afterwards():
+    box = Box(create_offer(1, 30), create_offer(2), create_offer(3, task_index=1))
+    box.run(100, [0.1, 0.3, 0.3, 0.3])
+    assert box.run(40, [0.7, 0.7, 0.2, 0.7]) == 2
+    assert box.run(600, [0.7, 0.7, 0.2, 0.7]) == 2
+    assert set(box.downloads) == {1, 2}
+    assert box.trial_row_count < 500
+    assert box.run(90, [0.1, 0.3, 0.15, 0.3]) == 0
+
+
+def test_a_drifted_box_does_not_rejoin_the_stable_model_because_its_variant_is_worse():
+    box = Box(create_offer(1), start_variant=1)
+    assert box.run(1000, [0.45, 0.6]) == 1
+    assert box.downloads == [0]
+
+
+def test_a_box_with_no_compute_for_a_trial_still_moves():
+    assert Box(create_offer(1)).run(40, [0.7, 0.2], has_compute=False) == 1
+
+
+def test_of_two_equal_variants_the_smaller_joins_the_larger():
+    offers = (create_offer(1, 3), create_offer(2, 30))
+    assert [Box(*offers, start_variant=v).run(60, [0.7, 0.2, 0.2]) for v in (1, 2)] == [2, 2]
