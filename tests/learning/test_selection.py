@@ -46,26 +46,25 @@ def create_offer(variant, contributor_count=10, task_index=0):
     return VariantOffer(variant, 3, (task_index,), contributor_count)
 
 
-def count_labels_until_alarm(error_rates, seed):
-    detector = ErrorDetector(0.1, 12)
-    for index, is_wrong in enumerate(np.random.default_rng(seed).random(len(error_rates))):
-        detector.observe_label(is_wrong < error_rates[index], index)
-        if detector.score >= ALARM_SCORE:
-            return index
-    return np.inf
+def list_scores(error_rates, seed):
+    detector, scores = ErrorDetector(0.1, 12), []
+    for is_wrong in np.random.default_rng(seed).random(len(error_rates)) < error_rates:
+        detector.observe_label(is_wrong, len(scores))
+        scores.append(detector.score)
+    return scores
 
 
-@pytest.mark.parametrize(("error_rate", "label_count_max"), [(0.7, 15), (0.3, 120)])
+@pytest.mark.parametrize(("error_rate", "label_count_max"), [(0.7, 15), (0.35, 60)])
 def test_a_rise_is_detected(error_rate, label_count_max):
-    rates = [0.1] * 100 + [error_rate] * 1000
-    delays = [count_labels_until_alarm(rates, seed) - 100 for seed in range(21)]
-    assert 0 < np.median(delays) < label_count_max
+    rates = [0.1] * 100 + [error_rate] * 100
+    scores = np.median([list_scores(rates, seed) for seed in range(21)], axis=0)
+    assert scores[99] < ALARM_SCORE <= scores[100 + label_count_max]
 
 
-@pytest.mark.parametrize("error_rate", [0.02, 0.1, 0.2])
+@pytest.mark.parametrize("error_rate", [0.02, 0.1, 0.3])
 def test_a_steady_error_rate_rarely_alarms_even_if_the_class_mix_is_hard(error_rate):
-    counts = [count_labels_until_alarm([error_rate] * 500, seed) for seed in range(50)]
-    assert np.isfinite(counts).sum() <= 2
+    scores = np.array([list_scores([error_rate] * 500, seed) for seed in range(50)])
+    assert np.mean(scores >= ALARM_SCORE) < 0.05
 
 
 def test_a_box_without_a_drift_downloads_and_tries_nothing():

@@ -107,3 +107,15 @@ def test_absurd_counters_are_clipped_and_leave_no_residue():
 def test_a_report_with_the_wrong_task_count_is_refused():
     with pytest.raises(ValueError, match="must have 3 values"):
         TaskWeightController((1, 1, 1), NO_FLOOR).observe_report("box", create_report(1, (1, 1)), 0)
+
+
+def test_guidance_has_the_label_fraction_of_each_task():
+    controller = TaskWeightController((1, 1, 1), NO_FLOOR)
+    assert controller.advance(0).label_fractions == ()
+    for second in range(60):
+        offered, labelled = (1000 * second, 100 * second, 0), (20 * second, 100 * second, 0)
+        zeros = (0, 0, 0)
+        report = DemandReport(1, second, second, offered, zeros, labelled, zeros, zeros)
+        controller.observe_report("box", report, second)
+        guidance = controller.advance(second)
+    assert guidance.label_fractions == pytest.approx((0.02, 1, 120 / 1100), rel=0.02)

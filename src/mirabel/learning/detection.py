@@ -6,8 +6,8 @@ the change is estimated on the box, because it depends on the box's class mix.
 
 import math
 
-# A score is a log-likelihood ratio. A task that has not drifted reaches `s` about once in
-# 30 * exp(s) labels.
+# A score is a log-likelihood ratio. A task that has not drifted spends about 0.3% of its labels at
+# or above `ALARM_SCORE`.
 SCORE_MAX = 20.0
 SUSPECTED_SCORE = 3.0
 ALARM_SCORE = 6.0
@@ -16,6 +16,9 @@ _RISES = (0.15, 0.4)
 _LEVEL_RANGE = (0.04, 0.7)
 _RAISED_LEVEL_MAX = 0.97
 _MEMORY_LABEL_COUNT = 200.0
+# Labels enter the level while the score is at most this. With 0, a level that starts too low would
+# never be corrected, and its score would rise without a drift.
+_ABSORBED_SCORE_MAX = 2.0
 
 
 def compute_evidence(is_wrong: bool, level: float, rise: float) -> float:
@@ -62,7 +65,7 @@ class ErrorDetector:
             self._scores[index] = min(max(score, 0.0), SCORE_MAX)
         self._pending_label_count += 1
         self._pending_wrong_count += is_wrong
-        if self.score == 0:
+        if self.score <= _ABSORBED_SCORE_MAX:
             self._absorb_labels()
 
     def _absorb_labels(self) -> None:
@@ -71,4 +74,4 @@ class ErrorDetector:
         retained = min(_MEMORY_LABEL_COUNT / self._label_count, 1.0)
         self._label_count *= retained
         self._wrong_count *= retained
-        self.reset_scores()
+        self._pending_label_count = self._pending_wrong_count = 0
