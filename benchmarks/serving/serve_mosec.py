@@ -10,9 +10,9 @@ import socket
 import mosec
 import numpy as np
 import workload
+from mirabel.box.serving.pixel_text import PixelText
 
 from mirabel.box.serving.inputs import GROUP_VALUE_COUNT, convert_group
-from mirabel.box.serving.pixel_text import PixelText
 from mirabel.box.serving.protocol import RequestDecoder
 
 

@@ -6,7 +6,7 @@ import struct
 import msgspec
 import numpy as np
 
-from mirabel.box.serving.protocol import BatchResult
+from mirabel.box.serving.batches import BatchResult
 from mirabel.learning.model import load_model
 from mirabel.learning.spec import ModelSpec, TaskSpec
 
@@ -24,7 +24,9 @@ WEIGHTS = MODEL.initialize_weights(VERSION)
 
 def predict_rows(rows):
     _, probabilities = MODEL.predict(WEIGHTS, rows, np.zeros(len(rows), np.intp))
-    return BatchResult(VERSION, rows, probabilities, probabilities.argmax(1).tolist())
+    return BatchResult(
+        VERSION, 0, "fp32", rows, probabilities, probabilities.argmax(1).tolist(), True
+    )
 
 
 def tune_garbage_collector():

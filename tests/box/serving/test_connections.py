@@ -1,5 +1,6 @@
 """HTTP behaviour and limits of a real server."""
 
+import json
 import select
 import socket
 import time
@@ -96,6 +97,25 @@ def test_offer_to_upgrade_is_ignored(server):
         assert reply.status == 200
 
 
+def test_chunked_body_that_offers_an_upgrade_is_read(server):
+    headers = ["Connection: Upgrade, HTTP2-Settings", "Upgrade: h2c", "Transfer-Encoding: chunked"]
+    body = json.dumps(create_json_body(IMAGE)).encode()
+    request = encode_request(INFER_PATH, headers=headers, method="POST")
+    request += b"%x\r\n%b\r\n0\r\n\r\n" % (len(body), body)
+    client = server.connect()
+    assert [client.send_request(request).status for _ in range(2)] == [200, 200]
+
+
+def test_replies_stay_in_order_behind_a_body_that_is_decoded_in_steps(server):
+    large = encode_request(INFER_PATH, create_json_body(create_images(200), id="large"))
+    last = encode_request(INFER_PATH, create_json_body(create_images(99)), ["Connection: close"])
+    client = server.connect()
+    client.socket.sendall((large + encode_inference(IMAGE, id="small")) * 2 + last)
+    ids = [client.read_reply().document["id"] for _ in range(5)]
+    assert ids == ["large", "small", "large", "small", ""]
+    assert client.read_reply() is None
+
+
 def test_connection_close_is_honoured(server):
     client = server.connect()
     request = encode_request(INFER_PATH, create_json_body(IMAGE), ["Connection: close"])
@@ -164,24 +184,33 @@ def test_slow_and_idle_clients_are_disconnected(tmp_path):
         assert idle.read_reply() is None
 
 
-def test_connection_limit(tmp_path):
+def test_connection_limit_evicts_idle_connections_and_never_busy_ones(tmp_path):
     with run_server_process(tmp_path, connection_count_max=2) as server:
-        clients = [server.connect() for _ in range(3)]
-        assert [client.send_request(LIVE).status for client in clients] == [200, 200, 503]
-        for client in clients:
-            client.close()
-        wait_until(lambda: server.send_request(LIVE).status == 200)
+        used, unused = server.connect(), server.connect()
+        assert used.send_request(LIVE).status == 200
+        time.sleep(0.3)
+        newcomer = server.connect()
+        assert newcomer.send_request(LIVE).status == 200
+        assert unused.read_reply() is None
+        with server.pause(0.3):
+            excess = server.connect()
+            for client in (used, newcomer, excess):
+                client.socket.sendall(LIVE)
+        assert [client.read_reply().status for client in (used, newcomer, excess)] == [
+            200,
+            200,
+            503,
+        ]
 
 
-def test_buffer_limit_refuses_and_releases_its_memory(tmp_path):
+def test_buffer_limit_evicts_the_oldest_incomplete_request(tmp_path):
     request = encode_inference(create_images(200))
     with run_server_process(tmp_path, buffered_bytes_max=200_000) as server:
         holder = server.connect()
         holder.socket.sendall(request[:-1])
         time.sleep(0.2)
-        assert "refused: memory" in server.send_request(request[:-1]).document["error"]
-        assert holder.send_request(request[-1:]).status == 200
-        assert server.send_request(request).status == 200
+        assert [server.send_request(request).status for _ in range(2)] == [200, 200]
+        assert "refused: memory" in holder.read_reply().document["error"]
 
 
 def test_plaintext_off_loopback_needs_consent(tmp_path):

@@ -3,6 +3,8 @@ import time
 import numpy as np
 import pytest
 
+from mirabel.box.storage.recent_answers import RecentAnswers
+from mirabel.security.label_credentials import generate_label_credential
 from tests.support.serving import (
     create_images,
     encode_inference,
@@ -11,9 +13,62 @@ from tests.support.serving import (
 )
 
 
-def post_labels(server, *pairs):
-    labels = [{"id": request_id, "label": label} for request_id, label in pairs]
-    return server.send_request(encode_request("/v1/labels", {"labels": labels}))
+def post_labels(server, *entries, headers=()):
+    labels = [dict(zip(("id", "label", "task"), entry, strict=False)) for entry in entries]
+    return server.send_request(encode_request("/v1/labels", {"labels": labels}, headers))
+
+
+@pytest.mark.parametrize("model_names", [("crowding", "doors", "hazards"), ("_all",)])
+def test_label_for_an_id_of_several_tasks_needs_its_task(tmp_path, model_names):
+    images = create_images(2)
+    with run_server_process(tmp_path) as server:
+        for name in model_names:
+            server.send_request(encode_inference(images, f"/v2/models/{name}/infer", id="frame"))
+        ambiguous = {"accepted": 0, "unknown": 0, "ambiguous": 1}
+        assert post_labels(server, ("frame", [1, 1])).document == ambiguous
+        assert "'dors' is not one of" in post_labels(server, ("frame", 1, "dors")).document["error"]
+
+        answers = server.predict_probabilities(1, images, task_index=1).argmax(1).tolist()
+        reply = post_labels(server, ("frame", answers, "doors"), ("frame", [4, 4], "crowding"))
+
+        assert reply.document == {"accepted": 2, "unknown": 0}
+        examples = server.shared_state.read_examples()
+        assert examples.task_indices.tolist() == [1, 1, 0, 0]
+        assert examples.labels.tolist() == [*answers, 4, 4]
+        assert not examples.is_wrong[:2].any()
+        np.testing.assert_array_equal(examples.inputs, [*images, *images])
+        # One task is still unlabelled, but a repeated label must not move on to it.
+        assert post_labels(server, ("frame", [1, 1])).document == ambiguous
+        assert post_labels(server, ("frame", answers, "doors")).document["unknown"] == 1
+
+
+def test_id_stays_ambiguous_when_one_of_its_answers_is_evicted():
+    answers = RecentAnswers(bytes_max=100_000, timeout_s=60)
+    for task_index in (0, 1):
+        answers.get_newest_tables(0.0)[task_index]["frame"] = "answer"
+        answers.record_batch(1, 60_000)
+    assert answers.find_answers("frame") == {0: None, 1: "answer"}
+
+
+@pytest.mark.parametrize("setting", [None, "label_credential_file", "allow_anonymous_labels"])
+def test_labels_need_a_credential_off_loopback(tmp_path, monkeypatch, setting):
+    monkeypatch.setattr("mirabel.box.serving.routes.is_loopback", lambda host: False)
+    path = tmp_path / "label-credential"
+    path.write_bytes(generate_label_credential())
+    options = {setting: path if setting == "label_credential_file" else True} if setting else {}
+    with run_server_process(tmp_path, **options) as server:
+        assert server.send_request(encode_inference(create_images(1), id="a")).status == 200
+        statuses = [
+            post_labels(server, ("a", 0), headers=headers).status
+            for headers in (
+                [],
+                ["Authorization: Bearer " + "0" * 32],
+                ["Authorization: Bearer " + path.read_text().strip()],
+            )
+        ]
+        expected = {None: [401] * 3, "label_credential_file": [401, 401, 200]}
+        assert statuses == expected.get(setting, [200] * 3)
+        assert len(server.shared_state.read_examples()) == (200 in statuses)
 
 
 def test_label_becomes_an_example_once(tmp_path):

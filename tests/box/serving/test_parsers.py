@@ -2,24 +2,21 @@
 
 import contextlib
 import gc
+import gzip
 import json
 
 import numpy as np
 import pytest
-from hypothesis import example, given, settings
+from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from mirabel.box.serving.http import HeadCache, HttpError, RequestReader
-from mirabel.box.serving.inputs import convert_group
-from mirabel.box.serving.pixel_text import PixelText
-from mirabel.box.serving.protocol import RequestDecoder
+from mirabel.box.serving.http import HeadCache, HttpError, RequestReader, decompress_body
+from mirabel.box.serving.protocol import RequestDecoder, parse_request
 from mirabel.learning.model import load_model
 from mirabel.learning.spec import ModelSpec
-from tests.support.serving import SPEC, create_json_body, encode_request
+from tests.support.serving import SPEC, create_images, create_json_body, encode_request
 
 FUZZ = settings(max_examples=250, deadline=None)
-
-FRAGMENTS = [b"", b" ", b"\n", b"\xff", *b'" \\ , 1 ] { } "id":"b",'.split()]
 
 bodies = st.lists(st.sampled_from([b"\r\n", b"\r", b"\n", b"0", b"x"]), max_size=12).map(b"".join)
 json_values = st.recursive(
@@ -31,17 +28,20 @@ json_values = st.recursive(
 
 def create_decoder(datatype="UINT8"):
     spec = ModelSpec(SPEC.tasks, SPEC.factory, input_shape=(2, 2), input_datatype=datatype)
-    return RequestDecoder(load_model(spec), 0, row_count_max=4)
+    return RequestDecoder(load_model(spec), "crowding", row_count_max=4)
 
 
-def decode_rows(decoder, body, json_bytes=None):
-    """Decode as the server does, which finds some errors only after admission."""
-    _, layout, inputs, _ = decoder.decode_request(body, json_bytes)
-    if isinstance(inputs, PixelText):
-        (inputs,) = convert_group([inputs])
-    if isinstance(inputs, HttpError):
-        raise inputs
-    return layout, inputs
+def run_steps(steps):
+    try:
+        while True:
+            next(steps)
+    except StopIteration as stop:
+        return stop.value
+
+
+def decode_rows(decoder, text, binary=b""):
+    request = run_steps(parse_request(memoryview(text)))
+    return decoder.get_layout(request), run_steps(decoder.decode_inputs(request, binary))
 
 
 def create_body(tensor=None, **fields):
@@ -54,26 +54,32 @@ def encode_chunked(body, trailer=b""):
     return head + b"".join(b"%x\r\n%b\r\n" % (len(c), c) for c in chunks) + b"0\r\n%b\r\n" % trailer
 
 
+def route_head(head):
+    head.body_bytes_max = 300
+    return head
+
+
 def read_bodies(stream, piece_bytes):
-    reader = RequestReader(HeadCache(lambda head: None, 200, 300))
-    results = []
+    reader = RequestReader(HeadCache(route_head, 200))
+    requests = []
     for start in range(0, len(stream), piece_bytes):
         piece = stream[start : start + piece_bytes]
         if match := reader.match_request(piece):
-            results.append(match[1])
+            requests.append(match)
             continue
         reader.feed_bytes(piece)
-        while request := reader.read_request():
-            results.append(request[2])
-    return results, reader.is_incomplete
+        while (request := reader.read_request()) or reader.has_unparsed_chunks:
+            requests += [request[1:]] if request else []
+    return [run_steps(decompress_body(*request)) for request in requests], reader.is_incomplete
 
 
 @FUZZ
-@given(st.lists(st.tuples(bodies, st.integers(0, 3)), min_size=1, max_size=5), st.integers(1, 200))
+@given(st.lists(st.tuples(bodies, st.integers(0, 4)), min_size=1, max_size=5), st.integers(1, 200))
 def test_any_split_of_a_pipeline_gives_the_same_requests(requests, piece_bytes):
     encoders = [
         lambda body: encode_request("/", body),
         lambda body: b"\r\n" + encode_request("/", body),
+        lambda body: encode_request("/", gzip.compress(body), ["Content-Encoding: gzip"]),
         encode_chunked,
         lambda body: encode_chunked(body, b"Trailer: 1\r\n"),
     ]
@@ -110,6 +116,8 @@ def test_corrupt_http_raises_only_http_errors(edits, piece_bytes):
         (encode_request("/", b"x", ["Content-Encoding: gzip"]), 400),
         (encode_request("/", headers=["Content-Length: 301"]), 413),
         (encode_chunked(bytes(301)), 413),
+        (encode_request("/", gzip.compress(bytes(301), mtime=0), ["Content-Encoding: gzip"]), 413),
+        (encode_request("/", gzip.compress(b"x", mtime=0)[:-1], ["Content-Encoding: gzip"]), 400),
         (encode_request("/", headers=["Cookie: " + "x" * 200])[:-4], 431),
         (b"\x16\x03\x01\x02\x00\x01", 400),
         (b"GET / HTTP/1.1\nHost: box\n\n", 400),
@@ -136,70 +144,12 @@ def test_another_array_named_data_is_not_taken_for_the_input():
     assert decode_rows(create_decoder(), json.dumps(body).encode())[1] == bytes(range(4))
 
 
-@pytest.mark.parametrize("is_binary", [False, True])
-@pytest.mark.parametrize(
-    ("prefix", "suffix"),
-    [
-        ('{"id":"%s",', "}"),
-        ('{"id": "%s", ', "}"),
-        ('{"id":"%s\\"\\u00e9é",', "}"),
-        ('{"id":"%s",', ',"id":"first"}'),
-        ('{"id":"%s",', ',"\\u0069d":null}'),
-        ('{"id":"constant",', ',"id":"%s"}'),
-        ('{"parameters":{"id":"%s"},', "}"),
-        ("{", ',"id":"%s"}'),
-    ],
-)
-def test_requests_with_a_repeated_envelope_keep_their_own_id_and_data(prefix, suffix, is_binary):
-    decoder = create_decoder()
-    for name, values in (("first", [1, 2, 3, 4]), ("", [255, 0, 10, 7]), ("third", [0] * 4)):
-        tensor = (
-            {"data": None, "parameters": {"binary_data_size": 4}} if is_binary else {"data": values}
-        )
-        text = (
-            (prefix + json.dumps(create_body(tensor))[1:-1] + suffix).replace("%s", name).encode()
-        )
-        arguments = (text + bytes(values), len(text)) if is_binary else (text, None)
-        assert decoder.decode_request(*arguments)[0] == (json.loads(text).get("id") or "")
-        assert decode_rows(decoder, *arguments)[1] == bytes(values)
-
-
-@FUZZ
-@example(False, [(2, 0, b"\xff")])
-@given(
-    st.booleans(),
-    st.lists(
-        st.tuples(st.integers(0, 140), st.integers(0, 9), st.sampled_from(FRAGMENTS)), max_size=2
-    ),
-)
-def test_cached_envelope_does_not_change_how_a_similar_request_is_decoded(is_binary, edits):
-    tensor = {"data": None, "parameters": {"binary_data_size": 4}} if is_binary else None
-    original = json.dumps({"id": "a"} | create_body(tensor)).encode()
-    edited = bytearray(original)
-    for offset, byte_count, replacement in edits:
-        edited[offset : offset + byte_count] = replacement
-
-    def decode_text(decoder, text):
-        arguments = (text + b"rows", len(text)) if is_binary else (text, None)
-        with contextlib.suppress(HttpError):
-            return decoder.decode_request(*arguments)[0], decode_rows(decoder, *arguments)[1]
-
-    decoder = create_decoder()
-    decode_text(decoder, original)
-    result = decode_text(decoder, bytes(edited))
-    assert result == decode_text(create_decoder(), bytes(edited))
-    # msgspec skips an unknown field without validating its UTF-8.
-    text = edited.decode(errors="surrogateescape")
-    assert result is None or result[0] == (json.loads(text).get("id") or "")
-
-
-def test_large_or_visibly_short_data_is_checked_before_admission():
-    decoder = RequestDecoder(load_model(SPEC), 0, row_count_max=64)
-    large_data = [1] * (64 * 784 - 1) + [256]
-    for row_count, data, message in ((64, large_data, "0 to 255"), (1, [1, 2], "holds 2")):
-        body = create_json_body(np.zeros((row_count, 28, 28), int), {"data": data})
-        with pytest.raises(HttpError, match=message):
-            decoder.decode_request(json.dumps(body).encode(), None)
+@pytest.mark.parametrize("indent", [None, 4])
+@pytest.mark.parametrize("shape", [(-1,), (40, -1), (40, 28, 28)])
+def test_data_that_takes_several_steps_is_converted_whole(shape, indent):
+    decoder, images = RequestDecoder(load_model(SPEC), "doors", 64), create_images(40)
+    body = create_json_body(images, {"data": images.reshape(shape).tolist()})
+    assert decode_rows(decoder, json.dumps(body, indent=indent).encode())[1] == images.tobytes()
 
 
 @pytest.mark.parametrize(
@@ -215,6 +165,10 @@ def test_large_or_visibly_short_data_is_checked_before_admission():
         (create_body({"data": [1, 2, 3, 0.5]}), "0 to 255"),
         (create_body({"data": [1, 2, 3, "4"]}), "only numbers"),
         (create_body({"data": [[1, 2, 3], [4]]}), "nested unevenly"),
+        (create_body({"data": [[1], [2], [3], [4]]}), "not as shape"),
+        (create_body({"data": [1, [2, 3], 4]}), "evenly nested"),
+        (create_body({"data": "1234"}), "must be an array"),
+        (create_body({"data": [1] * 5}), "more than 4 elements"),
         (create_body({"data": None}), "either data or"),
         (create_body({"data": None, "parameters": {"binary_data_size": 4}}), "0 bytes follow"),
         (create_body(outputs=[{"name": "logits"}]), "unknown output 'logits'"),
@@ -231,10 +185,11 @@ def test_invalid_request_names_the_cause(body, message):
 
 
 def test_non_finite_input_and_deep_nesting_are_refused():
+    body = create_body({"datatype": "FP32", "data": [0, 0, 0, 1e39]})
     with pytest.raises(HttpError, match="finite"):
-        create_decoder("FP32").decode_request(np.full(4, np.nan, np.float32).tobytes(), 0)
+        decode_rows(create_decoder("FP32"), json.dumps(body).encode())
     with pytest.raises(HttpError):
-        create_decoder().decode_request(b'{"inputs":[{"data":' + b"[" * 100_000, None)
+        decode_rows(create_decoder(), b'{"inputs":[{"data":' + b"[" * 100_000)
 
 
 @FUZZ
@@ -245,12 +200,9 @@ def test_non_finite_input_and_deep_nesting_are_refused():
     ),
     st.dictionaries(st.sampled_from(["id", "parameters", "outputs"]), json_values, max_size=1),
     st.binary(max_size=4),
-    st.sampled_from([None, 0, -1, 1000]),
 )
-def test_decoder_returns_whole_rows_or_an_http_error(datatype, tensor, fields, tail, json_bytes):
+def test_decoder_returns_whole_rows_or_an_http_error(datatype, tensor, fields, tail):
     text = json.dumps(create_body({"datatype": datatype} | tensor, **fields)).encode()
     with contextlib.suppress(HttpError):
-        layout, inputs = decode_rows(
-            create_decoder(datatype), text + tail, len(text) if json_bytes == -1 else json_bytes
-        )
+        layout, inputs = decode_rows(create_decoder(datatype), text, tail)
         assert len(inputs) == layout.row_count * (4 if datatype == "UINT8" else 16)

@@ -87,7 +87,7 @@ def test_pinned_current_version_and_priority_are_accepted(client):
         ("unknown", 1, {}, "404", "unknown model"),
         ("doors", 1, {"timeout": 1}, "503", "refused: deadline"),
         ("doors", 257, {}, "413", "batch_rows_max=256"),
-        ("doors", 4000, {}, "413", "body_bytes_max"),
+        ("doors", 11_000, {}, "413", "body_bytes_max"),
     ],
 )
 def test_errors_reach_the_client(client, model_name, row_count, options, status, message):

@@ -1,6 +1,7 @@
 """Client connections: timestamped reads, replies in request order, backpressure and limits."""
 
 import contextlib
+import logging
 import math
 import select
 import socket
@@ -8,39 +9,32 @@ import ssl
 import time
 from collections.abc import Callable
 
-import msgspec
-
 from mirabel.box.serving.arrival import ANCILLARY_BYTES, ArrivalClock
 from mirabel.box.serving.event_loop import EventLoop
 from mirabel.box.serving.http import (
     CONTINUE_REPLY,
+    Body,
     HeadCache,
     HttpError,
     RequestReader,
     mark_last_reply,
 )
-from mirabel.box.serving.refusals import STALE_REPLY
+from mirabel.box.serving.jobs import Job, JobRunner, Reply, encode_exception
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.serving.tls_session import TlsSession
 
+logger = logging.getLogger(__name__)
+
 _READ_BYTES = 96 << 10  # below the size at which malloc would call mmap
 _READY_MASK = select.EPOLLIN | select.EPOLLOUT  # errors and hang-ups have higher bits
-# One connection's pipelined requests get this long before the other connections have a turn.
-_TURN_S = 0.002
+# One read's requests get the first duration. The rest is deferred, in slices of the second.
+_FIRST_SLICE_S = 0.0005
+_TIME_SLICE_S = 0.002
 _QUEUED_REPLY_COUNT_MAX = 8192
-_LONG_BACKLOG_COUNT = 64  # ready sockets
-_UNTIMED_READ_COUNT = 15
-
-
-class PendingReply(msgspec.Struct, gc=False):
-    """A reply's position in its connection. Set `content`, then call `connection.flush()`."""
-
-    connection: "Connection"
-    content: bytes | None
-
+_EVICTION_IDLE_MIN_S = 0.25
 
 # Takes the connection, the body, the arrival time and the current time. It may raise `HttpError`.
-Handler = Callable[["Connection", bytes, float, float], bytes | PendingReply]
+Handler = Callable[["Connection", Body, float, float], Reply | Job]
 
 
 class Connection:
@@ -53,6 +47,7 @@ class Connection:
         "_is_closing",
         "_is_paused",
         "_is_shut_down",
+        "_keeps_alive",
         "_output",
         "_pool",
         "_read_at_s",
@@ -69,11 +64,12 @@ class Connection:
         self._socket = client
         self._tls = TlsSession(pool.tls_context) if pool.tls_context else None
         self._reader = RequestReader(pool.heads)
-        self._replies: list[bytes | PendingReply] = []
+        self._replies: list[Reply] = []
         self._output = b""  # accepted for sending, and not yet taken by the kernel
         self._buffered_bytes = 0
         self._is_paused = False  # input is left unread until `_resume` runs
         self._is_closing = False  # no further request will be parsed
+        self._keeps_alive = True  # after the newest request
         self._has_input_ended = self._is_shut_down = self._is_closed = False
         self._accepted_at_s = time.monotonic()
         self._read_at_s = -math.inf
@@ -82,15 +78,19 @@ class Connection:
         self._arrivals_s = (0.0, 0.0)  # of the last read: its earlier requests, and its last one
 
     def handle_events(self, mask: int) -> None:
-        if (self._output and not self._send_queued_output()) or self._is_paused:
-            return
+        try:
+            if (not self._output or self._send_queued_output()) and not self._is_paused:
+                self._read_input(mask)
+            elif mask & select.EPOLLIN and self._unread_since_s is None:
+                self._unread_since_s = max(self._read_at_s, self._pool.loop.unread_since_s)
+        except Exception:
+            logger.exception("connection_failed")
+            self.close()
+
+    def _read_input(self, mask: int) -> None:
         pool = self._pool
         try:
-            if is_untimed := pool.untimed_read_count > 0:
-                pool.untimed_read_count -= 1
-                data = self._socket.recv(_READ_BYTES)
-            else:
-                data, ancillary, _, _ = self._socket.recvmsg(_READ_BYTES, ANCILLARY_BYTES)
+            data, ancillary, _, _ = self._socket.recvmsg(_READ_BYTES, ANCILLARY_BYTES)
         except BlockingIOError:
             return
         except OSError:
@@ -106,9 +106,7 @@ class Connection:
             return
         previous_read_s = self._read_at_s
         now_s = self._read_at_s = time.monotonic()
-        if is_untimed:
-            arrival_s = pool.stale_arrival_s
-        elif ancillary:
+        if ancillary:
             arrival_s = pool.clock.convert_timestamp(
                 ancillary[0][2], pool.loop.unread_since_s, now_s
             )
@@ -118,14 +116,11 @@ class Connection:
             data = self._decrypt_input(self._tls, data)
         if is_drained and not self._replies and (request := self._reader.match_request(data)):
             self._unread_since_s = None
-            handler, body = request
-            reply = self._call_handler(handler, body, arrival_s, now_s)
-            if type(reply) is not bytes:
+            reply = self._call_handler(request[0], request[1], arrival_s, now_s)
+            if type(reply) is bytes:
+                self._send_output(reply if self._tls is None else self._tls.encrypt(reply))
+            elif reply is not None:
                 self._replies.append(reply)
-                return
-            self._send_output(reply if self._tls is None else self._tls.encrypt(reply))
-            if not is_untimed and reply is STALE_REPLY:
-                pool.skip_timestamps(arrival_s)
             return
         # The kernel stamps only the newest bytes of a read. Pipelined requests before them get the
         # earliest time at which they can have arrived.
@@ -133,7 +128,7 @@ class Connection:
         self._unread_since_s = None if is_drained else arrival_s
         self._arrivals_s = (min(oldest_arrival_s, arrival_s), arrival_s)
         self._reader.feed_bytes(data)
-        self._handle_requests(now_s)
+        self._handle_requests(now_s, now_s + _FIRST_SLICE_S)
 
     def flush(self) -> None:
         """Send the replies that are complete and not behind an incomplete one."""
@@ -160,6 +155,22 @@ class Connection:
         """Answer with `error` after the pending replies, and end the connection."""
         self._replies.append(error.encode_reply())
         self._is_closing = True
+        self._discard_input()
+        self.flush()
+
+    def get_idle_order(self) -> tuple[float, float]:
+        """Sort connections that were never used first, and then the least recently used."""
+        return self._read_at_s, self._accepted_at_s
+
+    def close_if_idle(self, since_s: float) -> bool:
+        """Return whether the connection has had no request since `since_s`, and so was closed."""
+        if self._replies or self._is_paused or max(self.get_idle_order()) > since_s:
+            return False
+        with contextlib.suppress(OSError):
+            if self._socket.recv(1, socket.MSG_PEEK):
+                return False
+        self.close()
+        return True
 
     def check_timeouts(self, now_s: float) -> None:
         settings = self._pool.settings
@@ -169,12 +180,8 @@ class Connection:
                 return
             limit = f"transfer_timeout_s={settings.transfer_timeout_s:g}"
             self.refuse(HttpError(408, f"the request was incomplete after {limit}"))
-            self.flush()
-        elif (
-            now_s - max(self._accepted_at_s, self._read_at_s) > settings.idle_timeout_s
-            and not self._replies
-        ):
-            self.close()
+        else:
+            self.close_if_idle(now_s - settings.idle_timeout_s)
 
     def close(self) -> None:
         if not self._is_closed:
@@ -185,12 +192,23 @@ class Connection:
             self._socket.close()
 
     def _call_handler(
-        self, handler: Handler, body: bytes, arrival_s: float, now_s: float
-    ) -> bytes | PendingReply:
+        self, handler: Handler, body: Body, arrival_s: float, now_s: float
+    ) -> Reply | None:
+        """Return None if the request became a job. Later requests then wait for its end."""
         try:
-            return handler(self, body, arrival_s, now_s)
-        except HttpError as error:
-            return error.encode_reply()
+            result = handler(self, body, arrival_s, now_s)
+        except Exception as error:
+            return encode_exception(error)
+        if not isinstance(result, Job):
+            return result
+        reply = self._pool.jobs.start_job(result, self._finish_job)
+        self._is_paused = reply is None
+        return reply
+
+    def _finish_job(self, reply: Reply) -> None:
+        self._replies.append(reply)
+        self._is_closing |= not self._keeps_alive
+        self._resume(_FIRST_SLICE_S)
 
     def _decrypt_input(self, tls: TlsSession, data: bytes) -> bytes:
         try:
@@ -204,31 +222,38 @@ class Connection:
             self._send_output(handshake)
         return plaintext
 
-    def _handle_requests(self, now_s: float) -> None:
-        reader, replies, turn_end_s = self._reader, self._replies, now_s + _TURN_S
+    def _handle_requests(self, now_s: float, slice_end_s: float) -> None:
+        reader, replies = self._reader, self._replies
         try:
-            while not self._is_closing and (request := reader.read_request()):
-                head, handler, body = request
-                is_last = not reader.unparsed_bytes
-                replies.append(self._call_handler(handler, body, self._arrivals_s[is_last], now_s))
-                self._is_closing = not head.keep_alive
-                self._transfer_started_at_s = math.inf
-                if is_last:
+            while not self._is_closing:
+                if request := reader.read_request():
+                    head, handler, body = request
+                    is_last = not reader.unparsed_bytes
+                    self._transfer_started_at_s, self._keeps_alive = math.inf, head.keep_alive
+                    reply = self._call_handler(handler, body, self._arrivals_s[is_last], now_s)
+                    if reply is None:
+                        break
+                    replies.append(reply)
+                    self._is_closing = not head.keep_alive
+                    if is_last:
+                        break
+                elif not reader.has_unparsed_chunks:
+                    self._wait_for_input(now_s)
                     break
-                if (now_s := time.monotonic()) > turn_end_s:
+                if (now_s := time.monotonic()) > slice_end_s:
                     self._is_paused = True
                     self._pool.loop.defer(self._resume)
                     break
-            else:
-                self._wait_for_input(now_s)
-            if reader.unparsed_bytes != self._buffered_bytes:
-                self._account_input()
-            if len(replies) > _QUEUED_REPLY_COUNT_MAX:
+            if len(replies) > _QUEUED_REPLY_COUNT_MAX and not self._is_paused:
                 raise HttpError(503, f"refused: pipeline (over {_QUEUED_REPLY_COUNT_MAX} replies)")
-        except HttpError as error:
-            self.refuse(error)
+        except Exception as error:
+            replies.append(encode_exception(error))
+            self._is_closing = True
         if self._is_closing or (replies and isinstance(replies[0], bytes)):
             self.flush()
+        if self._reader.unparsed_bytes != self._buffered_bytes:
+            self._account_input()
+            self._pool.limit_buffered_bytes()
 
     def _wait_for_input(self, now_s: float) -> None:
         if self._reader.is_incomplete:
@@ -238,20 +263,21 @@ class Connection:
             self._reader.needs_continue = False
             self._replies.append(CONTINUE_REPLY)
 
-    def _resume(self) -> None:
+    def _resume(self, slice_s: float = _TIME_SLICE_S) -> None:
         if not self._is_closed:
             self._is_paused = False
             self._pool.loop.rearm(self._socket.fileno())
-            self._handle_requests(time.monotonic())
+            now_s = time.monotonic()
+            self._handle_requests(now_s, now_s + slice_s)
 
     def _account_input(self) -> None:
         pool, byte_count = self._pool, self._reader.unparsed_bytes
-        has_grown = byte_count > self._buffered_bytes
         pool.buffered_bytes += byte_count - self._buffered_bytes
+        if byte_count <= self._buffered_bytes:
+            pool.receiving_connections.pop(self, None)
+        if byte_count:
+            pool.receiving_connections[self] = None
         self._buffered_bytes = byte_count
-        if has_grown and pool.buffered_bytes > pool.settings.buffered_bytes_max:
-            limit = f"buffered_bytes_max={pool.settings.buffered_bytes_max}"
-            raise HttpError(503, f"refused: memory (incomplete requests exceed {limit})")
 
     def _discard_input(self) -> None:
         self._reader = RequestReader(self._pool.heads)
@@ -310,32 +336,43 @@ class ConnectionPool:
         loop: EventLoop,
         clock: ArrivalClock,
         heads: HeadCache[Handler],
+        jobs: JobRunner,
         settings: ServerSettings,
         tls_context: ssl.SSLContext | None,
     ) -> None:
         self.loop = loop
         self.clock = clock
         self.heads = heads
+        self.jobs = jobs
         self.settings = settings
         self.tls_context = tls_context
         self.connections: set[Connection] = set()
         self.blocked_connections: set[Connection] = set()  # with replies not yet in the kernel
-        # This many reads take `stale_arrival_s` as their arrival time; see `skip_timestamps`.
-        self.untimed_read_count = 0
-        self.stale_arrival_s = -math.inf
+        # Those that buffer a part of a request, the oldest request first.
+        self.receiving_connections: dict[Connection, None] = {}
+        self._eviction_order: list[Connection] = []  # the next to be evicted is last
+        self._sorted_at_s = -math.inf
         self.buffered_bytes = 0
         # The last time at which a client could not continue until the server read or wrote.
         self.waited_on_at_s = -math.inf
 
-    def skip_timestamps(self, stale_arrival_s: float) -> None:
-        """Treat the next few reads of a long backlog as stale, like the one that was just refused.
+    def limit_buffered_bytes(self) -> None:
+        """Refuse the oldest incomplete requests, so that unfinished ones cannot keep others out."""
+        while self.buffered_bytes > self.settings.buffered_bytes_max:
+            limit = f"buffered_bytes_max={self.settings.buffered_bytes_max}"
+            error = HttpError(503, f"refused: memory (incomplete requests exceed {limit})")
+            next(iter(self.receiving_connections)).refuse(error)
 
-        Sockets are read in order of arrival, so these are nearly as old, and their timestamps
-        would be a tenth of the cost of refusing them.
-        """
-        if self.loop.count_events() >= _LONG_BACKLOG_COUNT:
-            self.untimed_read_count = _UNTIMED_READ_COUNT
-            self.stale_arrival_s = stale_arrival_s
+    def evict_connection(self) -> bool:
+        """Close the connection that has been idle for longest. Return False if none is idle."""
+        now_s = time.monotonic()
+        if now_s - self._sorted_at_s > _EVICTION_IDLE_MIN_S:
+            self._eviction_order = sorted(self.connections, key=Connection.get_idle_order)[::-1]
+            self._sorted_at_s = now_s
+        while self._eviction_order:
+            if self._eviction_order.pop().close_if_idle(now_s - _EVICTION_IDLE_MIN_S):
+                return True
+        return False
 
     def check_timeouts(self, now_s: float) -> None:
         for connection in list(self.connections):
@@ -346,15 +383,9 @@ class ConnectionPool:
         self.connections.discard(connection)
         self.blocked_connections.discard(connection)
 
-    def add_connection(self, client: socket.socket, refusal: HttpError | None) -> None:
+    def add_connection(self, client: socket.socket) -> Connection:
         client.setblocking(False)
         connection = Connection(self, client)
         self.connections.add(connection)
         self.loop.register(client.fileno(), connection.handle_events)
-        if refusal is None:
-            # The first request has usually arrived, and must not wait for another poll.
-            self.untimed_read_count = 0  # this read is not part of the backlog
-            connection.handle_events(select.EPOLLIN)
-        else:
-            connection.refuse(refusal)
-            connection.flush()
+        return connection

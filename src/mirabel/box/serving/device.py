@@ -1,33 +1,28 @@
 """The device that runs batches: the CPU at its own speed, or behind a meter."""
 
 import functools
-import logging
 import math
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
-from typing import NamedTuple
 
 import msgspec
-import numpy as np
 
 from mirabel.box.config import DeviceSettings
 from mirabel.box.serving.background import BackgroundWorker
-from mirabel.box.serving.protocol import BatchResult
+from mirabel.box.serving.batches import (
+    BatchResult,
+    Inference,
+    LoadedModel,
+    compute_batch,
+    create_probe,
+)
 from mirabel.box.shared_state import SharedState
-from mirabel.learning.model import Model, Weights
 from mirabel.scheduling.meter import IdleAccount, Meter
-
-logger = logging.getLogger(__name__)
 
 # Longer arithmetic runs in a thread, so that the event loop can refuse requests meanwhile.
 _INLINE_COMPUTE_MAX_S = 0.008
 _NO_IDLE_UNITS = IdleAccount(0.0, 0.0, 0.0)
-
-
-class LoadedModel(NamedTuple):
-    version: int
-    weights: Weights
 
 
 class Completion(msgspec.Struct, frozen=True, gc=False):
@@ -41,13 +36,11 @@ class Device:
 
     def __init__(
         self,
-        model: Model,
         settings: DeviceSettings,
         serving_share: float | None,
         get_budget_factor: Callable[[], float],
         shared_state: SharedState,
     ) -> None:
-        self._model = model
         self._budget_units_per_s = settings.budget_units_per_s
         self._serving_share = serving_share
         self._get_budget_factor = get_budget_factor
@@ -68,26 +61,20 @@ class Device:
 
     def measure_batch(self, loaded: LoadedModel, row_count: int) -> float:
         """Run a batch of zeros to its end, blocking the calling thread, and return its duration."""
-        inputs = np.zeros((row_count, *self._model.spec.input_shape), self._model.input_dtype)
+        requests = [create_probe(loaded.model, row_count)]
         now_s = time.monotonic()
         metered_s = self._start_meter(row_count, now_s)
-        completion = self._compute_batch(
-            loaded, inputs.tobytes(), [0] * row_count, now_s, metered_s
-        )
+        completion = self._compute_batch(loaded, requests, now_s, metered_s)
         time.sleep(max(0.0, completion.completed_at_s - time.monotonic()))
         return completion.duration_s
 
-    def start_batch(
-        self, loaded: LoadedModel, inputs: bytes, task_indices: Sequence[int], now_s: float
-    ) -> None:
-        row_count = len(task_indices)
+    def start_batch(self, loaded: LoadedModel, requests: Sequence[Inference], now_s: float) -> None:
+        row_count = sum([request.row_count for request in requests])
         metered_s = self._start_meter(row_count, now_s)
         if self._compute_row_s * row_count <= _INLINE_COMPUTE_MAX_S:
-            self._completion = self._compute_batch(loaded, inputs, task_indices, now_s, metered_s)
+            self._completion = self._compute_batch(loaded, requests, now_s, metered_s)
         else:
-            compute = functools.partial(
-                self._compute_batch, loaded, inputs, task_indices, now_s, metered_s
-            )
+            compute = functools.partial(self._compute_batch, loaded, requests, now_s, metered_s)
             self._future = self._worker.submit(compute)
 
     def get_completion_time(self) -> float:
@@ -117,22 +104,22 @@ class Device:
     def _compute_batch(
         self,
         loaded: LoadedModel,
-        inputs: bytes,
-        task_indices: Sequence[int],
+        requests: Sequence[Inference],
         started_at_s: float,
         metered_s: float | None,
     ) -> Completion:
         cpu_before_s = time.thread_time()
-        result = self._predict(loaded, inputs, task_indices)
+        result = compute_batch(loaded, requests)
+        row_count = len(result.inputs) if result else len(requests)
         cpu_s = time.thread_time() - cpu_before_s
         now_s = time.monotonic()
         if metered_s is not None:
             # A preemption of this process delays the batch, but says nothing of the meter's speed.
-            self._record_compute_time(cpu_s, len(task_indices))
+            self._record_compute_time(cpu_s, row_count)
             duration_s = max(metered_s, cpu_s)
             return Completion(result, duration_s, started_at_s + duration_s)
         compute_s = now_s - started_at_s
-        self._record_compute_time(compute_s, len(task_indices))
+        self._record_compute_time(compute_s, row_count)
         self._native_busy_s += compute_s
         self._shared_state.publish_device(self._native_busy_s, _NO_IDLE_UNITS)
         duration_s = compute_s / (self._serving_share or 1.0)
@@ -141,15 +128,3 @@ class Device:
     def _record_compute_time(self, compute_s: float, row_count: int) -> None:
         """Track the lower envelope of the time per row, which small batches overstate."""
         self._compute_row_s = min(compute_s / row_count, 1.01 * self._compute_row_s)
-
-    def _predict(
-        self, loaded: LoadedModel, inputs: bytes, task_indices: Sequence[int]
-    ) -> BatchResult | None:
-        model = self._model
-        rows = np.ndarray((len(task_indices), *model.spec.input_shape), model.input_dtype, inputs)
-        try:
-            _, probabilities = model.predict(loaded.weights, rows, np.array(task_indices))
-        except Exception:
-            logger.exception("inference_failed", extra={"version": loaded.version})
-            return None
-        return BatchResult(loaded.version, rows, probabilities, probabilities.argmax(1).tolist())

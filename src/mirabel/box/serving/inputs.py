@@ -1,91 +1,120 @@
-"""Turn the input tensors of requests into the bytes of a batch."""
+"""Turn the input tensors of requests into the bytes of a batch, in bounded steps."""
 
+import functools
 import math
-from collections.abc import Iterator, Sequence
-from typing import Any
+import re
+import time
+from collections.abc import Iterator
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
 
-from mirabel.box.serving.http import HttpError
-from mirabel.box.serving.pixel_text import PixelText, convert_texts
+from mirabel.box.serving.http import Body, HttpError
+from mirabel.box.serving.jobs import Steps
 
-# A request's rows, either validated or as text that `convert_group` validates.
-Inputs = bytes | bytearray | PixelText
+T = TypeVar("T")
 
-JSON_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
+# JSON is turned into objects at most this much at a time. Longer text is only scanned for its
+# structure, as `msgspec.Raw`, which allocates nothing.
+JSON_STEP_BYTES = 32 << 10
 
-_UINT8 = np.dtype(np.uint8)
-# Texts are converted once this many values wait. The scheduler does not plan for that work, so it
-# must stay well within the safety margin even through the library, which takes up to 4 ms.
-GROUP_VALUE_COUNT = 32_768
-# Decoding blocks the loop. From this size on, it must fit in the slack of the admitted requests.
-LARGE_JSON_BYTES = 128 << 10
+_TEXT_BYTES_PER_ELEMENT_MAX = 128  # enough for nested arrays with one indented number per line
+_NESTED_START = re.compile(rb"\[\s*\[")
+_NOT_STRUCTURE = bytes(set(range(256)) - set(b"[],"))
+_decode_integers = msgspec.json.Decoder(list[int]).decode
+_decode_floats = msgspec.json.Decoder(list[float]).decode
 
 
-def convert_data(
-    data: list[Any], shape: tuple[int, ...], dtype: np.dtype[Any]
-) -> bytes | bytearray:
-    """Return a decoded JSON array as bytes of `dtype`, or raise `HttpError`."""
-    if dtype == _UINT8:
-        try:
-            return check_inputs(bytearray(data), shape, dtype)
-        except (TypeError, ValueError):
-            pass  # nested, not integers, or out of range
+def decode_json(
+    decoder: "msgspec.json.Decoder[T]", text: Body | memoryview | msgspec.Raw, subject: str
+) -> T:
     try:
-        values = np.array(data)
-    except ValueError:
-        raise HttpError(400, "input data is nested unevenly or too deeply") from None
-    if values.dtype.kind not in "biuf":
-        raise HttpError(400, "input data must hold only numbers")
-    if values.ndim > 1 and values.shape[0] != shape[0]:
-        raise HttpError(400, f"input data is nested as {values.shape}, but shape is {shape}")
-    with np.errstate(all="ignore"):
-        converted = values.astype(dtype)
-    if dtype == _UINT8 and not np.array_equal(converted, values):
-        raise HttpError(400, "UINT8 input data must hold integers from 0 to 255")
-    return check_inputs(converted.tobytes(), shape, dtype)
+        return decoder.decode(text)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise HttpError(400, f"invalid {subject}: {str(error)[:200]}") from None
 
 
-def check_inputs(
-    inputs: bytes | bytearray, shape: tuple[int, ...], dtype: np.dtype[Any]
-) -> bytes | bytearray:
+def predict_scan_duration(byte_count: int) -> float:
+    return byte_count * _measure_scan_duration_per_byte() if byte_count > JSON_STEP_BYTES else 0.0
+
+
+@functools.cache
+def _measure_scan_duration_per_byte() -> float:
+    text = b"[%b0]" % (b"[[[[[[0]]]]]]," * 4096)  # nesting is the slowest to scan
+    started_at_s = time.thread_time()
+    msgspec.json.decode(text, type=msgspec.Raw)
+    return 1.5 * (time.thread_time() - started_at_s) / len(text)
+
+
+def check_inputs(inputs: Body, shape: tuple[int, ...], dtype: np.dtype[Any]) -> Body:
     if len(inputs) != math.prod(shape) * dtype.itemsize:
-        raise HttpError(
-            400,
-            f"the input holds {len(inputs) / dtype.itemsize:.10g} elements, "
-            f"which does not match shape {list(shape)}",
-        )
+        raise _create_count_error(f"{len(inputs) / dtype.itemsize:.10g} elements", shape)
     if dtype.kind == "f" and not np.isfinite(np.frombuffer(inputs, dtype)).all():
         raise HttpError(400, "the input holds a value that is not a finite FP32")
     return inputs
 
 
-def convert_group(texts: Sequence[PixelText]) -> Iterator[bytes | bytearray | HttpError]:
-    """Yield the rows of each text, or its error."""
-    values, offset = convert_texts(texts), 0
-    for text in texts:
-        end = offset + text.value_count
+def convert_data(data: msgspec.Raw, shape: tuple[int, ...], dtype: np.dtype[Any]) -> Steps[Body]:
+    """Return a JSON array of numbers, flat or nested by leading dimensions, as bytes of `dtype`."""
+    text, element_count = memoryview(data), math.prod(shape)
+    if text[0] != ord("["):
+        raise HttpError(400, "input data must be an array")
+    if len(text) > _TEXT_BYTES_PER_ELEMENT_MAX * element_count + JSON_STEP_BYTES:
+        raise _create_count_error(f"{len(text)} bytes of text", shape)
+    is_nested = _NESTED_START.match(text[:JSON_STEP_BYTES])
+    inputs, structure = bytearray(), bytearray()
+    for index, part in enumerate(_split_elements(text[1:-1])):
+        if index:
+            yield 0.0
+        if is_nested:
+            structure += part.translate(None, _NOT_STRUCTURE) + b","
+            part = part.translate(None, b"[]")
+        inputs += _convert_numbers(b"[%b]" % part, dtype)
+        if len(inputs) > element_count * dtype.itemsize:
+            raise _create_count_error(f"more than {element_count} elements", shape)
+    check_inputs(inputs, shape, dtype)
+    if is_nested and b"[" + structure[:-1] + b"]" not in _list_structures(shape):
+        raise HttpError(400, f"input data is nested unevenly, or not as shape {list(shape)}")
+    return inputs
+
+
+def _split_elements(text: memoryview) -> Iterator[bytes]:
+    """Split `text` at commas into parts of at most `JSON_STEP_BYTES`."""
+    while len(text) > JSON_STEP_BYTES:
+        part, comma, _ = bytes(text[:JSON_STEP_BYTES]).rpartition(b",")
+        if not comma or not part.strip(b"[] \t\r\n"):
+            raise HttpError(400, "input data must hold only numbers")
+        yield part
+        text = text[len(part) + 1 :]
+    yield bytes(text)
+
+
+def _convert_numbers(text: bytes, dtype: np.dtype[Any]) -> Body:
+    if dtype.kind == "u":
         try:
-            yield values[offset:end] if values else _convert_text(text)
-        except HttpError as error:
-            yield HttpError(error.status, str(error))  # a traceback would form a reference cycle
-        offset = end
-
-
-def defer_text(text: PixelText, json_bytes: int) -> Inputs:
-    """Return `text` for `convert_group`, so that a refused request costs no conversion.
-
-    The text of a large document is converted now, when the engine has made time for it.
-    """
-    if json_bytes < LARGE_JSON_BYTES:
-        return text
-    return convert_texts([text]) or _convert_text(text)
-
-
-def _convert_text(part: PixelText) -> bytes | bytearray:
+            return bytearray(_decode_integers(text))
+        except ValueError:
+            pass  # not integers, or out of range
     try:
-        data = msgspec.json.decode(b"[%b]" % part.text)
-    except JSON_ERRORS as error:
-        raise HttpError(400, f"invalid input data: {str(error)[:200]}") from None
-    return convert_data(data, part.shape, _UINT8)
+        values = np.array(_decode_floats(text))
+    except ValueError:
+        raise HttpError(400, "input data must hold only numbers, evenly nested") from None
+    with np.errstate(all="ignore"):
+        converted = values.astype(dtype)
+    if dtype.kind == "u" and not np.array_equal(converted, values):
+        raise HttpError(400, "UINT8 input data must hold integers from 0 to 255")
+    return converted.tobytes()
+
+
+def _list_structures(shape: tuple[int, ...]) -> Iterator[bytes]:
+    """Yield the brackets and commas of each nesting of `shape` by its leading dimensions."""
+    for depth in range(len(shape) - 1, 0, -1):
+        structure = b"[%b]" % (b"," * (math.prod(shape[depth:]) - 1))
+        for size in reversed(shape[:depth]):
+            structure = b"[%b]" % b",".join([structure] * size)
+        yield structure
+
+
+def _create_count_error(content: str, shape: tuple[int, ...]) -> HttpError:
+    return HttpError(400, f"the input holds {content}, which does not match shape {list(shape)}")

@@ -7,7 +7,7 @@ import os
 from concurrent.futures import Future
 
 from mirabel.box.serving.background import BackgroundWorker
-from mirabel.box.serving.device import LoadedModel
+from mirabel.box.serving.batches import LoadedModel
 from mirabel.box.serving.priority import lock_buffer
 from mirabel.box.shared_state import Announcement, SharedState
 from mirabel.learning.model import InvalidModelError, Model
@@ -60,4 +60,6 @@ class ModelLoader:
             buffer = mmap.mmap(-1, os.fstat(file.fileno()).st_size, mmap.MAP_PRIVATE)
             file.readinto(buffer)
         lock_buffer(buffer)
-        return LoadedModel(announcement.version, self._model.deserialize(buffer))
+        model = self._model.read_architecture(buffer)
+        prepared = model.prepare(model.deserialize(buffer))
+        return LoadedModel(announcement.version, announcement.variant, model, prepared)

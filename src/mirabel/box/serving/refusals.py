@@ -23,4 +23,3 @@ LATE_REPLIES = {
     cause: HttpError(504, f"late: {cause} ({description})").encode_reply()
     for cause, description in LATE_CAUSES.items()
 }
-STALE_REPLY = REFUSAL_REPLIES["stale"]

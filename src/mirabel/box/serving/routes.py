@@ -1,28 +1,41 @@
 """Map each request head to its handler. docs/box-api.md describes the routes."""
 
 import functools
+import hmac
 import importlib.metadata
+import math
 import re
 import reprlib
+import socket
 from collections.abc import Callable, Iterator
+from typing import Any
 
 import msgspec
 from prometheus_client import CONTENT_TYPE_LATEST
 
+from mirabel.box.serving.batches import Answer
 from mirabel.box.serving.connection import Connection, Handler
-from mirabel.box.serving.engine import InferenceEngine, InferenceRoute
-from mirabel.box.serving.http import HttpError, RequestHead, encode_reply
+from mirabel.box.serving.engine import InferenceEngine
+from mirabel.box.serving.http import Body, HttpError, RequestHead, encode_reply
+from mirabel.box.serving.inference import InferenceEndpoint, InferenceRoute
 from mirabel.box.serving.labels import LabelEndpoint
 from mirabel.box.serving.metrics import encode_metrics
-from mirabel.box.serving.protocol import JSON_LENGTH_HEADER, RequestDecoder, describe_outputs
+from mirabel.box.serving.outputs import list_outputs
+from mirabel.box.serving.protocol import JSON_LENGTH_HEADER
+from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.shared_state import SharedState
-from mirabel.learning.model import Model
+from mirabel.box.storage.recent_answers import RecentAnswers
+from mirabel.security.label_credentials import read_label_credential
+from mirabel.security.tls import is_loopback
 
-_MODEL_PATH = re.compile(r"/v2/models/([^/]+)(?:/versions/([^/]+))?(/ready|/infer)?")
+_JSON_BYTES_DEFAULT = 2 << 20
+_JSON_BYTES_PER_ELEMENT = 32
+_BINARY_BYTES_DEFAULT = 8 << 20
+_MODEL_PATH = re.compile(r"/v2/models/([^/]+)(?:/versions/([^/]+))?(/ready|/infer|/config)?")
 _SERVER_METADATA = {
     "name": "mirabel",
     "version": importlib.metadata.version("mirabel"),
-    "extensions": ["binary_tensor_data", "schedule_policy"],
+    "extensions": ["binary_tensor_data", "model_configuration", "schedule_policy"],
 }
 
 
@@ -33,19 +46,28 @@ def _encode_json_reply(value: object, is_ok: bool = True) -> bytes:
 class Router:
     def __init__(
         self,
-        model: Model,
+        settings: ServerSettings,
+        listener: socket.socket,
         shared_state: SharedState,
         engine: InferenceEngine,
+        inference: InferenceEndpoint,
         labels: LabelEndpoint,
-        row_count_max: int,
+        answers: RecentAnswers[Answer],
     ) -> None:
-        self._model = model
         self._shared_state = shared_state
         self._engine = engine
+        self._inference = inference
         self._labels = labels
-        self._decoders = [
-            RequestDecoder(model, index, row_count_max) for index in range(model.task_count)
-        ]
+        self._answers = answers
+        row_json_bytes = _JSON_BYTES_PER_ELEMENT * math.prod(inference.get_model().spec.input_shape)
+        self._json_bytes_max = settings.body_bytes_max or max(_JSON_BYTES_DEFAULT, row_json_bytes)
+        self._binary_bytes_max = settings.body_bytes_max or max(
+            _BINARY_BYTES_DEFAULT, row_json_bytes
+        )
+        is_trusted = settings.allow_anonymous_labels or is_loopback(listener.getsockname()[0])
+        self._needs_credential, self._credential = not is_trusted, None
+        if self._needs_credential and settings.label_credential_file is not None:
+            self._credential = read_label_credential(settings.label_credential_file).encode()
         self._readers: dict[str, Callable[[], bytes]] = {
             "/v2": lambda: _encode_json_reply(_SERVER_METADATA),
             "/v2/health/live": lambda: _encode_json_reply({"live": True}),
@@ -55,6 +77,7 @@ class Router:
 
     def route_request(self, head: RequestHead) -> Handler:
         """Return the handler for every request with `head`. It is cached with the head."""
+        head.body_bytes_max = self._json_bytes_max
         try:
             return self._find_handler(head)
         except HttpError as error:
@@ -64,7 +87,8 @@ class Router:
         path = head.path.removesuffix("/")
         if path == "/v1/labels":
             _check_method(head, "POST")
-            return self._labels.handle_request
+            self._check_credential(head)
+            return functools.partial(self._labels.handle_request, head)
         if path in self._readers:
             _check_method(head, "GET", "HEAD")
             return _create_handler(head, self._readers[path])
@@ -72,51 +96,58 @@ class Router:
         if match is None:
             raise HttpError(404, f"no route for {reprlib.repr(path)}")
         name, version, action = match.groups()
-        task_names = self._model.spec.task_names
-        if name not in task_names:
-            raise HttpError(404, f"unknown model {name[:64]!r}, expected one of {list(task_names)}")
-        task_index = task_names.index(name)
         if action == "/infer":
             _check_method(head, "POST")
-            decoder = self._decoders[task_index]
-            route = InferenceRoute(task_index, decoder, _get_json_length(head), version)
-            return functools.partial(self._engine.admit_request, route)
+            json_bytes = _get_json_length(head)
+            if json_bytes is not None and json_bytes <= self._json_bytes_max:
+                head.body_bytes_max = self._binary_bytes_max
+            route = InferenceRoute(head, name, json_bytes, version)
+            return functools.partial(self._inference.handle_request, route)
         _check_method(head, "GET", "HEAD")
-        describe = self._describe_model_readiness if action else self._describe_model
-        return _create_handler(head, functools.partial(describe, task_index, version))
+        return _create_handler(head, functools.partial(self._describe_model, name, version, action))
+
+    def _check_credential(self, head: RequestHead) -> None:
+        if not self._needs_credential:
+            return
+        scheme, _, token = head.headers.get(b"authorization", b"").partition(b" ")
+        if self._credential is None:
+            problem = "the box listens off loopback, and server.label_credential_file is not set"
+        elif scheme.lower() != b"bearer" or not hmac.compare_digest(
+            token.strip(), self._credential
+        ):
+            problem = "send 'Authorization: Bearer ' and the text of server.label_credential_file"
+        else:
+            return
+        raise HttpError(401, f"labels need a credential: {problem}", "WWW-Authenticate: Bearer\r\n")
 
     def _describe_readiness(self) -> bytes:
         is_ready = self._engine.closed_reason is None
         # The protocol's text names this field `live`; KServe's servers name it `ready`.
         return _encode_json_reply({"live": is_ready, "ready": is_ready}, is_ready)
 
-    def _describe_model_readiness(self, task_index: int, version: str | None) -> bytes:
+    def _describe_model(self, name: str, version: str | None, action: str | None) -> bytes:
+        spec, loaded = self._inference.get_model().spec, self._engine.loaded
+        outputs = [output.describe_tensor(-1) for output in list_outputs(spec, name)]
         if version is not None:
-            self._engine.check_version(version)
-        is_ready = self._engine.closed_reason is None
-        name = self._model.spec.task_names[task_index]
-        return _encode_json_reply({"name": name, "ready": is_ready}, is_ready)
-
-    def _describe_model(self, task_index: int, version: str | None) -> bytes:
-        if version is not None:
-            self._engine.check_version(version)
-        spec, loaded = self._model.spec, self._engine.loaded
+            self._inference.check_version(version)
+        if action == "/ready":
+            is_ready = self._engine.closed_reason is None
+            return _encode_json_reply({"name": name, "ready": is_ready}, is_ready)
         shape = [-1, *spec.input_shape]
-        return _encode_json_reply(
-            {
-                "name": spec.task_names[task_index],
-                "versions": [str(loaded.version)] if loaded else [],
-                "platform": "mirabel_safetensors",
-                "inputs": [
-                    {"name": spec.input_name, "datatype": spec.input_datatype, "shape": shape}
-                ],
-                "outputs": describe_outputs(self._model, task_index, -1),
-            }
-        )
+        inputs = [{"name": spec.input_name, "datatype": spec.input_datatype, "shape": shape}]
+        document: dict[str, object] = {"name": name, "platform": "mirabel_safetensors"}
+        if action == "/config":
+            document["max_batch_size"] = self._inference.row_count_max
+            document["input"] = [_convert_to_config(tensor) for tensor in inputs]
+            document["output"] = [_convert_to_config(tensor) for tensor in outputs]
+        else:
+            versions = [str(loaded.version)] if loaded else []
+            document |= {"versions": versions, "inputs": inputs, "outputs": outputs}
+        return _encode_json_reply(document)
 
     def _describe_metrics(self) -> bytes:
         text = encode_metrics(
-            self._model.spec.task_names,
+            tuple(task.name for task in self._inference.tasks.values()),
             self._shared_state,
             self._engine.counters,
             self._labels.counts,
@@ -127,7 +158,7 @@ class Router:
     def _read_gauges(self) -> Iterator[tuple[str, str, float]]:
         version = self._shared_state.get_serving_version()
         yield "model_version", "The version that answers, or 0.", version
-        yield "label_store_bytes", "Requests that await a label.", self._labels.store.byte_count
+        yield "label_store_bytes", "Requests that await a label.", self._answers.byte_count
         if scheduler := self._engine.scheduler:
             latency = scheduler.latency
             yield "batch_overhead_seconds", "Estimated time per batch.", latency.overhead_s
@@ -137,9 +168,7 @@ class Router:
 
 
 def _create_handler(head: RequestHead, create_reply: Callable[[], bytes]) -> Handler:
-    def handle_request(
-        connection: Connection, body: bytes, arrival_s: float, now_s: float
-    ) -> bytes:
+    def handle_request(connection: Connection, body: Body, arrival_s: float, now_s: float) -> bytes:
         try:
             reply = create_reply()
         except HttpError as error:
@@ -147,6 +176,13 @@ def _create_handler(head: RequestHead, create_reply: Callable[[], bytes]) -> Han
         return reply[: reply.index(b"\r\n\r\n") + 4] if head.method == "HEAD" else reply
 
     return handle_request
+
+
+def _convert_to_config(tensor: dict[str, Any]) -> dict[str, object]:
+    """Triton's configuration omits the batch dimension, and writes a scalar as a reshaped [1]."""
+    datatype = "STRING" if tensor["datatype"] == "BYTES" else tensor["datatype"]
+    config = {"name": tensor["name"], "data_type": f"TYPE_{datatype}", "dims": tensor["shape"][1:]}
+    return config if config["dims"] else config | {"dims": [1], "reshape": {"shape": []}}
 
 
 def _check_method(head: RequestHead, *methods: str) -> None:

@@ -13,22 +13,19 @@ from concurrent.futures import Future
 
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
-from mirabel.box.serving.acceptor import Acceptor
 from mirabel.box.serving.arrival import SO_TIMESTAMPNS, ArrivalClock
 from mirabel.box.serving.background import BackgroundLogging, BackgroundWorker
-from mirabel.box.serving.connection import ConnectionPool
-from mirabel.box.serving.device import Device, LoadedModel
+from mirabel.box.serving.batches import LoadedModel
+from mirabel.box.serving.device import Device
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.event_loop import EventLoop
-from mirabel.box.serving.http import HeadCache
-from mirabel.box.serving.labels import LabelEndpoint
+from mirabel.box.serving.frontend import HttpFrontend
 from mirabel.box.serving.models import ModelLoader
 from mirabel.box.serving.priority import (
     SERVER_REAL_TIME_PRIORITY,
     lock_mapped_memory,
     raise_priority,
 )
-from mirabel.box.serving.routes import Router
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.shared_state import SharedState
 from mirabel.common.errors import InputError, OperationError
@@ -46,8 +43,6 @@ _LISTEN_BACKLOG = 4096
 # A pipeline's backlog must wait in this kernel, which timestamps it. Behind a full buffer it would
 # wait in the client's, and look young when it is already late. net.core.rmem_max caps the size.
 _RECEIVE_BUFFER_BYTES = 4 << 20
-_BODY_BYTES_DEFAULT = 2 << 20
-_JSON_BYTES_PER_ELEMENT_MAX = 32
 # After a transfer that takes several reads, input is read at once for this long.
 _PROMPT_READ_S = 0.5
 # A swap waits this long for slow clients to take the old version's replies.
@@ -132,26 +127,25 @@ class _Server:
         self._loop = loop = EventLoop(clock.synchronize)
         self._worker = BackgroundWorker(self._wake_descriptor)
         self._loader = ModelLoader(model, shared_state, self._worker)
-        self._labels = LabelEndpoint(model, shared_state, loop, settings)
         self._device = Device(
-            model,
             config.device,
             self._serving.serving_share,
             hooks.get_budget_factor,
             shared_state,
         )
-        self._engine = InferenceEngine(
-            model, self._device, shared_state, self._labels.store, self._deadline_s
+        self._engine = InferenceEngine(self._device, shared_state, self._deadline_s)
+        self._frontend = HttpFrontend(
+            config,
+            model,
+            shared_state,
+            self._engine,
+            loop,
+            clock,
+            listener,
+            _create_tls_context(settings),
+            self._serving.batch_rows_max,
         )
-        router = Router(
-            model, shared_state, self._engine, self._labels, self._serving.batch_rows_max
-        )
-        body_bytes_max = settings.body_bytes_max or max(
-            _BODY_BYTES_DEFAULT, _JSON_BYTES_PER_ELEMENT_MAX * math.prod(model.spec.input_shape)
-        )
-        heads = HeadCache(router.route_request, settings.header_bytes_max, body_bytes_max)
-        self._pool = ConnectionPool(loop, clock, heads, settings, _create_tls_context(settings))
-        self._acceptor = Acceptor(listener, self._pool)
+        self._pool, self._jobs = self._frontend.pool, self._frontend.jobs
 
         self._calibration: Future[LatencyModel] | None = None
         self._sweep_interval_s = min(settings.transfer_timeout_s, settings.idle_timeout_s) / 2
@@ -166,12 +160,13 @@ class _Server:
         signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGTERM})
         engine, pool, loop = self._engine, self._pool, self._loop
         while True:
+            jobs_at_s = self._jobs.run_jobs()
             now_s = time.monotonic()
             prompt_until_s = pool.waited_on_at_s + _PROMPT_READ_S
             wake_at_s, ignore_input = engine.plan_wait(
-                now_s > prompt_until_s, loop.busy_since_s, now_s
+                now_s > prompt_until_s and not self._jobs.job_count, loop.busy_since_s, now_s
             )
-            loop.run_once(min(wake_at_s, self._sweep_at_s), ignore_input)
+            loop.run_once(min(wake_at_s, jobs_at_s, self._sweep_at_s), ignore_input)
 
             expected_s, now_s = max(wake_at_s, now_s), time.monotonic()
             if now_s > expected_s:
@@ -196,7 +191,7 @@ class _Server:
         if self._is_terminating and self._drain_started_at_s == math.inf:
             self._drain_started_at_s = self._sweep_at_s = now_s
             self._engine.start_draining()
-            self._acceptor.stop_listening()
+            self._frontend.acceptor.stop_listening()
         if loaded := self._loader.poll_model():
             self._engine.next_loaded = loaded
             self._swap_by_s = min(self._swap_by_s, now_s + _SWAP_TIMEOUT_S)
@@ -234,7 +229,7 @@ class _Server:
         """Swap between batches, once every reply of the old version is in the kernel."""
         if self._engine.scheduler is None or not self._engine.can_swap_model():
             return
-        unsent = [*self._pool.blocked_connections, *self._labels.get_waiting_connections()]
+        unsent = list(self._pool.blocked_connections)
         if unsent and now_s < self._swap_by_s:
             return
         for connection in unsent:
@@ -244,9 +239,7 @@ class _Server:
 
     def _run_sweep(self, now_s: float) -> bool:
         """Enforce the timeouts, and return whether to keep running."""
-        self._pool.check_timeouts(now_s)
-        self._acceptor.accept_connections()
-        self._labels.store.evict_requests(now_s)
+        self._frontend.enforce_timeouts(now_s)
         if not self._is_terminating:
             swap_at_s = max(self._swap_by_s, now_s + _RETRY_INTERVAL_S)
             self._sweep_at_s = min(now_s + self._sweep_interval_s, swap_at_s)
@@ -255,6 +248,6 @@ class _Server:
         elapsed_s = now_s - self._drain_started_at_s
         if self._engine.pending_count:
             return True
-        if self._pool.blocked_connections or self._labels.is_busy:
+        if self._pool.blocked_connections or self._jobs.job_count:
             return elapsed_s < _DRAIN_MAX_S
         return bool(self._pool.connections) and elapsed_s < _DRAIN_MIN_S

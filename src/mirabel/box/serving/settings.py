@@ -11,8 +11,12 @@ class ServerSettings(Settings, frozen=True):
     certificate_file: Path | None = None
     key_file: Path | None = None
     allow_plaintext: bool = False
+    # Labels train the fleet. On an address other than loopback they need the bearer token in this
+    # file, unless `allow_anonymous_labels` is set for a network that only trusted clients reach.
+    label_credential_file: Path | None = None
+    allow_anonymous_labels: bool = False
 
-    body_bytes_max: PositiveInt | None = None  # default: 2 MiB, or one row as JSON if larger
+    body_bytes_max: PositiveInt | None = None  # the default depends on the input's size
     header_bytes_max: PositiveInt = 16 << 10
     connection_count_max: PositiveInt = 8192
     buffered_bytes_max: PositiveInt = 64 << 20  # incomplete requests, over all connections
@@ -20,7 +24,7 @@ class ServerSettings(Settings, frozen=True):
     transfer_timeout_s: PositiveFloat = 10.0  # to receive one request, or to send one reply
 
     # Answered requests wait in memory for their labels, within both limits.
-    label_store_bytes_max: PositiveInt = 16 << 20
+    label_store_bytes_max: PositiveInt | None = None  # the default depends on the input's size
     label_timeout_s: PositiveFloat = 120.0
 
     def __post_init__(self) -> None:

@@ -1,0 +1,86 @@
+"""Compute a batch: one backbone pass over its rows, and one head for each (row, task) pair."""
+
+import logging
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from mirabel.learning.backbone import Array, FloatArray
+from mirabel.learning.model import Model, PreparedModel
+
+logger = logging.getLogger(__name__)
+
+
+class LoadedModel(NamedTuple):
+    version: int
+    variant: int
+    model: Model
+    prepared: PreparedModel
+
+
+class Inference(msgspec.Struct, gc=False):
+    task_indices: tuple[int, ...]
+    row_count: int
+    arrival_s: float
+    deadline_s: float
+    inputs: bytes | bytearray
+    is_pinned: bool
+
+
+class BatchResult(msgspec.Struct, frozen=True, gc=False):
+    """Pairs are ordered by request, then by task, then by row. This holds no weights."""
+
+    version: int
+    variant: int
+    precision: str
+    inputs: Array  # by row
+    probabilities: FloatArray  # by pair
+    labels: list[int]  # by pair
+    is_finite: bool
+
+
+# One request's answer for one task: the batch, the first row, the first pair and the row count.
+Answer = tuple[BatchResult, int, int, int]
+
+
+def compute_batch(loaded: LoadedModel, requests: Sequence[Inference]) -> BatchResult | None:
+    """Return None if the model raises an exception."""
+    model, prepared = loaded.model, loaded.prepared
+    content = b"".join([request.inputs for request in requests])
+    inputs = np.frombuffer(content, model.input_dtype).reshape(-1, *model.spec.input_shape)
+    pair_tasks, pair_rows = [task for request in requests for task in request.task_indices], None
+    if not len(pair_tasks) == len(requests) == len(inputs):
+        pair_tasks, pair_rows = _list_pairs(requests)
+    task_indices = np.array(pair_tasks)
+    try:
+        with np.errstate(all="ignore"):
+            probabilities = prepared.predict(inputs, task_indices, pair_rows)
+            labels = model.decide_labels(probabilities, task_indices).tolist()
+            is_finite = math.isfinite(np.add.reduce(probabilities, axis=None))
+    except Exception:
+        logger.exception("inference_failed", extra={"version": loaded.version})
+        return None
+    return BatchResult(
+        loaded.version, loaded.variant, prepared.precision, inputs, probabilities, labels, is_finite
+    )
+
+
+def create_probe(model: Model, row_count: int) -> Inference:
+    """Return a request of zeros, with which to measure the device."""
+    inputs = np.zeros((row_count, *model.spec.input_shape), model.input_dtype)
+    return Inference((0,), row_count, 0.0, math.inf, inputs.tobytes(), False)
+
+
+def _list_pairs(requests: Sequence[Inference]) -> tuple[list[int], Array]:
+    tasks: list[int] = []
+    rows: list[int] = []
+    first_row = 0
+    for request in requests:
+        for task_index in request.task_indices:
+            tasks += [task_index] * request.row_count
+            rows += range(first_row, first_row + request.row_count)
+        first_row += request.row_count
+    return tasks, np.array(rows)

@@ -1,0 +1,54 @@
+"""The HTTP side of the server, as one object for its main loop."""
+
+import socket
+import ssl
+
+from mirabel.box.config import BoxConfig
+from mirabel.box.serving.acceptor import Acceptor
+from mirabel.box.serving.arrival import ArrivalClock
+from mirabel.box.serving.batches import Answer
+from mirabel.box.serving.connection import ConnectionPool
+from mirabel.box.serving.engine import InferenceEngine
+from mirabel.box.serving.event_loop import EventLoop
+from mirabel.box.serving.http import HeadCache
+from mirabel.box.serving.inference import InferenceEndpoint
+from mirabel.box.serving.jobs import JobRunner
+from mirabel.box.serving.labels import LabelEndpoint
+from mirabel.box.serving.routes import Router
+from mirabel.box.shared_state import SharedState
+from mirabel.box.storage.recent_answers import RecentAnswers, compute_default_bytes
+from mirabel.learning.model import Model
+
+
+class HttpFrontend:
+    def __init__(
+        self,
+        config: BoxConfig,
+        model: Model,
+        shared_state: SharedState,
+        engine: InferenceEngine,
+        loop: EventLoop,
+        clock: ArrivalClock,
+        listener: socket.socket,
+        tls_context: ssl.SSLContext | None,
+        row_count_max: int,
+    ) -> None:
+        settings = config.server
+        self._answers = answers = RecentAnswers[Answer](
+            settings.label_store_bytes_max or compute_default_bytes(model), settings.label_timeout_s
+        )
+        deadline_s = config.fleet.deadline_ms / 1000
+        engine.responder = inference = InferenceEndpoint(
+            model, engine, answers, deadline_s, row_count_max
+        )
+        labels = LabelEndpoint(inference.tasks, answers, shared_state)
+        router = Router(settings, listener, shared_state, engine, inference, labels, answers)
+        heads = HeadCache(router.route_request, settings.header_bytes_max)
+        self.jobs = JobRunner(engine.get_slack_s, settings.buffered_bytes_max)
+        self.pool = ConnectionPool(loop, clock, heads, self.jobs, settings, tls_context)
+        self.acceptor = Acceptor(listener, self.pool)
+
+    def enforce_timeouts(self, now_s: float) -> None:
+        self.pool.check_timeouts(now_s)
+        self.acceptor.accept_connections()
+        self._answers.evict_expired(now_s)

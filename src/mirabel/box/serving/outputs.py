@@ -1,0 +1,113 @@
+"""The outputs of a model name, and the encoding of answers in JSON and binary tensors."""
+
+import struct
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+
+from mirabel.box.serving.batches import BatchResult
+from mirabel.box.serving.http import HttpError
+from mirabel.learning.spec import ModelSpec
+
+ALL_TASKS = "_all"  # a task's name cannot start with an underscore
+
+_JSON_REPLY = b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%b"
+_BINARY_REPLY = (
+    b"HTTP/1.1 200 OK\r\nContent-Type: application/octet-stream\r\nContent-Length: %d\r\n"
+    b"Inference-Header-Content-Length: %d\r\n\r\n%b%b"
+)
+_ELEMENT_BYTES = {"BOOL": 1, "INT64": 8, "FP32": 4}
+_encode_json = msgspec.json.Encoder().encode
+
+
+class Output(NamedTuple):
+    name: str
+    task_index: int
+    datatype: str
+    row_shape: tuple[int, ...]
+
+    def describe_tensor(self, row_count: int) -> dict[str, Any]:
+        return {"name": self.name, "datatype": self.datatype, "shape": [row_count, *self.row_shape]}
+
+
+def list_outputs(spec: ModelSpec, model_name: str) -> list[Output]:
+    """Raise `HttpError` unless `model_name` is a task of `spec` or `ALL_TASKS`."""
+    outputs = []
+    for index, task in enumerate(spec.tasks):
+        if model_name in (task.name, ALL_TASKS):
+            prefix = f"{task.name}." if model_name == ALL_TASKS else ""
+            classes = (task.class_count,)
+            tensors: dict[str, tuple[str, tuple[int, ...]]] = {
+                "label": ("BOOL", classes) if task.kind == "multi_label" else ("INT64", ()),
+                **(
+                    {"estimate": ("FP32", ())}
+                    if task.kind == "count"
+                    else {"probabilities": ("FP32", classes)}
+                ),
+            }
+            outputs += [Output(prefix + name, index, *types) for name, types in tensors.items()]
+    if not outputs:
+        names = [*spec.task_names, ALL_TASKS]
+        raise HttpError(404, f"unknown model {model_name[:64]!r}, expected one of {names}")
+    return outputs
+
+
+def encode_provenance(result: BatchResult) -> bytes:
+    """Return the fields of an answer that name the weights."""
+    parameters: dict[str, object] = {"model_variant": result.variant}
+    if result.precision != "fp32":
+        parameters["precision"] = result.precision
+    return b'"%d","parameters":%b' % (result.version, _encode_json(parameters))
+
+
+class Layout:
+    """The validated shape of a request and of its reply, which many requests share."""
+
+    __slots__ = ("_outputs", "_pack_labels", "_template", "row_count", "task_indices")
+
+    def __init__(self, model_name: str, row_count: int, outputs: dict[Output, bool]) -> None:
+        """`outputs` tells whether each is binary."""
+        self.row_count = row_count
+        self.task_indices = tuple(sorted({output.task_index for output in outputs}))
+        self._pack_labels = struct.Struct(f"<{row_count}q").pack
+        self._outputs, tensors = [], []
+        for output, is_binary in outputs.items():
+            column_count = output.row_shape[0] if output.row_shape else 1
+            offset = self.task_indices.index(output.task_index) * row_count
+            self._outputs.append((output.datatype, offset, column_count, is_binary))
+            byte_count = row_count * column_count * _ELEMENT_BYTES[output.datatype]
+            binary = {"parameters": {"binary_data_size": byte_count}}
+            data = binary if is_binary else {"data": msgspec.Raw(b"%b")}
+            tensors.append(output.describe_tensor(row_count) | data)
+        # Task names are identifiers, so the only % signs in the template are its fields.
+        field = msgspec.Raw(b"%b")
+        self._template = _encode_json(
+            {"model_name": model_name, "model_version": field, "id": field, "outputs": tensors}
+        )
+
+    def encode_reply(
+        self, request_id: str, provenance: bytes, result: BatchResult, first_pair: int
+    ) -> bytes:
+        fields: tuple[bytes, ...] = (provenance, _encode_json(request_id))
+        binary = b""
+        for datatype, offset, column_count, is_binary in self._outputs:
+            start = first_pair + offset
+            if datatype == "INT64":
+                labels = result.labels[start : start + self.row_count]
+                data = self._pack_labels(*labels) if is_binary else _encode_json(labels)
+            else:
+                if datatype == "FP32":
+                    values = result.probabilities[start : start + self.row_count, :column_count]
+                else:
+                    masks = np.array(result.labels[start : start + self.row_count])
+                    values = (masks[:, None] >> np.arange(column_count) & 1).astype(bool)
+                data = values.tobytes() if is_binary else _encode_json(values.ravel().tolist())
+            if is_binary:
+                binary += data
+            else:
+                fields += (data,)
+        text = self._template % fields
+        if binary:
+            return _BINARY_REPLY % (len(text) + len(binary), len(text), text, binary)
+        return _JSON_REPLY % (len(text), text)
