@@ -1,7 +1,11 @@
 """The points at which a test harness injects faults into a box and observes it."""
 
-from mirabel.common.files import Bytes
-from mirabel.wire.boxes import Receipt
+from collections.abc import Sequence
+
+import aiohttp
+
+from mirabel.box.training.messages import Checkpoint
+from mirabel.wire.client import CoordinatorClient
 
 
 class BoxHooks:
@@ -30,27 +34,15 @@ class BoxHooks:
         """Return how long the demand counters that are sampled now wait before they are sent."""
         return 0.0
 
-    def get_forced_upload_lead_s(self, round_number: int, remaining_s: float) -> float | None:
-        """Return how long before the round's end an uncompressed upload must start, or `None`.
+    def create_client(
+        self, session: aiohttp.ClientSession, urls: Sequence[str], credential: str, timeout_s: float
+    ) -> CoordinatorClient:
+        """Return the agent's client. A subclass can delay, repeat and observe its requests."""
+        return CoordinatorClient(session, urls, credential, timeout_s)
 
-        The round ends in `remaining_s`. A forced upload ignores pacing. The method is called
-        several times in a round and should give the same answer each time.
-        """
-        return None
-
-    def tamper_update(self, round_number: int, payload: Bytes) -> Bytes:
-        """Return the bytes to store and upload in place of `payload`."""
-        return payload
-
-    def get_duplicate_count(self, round_number: int) -> int:
-        """Return how many extra copies of the update are sent to each replica."""
-        return 0
-
-    def on_upload_started(self, round_number: int, digest: str, byte_count: int) -> None:
-        """Observe a stored update, before its first byte is sent."""
-
-    def on_receipt(self, receipt: Receipt) -> None:
-        """Observe a receipt. Duplicates and restarts can produce several for one round."""
+    def alter_checkpoint(self, checkpoint: Checkpoint) -> Checkpoint:
+        """Return what the agent receives in place of the trainer's `checkpoint`."""
+        return checkpoint
 
     def on_bytes_transferred(self, sent_bytes: int, received_bytes: int) -> None:
         """Observe the traffic since the previous call, including HTTP, TLS and TCP/IP headers."""

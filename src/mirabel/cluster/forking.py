@@ -15,7 +15,7 @@ import msgspec
 from mirabel.box.config import BoxConfig
 from mirabel.common.processes import fork_process
 from mirabel.coordinator.config import CoordinatorConfig
-from mirabel.learning.model import load_model
+from mirabel.learning.model import preload_model
 from mirabel.learning.policies import get_policy
 from mirabel.wire.boxes import Directive, ModelPointer, Receipt
 from mirabel.wire.fleet import FleetSettings
@@ -27,7 +27,7 @@ class NodeForker:
     """Create it last: the pages that the parent writes between two forks are copied too."""
 
     def __init__(self, fleet: FleetSettings) -> None:
-        load_model(fleet.model)
+        preload_model(fleet.model)
         _clear_type_cache()
         # These fill caches on first use: those of `isinstance`, and msgspec's type descriptions.
         get_policy(fleet.policy, fleet.policy_overrides)

@@ -71,6 +71,10 @@ def get_update_bytes_max(model: Model) -> int:
     return _HEADER_BYTES_MAX + 4 * model.parameter_count + 16 * len(model.parameter_slices)
 
 
+def estimate_update_bytes(model: Model, bits: float) -> float:
+    return model.parameter_count * bits / 8
+
+
 def encode_update(
     model: Model, record: TrainingRecord, delta: FloatArray, bits: float | None = None
 ) -> bytes:

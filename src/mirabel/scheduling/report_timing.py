@@ -4,8 +4,11 @@ A report and its reply cost about 1 kB on the wire. A box therefore reports twel
 while its traffic is steady, and within one tick when its rates change.
 """
 
+import itertools
 import math
+from collections.abc import Callable, Iterator
 
+from mirabel.common.backoff import generate_backoffs
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.upload_timing import scale_to_period
 
@@ -16,6 +19,7 @@ CHANGE_FRACTION = 0.25
 # Traffic that is burstier than Poisson always looks changed, so a token bucket limits these
 # reports to a burst of this size, and then to one per two steady intervals.
 CHANGE_REPORT_COUNT_MAX = 4
+FLUSH_LABEL_COUNT = 16
 
 
 def get_tick_interval_s(round_period_s: float) -> float:
@@ -27,13 +31,35 @@ def get_report_interval_s(round_period_s: float) -> float:
     return scale_to_period(round_period_s, 1 / 12, 0.4, 10.0)
 
 
-def get_poll_delay_s(round_period_s: float, jitter: float) -> float:
-    """Return how long after the round's end a box asks for the next round.
+def is_flush_due(round_period_s: float, label_count: int, elapsed_s: float) -> bool:
+    """Return whether a tick passes `label_count` waiting labels to the trainer."""
+    return label_count >= FLUSH_LABEL_COUNT or elapsed_s > get_report_interval_s(round_period_s)
 
-    `jitter` is uniform from 0 to 1. It spreads the fleet's downloads, hashing and fsyncs.
-    """
-    commit_s = scale_to_period(round_period_s, 0.02, 0.02, 1.0)
-    return commit_s + jitter * scale_to_period(round_period_s, 0.03, 0.02, 4.0)
+
+class PollPlanner:
+    """Sets the time of the next report that is not due to demand: a poll or a retry."""
+
+    def __init__(self, round_period_s: float, draw_fraction: Callable[[], float]) -> None:
+        self._round_period_s = round_period_s
+        self._draw_fraction = draw_fraction
+        self._backoffs = self._create_backoffs()
+        self.poll_time_s = math.inf
+
+    def record_reply(self, remaining_s: float, now_s: float) -> None:
+        """Poll just after the round ends. `remaining_s` is infinite while the fleet is frozen."""
+        commit_s = scale_to_period(self._round_period_s, 0.02, 0.02, 1.0)
+        # The jitter spreads the fleet's downloads, hashing and fsyncs.
+        jitter_s = self._draw_fraction() * scale_to_period(self._round_period_s, 0.03, 0.02, 4.0)
+        # While the round is closing, the delay grows with the time since its end.
+        self.poll_time_s = now_s + max(remaining_s, -remaining_s / 2) + commit_s + jitter_s
+        self._backoffs = self._create_backoffs()
+
+    def record_failure(self, now_s: float) -> None:
+        self.poll_time_s = now_s + next(self._backoffs)
+
+    def _create_backoffs(self) -> Iterator[float]:
+        interval_s = get_report_interval_s(self._round_period_s)
+        return generate_backoffs(interval_s / 10, 2 * interval_s, self._draw_fraction)
 
 
 class ReportPlanner:
@@ -54,7 +80,7 @@ class ReportPlanner:
         counts = _count_events(self._last, demand)
         return self._token_count >= 1 and any(
             _has_changed(count, rate * elapsed_s)
-            for count, rate in zip(counts, self._rates, strict=True)
+            for count, rate in itertools.zip_longest(counts, self._rates, fillvalue=0)
         )
 
     def record_report(self, demand: DemandReport) -> None:
@@ -62,18 +88,24 @@ class ReportPlanner:
             elapsed_s = max(demand.uptime_s - self._last.uptime_s, 1e-9)
             self._rates = [count / elapsed_s for count in _count_events(self._last, demand)]
             # A report after a full interval costs one token and earns one and a half.
-            earned_count = 1.5 * elapsed_s / self._interval_s
+            refill_count = 1.5 * elapsed_s / self._interval_s
             self._token_count = min(
-                max(self._token_count + earned_count - 1, 0), CHANGE_REPORT_COUNT_MAX
+                max(self._token_count + refill_count - 1, 0), CHANGE_REPORT_COUNT_MAX
             )
         self._last = demand
 
 
 def _count_events(earlier: DemandReport, later: DemandReport) -> list[int]:
-    pairs = zip(earlier.offered + earlier.wrong, later.offered + later.wrong, strict=True)
-    return [after - before for before, after in pairs]
+    """The two counts of a task are adjacent, so a published model's new task comes last."""
+    columns = (earlier.offered, later.offered, earlier.wrong, later.wrong)
+    counts: list[int] = []
+    for offered_before, offered, wrong_before, wrong in itertools.zip_longest(
+        *columns, fillvalue=0
+    ):
+        counts += (offered - offered_before, wrong - wrong_before)
+    return counts
 
 
-def _has_changed(count: int, expected_count: float) -> bool:
+def _has_changed(count: float, expected_count: float) -> bool:
     noise = CHANGE_DEVIATION_COUNT * math.sqrt(max(count, expected_count))
     return abs(count - expected_count) > max(noise, CHANGE_FRACTION * expected_count)

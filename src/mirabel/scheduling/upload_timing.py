@@ -7,6 +7,7 @@ fixed bounds, so the same rules hold for rounds of 4 s and of 120 s.
 from collections import deque
 from typing import NamedTuple
 
+GRACE_MAX_S = 2.0
 UNMEASURED_UPLINK_BYTES_PER_S = 125_000
 # Covers a link that is slower than it was in the last rounds, and one resumed transfer.
 TRANSFER_SAFETY_FACTOR = 1.5
@@ -23,6 +24,11 @@ class UploadSchedule(NamedTuple):
 def scale_to_period(round_period_s: float, fraction: float, low_s: float, high_s: float) -> float:
     """Return `fraction` of `round_period_s`, clamped to the range from `low_s` to `high_s`."""
     return min(max(fraction * round_period_s, low_s), high_s)
+
+
+def get_grace_s(round_period_s: float) -> float:
+    """Return how long after a round's end the coordinators wait for uploads that have begun."""
+    return min(GRACE_MAX_S, round_period_s / 2)
 
 
 class UploadPlanner:

@@ -7,13 +7,14 @@ import random
 import socket
 import ssl
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from http import HTTPStatus
 from typing import Any, NamedTuple, TypeVar
 
 import aiohttp
 import msgspec
 
+from mirabel.common.backoff import generate_backoffs
 from mirabel.common.connection_pool import LifoConnector
 from mirabel.common.files import Bytes
 from mirabel.wire.boxes import (
@@ -92,13 +93,6 @@ def order_replicas(box_id: str, urls: Sequence[str]) -> list[str]:
     return random.Random(box_id).sample(urls, len(urls))
 
 
-def generate_backoffs(first_s: float, last_s: float) -> Iterator[float]:
-    """Yield delays that double from `first_s` to `last_s`, each with 50% jitter."""
-    while True:
-        yield first_s * random.uniform(0.5, 1.5)
-        first_s = min(2 * first_s, last_s)
-
-
 class CoordinatorClient:
     """Stays with one replica until it fails, and then tries the others in the order of `urls`.
 
@@ -120,6 +114,7 @@ class CoordinatorClient:
         self._replica_index = 0
         self._failure_count = 0
         self._failover_time_s = 0.0
+        self.upload_start_time_s = time.monotonic()  # of the latest `upload_update`
 
     @property
     def current_url(self) -> str:
@@ -194,6 +189,7 @@ class CoordinatorClient:
         probe fails, another replica gets an attempt too. The first one continues, since an
         overloaded replica may be about to answer it.
         """
+        self.upload_start_time_s = time.monotonic()
         outcome: asyncio.Future[Receipt] = asyncio.get_running_loop().create_future()
         attempts: dict[str, asyncio.Task[None]] = {}
 

@@ -5,7 +5,9 @@ import pytest
 from mirabel.box.agent.main import serve_agent
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
-from mirabel.box.training.channel import Checkpoint, CheckpointHeader, TrainerChannel
+from mirabel.box.training.channel import TrainerChannel
+from mirabel.box.training.messages import Checkpoint, CheckpointHeader
+from mirabel.wire.client import CoordinatorClient
 from tests.support.fake_coordinator import serve_fake_fleet
 from tests.support.learning import load_small_model
 from tests.support.waiting import wait_until_async
@@ -21,8 +23,14 @@ class AgentDriver(BoxHooks):
         self.receipts = []
         self._task = None
 
-    def on_receipt(self, receipt):
-        self.receipts.append(receipt)
+    def create_client(self, *arguments):
+        receipts = self.receipts
+
+        class RecordingClient(CoordinatorClient):
+            async def upload_update(self, *arguments):
+                receipts.append(await super().upload_update(*arguments))
+
+        return RecordingClient(*arguments)
 
     async def boot(self, **options):
         self.state, self.channel = SharedState(self.fleet.model), TrainerChannel()
@@ -64,18 +72,18 @@ class AgentDriver(BoxHooks):
             )
         )
 
-    async def receive_assignment(self):
-        """Return an assignment for the fleet's open round."""
+    async def receive_job(self):
+        """Return a job for the fleet's open round."""
         while True:
-            await wait_until_async(lambda: self.channel.wait_for_assignment(0))
-            assignment = self.channel.receive_assignment()
-            if assignment is not None and assignment.key.round == self.fleet.round:
-                return assignment
+            await wait_until_async(lambda: self.channel.wait_for_job(0))
+            job = self.channel.receive_job()
+            if job is not None and job.key.round == self.fleet.round:
+                return job
 
     async def send_checkpoint(self, payload, is_final=True, is_step_pending=False):
-        assignment = await self.receive_assignment()
-        header = CheckpointHeader(assignment.key, is_final, is_step_pending)
-        self.channel.send_checkpoint(Checkpoint(header, payload))
+        job = await self.receive_job()
+        header = CheckpointHeader(job.key, is_final, is_step_pending)
+        self.channel.send_message(Checkpoint(header, payload))
 
 
 @pytest.fixture

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from mirabel.box.agent.downloader import DELTA_COUNT_MAX
+from mirabel.box.agent.model_planner import DELTA_COUNT_MAX
 from tests.support.fake_coordinator import create_credential
 from tests.support.waiting import wait_until_async
 
@@ -231,7 +231,7 @@ async def test_traffic_of_each_round_is_logged(box, fleet, caplog):
     caplog.set_level("INFO")
     await box.boot()
     await box.wait_for_version(1)
-    await box.receive_assignment()
+    await box.receive_job()
     await box.wait_for_version(fleet.commit_version().version)
     (record,) = [record for record in caplog.records if record.msg == "round_traffic"]
     assert record.round == 1

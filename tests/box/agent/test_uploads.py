@@ -44,8 +44,8 @@ async def test_restart_sends_the_stored_bytes_and_assigns_no_more_training(box, 
     fleet.accepts_uploads = True
     await wait_until_async(lambda: box.receipts)
     assert set(fleet.uploads) == {(1, b"first")}
-    assert box.channel.wait_for_assignment(1.0)
-    assert box.channel.receive_assignment() is None
+    assert box.channel.wait_for_job(1.0)
+    assert box.channel.receive_job().stop_time_s is None
 
 
 async def test_stale_directive_after_a_restart_does_not_discard_the_stored_update(box, fleet):
@@ -80,7 +80,7 @@ async def test_corrupt_stored_update_is_not_sent(box, fleet, caplog):
     path = box.data_dir / "update"
     path.write_bytes(path.read_bytes().replace(b"first", b"frost"))
     await box.boot()
-    await box.receive_assignment()
+    await box.receive_job()
     assert fleet.uploads == [(1, b"first")]
     assert "update_file_corrupt" in caplog.messages
 
@@ -104,20 +104,6 @@ async def test_byte_budget_skips_an_upload_and_keeps_downloads(box, fleet):
     await box.wait_for_result(1, "byte_budget")
     await box.wait_for_version(fleet.commit_version().version)
     assert not fleet.uploads
-
-
-async def test_forced_upload_is_uncompressed_delayed_tampered_and_duplicated(box, fleet):
-    box.get_forced_upload_lead_s = lambda round_number, remaining_s: 60.0
-    box.tamper_update = lambda round_number, payload: bytes(payload).upper()
-    box.get_duplicate_count = lambda round_number: 2
-    await box.boot()
-    assert not (await box.receive_assignment()).compress
-    await box.send_checkpoint(b"update")
-    await box.wait_for_requests("/v1/reports", 2)
-    assert not fleet.uploads
-    fleet.set_remaining_s(59)
-    await wait_until_async(lambda: len(box.receipts) == 7)
-    assert fleet.uploads == [(1, b"UPDATE")] * 7
 
 
 async def test_delayed_reports_carry_old_counters(box, fleet):

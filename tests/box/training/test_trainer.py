@@ -1,3 +1,4 @@
+import math
 import time
 
 import msgspec
@@ -6,29 +7,33 @@ import pytest
 
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.label_log import LabelLogWriter, LabelRecord
-from mirabel.box.training.channel import Assignment, RoundKey, TrainerChannel
+from mirabel.box.storage.models import ModelFile, ModelStore
+from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.device import NativeDevice
+from mirabel.box.training.messages import RoundKey, TrainingJob
 from mirabel.box.training.trainer import Trainer
-from mirabel.learning.learner import LocalLearner
 from mirabel.learning.policies import get_policy
 from mirabel.learning.updates import inspect_update
+from mirabel.learning.variant_learner import VariantLearner
+from mirabel.learning.variants import VersionOffer
 from mirabel.scheduling.costs import ComputeCosts
 from mirabel.scheduling.demand import TaskGuidance
 from tests.support.learning import create_data, load_small_model, serve_examples
 
 MODEL = load_small_model()
+BASE = ModelFile(1, 0, "0" * 64)
 
 
 @pytest.fixture
-def assignment(tmp_path):
+def job(tmp_path):
     weights = MODEL.initialize_weights(1)
-    (tmp_path / "base").write_bytes(MODEL.serialize(weights))
+    ModelStore(tmp_path).write_model(BASE, MODEL.serialize(weights))
     writer = LabelLogWriter(tmp_path, 1 << 20)
     examples = serve_examples(MODEL, weights, create_data(200, seed=1), 0)
     writer.append_record(LabelRecord(time.time(), examples, round=1))
     writer.close()
     guidance = TaskGuidance((0.4, 0.3, 0.3), (1.0, 1.0, 1.0))
-    return Assignment(RoundKey(1, 1), str(tmp_path / "base"), guidance, 100.0, True)
+    return TrainingJob(RoundKey(1, 1), BASE, VersionOffer(1), (), guidance, 100.0)
 
 
 @pytest.fixture
@@ -38,22 +43,24 @@ def channel():
 
 @pytest.fixture
 def trainer(tmp_path, channel):
-    learner = LocalLearner(MODEL, get_policy("lazy-fedavg"), ComputeCosts(), seed=1)
-    return Trainer(tmp_path, MODEL, learner, NativeDevice(), channel, SharedState(MODEL))
+    def create_learner(model):
+        return VariantLearner(model, get_policy("lazy-fedavg"), ComputeCosts(), seed=1)
+
+    return Trainer(tmp_path, MODEL, create_learner, NativeDevice(), channel, SharedState(MODEL))
 
 
 def collect_checkpoints(trainer, channel, times_s):
     """Return the time and the checkpoint for each one that was sent."""
     checkpoints = []
     for now_s in times_s:
-        trainer.advance(now_s)
-        if checkpoint := channel.receive_checkpoint():
+        trainer.run_next_step(now_s)
+        if checkpoint := channel.receive_message():
             checkpoints.append((now_s, checkpoint))
     return checkpoints
 
 
-def test_new_trainer_trains_on_the_log_and_checkpoints_early(trainer, channel, assignment):
-    trainer.accept_assignment(assignment, 0.0)
+def test_new_trainer_trains_on_the_log_and_checkpoints_early(trainer, channel, job):
+    trainer.accept_job(job, 0.0)
     checkpoints = collect_checkpoints(trainer, channel, range(0, 130, 10))
     assert [(now_s, checkpoint.header.is_final) for now_s, checkpoint in checkpoints] == [
         (40, False),
@@ -65,46 +72,44 @@ def test_new_trainer_trains_on_the_log_and_checkpoints_early(trainer, channel, a
     assert records[-1].example_counts == (200, 0, 0)
 
 
-def test_restarted_trainer_counts_no_label_of_an_earlier_round(
-    tmp_path, trainer, channel, assignment
-):
+def test_restarted_trainer_counts_no_label_of_an_earlier_round(tmp_path, trainer, channel, job):
     examples = serve_examples(MODEL, MODEL.initialize_weights(1), create_data(30, seed=2), 1)
     writer = LabelLogWriter(tmp_path, 1 << 20)
     writer.append_record(LabelRecord(time.time(), examples, round=2))
     writer.close()
-    trainer.accept_assignment(msgspec.structs.replace(assignment, key=RoundKey(2, 1)), 0.0)
+    trainer.accept_job(msgspec.structs.replace(job, key=RoundKey(2, 1)), 0.0)
     ((_, checkpoint),) = collect_checkpoints(trainer, channel, [0, 100])
     assert inspect_update(MODEL, checkpoint.payload).record.example_counts == (0, 30, 0)
 
 
-def test_later_stop_time_resumes_training(trainer, channel, assignment):
-    trainer.accept_assignment(assignment, 0.0)
+def test_later_stop_time_resumes_training(trainer, channel, job):
+    trainer.accept_job(job, 0.0)
     collect_checkpoints(trainer, channel, [0, 100])
-    trainer.accept_assignment(msgspec.structs.replace(assignment, stop_time_s=300.0), 101.0)
+    trainer.accept_job(msgspec.structs.replace(job, stop_time_s=300.0), 101.0)
     ((_, checkpoint),) = collect_checkpoints(trainer, channel, [101, 300])
     assert inspect_update(MODEL, checkpoint.payload).record.step_count == 2
 
 
-def test_base_is_resident_only_while_it_is_read(trainer, channel, assignment):
+def test_base_is_resident_only_while_it_is_read(tmp_path, trainer, channel, job):
     def get_resident_bytes():
         mappings = psutil.Process().memory_maps()
-        return [mapping.rss for mapping in mappings if mapping.path == assignment.base_path]
+        return [mapping.rss for mapping in mappings if mapping.path.startswith(str(tmp_path))]
 
-    trainer.accept_assignment(assignment, 0.0)
+    trainer.accept_job(job, 0.0)
     assert get_resident_bytes() == [0]
     ((_, checkpoint),) = collect_checkpoints(trainer, channel, [0, 100])
     assert checkpoint.payload is not None
     assert get_resident_bytes() == [0]
 
 
-def test_pruned_base_makes_the_trainer_wait(trainer, assignment):
-    trainer.accept_assignment(msgspec.structs.replace(assignment, base_path="missing"), 0.0)
-    assert trainer.advance(1.0) is None
+def test_pruned_base_makes_the_trainer_wait(trainer, job):
+    trainer.accept_job(msgspec.structs.replace(job, base=BASE._replace(version=2)), 0.0)
+    assert trainer.run_next_step(1.0) == math.inf
 
 
-def test_stopped_trainer_never_blocks_the_agent(channel, assignment):
+def test_stopped_trainer_never_blocks_the_agent(channel, job):
     for _ in range(5000):
-        channel.send_assignment(None)
-    assert channel.receive_assignment() is None
-    channel.send_assignment(assignment)
-    assert channel.receive_assignment() == assignment
+        channel.send_job(None)
+    assert channel.receive_job() is None
+    channel.send_job(job)
+    assert channel.receive_job() == job

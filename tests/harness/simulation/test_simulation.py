@@ -105,10 +105,10 @@ def test_a_throttle_causes_refusals_and_a_flood_sends_whole_models(write_scenari
 
 
 def test_stale_reports_delay_the_weights_by_their_age(write_scenario):
-    surge = SURGE | {"start_s": 15}
+    onset = [SURGE | {"start_s": 15}, DRIFT | {"start_s": 15}]
     times_s = [
         next(time_s for time_s, weight, _ in metrics.task_weights if time_s > 15 and weight > 0.7)
-        for events in ([surge], [surge, {"kind": "report_delay", "delay_s": 10}])
+        for events in (onset, [*onset, {"kind": "report_delay", "delay_s": 10}])
         for metrics in [simulate(write_scenario(*events), "frozen")]
     ]
     assert times_s[1] - times_s[0] == pytest.approx(10, abs=1)

@@ -15,38 +15,39 @@ from mirabel.box.agent.concurrency import Signal
 from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.downloader import ModelDownloader
 from mirabel.box.agent.failure_log import FailureLog
-from mirabel.box.storage.models import ModelStore, StoredModel, VersionFloor
+from mirabel.box.agent.model_planner import Fetch, ModelPlanner
+from mirabel.box.storage.models import ModelFile, ModelStore, VersionFloor
+from mirabel.common.backoff import generate_backoffs
+from mirabel.common.files import Bytes
 from mirabel.learning.model import InvalidModelError
 from mirabel.scheduling.report_timing import get_report_interval_s
-from mirabel.wire.boxes import ModelPointer
-from mirabel.wire.client import RefusedError, UnavailableError, generate_backoffs
+from mirabel.wire.client import RefusedError, UnavailableError
 
 logger = logging.getLogger(__name__)
 
 
 class ModelInstaller:
-    def __init__(self, context: AgentContext, on_installed: Callable[[], None]) -> None:
+    def __init__(self, context: AgentContext, on_fetched: Callable[[], None]) -> None:
         config = context.config
         self._context = context
-        self._on_installed = on_installed
+        self._on_fetched = on_fetched
         self._store = ModelStore(config.data_dir)
-        self._downloader = ModelDownloader(context, self._store)
         self._floor = config.version_floor_file and VersionFloor(
             config.version_floor_file, config.fleet.fleet_id
         )
         self._signal = Signal()
-        self._target: ModelPointer | None = None
-        self.held: StoredModel | None = None  # verified and durable
-        self._minimum_version = 0  # the box may have served this version
-        self._is_minimum_proven = False  # and it has served no higher one
-        self._read_disk()
+        self._selected, files = self._store.read_selection(), self._store.list_models()
+        newest_version = max((file.version for file in files), default=0)
+        self.planner = ModelPlanner(files, self._find_intact_file(files, newest_version))
+        self._downloader = ModelDownloader(context, self._store, self.planner)
+        # The announcement outlives an agent, so a restarted agent needs no new proof.
+        proof = self._get_announced_version() or (self._floor and self._floor.read_version())
+        self.planner.minimum_version = max(proof or 0, newest_version)
+        self._is_minimum_proven = bool(proof)  # the box has served no higher version
 
-    def offer_model(self, pointer: ModelPointer) -> None:
-        """Note a committed version. It may be stale."""
-        if self._target is None or pointer.version > self._target.version:
-            self._target = pointer
-        # A coordinator is reachable, so an attempt that is waiting to be retried can succeed.
-        if not self._is_minimum_proven or self._get_missing_model():
+    def review_plan(self) -> None:
+        """Call this after a directive or a request. A waiting retry then starts at once."""
+        if not self._is_minimum_proven or self.planner.plan_fetch():
             self._signal.notify()
 
     async def run(self) -> None:
@@ -55,7 +56,7 @@ class ModelInstaller:
         while True:
             for backoff_s in generate_backoffs(0.1, retry_max_s):
                 try:
-                    await self._install_newest_model()
+                    await self._install_models()
                     break
                 except (UnavailableError, RefusedError, InvalidModelError, OSError) as error:
                     failures.record_failure(error)
@@ -64,71 +65,76 @@ class ModelInstaller:
             failures.record_success()
             await self._signal.wait()
 
-    def _read_disk(self) -> None:
-        models = self._store.list_models()
-        if models and self._store.read_model(models[-1]) is not None:
-            self.held = models[-1]
-        # The announcement outlives an agent, so a restarted agent needs no new proof.
-        proof = self._get_announced_version() or (self._floor and self._floor.read_version())
-        self._minimum_version = max(proof or 0, models[-1].version if models else 0)
-        self._is_minimum_proven = bool(proof)
+    def _find_intact_file(self, files: list[ModelFile], version: int | None) -> ModelFile | None:
+        """Prefer the variant that was served last, and then the stable model."""
+        files = [file for file in files if file.version == version]
+        files.sort(key=lambda file: (file != self._selected, file.variant))
+        return next((file for file in files if self._store.read_model(file) is not None), None)
 
-    async def _install_newest_model(self) -> None:
-        await self._announce_held_model()
+    async def _install_models(self) -> None:
+        context = self._context
+        await self._announce_installed_model()
         if not self._get_announced_version():
             await self._read_current_version()
-            await self._announce_held_model()
-        while target := self._get_missing_model():
-            content = await self._downloader.fetch_model(target, self.held)
-            self._context.model.deserialize(content)  # the server must be able to load it
-            self.held = await self._context.disk.run(
-                self._store.write_model, target.version, target.digest, content
+            await self._announce_installed_model()
+        while fetch := self.planner.plan_fetch():
+            is_affordable = context.budget.allows_transfer(
+                Priority.UPLOAD, context.model.file_bytes
             )
-            del content
-            self._downloader.discard_downloads()
-            await self._announce_held_model()
-            self._on_installed()
+            if fetch.is_candidate and not is_affordable:
+                return
+            await self._store_file(fetch)
+            await self._announce_installed_model()
+            self._on_fetched()
+
+    async def _store_file(self, fetch: Fetch) -> None:
+        file, disk = fetch.file, self._context.disk
+        if file not in self.planner.files or not await disk.run(self._store.read_model, file):
+            content = await self._downloader.fetch_model(file)
+            await disk.run(self._write_file, file, content, self.planner.remove_obsolete_files())
+        self._downloader.discard_downloads()
+        self.planner.finish_fetch(fetch)
+        if not fetch.is_candidate:
+            await disk.run(self._store.write_selection, file)
+
+    def _write_file(self, file: ModelFile, content: Bytes, obsolete: list[ModelFile]) -> None:
+        self._store.delete_models(obsolete)
+        # The server must be able to load it.
+        self._context.model.read_architecture(content).deserialize(content)
+        self._store.write_model(file, content)
 
     async def _read_current_version(self) -> None:
-        pointer = await self._context.client.read_current_model()
-        if pointer.version < self._minimum_version:
+        pointer, planner = await self._context.client.read_current_model(), self.planner
+        if pointer.version < planner.minimum_version:
             logger.error(
                 "coordinator_version_behind",
-                extra={"coordinator_version": pointer.version, "version": self._minimum_version},
+                extra={"coordinator_version": pointer.version, "version": planner.minimum_version},
             )
-        self._minimum_version = max(self._minimum_version, pointer.version)
+        planner.minimum_version = max(planner.minimum_version, pointer.version)
+        planner.offer_pointer(pointer)
         self._is_minimum_proven = True
-        if self._target is None or pointer.version > self._target.version:
-            self._target = pointer
 
-    def _get_missing_model(self) -> ModelPointer | None:
-        target = self._target
-        if target is None or target.version < self._minimum_version:
-            return None
-        return target if self.held is None or target.version > self.held.version else None
-
-    async def _announce_held_model(self) -> None:
-        held = self.held
-        if held is None or not self._is_minimum_proven or held.version < self._minimum_version:
+    async def _announce_installed_model(self) -> None:
+        file = self.planner.installed
+        if not (file and self._is_minimum_proven and file.version >= self.planner.minimum_version):
             return
-        if held.version > self._get_announced_version():
-            if self._floor:
-                try:
-                    await self._context.disk.run(self._floor.write_version, held.version)
-                except OSError:
-                    self._announce_floor_model(self._floor)
-                    raise
-            self._minimum_version = held.version
-            self._context.shared_state.announce_model(held.version, held.path)
-            logger.info("model_announced", extra={"version": held.version, "digest": held.digest})
+        if self._floor and file.version > self._get_announced_version():
+            try:
+                await self._context.disk.run(self._floor.write_version, file.version)
+            except OSError:
+                # While the floor cannot be raised, a box that has just booted serves its version.
+                if not self._get_announced_version():
+                    files, version = self._store.list_models(), self._floor.read_version()
+                    if earlier := self._find_intact_file(files, version):
+                        self._announce_file(earlier)
+                raise
+        self._announce_file(file)
 
-    def _announce_floor_model(self, floor: VersionFloor) -> None:
-        """Serve the floor's own version after a boot, while the floor cannot be raised."""
-        if not self._get_announced_version():
-            version = floor.read_version()
-            for model in self._store.list_models():
-                if model.version == version and self._store.read_model(model) is not None:
-                    self._context.shared_state.announce_model(model.version, model.path)
+    def _announce_file(self, file: ModelFile) -> None:
+        state, announcement = self._context.shared_state, (file.version, self._store.get_path(file))
+        if state.get_announcement() != (*announcement, file.variant):
+            state.announce_model(*announcement, file.variant)
+            logger.info("model_announced", extra=file._asdict())
 
     def _get_announced_version(self) -> int:
         announcement = self._context.shared_state.get_announcement()

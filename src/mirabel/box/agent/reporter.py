@@ -11,16 +11,17 @@ from mirabel.box.agent.byte_budget import Priority
 from mirabel.box.agent.concurrency import Signal
 from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.failure_log import FailureLog
+from mirabel.box.agent.witness import WitnessStore
 from mirabel.common.errors import InputError
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.report_timing import (
+    PollPlanner,
     ReportPlanner,
-    get_poll_delay_s,
     get_report_interval_s,
 )
 from mirabel.security.credentials import read_credential
 from mirabel.wire.boxes import Directive, Report
-from mirabel.wire.client import RefusedError, UnavailableError, Upload, generate_backoffs
+from mirabel.wire.client import RefusedError, UnavailableError
 
 REPORT_BYTES = 1000
 # A refused credential stays refused until an operator acts.
@@ -32,26 +33,21 @@ class Reporter:
         self,
         context: AgentContext,
         create_report: Callable[[DemandReport], Report],
-        on_directive: Callable[[Directive], None],
-        stored_upload: Upload | None,
+        on_directive: Callable[[Directive], bool],
     ) -> None:
+        """`on_directive` returns false for a directive that is stale."""
         self._context = context
         self._create_report = create_report
         self._on_directive = on_directive
-        self._round_period_s = context.config.fleet.round_period_s
-        self._interval_s = get_report_interval_s(self._round_period_s)
-        self._planner = ReportPlanner(self._round_period_s)
+        period_s = context.config.fleet.round_period_s
+        self._interval_s = get_report_interval_s(period_s)
+        self._planner = ReportPlanner(period_s)
+        self._polls = PollPlanner(period_s, random.random)
+        self._witnesses = WitnessStore(context.config.data_dir, context.disk)
         self._signal = Signal()
         self._failures = FailureLog("report")
         self._demand = self._read_demand()  # the counters that the next report carries
         self._planner.record_report(self._demand)
-        # The newest version and round that the box knows of. A stale directive after a restart
-        # must not replace the stored update, or its round would get a second, different one.
-        self._newest = (
-            (stored_upload.base_version, stored_upload.round) if stored_upload else (0, 0)
-        )
-        self._poll_time_s = math.inf
-        self._reset_backoff()
 
     def sample_demand(self) -> None:
         """Call once per tick."""
@@ -61,21 +57,20 @@ class Reporter:
 
     async def run(self) -> None:
         while True:
+            self._polls.poll_time_s = math.inf
             if self._context.budget.allows_transfer(Priority.REPORT, REPORT_BYTES):
                 await self._send_report()
-            else:
-                self._poll_time_s = math.inf
-            timeout_s = self._poll_time_s - time.monotonic()
+            timeout_s = self._polls.poll_time_s - time.monotonic()
             await self._signal.wait(timeout_s if math.isfinite(timeout_s) else None)
 
     async def _send_report(self) -> None:
         client = self._context.client
-        self._poll_time_s = math.inf
+        report = self._witnesses.attach_witness(self._create_report(self._demand))
         try:
-            directive = await client.send_report(self._create_report(self._demand))
+            directive = await client.send_report(report)
         except UnavailableError as error:
             self._failures.record_failure(error)
-            self._poll_time_s = time.monotonic() + next(self._backoffs)
+            self._polls.record_failure(time.monotonic())
             return
         except RefusedError as error:
             self._failures.record_failure(error)
@@ -86,27 +81,14 @@ class Reporter:
                 client.credential = read_credential(self._context.config.credential_file)
             return
         self._failures.record_success()
-        self._reset_backoff()
-        self._accept_directive(directive)
-
-    def _accept_directive(self, directive: Directive) -> None:
-        client = self._context.client
-        is_stale = (directive.model.version, directive.round) < self._newest
-        if not is_stale:
-            self._newest = (directive.model.version, directive.round)
-            self._on_directive(directive)
-        is_overdue = not directive.frozen and directive.remaining_s < -self._interval_s / 2
-        if is_stale or is_overdue:
+        is_current = self._on_directive(directive)
+        remaining_s = math.inf if directive.frozen else directive.remaining_s
+        if not is_current or remaining_s < -self._interval_s / 2:
             # The replica may be cut off from the others.
             client.fail_over_from(client.current_url)
-        if not directive.frozen:
-            # While the round is closing, the delay grows with the time since its end.
-            poll_delay_s = get_poll_delay_s(self._round_period_s, random.random())
-            wait_s = max(directive.remaining_s, -directive.remaining_s / 2)
-            self._poll_time_s = time.monotonic() + wait_s + poll_delay_s
-
-    def _reset_backoff(self) -> None:
-        self._backoffs = generate_backoffs(self._interval_s / 10, 2 * self._interval_s)
+        self._polls.record_reply(remaining_s, time.monotonic())
+        if await self._witnesses.observe_directive(directive):
+            self._signal.notify()
 
     def _read_demand(self) -> DemandReport:
         # A clock reading keeps the sequence increasing when the agent restarts.

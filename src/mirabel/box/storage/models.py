@@ -1,12 +1,13 @@
 """Verified model files, and the version floor.
 
-A file's name holds its version and digest. One atomic rename therefore makes a model and the
-highest version durable together, and a file whose content is corrupt still bounds the version.
+A file's name holds its version, digest and variant. One atomic rename therefore makes a model and
+the highest version durable together, and a file whose content is corrupt still bounds the version.
 """
 
 import contextlib
 import logging
 import re
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -22,53 +23,81 @@ from mirabel.common.files import (
 
 logger = logging.getLogger(__name__)
 
-_NAME_PATTERN = re.compile(r"(\d+)-([0-9a-f]{64})\.safetensors")
+_NAME_PATTERN = re.compile(r"(\d+)-([0-9a-f]{64})(?:-([1-9]))?\.safetensors")
 
 
-class StoredModel(NamedTuple):
+class ModelFile(NamedTuple):
     version: int
+    variant: int
     digest: str
-    path: Path
+
+
+class _Selection(msgspec.Struct, frozen=True):
+    """What the box installed last. No promise depends on it, so it is not fsynced."""
+
+    format_version: Literal[1]
+    file: ModelFile
+
+
+def get_model_path(data_dir: Path, file: ModelFile) -> Path:
+    suffix = f"-{file.variant}" if file.variant else ""
+    return data_dir / "models" / f"{file.version}-{file.digest}{suffix}.safetensors"
 
 
 class ModelStore:
     def __init__(self, data_dir: Path) -> None:
+        self._data_dir = data_dir
         self._directory = data_dir / "models"
+        self._selection_path = data_dir / "selection.json"
         create_directory(self._directory)
         # A previous agent may have been killed between a rename and its directory fsync.
         sync_directory(self._directory)
 
-    def list_models(self) -> list[StoredModel]:
+    def get_path(self, file: ModelFile) -> Path:
+        return get_model_path(self._data_dir, file)
+
+    def list_models(self) -> list[ModelFile]:
         """Return the files by ascending version. Their content is not verified."""
         return sorted(
-            StoredModel(int(match[1]), match[2], path)
+            ModelFile(int(match[1]), int(match[3] or 0), match[2])
             for path in self._directory.iterdir()
             if (match := _NAME_PATTERN.fullmatch(path.name))
         )
 
-    def read_model(self, model: StoredModel) -> bytes | None:
-        """Return the content of `model`, or `None` if it is unreadable or fails its digest."""
+    def read_model(self, file: ModelFile) -> bytes | None:
+        """Return the content of `file`, or `None` if it is unreadable or fails its digest."""
+        path = self.get_path(file)
         try:
-            content = model.path.read_bytes()
+            content = path.read_bytes()
         except OSError as error:
             logger.error("model_file_unreadable", extra={"error": str(error)})
             return None
-        if compute_digest(content) != model.digest:
-            logger.error("model_file_corrupt", extra={"path": model.path})
+        if compute_digest(content) != file.digest:
+            logger.error("model_file_corrupt", extra={"path": path})
             return None
         return content
 
-    def write_model(self, version: int, digest: str, content: Bytes) -> StoredModel:
-        """Make `content`, which the caller has verified, durable.
+    def write_model(self, file: ModelFile, content: Bytes) -> None:
+        """Make `content`, which the caller has verified, durable."""
+        write_atomically(self.get_path(file), content)
 
-        Only the newest earlier file is kept, because the server may not have read it yet. The
-        others are deleted first, which bounds the directory at two files.
-        """
-        for model in self.list_models()[:-1]:
-            model.path.unlink()
-        path = self._directory / f"{version}-{digest}.safetensors"
-        write_atomically(path, content)
-        return StoredModel(version, digest, path)
+    def delete_models(self, files: Iterable[ModelFile]) -> None:
+        for file in files:
+            self.get_path(file).unlink(missing_ok=True)
+
+    def read_selection(self) -> ModelFile | None:
+        try:
+            return msgspec.json.decode(self._selection_path.read_bytes(), type=_Selection).file
+        except (OSError, ValueError):
+            return None
+
+    def write_selection(self, file: ModelFile) -> None:
+        try:
+            write_atomically(
+                self._selection_path, msgspec.json.encode(_Selection(1, file)), durable=False
+            )
+        except OSError as error:
+            logger.warning("selection_write_failed", extra={"error": str(error)})
 
 
 class _FloorRecord(msgspec.Struct, frozen=True):
@@ -105,6 +134,7 @@ class VersionFloor:
             with contextlib.suppress(OSError):
                 sync_directory(self._path.parent)
             return
+        create_directory(self._path.parent)
         write_atomically(self._path, msgspec.json.encode(self._create_record(version)))
 
     def _create_record(self, version: int) -> _FloorRecord:

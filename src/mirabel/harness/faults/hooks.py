@@ -1,32 +1,35 @@
 """The faults and observers that run inside the nodes of a scenario's cluster."""
 
+import asyncio
+import contextlib
 import math
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+import aiohttp
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
+from mirabel.box.training.messages import Checkpoint
 from mirabel.cluster.hooks import ClusterHooks
-from mirabel.common.files import Bytes
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.harness.clock import RunClock
 from mirabel.harness.conditions import BoxConditions
 from mirabel.harness.events import ClockSkew, Throttle
+from mirabel.harness.faults.updates import UpdateFaults
 from mirabel.harness.history.events import EventWriter, ReceiptObservation, Transfer
 from mirabel.harness.scenario import RandomStream, Scenario
 from mirabel.harness.shared_arrays import create_shared_array
 from mirabel.learning.model import Model, preload_model
-from mirabel.learning.updates import scale_update
-from mirabel.wire.boxes import Receipt
+from mirabel.wire.boxes import Directive, Receipt, Report
+from mirabel.wire.client import CoordinatorClient, RefusedError, UnavailableError, Upload
 
 HOOKS_CLASS = f"{__name__}:ScenarioClusterHooks"
-_UPDATE_FACTORS = {"nan": math.nan, "scaled": 1000.0}
-_DUPLICATE_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -56,18 +59,18 @@ class ScenarioHooks(BoxHooks):
         self, scenario: Scenario, box_index: int, model: Model, clock: RunClock, writer: EventWriter
     ) -> None:
         self._box_index = box_index
-        self._model = model
         self._clock = clock
         self._writer = writer
         self._duration_s = scenario.duration_s
         self._conditions = BoxConditions(scenario, box_index)
         self._generator = scenario.create_generator(RandomStream.REPORT_DELAY, box_index)
+        self.faults = UpdateFaults(self._conditions, model)
         self._is_server = False
         # The server calls these two hooks for every batch, and most boxes need neither.
         self._is_throttled = bool(scenario.select_events(Throttle, box_index))
         self._is_skewed = bool(scenario.select_events(ClockSkew, box_index))
 
-    def _get_time_s(self) -> float:
+    def get_time_s(self) -> float:
         """Every event ends with the traffic."""
         time_s = self._clock.get_time_s()
         return time_s if time_s < self._duration_s else math.inf
@@ -76,29 +79,27 @@ class ScenarioHooks(BoxHooks):
         self._is_server = name == "server"
 
     def get_budget_factor(self) -> float:
-        return self._conditions.get_budget_factor(self._get_time_s()) if self._is_throttled else 1.0
+        return self._conditions.get_budget_factor(self.get_time_s()) if self._is_throttled else 1.0
 
     def get_wall_clock_offset_s(self) -> float:
         if not self._is_skewed:
             return 0.0
-        return self._conditions.get_clock_offset_s(self._get_time_s(), is_server=self._is_server)
+        return self._conditions.get_clock_offset_s(self.get_time_s(), is_server=self._is_server)
 
     def get_report_delay_s(self) -> float:
-        return self._conditions.draw_report_delay_s(self._get_time_s(), self._generator)
+        return self._conditions.draw_report_delay_s(self.get_time_s(), self._generator)
 
-    def get_forced_upload_lead_s(self, round_number: int, remaining_s: float) -> float | None:
-        round_end_s = self._clock.get_time_s() + remaining_s
-        return self._conditions.get_flood_lead_s(round_number, round_end_s)
+    def create_client(
+        self, session: aiohttp.ClientSession, urls: Sequence[str], credential: str, timeout_s: float
+    ) -> CoordinatorClient:
+        return _ScenarioClient(self, session, urls, credential, timeout_s)
 
-    def tamper_update(self, round_number: int, payload: Bytes) -> Bytes:
-        factor = _UPDATE_FACTORS.get(self._conditions.get_bad_update_mode(self._get_time_s()) or "")
-        return payload if factor is None else scale_update(self._model, payload, factor)
+    def alter_checkpoint(self, checkpoint: Checkpoint) -> Checkpoint:
+        header, payload = checkpoint
+        payload = self.faults.alter_update(payload, header.key.base_version, self.get_time_s())
+        return Checkpoint(header, payload)
 
-    def get_duplicate_count(self, round_number: int) -> int:
-        mode = self._conditions.get_bad_update_mode(self._get_time_s())
-        return _DUPLICATE_COUNT if mode == "duplicate" else 0
-
-    def on_receipt(self, receipt: Receipt) -> None:
+    def record_receipt(self, receipt: Receipt) -> None:
         time_s = max(self._clock.get_time_s(), 0.0)
         self._writer.append_event(ReceiptObservation(time_s=time_s, receipt=receipt))
 
@@ -113,6 +114,49 @@ class ScenarioHooks(BoxHooks):
                     down_bytes=received_bytes,
                 )
             )
+
+
+class _ScenarioClient(CoordinatorClient):
+    """Holds a flood's upload back until its time, sends duplicates and records receipts."""
+
+    def __init__(
+        self,
+        hooks: ScenarioHooks,
+        session: aiohttp.ClientSession,
+        urls: Sequence[str],
+        credential: str,
+        timeout_s: float,
+    ) -> None:
+        super().__init__(session, urls, credential, timeout_s)
+        self._hooks = hooks
+        self._duplicates: asyncio.Future[list[None]] | None = None
+
+    async def send_report(self, report: Report) -> Directive:
+        directive = await super().send_report(report)
+        return self._hooks.faults.alter_directive(directive, self._hooks.get_time_s())
+
+    async def upload_update(self, upload: Upload, expected_s: float = 0.0) -> Receipt:
+        hooks = self._hooks
+        if hooks.faults.flood_time_s is not None:
+            await asyncio.sleep(max(hooks.faults.flood_time_s - hooks.get_time_s(), 0.0))
+        try:
+            receipt = await super().upload_update(upload, expected_s)
+        except RefusedError:
+            self._start_duplicates(upload)
+            raise
+        hooks.record_receipt(receipt)
+        self._start_duplicates(upload)
+        return receipt
+
+    def _start_duplicates(self, upload: Upload) -> None:
+        async def send_duplicate(url: str) -> None:
+            with contextlib.suppress(UnavailableError, RefusedError):
+                self._hooks.record_receipt(await self.put_update(url, upload))
+
+        if self._duplicates is not None:
+            self._duplicates.cancel()
+        urls = self.urls * self._hooks.faults.get_duplicate_count(self._hooks.get_time_s())
+        self._duplicates = asyncio.gather(*map(send_duplicate, urls))
 
 
 class ScenarioClusterHooks(ClusterHooks):

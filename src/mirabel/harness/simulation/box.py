@@ -1,19 +1,30 @@
-"""A simulated box's agent: downloads, reports, the training schedule and the upload."""
+"""A simulated box: the product's agent and trainer logic, on a virtual clock, link and disk."""
 
-import bisect
 import math
+from collections.abc import Callable
 
 import numpy as np
 
-from mirabel.box.agent.downloader import DELTA_COUNT_MAX
+from mirabel.box.agent.model_planner import Fetch, ModelPlanner
 from mirabel.box.agent.reporter import REPORT_BYTES
+from mirabel.box.agent.round_machine import (
+    UPLOAD_GRACE_TIMEOUT_S,
+    CancelUpload,
+    Effect,
+    RoundMachine,
+    SendUpload,
+    StoreUpdate,
+    UploadOutcome,
+)
+from mirabel.box.training.messages import Checkpoint, RequestChange
 from mirabel.cluster.plan import format_box_id
-from mirabel.common.files import compute_digest
+from mirabel.common.files import Bytes, compute_digest
 from mirabel.coordinator.guidance import compute_pacing_lead_s
 from mirabel.harness.conditions import BoxConditions
 from mirabel.harness.events import Crash
+from mirabel.harness.faults.updates import UpdateFaults
 from mirabel.harness.history.events import ComputeSample
-from mirabel.harness.history.requests import Outcome, classify_outcomes
+from mirabel.harness.history.requests import Outcome, Requests, classify_outcomes
 from mirabel.harness.scenario import RandomStream
 from mirabel.harness.simulation.context import SimulationContext
 from mirabel.harness.simulation.faults import SimulatedLink, select_outages
@@ -21,34 +32,25 @@ from mirabel.harness.simulation.messages import (
     BoxServing,
     BoxTraining,
     DeliveredReport,
-    GuidanceTimeline,
     Interval,
-    OpenRound,
     StoredUpdate,
 )
 from mirabel.harness.simulation.recording import ShardRecorder
-from mirabel.harness.simulation.server import (
-    Labels,
-    ServedWindow,
-    SimulatedServer,
-    concatenate_labels,
-)
-from mirabel.harness.simulation.serving import read_trace
+from mirabel.harness.simulation.server import Label, SimulatedServer
 from mirabel.harness.simulation.trainer import SimulatedTrainer
 from mirabel.harness.simulation.versions import VersionCache
-from mirabel.learning.updates import InvalidUpdateError, inspect_update, scale_update
+from mirabel.learning.updates import InvalidUpdateError, estimate_update_bytes, inspect_update
 from mirabel.scheduling.demand import DemandReport
-from mirabel.scheduling.report_timing import ReportPlanner, get_poll_delay_s
-from mirabel.scheduling.upload_timing import UploadPlanner, UploadSchedule
+from mirabel.scheduling.report_timing import PollPlanner, ReportPlanner, is_flush_due
+from mirabel.scheduling.upload_timing import get_grace_s
+from mirabel.wire.boxes import Directive, ModelPointer
+from mirabel.wire.client import Upload
 
-_UPLOAD_GRACE_S = 2.0
 _TICKS_PER_COMPUTE_SAMPLE = 3
-_TAMPERING_FACTORS = {"nan": math.nan, "scaled": 1000.0}
-_DUPLICATES_PER_COORDINATOR = 3
 
 
 class SimulatedBox:
-    """Each round calls `serve_interval`, then `train_round` once the controller has run."""
+    """Each round is a series of `play_interval` calls, and then `finish_round`."""
 
     def __init__(
         self,
@@ -56,198 +58,282 @@ class SimulatedBox:
         versions: VersionCache,
         recorder: ShardRecorder,
         box_index: int,
-        update_byte_count: int,
+        first_interval: Interval,
     ) -> None:
         scenario = context.scenario
         self._context = context
         self._versions = versions
         self._recorder = recorder
-        self.index = box_index
+        self._index = box_index
         self.id = format_box_id(box_index)
         self._conditions = conditions = BoxConditions(scenario, box_index)
-        self._trace = trace = read_trace(context.trace_directory, box_index)
-        self.server = SimulatedServer(context, versions, box_index, trace)
-        self._trainer = SimulatedTrainer(context, box_index, conditions, trace)
-        self._outages = select_outages(conditions.events, "box", "trainer")
+        self._faults = UpdateFaults(conditions, context.model)
+        self._server = SimulatedServer(context, versions, box_index)
+        self._trainer = SimulatedTrainer(
+            context, versions, box_index, conditions, self._server.get_idle_units
+        )
+        outages = select_outages(conditions.events, "box", "trainer")
+        self._outages = sorted(outages, key=lambda outage: outage.start_s)  # those not yet begun
+        self._resume_time_s = 0.0  # the agent and the trainer do nothing before this
         self._generator = scenario.create_generator(RandomStream.REPORT_DELAY, box_index)
         link_generator = scenario.create_generator(RandomStream.LINK_RESETS, box_index)
         self._link = SimulatedLink(conditions, link_generator)
-        self._poll_generator = self._generator.spawn(1)[0]
+        self._polls = PollPlanner(scenario.round_period_s, self._generator.spawn(1)[0].random)
         self._report_planner = ReportPlanner(scenario.round_period_s)
-        self._upload_planner = UploadPlanner(scenario.round_period_s)
-        self._delayed_reports: list[DeliveredReport] = []
-        self._contact_times_s: list[float] = []  # in this round; each brings new guidance
-        self._update_byte_count = update_byte_count
-        self._labels: list[Labels] = []  # in this round
-        self._ticks: list[int] = []
-        self._ready_s = math.inf  # when the box has this round's base
+        update_bytes = estimate_update_bytes(context.model, context.policy.codec.update_bits)
+        self._pacing_lead_s = compute_pacing_lead_s(
+            scenario.round_period_s, self.id, scenario.box_count, update_bytes
+        )
+        self._interval, self._closed_round = first_interval, first_interval.round
+        self._tick = 0
+        self._delayed_reports: list[tuple[float, DemandReport]] = []
+        self._waiting_labels: list[Label] = []
+        self._flush_time_s = 0.0
+        self._stored_upload: Upload | None = None
+        # What the interval, and the round, have produced so far.
+        self._reports: list[DeliveredReport] = []
+        self._oracle_labels: list[tuple[int, int, int]] = []
+        self._requests: list[Requests] = []
         self._up_bytes = self._down_bytes = 0
-        self.sent_update: bytes | None = None  # the last round's, if it got a receipt
+        self._accepted: tuple[int, Bytes, StoredUpdate] | None = None  # with its round
+        self.accepted_payload: Bytes | None = None  # of the round that was finished last
+        first_file = self._server.model_file
+        self._start_agent(ModelPlanner([first_file], first_file), 0.0)
 
-    def serve_interval(self, interval: Interval) -> BoxServing:
-        current, scenario = interval.round, self._context.scenario
-        if interval.start_s == current.start_s:
-            self._up_bytes = self._down_bytes = 0
-            self._ready_s = self._download_model(current)
-            self._contact_times_s = [self._ready_s]
-        swap_s = self._ready_s if self._ready_s < current.end_s else math.inf
-        window = self.server.serve_window(interval.start_s, interval.end_s, swap_s, current.version)
-        self._recorder.record_requests(window.requests)
-        self._labels.append(window.labels)
-        self._ticks += window.ticks
-        outcomes = classify_outcomes(window.requests, scenario.deadline_ms)
-        cells = window.requests["task_index"].astype(np.intp) * len(Outcome) + outcomes
+    def play_interval(self, interval: Interval) -> BoxServing:
+        if interval.round.round != self._interval.round.round:
+            self._closed_round = self._interval.round
+        self._interval = interval
+        while True:
+            time_s, handle_event = self._find_next_event()
+            if time_s >= interval.end_s:
+                break
+            handle_event(time_s)
+        self._serve_until(interval.end_s)
+        self._requests.append(requests := self._server.take_requests())
+        outcomes = classify_outcomes(requests, self._context.scenario.deadline_ms)
+        cells = requests["task_index"].astype(np.intp) * len(Outcome) + outcomes
         cell_count = self._context.model.task_count * len(Outcome)
         counts = np.bincount(cells, minlength=cell_count).reshape(-1, len(Outcome))
-        labels = []
-        if self._context.policy.central is not None:
-            columns = (window.labels.rows, window.labels.task_indices, window.labels.labels)
-            labels = np.column_stack(columns).tolist()
-        reports = self._send_reports(window, interval.end_s)
-        return BoxServing(self.index, reports, counts.tolist(), labels)
+        result = BoxServing(self._index, self._reports, counts.tolist(), self._oracle_labels)
+        self._reports, self._oracle_labels = [], []
+        return result
 
-    def train_round(self, current: OpenRound, timeline: GuidanceTimeline) -> BoxTraining:
-        labels, self._labels = concatenate_labels(self._labels), []
-        flood_lead_s = self._conditions.get_flood_lead_s(current.round, current.end_s)
-        schedule = self._plan_upload(flood_lead_s)
-        stop_s = current.end_s - schedule.stop_lead_s
-        has_result, label_count = self._train_until_end(current, labels, timeline, stop_s)
-        self.sent_update, update = None, None
-        if has_result and current.end_s <= self._context.scenario.duration_s:
-            payload = self._trainer.learner.build_update(compress=flood_lead_s is None)
-            lead_s = schedule.stop_lead_s if flood_lead_s is None else flood_lead_s
-            if payload is not None:
-                update = self._upload_update(current, payload, current.end_s - lead_s)
-        self._add_labels(labels, label_count, current.end_s)
+    def finish_round(self) -> BoxTraining:
+        current = self._interval.round
+        limit_s = current.end_s + get_grace_s(self._context.scenario.round_period_s)
+        if (upload := self._upload) is not None and self._upload_end_s <= limit_s:
+            self._accept_upload(upload, self._upload_end_s)
+        update, self.accepted_payload = None, None
+        if self._accepted is not None and self._accepted[0] == current.round:
+            _, self.accepted_payload, update = self._accepted
+        self._recorder.record_requests(np.concatenate(self._requests))
         self._recorder.record_transfer(
-            self.index, current.start_s, self._up_bytes, self._down_bytes
+            self._index, current.start_s, self._up_bytes, self._down_bytes
         )
-        return BoxTraining(self.index, update, self._up_bytes, self._down_bytes)
+        result = BoxTraining(self._index, update, self._up_bytes, self._down_bytes)
+        self._requests, self._up_bytes, self._down_bytes = [], 0, 0
+        return result
 
-    def _download_model(self, current: OpenRound) -> float:
-        """Return when the box holds the round's base, or infinity if not within the round."""
-        context = self._context
-        delay_s = get_poll_delay_s(context.scenario.round_period_s, self._poll_generator.random())
-        poll_s = current.start_s + delay_s
-        if poll_s < current.opened_s:
-            poll_s = current.opened_s + delay_s
-        end_s = min(current.end_s, context.scenario.duration_s)
-        missing_versions = range(self.server.version + 1, current.version + 1)
-        deltas = [self._versions.delta_byte_counts[version] for version in missing_versions]
-        byte_count = sum(count or 0 for count in deltas)
-        if None in deltas or len(deltas) > DELTA_COUNT_MAX:
-            byte_count = context.model.file_bytes
-        ready_s, received = self._link.transfer_bytes("down", byte_count, poll_s, end_s)
-        self._down_bytes += received
-        return ready_s
+    def list_needed_versions(self) -> list[int]:
+        """Return the versions whose weights the box may still read."""
+        fetch, pointer = self._fetch, self._models.pointer
+        files = (self._server.model_file, fetch and fetch.file, pointer)
+        return [item.version for item in files if item is not None]
 
-    def _send_reports(self, window: ServedWindow, end_s: float) -> list[DeliveredReport]:
-        reports = self._delayed_reports
-        for tick, counters in zip(window.ticks, window.counters.tolist(), strict=True):
-            time_s = float(self._trace.tick_times_s[tick])
-            offered, refused, labelled, wrong = map(tuple, counters)
-            backlog = tuple(self._trace.backlogs[tick].tolist())
-            report = DemandReport(0, tick, time_s, offered, refused, labelled, wrong, backlog)
-            if self._report_planner.is_report_due(report):
-                self._report_planner.record_report(report)
-                time_s += self._conditions.draw_report_delay_s(time_s, self._generator)
-                if self._link.is_online(time_s):
-                    reports.append(DeliveredReport(time_s, self.index, report))
-        self._delayed_reports = [report for report in reports if report.time_s >= end_s]
-        reports = [report for report in reports if report.time_s < end_s]
-        self._contact_times_s = sorted(self._contact_times_s + [item.time_s for item in reports])
-        self._up_bytes += len(reports) * REPORT_BYTES // 2
-        self._down_bytes += len(reports) * REPORT_BYTES // 2
-        return reports
+    def _start_agent(self, models: ModelPlanner, now_s: float) -> None:
+        self._models = models
+        period_s = self._context.scenario.round_period_s
+        self._machine = RoundMachine(period_s, models, self._stored_upload)
+        self._polls.poll_time_s = now_s
+        self._fetch: Fetch | None = None
+        self._upload: Upload | None = None
+        self._fetch_end_s = self._upload_start_s = self._upload_end_s = math.inf
 
-    def _plan_upload(self, flood_lead_s: float | None) -> UploadSchedule:
-        scenario = self._context.scenario
-        byte_count = self._update_byte_count
-        if flood_lead_s is not None:
+    def _find_next_event(self) -> tuple[float, Callable[[float], None]]:
+        """Of simultaneous events, the first in these lists comes first."""
+        agent_events = (
+            (self._upload_end_s, self._finish_upload),
+            (self._fetch_end_s, self._finish_fetch),
+            (self._trainer.wake_time_s, self._run_trainer),
+            (self._machine.wake_time_s, self._handle_timer),
+            (self._polls.poll_time_s, self._request_directive),
+            (self._delayed_reports[0][0] if self._delayed_reports else math.inf, self._send_report),
+        )
+        time_s, handle_event = min(agent_events, key=lambda event: event[0])
+        events = (
+            (self._outages[0].start_s if self._outages else math.inf, self._start_outage),
+            (self._server.tick_times_s[self._tick], self._run_tick),
+            (max(time_s, self._resume_time_s), handle_event),
+        )
+        return min(events, key=lambda event: event[0])
+
+    def _start_outage(self, now_s: float) -> None:
+        outage = self._outages.pop(0)
+        self._resume_time_s = max(self._resume_time_s, outage.end_s)
+        if isinstance(outage, Crash):
+            models = ModelPlanner(self._models.files, self._models.installed)
+            if outage.disk != "kept":
+                models, self._stored_upload = ModelPlanner([], None), None
+            self._trainer.restart(keeps_log=outage.disk == "kept")
+            self._start_agent(models, now_s)
+
+    def _serve_until(self, now_s: float) -> None:
+        self._server.serve_until(now_s)
+        labels = self._server.take_labels()
+        self._waiting_labels += labels
+        if self._context.policy.central is not None:
+            self._oracle_labels += [(item.row, item.task_index, item.label) for item in labels]
+
+    def _run_tick(self, now_s: float) -> None:
+        tick, self._tick = self._tick, self._tick + 1
+        self._serve_until(now_s)
+        if now_s < self._resume_time_s:
+            return
+        demand = self._server.read_demand(tick)
+        if self._report_planner.is_report_due(demand):
+            self._report_planner.record_report(demand)
+            delay_s = self._conditions.draw_report_delay_s(now_s, self._generator)
+            self._delayed_reports.append((now_s + delay_s, demand))
+            self._delayed_reports.sort(key=lambda item: item[0])
+        period_s = self._context.scenario.round_period_s
+        if is_flush_due(period_s, len(self._waiting_labels), now_s - self._flush_time_s):
+            self._flush_state(now_s)
+        if tick % _TICKS_PER_COMPUTE_SAMPLE == 0:
+            sample = ComputeSample(
+                time_s=now_s,
+                box_index=self._index,
+                serving_s=self._server.get_busy_s(tick),
+                training_s=self._trainer.training_s,
+            )
+            self._recorder.record_event(sample)
+
+    def _flush_state(self, now_s: float) -> None:
+        labels, self._waiting_labels, self._flush_time_s = self._waiting_labels, [], now_s
+        self._trainer.append_labels(labels, now_s, self._machine.get_label_round(now_s))
+        self._trainer.accept_job(self._machine.get_job(), now_s)
+
+    def _send_report(self, now_s: float) -> None:
+        _, demand = self._delayed_reports.pop(0)
+        if self._link.is_online(now_s):
+            self._reports.append(DeliveredReport(now_s, self._index, demand))
+        self._request_directive(now_s)
+
+    def _request_directive(self, now_s: float) -> None:
+        if not self._link.is_online(now_s):
+            self._polls.record_failure(now_s)
+            return
+        self._up_bytes += REPORT_BYTES // 2
+        self._down_bytes += REPORT_BYTES // 2
+        interval = self._interval
+        current = interval.round if now_s >= interval.round.opened_s else self._closed_round
+        pointer = self._versions.create_pointer(current.version, self.id)
+        directive = Directive(
+            current.round,
+            current.end_s - now_s,
+            self._pacing_lead_s,
+            False,
+            pointer,
+            interval.guidance,
+        )
+        directive = self._faults.alter_directive(directive, now_s)
+        self._perform_effects(self._machine.accept_directive(directive, now_s), now_s)
+        self._polls.record_reply(directive.remaining_s, now_s)
+        self._start_fetch(now_s)
+        self._flush_state(now_s)
+
+    def _run_trainer(self, now_s: float) -> None:
+        message = self._trainer.run_next_step(now_s)
+        if isinstance(message, RequestChange):
+            self._models.request = message.request
+            self._start_fetch(now_s)
+        elif message is not None:
+            header, payload = message
+            payload = self._faults.alter_update(payload, header.key.base_version, now_s)
+            effects = self._machine.accept_checkpoint(Checkpoint(header, payload), now_s)
+            self._perform_effects(effects, now_s)
+            self._flush_state(now_s)
+
+    def _start_fetch(self, now_s: float) -> None:
+        if self._fetch is not None or (fetch := self._models.plan_fetch()) is None:
+            return
+        byte_count = 0
+        if fetch.file not in self._models.files:
+            pointers: dict[int, ModelPointer] = {}
+            while isinstance(chain := self._models.find_delta_chain(fetch.file, pointers), int):
+                pointers[chain] = self._versions.create_pointer(chain, self.id)
             byte_count = self._context.model.file_bytes
-        lead_s = compute_pacing_lead_s(
-            scenario.round_period_s, self.id, scenario.box_count, byte_count
-        )
-        return self._upload_planner.plan_upload(max(lead_s, flood_lead_s or 0.0), byte_count)
+            if chain is not None:
+                byte_count = sum(self._versions.delta_byte_counts[item] for item in chain.digests)
+        limit_s = self._context.scenario.duration_s
+        self._fetch_end_s, received = self._link.transfer_bytes("down", byte_count, now_s, limit_s)
+        self._fetch = fetch
+        self._down_bytes += received
 
-    def _train_until_end(
-        self, current: OpenRound, labels: Labels, timeline: GuidanceTimeline, stop_s: float
-    ) -> tuple[bool, int]:
-        """Return whether the trainer has a result at `stop_s`, and how many labels it was given."""
-        trainer = self._trainer
-        end_s = min(current.end_s, self._context.scenario.duration_s)
-        ticks = {float(self._trace.tick_times_s[tick]): tick for tick in self._ticks}
-        self._ticks = []
-        has_started = has_result = False
-        label_count = 0
-        for time_s in sorted({*ticks, min(self._ready_s, end_s), min(stop_s, end_s), end_s}):
-            if outages := [outage for outage in self._outages if outage.is_active(time_s)]:
-                trainer.skip_to(time_s)
-                crashes = [outage for outage in outages if isinstance(outage, Crash)]
-                has_started &= not crashes
-                if any(crash.disk != "kept" for crash in crashes):
-                    trainer.reset_learner()
-                continue
-            if has_started:
-                trainer.advance(time_s)
-            elif self._ready_s <= time_s < stop_s:
-                weights = self._versions.weights[current.version]
-                trainer.start_round(weights, current.version, time_s, stop_s)
-                has_started = True
-            has_result |= has_started and time_s == stop_s
-            if contact_count := bisect.bisect(self._contact_times_s, time_s):
-                index = bisect.bisect(timeline.times_s, self._contact_times_s[contact_count - 1])
-                trainer.learner.set_guidance(timeline.guidance[index - 1])
-            # Labels that arrive after the stop must not count toward the update.
-            if time_s < stop_s:
-                label_count = self._add_labels(labels, label_count, time_s)
-            if time_s in ticks and ticks[time_s] % _TICKS_PER_COMPUTE_SAMPLE == 0:
-                self._record_compute(time_s, ticks[time_s])
-        return has_result, label_count
+    def _finish_fetch(self, now_s: float) -> None:
+        fetch, self._fetch, self._fetch_end_s = self._fetch, None, math.inf
+        if fetch is not None:
+            if fetch.file not in self._models.files:
+                self._models.remove_obsolete_files()
+            self._models.finish_fetch(fetch)
+            if not fetch.is_candidate:
+                self._server.swap_model(fetch.file, now_s)
+        self._flush_state(now_s)
+        self._start_fetch(now_s)
 
-    def _add_labels(self, labels: Labels, first: int, now_s: float) -> int:
-        stop = int(labels.time_s.searchsorted(now_s))
-        if stop > first and self._context.policy.training.enabled:
-            examples = labels.select_rows(slice(first, stop)).build_examples(
-                self._context.pools.inputs
+    def _handle_timer(self, now_s: float) -> None:
+        self._perform_effects(self._machine.handle_timer(now_s), now_s)
+        self._flush_state(now_s)
+
+    def _perform_effects(self, effects: list[Effect], now_s: float) -> None:
+        """The other effects only change what a real box reports and logs."""
+        for effect in effects:
+            match effect:
+                case StoreUpdate(key, payload):
+                    digest = compute_digest(payload)
+                    upload = Upload(key.round, self.id, key.base_version, digest, payload)
+                    self._stored_upload = upload
+                    self._perform_effects(self._machine.finish_store(upload), now_s)
+                case SendUpload(upload):
+                    self._start_upload(upload, max(now_s, self._faults.flood_time_s or 0.0))
+                case CancelUpload(upload):
+                    is_online = self._link.is_online(now_s)
+                    outcome = UploadOutcome.TOO_LATE if is_online else UploadOutcome.UNREACHABLE
+                    self._end_upload(upload, outcome, now_s)
+
+    def _start_upload(self, upload: Upload, start_s: float) -> None:
+        end_s = self._interval.round.end_s
+        self._upload, self._upload_start_s = upload, start_s
+        # The grace is only for an upload that began before the round's end.
+        if self._link.find_online_time(start_s) < end_s:
+            self._upload_end_s, sent = self._link.transfer_bytes(
+                "up", len(upload.payload), start_s, end_s + UPLOAD_GRACE_TIMEOUT_S
             )
-            self._trainer.learner.add_examples(examples, now_s)
-        return stop
-
-    def _record_compute(self, time_s: float, tick: int) -> None:
-        sample = ComputeSample(
-            time_s=time_s,
-            box_index=self.index,
-            serving_s=float(self._trace.busy_s[tick]),
-            training_s=self._trainer.training_s,
-        )
-        self._recorder.record_event(sample)
-
-    def _upload_update(
-        self, current: OpenRound, payload: bytes, send_s: float
-    ) -> StoredUpdate | None:
-        context = self._context
-        self._update_byte_count = len(payload)
-        mode = self._conditions.get_bad_update_mode(send_s)
-        if mode in _TAMPERING_FACTORS:
-            payload = scale_update(context.model, payload, _TAMPERING_FACTORS[mode])
-        limit_s = current.end_s + _UPLOAD_GRACE_S
-        if self._link.find_online_time(send_s) >= current.end_s:
-            return None
-        end_s, sent = self._link.transfer_bytes("up", len(payload), send_s, limit_s)
-        self._up_bytes += sent
-        duration_s = min(end_s, limit_s) - send_s
-        self._upload_planner.record_upload(len(payload), duration_s, completed=end_s <= limit_s)
-        if end_s > limit_s:
-            return None
-        if mode == "duplicate":
-            self._up_bytes += (
-                sent * _DUPLICATES_PER_COORDINATOR * context.scenario.coordinator_count
+            coordinator_count = self._context.scenario.coordinator_count
+            self._up_bytes += sent * (
+                1 + self._faults.get_duplicate_count(start_s) * coordinator_count
             )
-        try:
-            update = StoredUpdate(compute_digest(payload), inspect_update(context.model, payload))
-        except InvalidUpdateError:
-            return None
-        self._recorder.record_receipt(end_s, current.round, self.id, update.digest)
-        self.sent_update = payload
-        return update
+
+    def _finish_upload(self, now_s: float) -> None:
+        if (upload := self._upload) is not None:
+            self._end_upload(upload, self._accept_upload(upload, now_s), now_s)
+
+    def _end_upload(self, upload: Upload, outcome: UploadOutcome, now_s: float) -> None:
+        self._upload, self._upload_end_s = None, math.inf
+        effects = self._machine.finish_upload(upload, outcome, now_s - self._upload_start_s)
+        self._perform_effects(effects, now_s)
+
+    def _accept_upload(self, upload: Upload, now_s: float) -> UploadOutcome:
+        """Answer a complete transfer as the coordinators would."""
+        if self._accepted is None or self._accepted[0] != upload.round:
+            current = self._interval.round
+            if upload.round != current.round or current.end_s > self._context.scenario.duration_s:
+                return UploadOutcome.TOO_LATE
+            try:
+                summary = inspect_update(self._context.model, upload.payload)
+            except InvalidUpdateError:
+                return UploadOutcome.REFUSED
+            self._accepted = (upload.round, upload.payload, StoredUpdate(upload.digest, summary))
+            self._recorder.record_receipt(now_s, upload.round, self.id, upload.digest)
+        is_same = self._accepted[2].digest == upload.digest
+        return UploadOutcome.RECEIPT if is_same else UploadOutcome.REFUSED

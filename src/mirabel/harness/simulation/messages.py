@@ -1,9 +1,24 @@
 """What the coordinator's process and the workers exchange in each round, in order."""
 
+from typing import NamedTuple
+
 import msgspec
 
 from mirabel.learning.updates import UpdateSummary
+from mirabel.learning.variants import VariantTable
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
+
+
+class CommittedModel(NamedTuple):
+    digest: str
+    delta_base_digest: str | None = None
+    delta_byte_count: int = 0
+
+
+class CommittedVersion(NamedTuple):
+    version: int
+    table: VariantTable
+    models: dict[int, CommittedModel]  # by variant
 
 
 class OpenRound(msgspec.Struct, frozen=True):
@@ -12,17 +27,18 @@ class OpenRound(msgspec.Struct, frozen=True):
     end_s: float  # after the scenario's end, if that cuts the round short
     opened_s: float  # when the previous round was decided
     version: int
-    model_bytes: bytes | None  # None if the workers already have this version
-    delta_byte_count: int | None
 
 
 class Interval(msgspec.Struct, frozen=True):
-    """A part of a round to serve. It is the whole round unless early commits may move its end."""
+    """The part of a round that the boxes play between two exchanges with the controller."""
 
     round: OpenRound
     start_s: float
     end_s: float
     is_last: bool  # of its round, whose `end_s` is then final
+    guidance: TaskGuidance
+    new_version: CommittedVersion | None
+    new_contents: dict[str, bytes]  # by digest: the model files that `new_version` adds
 
 
 class DeliveredReport(msgspec.Struct, frozen=True, array_like=True):
@@ -31,17 +47,12 @@ class DeliveredReport(msgspec.Struct, frozen=True, array_like=True):
     report: DemandReport
 
 
-class BoxServing(msgspec.Struct, frozen=True):
+class BoxServing(msgspec.Struct, frozen=True, array_like=True):
     box_index: int
     reports: list[DeliveredReport]
     outcome_counts: list[list[int]]  # [task][outcome]
     # For the oracle: the pool row, task index and sent label of each label that arrived.
     labels: list[tuple[int, int, int]]
-
-
-class GuidanceTimeline(msgspec.Struct, frozen=True):
-    times_s: list[float]  # ascending; the first is the round's start
-    guidance: list[TaskGuidance]
 
 
 class StoredUpdate(msgspec.Struct, frozen=True):
@@ -58,4 +69,5 @@ class BoxTraining(msgspec.Struct, frozen=True):
 
 class PartialSum(msgspec.Struct, frozen=True):
     shard_index: int
+    variant: int
     values: bytes  # float32

@@ -1,11 +1,10 @@
 """A simulated box's answers, the labels that come back, and its demand counters."""
 
-import dataclasses
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
+from mirabel.box.storage.models import ModelFile
 from mirabel.harness.history.requests import (
     REQUEST_DTYPE,
     STATUS_ANSWERED,
@@ -14,144 +13,155 @@ from mirabel.harness.history.requests import (
     Requests,
 )
 from mirabel.harness.simulation.context import SimulationContext
-from mirabel.harness.simulation.serving import ServingTrace
+from mirabel.harness.simulation.serving import read_trace
 from mirabel.harness.simulation.versions import VersionCache
-from mirabel.harness.traffic import NO_LABEL
+from mirabel.harness.traffic import NO_LABEL, WINDOW_S
 from mirabel.learning.backbone import Array
 from mirabel.learning.examples import Examples
+from mirabel.scheduling.demand import DemandReport
 
 
-class Labels(NamedTuple):
-    """Labelled answers in order of the labels' arrival, as parallel arrays."""
-
-    time_s: Array
-    rows: Array
-    task_indices: Array
-    labels: Array
-    versions: Array
-    variants: Array
-    answers: Array
-    is_wrong: Array
-
-    def select_rows(self, rows: Array | slice) -> "Labels":
-        return Labels(*(column[rows] for column in self))
-
-    def build_examples(self, pool_inputs: Array) -> Examples:
-        columns = self._asdict() | {"inputs": pool_inputs[self.rows]}
-        return Examples(
-            **{field.name: columns[field.name] for field in dataclasses.fields(Examples)}
-        )
+class Label(NamedTuple):
+    time_s: float  # of its arrival
+    row: int  # in the pools
+    task_index: int
+    label: int
+    is_wrong: bool
+    version: int
+    variant: int
 
 
-def concatenate_labels(parts: list[Labels]) -> Labels:
-    return Labels(*map(np.concatenate, zip(*parts, strict=True)))
-
-
-class ServedWindow(NamedTuple):
-    requests: Requests
-    labels: Labels  # those that arrived within the window
-    ticks: range  # indices into the trace
-    counters: NDArray[np.int64]  # [tick, (offered, refused, labelled, wrong), task], cumulative
+def build_examples(labels: list[Label], pool_inputs: Array) -> Examples:
+    _, rows, *columns = map(np.array, zip(*labels, strict=True))
+    return Examples(pool_inputs[rows], *columns)
 
 
 class SimulatedServer:
-    """Combines a box's serving trace with the predictions of the versions that it holds."""
+    """Combines a box's serving trace with the predictions of the model that it serves.
 
-    def __init__(
-        self,
-        context: SimulationContext,
-        versions: VersionCache,
-        box_index: int,
-        trace: ServingTrace,
-    ) -> None:
+    The box calls `serve_until` at each of `tick_times_s`, and `swap_model` in between.
+    """
+
+    def __init__(self, context: SimulationContext, versions: VersionCache, box_index: int) -> None:
         self._context = context
         self._versions = versions
         self._box_index = box_index
-        self._trace = trace
+        self._trace = trace = read_trace(context.trace_directory, box_index)
+        self.tick_times_s: list[float] = trace.tick_times_s.tolist()
+        self.model_file = versions.get_stable_file(1)
+        self._requests: list[Requests] = []
+        self._labels_in_flight: list[Label] = []
+        self._labels: list[Label] = []
+        task_count = context.model.task_count
+        self._offered, self._refused = np.zeros((2, task_count), np.int64)
+        self._labelled, self._wrong = [0] * task_count, [0] * task_count
         self._request_count = 0
-        self._pending_labels: Labels | None = None
-        self._totals = np.zeros((4, context.model.task_count), np.int64)
-        self.version = 1
+        self._answers: Array | None = None  # to the window's requests, by the present model
+        self._load_window(0)
 
-    def serve_window(
-        self, start_s: float, end_s: float, swap_s: float, new_version: int
-    ) -> ServedWindow:
-        """Answer the arrivals from `start_s` to `end_s`, with `new_version` from `swap_s` on."""
-        arrivals = self._context.traffic.generate_arrivals(self._box_index, start_s, end_s)
-        part = slice(self._request_count, self._request_count + len(arrivals.time_s))
-        self._request_count = part.stop
-        requests = np.zeros(len(arrivals.time_s), REQUEST_DTYPE)
-        requests["scheduled_us"] = arrivals.time_s * 1e6
-        requests["box_index"] = self._box_index
-        requests["task_index"] = arrivals.task_indices
-        requests["latency_us"] = self._trace.latencies_us[part]
-        requests["status"] = statuses = self._trace.statuses[part]
-        reply_times_s = (requests["scheduled_us"] + requests["latency_us"]) / 1e6
-        is_answered = statuses == STATUS_ANSWERED
-        versions = is_answered * np.where(reply_times_s < swap_s, self.version, new_version)
-        requests["version"] = versions
+    def serve_until(self, end_s: float) -> None:
+        """Answer the requests that arrive before `end_s`, and receive the labels that do."""
+        while True:
+            self._answer_requests(int(self._arrivals.time_s.searchsorted(end_s)))
+            if end_s <= (self._window_index + 1) * WINDOW_S:
+                break
+            self._load_window(self._window_index + 1)
+        self._labels_in_flight.sort()
+        count = sum(label.time_s < end_s for label in self._labels_in_flight)
+        for label in self._labels_in_flight[:count]:
+            self._labelled[label.task_index] += 1
+            self._wrong[label.task_index] += label.is_wrong
+            self._labels.append(label)
+        del self._labels_in_flight[:count]
 
-        parts = [] if self._pending_labels is None else [self._pending_labels]
-        for version in sorted({self.version, new_version}):
-            is_labelled = arrivals.sent_labels != NO_LABEL
-            unlabelled = np.flatnonzero((versions == version) & ~is_labelled)
-            answers = self._versions.predict_labels(version, arrivals.rows[unlabelled])
-            requests["correct"][unlabelled] = answers == arrivals.labels[unlabelled]
-            labelled = np.flatnonzero((versions == version) & is_labelled)
-            labels = self._predict_labelled(
-                version,
-                reply_times_s[labelled],
-                arrivals.rows[labelled],
-                arrivals.task_indices[labelled],
-                arrivals.sent_labels[labelled],
-            )
-            requests["correct"][labelled] = labels.answers == arrivals.labels[labelled]
-            parts.append(labels)
-        if swap_s < end_s:
-            self.version = new_version
-        return self._count_events(requests, self._take_labels(parts, end_s), start_s, end_s)
+    def swap_model(self, file: ModelFile, now_s: float) -> None:
+        self.serve_until(now_s)
+        self.model_file, self._answers = file, None
 
-    def _predict_labelled(
-        self, version: int, reply_times_s: Array, rows: Array, task_indices: Array, labels: Array
-    ) -> Labels:
-        context, model = self._context, self._context.model
-        probabilities = np.empty((0, model.class_count_max), np.float32)
-        if len(rows):
-            weights = self._versions.weights[version]
-            prediction = model.predict(weights, context.pools.inputs[rows], task_indices)
-            probabilities = prediction.probabilities
-        times_s = reply_times_s + context.scenario.traffic.label_delay_s
-        versions = np.full(len(rows), version)
-        answers = model.decide_labels(probabilities, task_indices)
-        is_wrong = model.find_wrong(answers, labels, task_indices)
-        variants = np.zeros_like(versions)
-        return Labels(times_s, rows, task_indices, labels, versions, variants, answers, is_wrong)
+    def get_idle_units(self, time_s: float) -> float:
+        """Return the cumulative units that serving has left unused, up to the next tick."""
+        trace = self._trace
+        return float(np.interp(time_s, trace.tick_times_s, trace.idle_units))
 
-    def _take_labels(self, parts: list[Labels], end_s: float) -> Labels:
-        """Return the labels that arrive before `end_s`, and keep the others for later."""
-        labels = concatenate_labels(parts)
-        order = np.argsort(labels.time_s, kind="stable")
-        count = np.count_nonzero(labels.time_s < end_s)
-        self._pending_labels = labels.select_rows(order[count:])
-        return labels.select_rows(order[:count])
+    def get_busy_s(self, tick: int) -> float:
+        return float(self._trace.busy_s[tick])
 
-    def _count_events(
-        self, requests: Requests, labels: Labels, start_s: float, end_s: float
-    ) -> ServedWindow:
-        first, stop = self._trace.tick_times_s.searchsorted((start_s, end_s))
-        tick_times_s = self._trace.tick_times_s[first:stop]
-        task_count = self._context.model.task_count
-        shape = (len(tick_times_s) + 1, task_count)
-        request_cells = tick_times_s.searchsorted(requests["scheduled_us"] / 1e6) * task_count
-        request_cells += requests["task_index"]
-        label_cells = tick_times_s.searchsorted(labels.time_s) * task_count + labels.task_indices
-        cells = (
-            request_cells[requests["status"] != STATUS_NO_CONNECTION],
-            request_cells[requests["status"] == STATUS_REFUSED],
-            label_cells,
-            label_cells[labels.is_wrong],
+    def read_demand(self, tick: int) -> DemandReport:
+        """Call this after `serve_until` for the tick's time."""
+        return DemandReport(
+            0,
+            tick,
+            self.tick_times_s[tick],
+            tuple(self._offered.tolist()),
+            tuple(self._refused.tolist()),
+            tuple(self._labelled),
+            tuple(self._wrong),
+            tuple(self._trace.backlogs[tick].tolist()),
         )
-        counts = [np.bincount(cell, minlength=shape[0] * shape[1]).reshape(shape) for cell in cells]
-        counters = self._totals + np.stack(counts, axis=1).cumsum(axis=0)
-        self._totals = counters[-1]
-        return ServedWindow(requests, labels, range(first, stop), counters[:-1])
+
+    def take_requests(self) -> Requests:
+        requests, self._requests = self._requests, []
+        return np.concatenate(requests) if requests else np.zeros(0, REQUEST_DTYPE)
+
+    def take_labels(self) -> list[Label]:
+        labels, self._labels = self._labels, []
+        return labels
+
+    def _load_window(self, index: int) -> None:
+        start_s, end_s = index * WINDOW_S, (index + 1) * WINDOW_S
+        self._arrivals = self._context.traffic.generate_arrivals(self._box_index, start_s, end_s)
+        self._window_index, self._answered_count = index, 0
+        self._answers = None
+
+    def _compute_answers(self) -> Array:
+        """Answer the rest of the window at once, which is much faster than tick by tick."""
+        arrivals, digest = self._arrivals, self.model_file.digest
+        answers = np.zeros(len(arrivals.rows), np.int64)
+        is_open = np.arange(len(answers)) >= self._answered_count
+        is_labelled = arrivals.sent_labels != NO_LABEL
+        for mask, find_answers in (
+            (is_open & is_labelled, self._versions.compute_answers),
+            (is_open & ~is_labelled, self._versions.look_up_answers),
+        ):
+            if mask.any():
+                answers[mask] = find_answers(digest, arrivals.rows[mask])
+        return answers
+
+    def _answer_requests(self, stop: int) -> None:
+        if (count := stop - self._answered_count) <= 0:
+            return
+        if self._answers is None:
+            self._answers = self._compute_answers()
+        model, (version, variant, _) = self._context.model, self.model_file
+        part, traced = slice(self._answered_count, stop), self._request_count
+        self._answered_count, self._request_count = stop, traced + count
+        times_s, tasks, rows, true_labels, sent_labels = (item[part] for item in self._arrivals)
+        answers = self._answers[part]
+
+        requests = np.zeros(count, REQUEST_DTYPE)
+        requests["scheduled_us"] = times_s * 1e6
+        requests["box_index"] = self._box_index
+        requests["task_index"] = tasks
+        requests["latency_us"] = latencies_us = self._trace.latencies_us[traced : traced + count]
+        requests["status"] = statuses = self._trace.statuses[traced : traced + count]
+        is_answered = statuses == STATUS_ANSWERED
+        requests["version"] = is_answered * version
+        requests["correct"] = is_answered & ~model.find_wrong(answers, true_labels, tasks)
+        self._requests.append(requests)
+        task_count = model.task_count
+        self._offered += np.bincount(tasks[statuses != STATUS_NO_CONNECTION], minlength=task_count)
+        self._refused += np.bincount(tasks[statuses == STATUS_REFUSED], minlength=task_count)
+
+        labelled = np.flatnonzero(is_answered & (sent_labels != NO_LABEL))
+        if len(labelled):
+            reply_times_s = times_s[labelled] + latencies_us[labelled] / 1e6
+            tasks, sent_labels = tasks[labelled], sent_labels[labelled]
+            columns = (
+                reply_times_s + self._context.scenario.traffic.label_delay_s,
+                rows[labelled],
+                tasks,
+                sent_labels,
+                model.find_wrong(answers[labelled], sent_labels, tasks),
+            )
+            values = zip(*(column.tolist() for column in columns), strict=True)
+            self._labels_in_flight += [Label._make((*row, version, variant)) for row in values]

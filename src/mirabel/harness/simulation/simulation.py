@@ -1,8 +1,7 @@
 """Runs a scenario under one policy in virtual time.
 
-A round has three steps, each parallel over the boxes: serve and report, train and upload, and sum
-the updates. Serving never depends on the open round's training, so the controller can consume all
-of a round's reports between the first two steps without any box seeing the future.
+The workers play their boxes through an interval of a few seconds, in parallel, and the controller
+then consumes the interval's reports. At a round's end the workers also sum their boxes' updates.
 """
 
 import contextlib
@@ -27,7 +26,6 @@ from mirabel.harness.simulation.messages import BoxServing, BoxTraining, OpenRou
 from mirabel.harness.simulation.processes import Channel, count_available_cores, start_worker
 from mirabel.harness.simulation.recording import EventRecorder
 from mirabel.harness.simulation.worker import run_worker
-from mirabel.learning.aggregation import plan_round
 from mirabel.learning.policies import Policy
 from mirabel.wire.manifest import Manifest
 
@@ -81,12 +79,11 @@ class _Simulation:
     def run_round(self) -> list[BoxServing]:
         context, coordinator = self._context, self._coordinator
         boxes = self._serve_round()
-        results = self._exchange(coordinator.timeline, list[BoxTraining])
+        results = self._receive_replies(list[BoxTraining])
         results.sort(key=lambda box: box.box_index)
         self._byte_count += sum(box.up_bytes + box.down_bytes for box in results)
         updates = {format_box_id(box.box_index): box.update for box in results if box.update}
-        summaries = {box_id: update.summary for box_id, update in updates.items()}
-        plan = plan_round(context.model, context.policy, summaries)
+        plan = coordinator.plan_round(updates)
         sums = self._exchange(plan, list[PartialSum])
         closed = coordinator.open_round
         self.is_finished = closed.end_s >= context.scenario.duration_s
@@ -114,7 +111,7 @@ class _Simulation:
         scenario = self._context.scenario
         offered = np.zeros(scenario.box_count, np.int64)
         for box in boxes:
-            offered[box.box_index] += np.sum(box.outcome_counts)
+            offered[box.box_index] += sum(map(sum, box.outcome_counts))
         self._rounds.append(metrics.compute_round_metrics(scenario, closed, manifest, offered))
         self._observations.append(
             ManifestObservation(
@@ -147,4 +144,7 @@ class _Simulation:
     def _exchange(self, message: object, reply_type: type[list[T]]) -> list[T]:
         for channel in self._channels:
             channel.send(message)
+        return self._receive_replies(reply_type)
+
+    def _receive_replies(self, reply_type: type[list[T]]) -> list[T]:
         return [item for channel in self._channels for item in channel.receive(reply_type)]

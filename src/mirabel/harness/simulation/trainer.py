@@ -1,65 +1,85 @@
-"""A simulated box's trainer: the product's `LocalLearner`, paid from the trace's idle units."""
+"""A simulated box's trainer: the product's `TrainerCore`, paid from the server's idle units."""
 
-import numpy as np
+import math
+from collections import deque
+from collections.abc import Callable
 
+from mirabel.box.training.core import CHECKPOINT_FRACTIONS, TrainerCore
+from mirabel.box.training.device import MeteredDevice
+from mirabel.box.training.messages import TrainerMessage, TrainingJob
 from mirabel.harness.conditions import BoxConditions
+from mirabel.harness.events import Crash
 from mirabel.harness.simulation.context import SimulationContext
-from mirabel.harness.simulation.serving import ServingTrace
-from mirabel.learning.backbone import Weights
-from mirabel.learning.learner import LocalLearner, Step
+from mirabel.harness.simulation.faults import select_outages
+from mirabel.harness.simulation.server import Label, build_examples
+from mirabel.harness.simulation.versions import VersionCache
+from mirabel.learning.variant_learner import VariantLearner
+from mirabel.scheduling.meter import IdleAccount
 
 
 class SimulatedTrainer:
     def __init__(
         self,
         context: SimulationContext,
+        versions: VersionCache,
         box_index: int,
         conditions: BoxConditions,
-        trace: ServingTrace,
+        get_idle_units: Callable[[float], float],
     ) -> None:
         self._context = context
+        self._versions = versions
         self._conditions = conditions
-        self._trace = trace
+        self._get_idle_units = get_idle_units
         self._seed = context.scenario.seed * context.scenario.box_count + box_index
+        outages = select_outages(conditions.events, "box", "trainer")
+        self._can_restart = any(isinstance(outage, Crash) for outage in outages)
+        # An early checkpoint costs as much time as ten steps, and changes nothing without a fault.
+        needs_checkpoints = outages or conditions.has_limited_link()
+        self._checkpoint_fractions = CHECKPOINT_FRACTIONS if needs_checkpoints else ()
+        self._log: list[tuple[list[Label], float, int]] = []  # only if the trainer can restart
         self._now_s = 0.0
-        self._stop_s = 0.0
-        self._step: Step | None = None
-        self._step_end_s = 0.0
         self.training_s = 0.0  # cumulative device time
-        self.reset_learner()
+        self.restart(keeps_log=True)
 
-    def reset_learner(self) -> None:
-        """Forget all labels and progress."""
+    def restart(self, keeps_log: bool) -> None:
         context = self._context
         costs = context.scenario.compute.costs
-        self.learner = LocalLearner(context.model, context.policy, costs, self._seed)
-        self._step = None
+        self._device = MeteredDevice(self._get_idle_account, self._get_budget)
+        self._core = TrainerCore(
+            lambda model: VariantLearner(model, context.policy, costs, self._seed),
+            lambda file: (context.model, self._versions.weights[file.digest]),
+            self._device,
+            self._checkpoint_fractions,
+        )
+        if not keeps_log:
+            self._log.clear()
+        self._unread = deque(self._log)
+        self.wake_time_s = math.inf
 
-    def start_round(self, weights: Weights, version: int, now_s: float, stop_s: float) -> None:
-        self.learner.start_round(weights, version)
-        self._now_s, self._stop_s, self._step = now_s, stop_s, None
+    def append_labels(self, labels: list[Label], now_s: float, round_number: int) -> None:
+        if labels and self._context.policy.training.enabled:
+            self._unread.append((labels, now_s, round_number))
+            if self._can_restart:
+                self._log.append(self._unread[-1])
 
-    def skip_to(self, time_s: float) -> None:
-        """Let the time until `time_s` pass without training."""
-        self._now_s, self._step = time_s, None
+    def accept_job(self, job: TrainingJob | None, now_s: float) -> None:
+        self._now_s = self.wake_time_s = now_s
+        self._core.accept_job(job, now_s)
+        while self._unread and self._core.job is not None:
+            labels, time_s, round_number = self._unread.popleft()
+            examples = build_examples(labels, self._context.pools.inputs)
+            self._core.add_labels(examples, time_s, round_number)
 
-    def advance(self, until_s: float) -> None:
-        """Run the steps that complete by `until_s`. A step that the round's stop cuts is lost."""
-        while self._now_s < self._stop_s:
-            if self._step is None:
-                self._step = self.learner.plan_step(self._now_s)
-                if self._step is None:
-                    break
-                self._step_end_s = self._find_completion_time(self._step.units)
-            if self._step_end_s > min(until_s, self._stop_s):
-                break
-            self.learner.run_step(self._step)
-            factor = self._conditions.get_budget_factor(self._now_s)
-            self.training_s += self._step.units / (self._conditions.budget_units_per_s * factor)
-            self._now_s, self._step = self._step_end_s, None
-        self._now_s = until_s
+    def run_next_step(self, now_s: float) -> TrainerMessage | None:
+        self._now_s = now_s
+        self.wake_time_s, message, has_run_step = self._core.run_next_step(now_s)
+        if has_run_step:
+            self.training_s += self._device.get_step_duration_s(0.0)
+        return message
 
-    def _find_completion_time(self, units: float) -> float:
-        times_s, idle_units = self._trace.tick_times_s, self._trace.idle_units
-        end_units = np.interp(self._now_s, times_s, idle_units) + units
-        return max(self._now_s, float(np.interp(end_units, idle_units, times_s, right=np.inf)))
+    def _get_budget(self) -> float:
+        conditions = self._conditions
+        return conditions.budget_units_per_s * conditions.get_budget_factor(self._now_s)
+
+    def _get_idle_account(self) -> IdleAccount:
+        return IdleAccount(self._get_idle_units(self._now_s), self._now_s, self._get_budget())

@@ -1,44 +1,42 @@
 """A worker process: some shards of boxes, in lock step with the coordinator's process."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from mirabel.harness.simulation.box import SimulatedBox
 from mirabel.harness.simulation.context import SimulationContext
-from mirabel.harness.simulation.messages import GuidanceTimeline, Interval, PartialSum
+from mirabel.harness.simulation.messages import Interval, PartialSum
 from mirabel.harness.simulation.processes import Channel
 from mirabel.harness.simulation.recording import ShardRecorder
 from mirabel.harness.simulation.versions import VersionCache
-from mirabel.learning.aggregation import RoundPlan, compute_partial_sum
-from mirabel.learning.updates import create_random_update
+from mirabel.learning.aggregation import sum_updates
+from mirabel.learning.closing import RoundPlan
 
 
 def run_worker(context: SimulationContext, shard_indices: Sequence[int], channel: Channel) -> None:
-    scenario, model = context.scenario, context.model
-    versions = VersionCache(model, context.pools)
-    # Stands in for the size of a box's first checkpoint.
-    update_byte_count = len(create_random_update(model, 0, context.policy.codec.update_bits))
+    scenario = context.scenario
+    versions = VersionCache(context.model, context.pools)
     recorders = {index: ShardRecorder(context.output_directory, index) for index in shard_indices}
-    shards = {
-        shard_index: [
-            SimulatedBox(context, versions, recorder, box_index, update_byte_count)
-            for box_index in range(shard_index, scenario.box_count, context.shard_count)
-        ]
-        for shard_index, recorder in recorders.items()
-    }
-    boxes = [box for shard in shards.values() for box in shard]
+    shards: dict[int, list[SimulatedBox]] = {}
+    boxes: list[SimulatedBox] = []
     while True:
         interval = channel.receive(Interval)
         current = interval.round
-        if current.model_bytes is not None and interval.start_s == current.start_s:
-            versions.add_version(current.version, current.model_bytes, current.delta_byte_count)
-        channel.send([box.serve_interval(interval) for box in boxes])
+        if interval.new_version is not None:
+            versions.add_version(interval.new_version, interval.new_contents)
+        for index in sorted(recorders.keys() - shards.keys()):
+            shards[index] = [
+                SimulatedBox(context, versions, recorders[index], box_index, interval)
+                for box_index in range(index, scenario.box_count, context.shard_count)
+            ]
+            boxes += shards[index]
+        channel.send([box.play_interval(interval) for box in boxes])
         if not interval.is_last:
             continue
-        timeline = channel.receive(GuidanceTimeline)
-        channel.send([box.train_round(current, timeline) for box in boxes])
-        versions.retain_versions({current.version, *(box.server.version for box in boxes)})
+        channel.send([box.finish_round() for box in boxes])
+        needed = (version for box in boxes for version in box.list_needed_versions())
+        versions.retain_versions({current.version, *needed})
         plan = channel.receive(RoundPlan)
-        sums = [_sum_updates(context, plan, index, shard) for index, shard in shards.items()]
+        sums = [item for shard in shards.items() for item in _sum_shard(context, plan, *shard)]
         # The last message tells the coordinator's process that the history is complete.
         if is_last := current.end_s >= scenario.duration_s:
             for recorder in recorders.values():
@@ -48,8 +46,11 @@ def run_worker(context: SimulationContext, shard_indices: Sequence[int], channel
             return
 
 
-def _sum_updates(
+def _sum_shard(
     context: SimulationContext, plan: RoundPlan, shard_index: int, boxes: list[SimulatedBox]
-) -> PartialSum:
-    items = [(box.sent_update, plan.coefficients[box.id]) for box in boxes if box.sent_update]
-    return PartialSum(shard_index, compute_partial_sum(context.model, items).tobytes())
+) -> Iterator[PartialSum]:
+    payloads = {box.id: box.accepted_payload for box in boxes if box.accepted_payload}
+    for variant, target in plan.targets.items():
+        coefficients = target.coefficients
+        if items := [(payloads[key], coefficients[key]) for key in payloads if key in coefficients]:
+            yield PartialSum(shard_index, variant, sum_updates(context.model, items).tobytes())

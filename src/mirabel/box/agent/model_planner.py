@@ -1,0 +1,132 @@
+"""Which model a box fetches next, from which deltas, and which files it keeps. It does no I/O."""
+
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+from mirabel.box.storage.models import ModelFile
+from mirabel.learning.variants import STABLE, VariantRequest
+from mirabel.wire.boxes import ModelPointer, VariantPointer
+
+# A delta is about an eighth of the model, so a longer chain would save little.
+DELTA_COUNT_MAX = 6
+# A variant's deltas start at its parent in an earlier version. While the fleet has variants, a box
+# therefore keeps this many files, and otherwise two.
+FILE_COUNT_MAX = 8
+
+
+class Fetch(NamedTuple):
+    file: ModelFile
+    is_candidate: bool  # the trainer only scores it; otherwise the server swaps to it
+
+
+class DeltaChain(NamedTuple):
+    base: ModelFile
+    digests: tuple[str, ...]  # of the models that lead from `base` to the target, oldest first
+
+
+class ModelPlanner:
+    """Never installs a version below `minimum_version`, nor a variant of an older version (P3)."""
+
+    def __init__(self, files: Iterable[ModelFile], installed: ModelFile | None) -> None:
+        self.files = set(files)  # on disk, and not verified
+        self.installed = installed  # verified and durable
+        self.candidates: dict[int, ModelFile] = {}  # verified variants of the installed version
+        # The box may have served this version.
+        self.minimum_version = max((file.version for file in self.files), default=0)
+        self.pointer: ModelPointer | None = None  # the newest version that the box knows of
+        self.request: VariantRequest | None = None
+
+    def offer_pointer(self, pointer: ModelPointer) -> None:
+        """Note a committed version. It may be stale."""
+        if self.pointer is None or pointer.version >= self.pointer.version:
+            self.pointer = pointer
+
+    @property
+    def is_on_canary(self) -> bool:
+        pointer, installed = self.pointer, self.installed
+        if pointer is None or installed is None or pointer.version != installed.version:
+            return False
+        return _find_canary(pointer) == installed.variant
+
+    def plan_fetch(self) -> Fetch | None:
+        pointer, installed, request = self.pointer, self.installed, self.request
+        if pointer is None or pointer.version < self.minimum_version:
+            return None
+        variant, version = (installed.variant, installed.version) if installed else (STABLE, 0)
+        canary = _find_canary(pointer)
+        target = canary or pointer.create_offer().resolve_variant(variant, version)
+        is_candidate = False
+        is_current = (version, variant) == (pointer.version, target)
+        if is_current and canary is None and request is not None and request.version == version:
+            target, is_candidate = request.variant, request.action == "try"
+        digests = {item.variant: item.digest for item in _list_models(pointer)}
+        if target not in digests:
+            if version == pointer.version:
+                return None
+            target = STABLE
+        if (version, variant) == (pointer.version, target):
+            return None
+        if is_candidate and target in self.candidates:
+            return None
+        return Fetch(ModelFile(pointer.version, target, digests[target]), is_candidate)
+
+    def remove_obsolete_files(self) -> list[ModelFile]:
+        """Return the files to delete before another is written.
+
+        The installed file stays, because the server may not have read it yet. So does a file of
+        the highest version, which bounds the version even if its content is corrupt.
+        """
+        has_variants = self.pointer is not None and bool(self.pointer.variants)
+        files = sorted(self.files, key=lambda file: (file == self.installed, file))
+        obsolete = files[: 1 - FILE_COUNT_MAX if has_variants else -1]
+        self.files.difference_update(obsolete)
+        return obsolete
+
+    def finish_fetch(self, fetch: Fetch) -> None:
+        """Call this once the file is verified and durable."""
+        file = fetch.file
+        self.files.add(file)
+        if fetch.is_candidate:
+            self.candidates[file.variant] = file
+        else:
+            self.installed, self.minimum_version = file, file.version
+            self.candidates, self.request = {}, None
+
+    def find_delta_chain(
+        self, target: ModelFile, pointers: Mapping[int, ModelPointer]
+    ) -> DeltaChain | int | None:
+        """Return how to rebuild `target`, or `None` if it must be downloaded whole.
+
+        An integer is a version whose pointer the caller must add to `pointers` first.
+        """
+        files = {file.digest: file for file in sorted(self.files) if file != target}
+        versions = [file.version for file in files.values()]
+        digest, version = target.digest, target.version
+        digests: list[str] = []
+        while digest not in files:
+            if not files or version <= max(min(versions), target.version - DELTA_COUNT_MAX):
+                return None
+            if target.version - max(versions) > DELTA_COUNT_MAX:
+                return None
+            if version not in pointers:
+                return version
+            bases = {
+                item.digest: item.delta_base_digest for item in _list_models(pointers[version])
+            }
+            # A model that nobody trained keeps its delta, whose base is in a still older version.
+            if digest in bases:
+                if (base_digest := bases[digest]) is None:
+                    return None
+                digests.append(digest)
+                digest = base_digest
+            version -= 1
+        return DeltaChain(files[digest], tuple(reversed(digests)))
+
+
+def _list_models(pointer: ModelPointer) -> tuple[VariantPointer, ...]:
+    return (VariantPointer(STABLE, 1, pointer.digest, pointer.delta_base_digest), *pointer.variants)
+
+
+def _find_canary(pointer: ModelPointer) -> int | None:
+    variants = [item.variant for item in pointer.variants if item.canary]
+    return pointer.assigned_variant if pointer.assigned_variant in variants else None

@@ -1,0 +1,170 @@
+"""The trainer's logic, with no clock and no I/O. The real trainer and the simulator drive it."""
+
+import contextlib
+import math
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from mirabel.box.storage.models import ModelFile
+from mirabel.box.training.device import NativeDevice
+from mirabel.box.training.messages import (
+    Checkpoint,
+    CheckpointHeader,
+    RequestChange,
+    TrainerMessage,
+    TrainingJob,
+)
+from mirabel.learning.backbone import Weights
+from mirabel.learning.examples import Examples
+from mirabel.learning.learner import Step
+from mirabel.learning.model import Model
+from mirabel.learning.variant_learner import TrialStep, VariantLearner
+from mirabel.learning.variants import VariantRequest
+from mirabel.scheduling.demand import TaskGuidance
+
+# The host may give the trainer no CPU time near the round's end. The agent then sends the update
+# as it was at the last of these fractions of the training window.
+CHECKPOINT_FRACTIONS = (0.4, 0.8)
+
+
+class Progress(NamedTuple):
+    wake_time_s: float  # when to call `run_next_step` again, unless a job comes first
+    message: TrainerMessage | None = None  # for the agent
+    has_run_step: bool = False
+
+
+class TrainerCore:
+    def __init__(
+        self,
+        create_learner: Callable[[Model], VariantLearner],
+        load_model_file: Callable[[ModelFile], tuple[Model, Weights]],
+        device: NativeDevice,
+        checkpoint_fractions: Sequence[float] = CHECKPOINT_FRACTIONS,
+    ) -> None:
+        """`load_model_file` raises `FileNotFoundError` for a file that the agent has deleted."""
+        self._create_learner = create_learner
+        self._load_model_file = load_model_file
+        self._device = device
+        self._checkpoint_fractions = checkpoint_fractions
+        self._model: Model | None = None
+        self._learner: VariantLearner | None = None
+        self._started: tuple[int, ModelFile] | None = None  # the learner's round and base
+        self._start_time_s = 0.0
+        self._step: Step | TrialStep | None = None
+        self._checkpoint_count = 0  # how many of the fractions have passed
+        self._is_final_sent = False
+        self._sent_request: VariantRequest | None = None
+        self._is_request_due = False
+        self.job: TrainingJob | None = None
+
+    def accept_job(self, job: TrainingJob | None, now_s: float) -> bool:
+        """Return true if the learner is new, and needs the label log from its start.
+
+        That happens at the first job, and when a published model changes the tasks or classes.
+        """
+        previous_learner, self.job = self._learner, None
+        if job is None:
+            return False
+        if self._started != (job.key.round, job.base):
+            try:
+                self._start_round(job, now_s)
+            except FileNotFoundError:
+                return False  # a newer job follows
+        if self._learner is not None and self._model is not None:
+            self._learner.set_guidance(_resize_guidance(job.guidance, self._model.task_count))
+        self.job = job
+        # The agent may have restarted since it was told.
+        self._is_request_due = self._sent_request is not None
+        return self._learner is not previous_learner
+
+    def add_labels(self, examples: Examples, time_s: float, round_number: int) -> None:
+        """Call this only while there is a `job`. `round_number` is as in `LabelRecord`."""
+        if self._learner is None or self.job is None:
+            raise RuntimeError("add_labels was called without a job")
+        # A label adds weight to one round only, however often the log is read.
+        self._learner.add_examples(examples, time_s, is_counted=round_number >= self.job.key.round)
+
+    def run_next_step(self, now_s: float) -> Progress:
+        """Do at most one unit of work."""
+        job, learner = self.job, self._learner
+        if job is None or learner is None:
+            self._stop_training()
+            return Progress(math.inf)
+        if change := self._review_request(job, learner, now_s):
+            return Progress(now_s, change)
+        if job.stop_time_s is None or now_s >= job.stop_time_s:
+            if job.stop_time_s is not None and not self._is_final_sent:
+                self._is_final_sent = True
+                return Progress(now_s, self._build_checkpoint(job, learner, True))
+            if isinstance(self._step, Step):
+                self._stop_training()
+            return self._advance_step(learner, now_s, math.inf, trials_only=True)
+        self._is_final_sent = False
+        window_s = job.stop_time_s - self._start_time_s
+        times_s = [self._start_time_s + window_s * part for part in self._checkpoint_fractions]
+        passed_count = sum(now_s >= time_s for time_s in times_s)
+        if passed_count > self._checkpoint_count:
+            self._checkpoint_count = passed_count
+            return Progress(now_s, self._build_checkpoint(job, learner, False))
+        return self._advance_step(learner, now_s, [*times_s, job.stop_time_s][passed_count])
+
+    def _review_request(
+        self, job: TrainingJob, learner: VariantLearner, now_s: float
+    ) -> RequestChange | None:
+        """Pass a requested variant to the learner, or else tell the agent what is requested."""
+        request = learner.get_request(now_s)
+        for file in job.candidates:
+            if request == VariantRequest("try", file.version, file.variant):
+                with contextlib.suppress(FileNotFoundError):
+                    learner.add_candidate(file.variant, self._load_model_file(file)[1])
+                request = learner.get_request(now_s)
+        if request == self._sent_request and not self._is_request_due:
+            return None
+        self._sent_request, self._is_request_due = request, False
+        return RequestChange(request)
+
+    def _advance_step(
+        self, learner: VariantLearner, now_s: float, limit_s: float, trials_only: bool = False
+    ) -> Progress:
+        if self._step is None:
+            self._step = learner.plan_step(now_s, trials_only)
+            if self._step is None:
+                self._device.stop_training()
+                return Progress(limit_s)
+            self._device.begin_step(self._step.units, now_s)
+        if wait_s := self._device.get_wait_s(now_s):
+            return Progress(min(now_s + wait_s, limit_s))
+        learner.run_step(self._step)
+        self._step = None
+        return Progress(now_s, has_run_step=True)
+
+    def _stop_training(self) -> None:
+        self._step = None
+        self._device.stop_training()
+
+    def _start_round(self, job: TrainingJob, now_s: float) -> None:
+        model, weights = self._load_model_file(job.base)
+        if self._learner is None or model is not self._model:
+            self._model, self._learner = model, self._create_learner(model)
+        self._stop_training()
+        self._learner.start_round(weights, job.offer, job.base.variant)
+        self._started, self._start_time_s = (job.key.round, job.base), now_s
+        self._checkpoint_count, self._is_final_sent = 0, False
+
+    def _build_checkpoint(
+        self, job: TrainingJob, learner: VariantLearner, is_final: bool
+    ) -> Checkpoint:
+        header = CheckpointHeader(job.key, is_final, self._step is not None)
+        return Checkpoint(header, learner.build_update(compress=True))
+
+
+def _resize_guidance(guidance: TaskGuidance, task_count: int) -> TaskGuidance:
+    """Around a publish or a rollback, the coordinators' tasks may differ from the model's."""
+    padding = (0.0,) * task_count
+    return msgspec.structs.replace(
+        guidance,
+        weights=(guidance.weights + padding)[:task_count],
+        demand_per_s=(guidance.demand_per_s + padding)[:task_count],
+    )
