@@ -47,7 +47,7 @@ def create_offer(variant, contributor_count=10, task_index=0):
 
 
 def list_scores(error_rates, seed):
-    detector, scores = ErrorDetector(0.1, 12), []
+    detector, scores = ErrorDetector(0.1, 20), []
     for is_wrong in np.random.default_rng(seed).random(len(error_rates)) < error_rates:
         detector.observe_label(is_wrong, len(scores))
         scores.append(detector.score)
@@ -61,7 +61,11 @@ def test_a_rise_is_detected(error_rate, label_count_max):
     assert scores[99] < ALARM_SCORE <= scores[100 + label_count_max]
 
 
-@pytest.mark.parametrize("error_rate", [0.02, 0.1, 0.3])
+def test_a_slow_rise_is_detected():
+    assert list_scores(np.linspace(0.1, 0.5, 5000), 0)[-1] >= ALARM_SCORE
+
+
+@pytest.mark.parametrize("error_rate", [0.02, 0.1, 0.25])
 def test_a_steady_error_rate_rarely_alarms_even_if_the_class_mix_is_hard(error_rate):
     scores = np.array([list_scores([error_rate] * 500, seed) for seed in range(50)])
     assert np.mean(scores >= ALARM_SCORE) < 0.05

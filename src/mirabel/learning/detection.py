@@ -14,6 +14,9 @@ ALARM_SCORE = 6.0
 
 _RISES = (0.15, 0.4)
 _LEVEL_RANGE = (0.04, 0.7)
+# The level stays within this of its prior, so that a slow drift, or one that was there when the box
+# started, is not taken for the box's class mix.
+_LEVEL_EXCESS_MAX = 0.2
 _RAISED_LEVEL_MAX = 0.97
 _MEMORY_LABEL_COUNT = 200.0
 # Labels enter the level while the score is at most this. With 0, a level that starts too low would
@@ -32,6 +35,7 @@ class ErrorDetector:
         """Start as if `label_count` labels had shown `error_rate`."""
         self._label_count = label_count
         self._wrong_count = error_rate * label_count
+        self._level_max = min(error_rate + _LEVEL_EXCESS_MAX, _LEVEL_RANGE[1])
         self.reset_scores()
 
     def reset_scores(self) -> None:
@@ -54,7 +58,7 @@ class ErrorDetector:
         """The error rate before any change, plus one standard error of that estimate."""
         rate = self._wrong_count / self._label_count
         rate += math.sqrt(rate * (1 - rate) / (self._label_count + 1))
-        return min(max(rate, _LEVEL_RANGE[0]), _LEVEL_RANGE[1])
+        return min(max(rate, _LEVEL_RANGE[0]), self._level_max)
 
     def observe_label(self, is_wrong: bool, now_s: float) -> None:
         level = self.level

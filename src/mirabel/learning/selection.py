@@ -24,7 +24,7 @@ from mirabel.learning.variants import STABLE, VariantOffer, VariantRequest, Vers
 TRIAL_ROW_COUNT = 32
 _TRIAL_ROW_COUNT_MIN = 5
 # The prior error rate and its weight in labels. A variant has no gate data that describes it.
-_STABLE_PRIOR_LABEL_COUNT = 12.0
+_STABLE_PRIOR_LABEL_COUNT = 20.0
 _UNKNOWN_PRIOR = (0.5, 6.0)
 # A download may be a whole model, so it takes more evidence than a trial of weights that are held.
 _DOWNLOAD_SCORE = 5.0
