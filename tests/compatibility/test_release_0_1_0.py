@@ -1,0 +1,125 @@
+"""Everything that release 0.1.0 stored opens whole. tools/write_release_fixture.py wrote it.
+
+Never write the archive again to make a test pass: a changed format needs a migration.
+"""
+
+import fcntl
+import json
+import shutil
+import tarfile
+import urllib.request
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from mirabel.box.storage.label_log import LabelLogReader
+from mirabel.box.storage.outbox import Outbox
+from mirabel.cluster.local import LocalCluster
+from mirabel.cluster.operator_client import OperatorClient
+from mirabel.common.errors import OperationError
+from mirabel.common.files import compute_digest
+from mirabel.wire.manifest import Manifest
+from tests.support.commands import invoke_command
+from tests.support.waiting import wait_until
+
+ARCHIVE_FILE = Path(__file__).with_name("release-0.1.0.tar.xz")
+
+
+@pytest.fixture
+def root(tmp_path):
+    # etcd's files name their ports, so simultaneous test runs take turns.
+    with Path("/dev/shm/mirabel-release-fixture.lock").open("a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        with tarfile.open(ARCHIVE_FILE) as archive:
+            archive.extractall(tmp_path, filter="data")
+        yield tmp_path
+    shutil.rmtree(tmp_path)
+
+
+def read_expected(directory):
+    return json.loads((directory / "expected.json").read_text())
+
+
+def assert_history_and_credentials(cluster, expected):
+    client = cluster.create_operator_client()
+    manifests = msgspec.convert(expected["manifests"], list[Manifest])
+    assert client.list_manifests()[: len(manifests)] == manifests
+    for version, digest in expected["digests"].items():
+        assert compute_digest(client.download_model(int(version))) == digest
+    kept, revoked = (
+        OperatorClient(cluster.layout.operator_config_file, credential=credential)
+        for credential in expected["credentials"].values()
+    )
+    assert kept.send_with_failover("GET", "/v1/model")
+    with pytest.raises(OperationError, match="revoked"):
+        revoked.send_with_failover("GET", "/v1/model")
+
+
+def assert_same_answer(box_url, expected):
+    """Return the version that answered."""
+    body = json.dumps(expected["answer"]["request"]).encode()
+    with urllib.request.urlopen(f"{box_url}/v2/models/left/infer", body) as response:
+        reply = json.load(response)
+    expected_outputs = expected["answer"]["reply"]["outputs"]
+    for output, expected_output in zip(reply["outputs"], expected_outputs, strict=True):
+        assert output["data"] == pytest.approx(expected_output["data"], abs=1e-4)
+    return int(reply["model_version"])
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("name", ["replicated", "single"])
+def test_fleet_resumes_with_its_versions_credentials_and_receipts(root, name):
+    expected = read_expected(root / name)
+    with LocalCluster(root / name / "fleet") as cluster:
+        assert_history_and_credentials(cluster, expected)
+        for box in cluster.read_nodes().boxes:
+            assert assert_same_answer(box.url, expected) == expected["state"]["model"]["version"]
+        client, receipt = cluster.create_operator_client(), expected["receipt"]
+        client.resume_fleet()
+        manifest = wait_until(lambda: client.list_manifests(receipt["round"] - 1))[0]
+        listed = [item.box_id for item in (*manifest.updates, *manifest.rejected)]
+        assert listed.count(receipt["box_id"]) == 1
+        assert client.roll_back(2).model.digest == expected["digests"]["2"]
+
+
+@pytest.mark.cluster
+def test_backup_restores(root):
+    fleet, expected = root / "single/fleet", read_expected(root / "single")
+    shutil.rmtree(fleet / "data")
+    invoke_command("restore", root / "single/backup.zip", "--data-dir", fleet)
+    with LocalCluster(fleet) as cluster:
+        assert_history_and_credentials(cluster, expected)
+        version = assert_same_answer(cluster.read_nodes().boxes[0].url, expected)
+        assert version > expected["state"]["model"]["version"]
+
+
+def test_box_keeps_its_labels_and_its_update(root):
+    data_dir, expected = root / "single/fleet/data/box-0000", read_expected(root / "single")
+    records = LabelLogReader(data_dir).read_records()
+    assert [label for item in records for label in item.examples.labels] == expected["labels"]
+    assert Outbox(data_dir).read_upload().digest == expected["outbox_digest"]
+
+
+def test_model_file_and_dataset_create_a_fleet(root):
+    model_file = root / "single/model.safetensors"
+    invoke_command(
+        *("init", "--output-dir", root / "new", "--coordinator", "127.0.0.1"),
+        *("--dataset", root / "dataset.npz", "--weights", model_file),
+        *("--model", "mirabel.learning.reference:create_small_backbone"),
+    )
+    actual, expected = (
+        safetensors.numpy.load_file(path)
+        for path in (root / "new/nodes/coordinator-0/version-1.safetensors", model_file)
+    )
+    np.testing.assert_equal(actual, expected)
+
+
+def test_results_check_to_the_same_figures(root):
+    directory = root / "replicated/results"
+    expected = json.loads((directory / "summary.json").read_text())
+    actual = json.loads(invoke_command("check", directory, "--json", "--write"))
+    for key in ("offered", "bad_answer_rate", "rounds_committed", "violations"):
+        assert actual[key] == expected[key]
