@@ -20,11 +20,14 @@ from mirabel.cluster.ports import PortReservation
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.aggregation import ModelAggregator
 from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.coordinator.protocol.aggregator import RoundBase
+from mirabel.coordinator.protocol.records import VersionDetails
 from mirabel.harness.data.assets import prepare_assets
 from mirabel.learning.model import load_model
 from mirabel.learning.settings import FLOAT_BITS, CodecSettings
 from mirabel.learning.spec import ModelSpec
 from mirabel.learning.updates import create_random_update, decode_update
+from mirabel.learning.variants import STABLE
 from mirabel.security.credentials import read_secret
 from mirabel.wire.fleet import FleetSettings
 
@@ -120,13 +123,14 @@ class Fleet:
         total = decode_update(model, shared_update)[1].copy()
         for update in () if self._traffic.is_compressed else manifest.updates:
             total[int(update.box_id.removeprefix("box-"))] += MARKER * update.weight
-        plan = aggregator.plan_round(
-            dict.fromkeys(counted, aggregator.summarize_update(shared_update))
-        )
-        base, committed = map(
+        base_model, committed = map(
             self.operator.download_model, (manifest.base_version, manifest.version)
         )
-        expected = aggregator.finish_round(base, plan, total.data).model_bytes
+        base = RoundBase(manifest.base_version, VersionDetails(), {STABLE: base_model}, True)
+        summaries = dict.fromkeys(counted, aggregator.summarize_update(None, shared_update))
+        plan = aggregator.plan_round(base, summaries)
+        result = aggregator.finish_round(base, plan, {STABLE: total.data})
+        expected = result.models[STABLE].model_bytes
         vectors = [
             model.flatten_parameters(model.deserialize(item)) for item in (committed, expected)
         ]

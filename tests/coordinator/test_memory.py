@@ -15,7 +15,7 @@ def create_head(round_number):
     return Head(
         sequence=round_number,
         round=round_number,
-        current=StoredVersion(1, key),
+        current=StoredVersion(version=1, model=key),
         catalog=key,
         frozen=False,
         remaining_s=1.0,

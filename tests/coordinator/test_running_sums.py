@@ -7,10 +7,13 @@ import pytest
 
 from mirabel.common.files import compute_digest
 from mirabel.coordinator.aggregation import ModelAggregator
+from mirabel.coordinator.protocol.aggregator import RoundBase
 from mirabel.coordinator.protocol.messages import Sum, SumTerm
+from mirabel.coordinator.protocol.records import VersionDetails
 from mirabel.coordinator.storage.segments import UploadEntry
-from mirabel.learning.model import load_model
-from mirabel.learning.updates import TrainingRecord, encode_update
+from mirabel.learning.model import HEAD_BIAS, HEAD_WEIGHT, load_model
+from mirabel.learning.updates import TrainingRecord, decode_update, encode_update
+from mirabel.learning.variants import Variant, VariantTable
 from mirabel.wire.fleet import FleetSettings
 from tests.support.clusters import SMALL_SPEC
 
@@ -26,36 +29,52 @@ def create_aggregator(directory, policy):
     )
 
 
-def create_update(random, scale=1.0, count_factor=1):
+def create_update(random, scale=1.0, count_factor=1, variant=0):
     model = load_model(SMALL_SPEC)
     counts = random.integers(20, 400, 2) * (random.random(2) < 0.9) * count_factor
     wrong_counts = (counts * random.random(2) / 2).astype(int)
     step_count = int(random.integers(5, 60)) * count_factor
-    record = TrainingRecord(counts.tolist(), wrong_counts.tolist(), (0.7, 0.3), step_count)
+    record = TrainingRecord(
+        counts.tolist(), wrong_counts.tolist(), (0.7, 0.3), step_count, 1, variant
+    )
     delta = random.standard_normal(model.parameter_count) * 1e-3 * random.uniform(0.7, 1.4) * scale
     return encode_update(model, record, delta.astype(np.float32), random.choice([None, 3.0]))
 
 
 def count_reads(aggregator, payloads, presummed_ids, requested_ids, round_number=1):
     """Check the sum of `requested_ids`, and return how many updates had to be read for it."""
-    summaries = {key: aggregator.summarize_update(item) for key, item in payloads.items()}
+    summaries = {key: aggregator.summarize_update(None, item) for key, item in payloads.items()}
     digests = {key: compute_digest(item) for key, item in payloads.items()}
     for key in presummed_ids:
         entry = UploadEntry(round_number, key, digests[key], len(payloads[key]), summaries[key])
-        aggregator.presum_update(entry, payloads[key])
-    coefficients = aggregator.plan_round(summaries).coefficients
-    terms = [SumTerm(key, digests[key], coefficients[key]) for key in requested_ids]
+        aggregator.presum_update(None, entry, payloads[key])
+    table = VariantTable((Variant(variant=1, created_version=1, trained_version=1),))
+    base = RoundBase(
+        1, VersionDetails(table), dict.fromkeys((0, 1), aggregator.initial_model), True
+    )
 
     def sum_terms(terms):
-        return aggregator.sum_updates((payloads[term.box_id], term.coefficients) for term in terms)
+        items = ((payloads[term.box_id], term.coefficients) for term in terms)
+        return aggregator.sum_updates(None, items)
 
-    reduction = aggregator.reduce_terms(Sum(round_number, terms))
-    if reduction is None:
-        return len(terms)
-    expected = np.frombuffer(sum_terms(terms), np.float32)
-    actual = np.frombuffer(aggregator.add_sums([reduction[0], sum_terms(reduction[1])]), np.float32)
-    assert np.abs(actual - expected).max() <= 1e-4 * np.abs(expected).max()
-    return len(reduction[1])
+    read_count = 0
+    for target in aggregator.plan_round(base, summaries).targets.values():
+        terms = [
+            SumTerm(key, digests[key], (value,))
+            for key, value in target.coefficients.items()
+            if key in requested_ids
+        ]
+        partial_sum, remaining = aggregator.reduce_terms(Sum(round_number, terms)) or (
+            sum_terms([]),
+            terms,
+        )
+        expected = np.frombuffer(sum_terms(terms), np.float32)
+        actual = np.frombuffer(
+            aggregator.add_sums(None, [partial_sum, sum_terms(remaining)]), np.float32
+        )
+        assert np.abs(actual - expected).max() <= 1e-4 * np.abs(expected).max()
+        read_count += len(remaining)
+    return read_count
 
 
 def create_payloads(seed, **first_box_options):
@@ -96,3 +115,18 @@ def test_a_huge_update_does_not_drown_the_others_in_rounding_error(tmp_path, sca
     assert (
         count_reads(create_aggregator(tmp_path, "dpp"), payloads, payloads, payloads) == BOX_COUNT
     )
+
+
+def test_each_variant_has_a_sum_of_its_own(tmp_path):
+    random = np.random.default_rng(5)
+    payloads = {f"box-{index}": create_update(random, variant=index % 2) for index in range(20)}
+    assert count_reads(create_aggregator(tmp_path, "dpp"), payloads, payloads, payloads) == 0
+
+
+def test_a_closer_of_release_0_1_gets_its_coefficient_for_each_head(tmp_path):
+    model, payload = load_model(SMALL_SPEC), create_update(np.random.default_rng(6))
+    total = create_aggregator(tmp_path, "dpp").sum_updates(None, [(payload, (2.0, 3.0, 0.0))])
+    actual = model.view_parameters(np.frombuffer(total, np.float32))
+    for name, tensor in model.view_parameters(decode_update(model, payload)[1]).items():
+        factors = [3.0] * 4 + [0.0] * 3 if name in (HEAD_WEIGHT, HEAD_BIAS) else 2.0
+        np.testing.assert_allclose(actual[name], tensor * factors, atol=1e-8)

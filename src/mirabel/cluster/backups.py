@@ -44,9 +44,9 @@ def write_backup(client: OperatorClient, path: Path, track: TrackProgress = iter
     """Replace `path` once the backup is complete and every blob matches its digest."""
     index_bytes = client.send_with_failover("GET", "/v1/backup")
     index = msgspec.json.decode(index_bytes, type=BackupIndex)
-    # The next commit prunes the oldest manifest and one model, so models and old blobs go first.
-    keys = sorted(set(index.catalog.list_keys()), key=lambda key: key.round)
-    keys.sort(key=lambda key: key.kind == "manifest" and key != index.catalog.manifests[0])
+    # The next commits prune the oldest blobs of each kind, and the newer histories last longest.
+    lasting_keys = {item.key for item in index.catalog.histories[1:]}
+    keys = sorted(index.catalog.list_keys(), key=lambda key: (key in lasting_keys, key.round))
     with open_replacement(path, mode=0o600) as file, zipfile.ZipFile(file, "w") as archive:
         archive.writestr(INDEX_NAME, index_bytes)
         for key in track(keys):

@@ -1,113 +1,181 @@
 """The fleet's model, policy and validation gate behind the protocol's `Aggregator` interface."""
 
+import tempfile
+import threading
 from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
 
 import msgspec
 import numpy as np
 
 from mirabel.common.errors import InputError
-from mirabel.common.files import Bytes
+from mirabel.common.files import Bytes, compute_digest
 from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.coordinator.protocol.aggregator import RoundBase
 from mirabel.coordinator.protocol.messages import Sum, SumTerm
+from mirabel.coordinator.protocol.records import Tasks
 from mirabel.coordinator.running_sums import RunningSums
 from mirabel.coordinator.storage.segments import UploadEntry
-from mirabel.learning import aggregation
-from mirabel.learning.aggregation import Candidate, RoundPlan, Skip
+from mirabel.learning.aggregation import sum_updates
+from mirabel.learning.backbone import FloatArray
+from mirabel.learning.closing import BaseVersion, RoundCloser, RoundPlan, RoundResult
 from mirabel.learning.datasets import read_dataset_for_model
-from mirabel.learning.gate import ValidationGate
-from mirabel.learning.model import InvalidModelError, load_model
+from mirabel.learning.examples import LabelledData
+from mirabel.learning.model import HEAD_BIAS, HEAD_WEIGHT, InvalidModelError, Model, load_model
 from mirabel.learning.policies import get_policy
 from mirabel.learning.updates import (
-    TrainingRecord,
     UpdateSummary,
     decode_update,
-    encode_update,
-    get_update_bytes_max,
+    estimate_update_bytes,
     inspect_update,
 )
-from mirabel.learning.weighting import compute_scores
-
-# Presumming takes time and memory for each task. Beyond this, updates are read again at the close.
-PRESUMMED_TASK_COUNT_MAX = 8
+from mirabel.learning.variants import GateReference
 
 _SUMMARY_DECODER = msgspec.msgpack.Decoder(UpdateSummary)
 
 
 class ModelAggregator:
+    """Several threads may use it at once. The gate's data is read on first use."""
+
     def __init__(self, config: CoordinatorConfig) -> None:
         fleet = config.fleet
+        self._config = config
         self._model = load_model(fleet.model)
         self.policy = get_policy(fleet.policy, fleet.policy_overrides)
-        self.task_names = fleet.model.task_names
-        self.update_bytes_max = get_update_bytes_max(self._model)
-        self.expected_update_bytes = self._model.parameter_count * self.policy.codec.update_bits / 8
+        self.expected_update_bytes = estimate_update_bytes(
+            self._model, self.policy.codec.update_bits
+        )
         try:
             self.initial_model = config.initial_model_file.read_bytes()
-            reference_weights = self._model.deserialize(self.initial_model)
+            self._model.deserialize(self.initial_model)
         except (OSError, InvalidModelError) as error:
             raise InputError(
                 f"initial_model_file = '{config.initial_model_file}': {error}"
             ) from None
-        validation = None
-        if config.validation_file is not None:
-            validation = read_dataset_for_model(config.validation_file, fleet.model)
-        tolerance = self.policy.aggregation.gate_tolerance
-        self._gate = ValidationGate(self._model, reference_weights, validation, tolerance)
-        self._running_sums = None
-        if self._model.task_count <= PRESUMMED_TASK_COUNT_MAX:
-            self._running_sums = RunningSums(self._model.task_count, self._model.parameter_count)
+        if config.validation_file is not None and not config.validation_file.exists():
+            raise InputError(f"validation_file = '{config.validation_file}' does not exist")
+        self._running_sums = RunningSums()
+        self._scorer = RoundCloser(self._model, self.policy, None)
+        # A close that was cancelled leaves its thread running, and one gate takes every core.
+        self._gate_lock = threading.Lock()
+        self._gate_data: bytes | None = None
+        self.gate_data_digest: str | None = None
+        self._closer: tuple[Model, RoundCloser] | None = None
 
-    def summarize_update(self, payload: Bytes) -> bytes:
+    def get_model(self, tasks: Tasks) -> Model:
+        return self._model.replace_tasks(tasks) if tasks else self._model
+
+    def list_task_names(self, tasks: Tasks) -> tuple[str, ...]:
+        return tuple(task.name for task in tasks or self._model.spec.tasks)
+
+    def summarize_update(self, tasks: Tasks, payload: Bytes) -> bytes:
         """Return the `UploadEntry.summary` of `payload`, or raise `InvalidUpdateError`."""
-        return msgspec.msgpack.encode(inspect_update(self._model, payload))
+        return msgspec.msgpack.encode(inspect_update(self.get_model(tasks), payload))
 
-    def plan_round(self, summaries: Mapping[str, bytes]) -> RoundPlan:
+    def read_gate_data(self, tasks: Tasks, content: bytes) -> LabelledData:
+        """Decode a dataset archive, or raise `InputError`."""
+        with tempfile.NamedTemporaryFile(
+            dir=self._config.data_dir, prefix=".", suffix=".tmp"
+        ) as file:
+            file.write(content)
+            file.flush()
+            try:
+                return read_dataset_for_model(
+                    Path(file.name), self.get_model(tasks).spec, exact=False
+                )
+            except InputError as error:
+                raise InputError(str(error).replace(file.name, "the gate's data")) from None
+
+    def load_gate_data(self, content: bytes) -> None:
+        with self._gate_lock:
+            self._gate_data, self._closer = content, None
+            self.gate_data_digest = compute_digest(content)
+
+    def measure_model(self, content: bytes) -> tuple[Tasks, GateReference]:
+        model = self._model.read_architecture(content)
+        tasks, weights = (
+            None if model is self._model else model.spec.tasks,
+            model.deserialize(content),
+        )
+        with self._gate_lock:
+            gate = self._load_closer(tasks).gate
+            if defect := gate.check_finite(weights).defect:
+                raise InvalidModelError(f"the model cannot serve: {defect}")
+            return tasks, gate.create_reference(weights, None)
+
+    def plan_round(self, base: RoundBase, summaries: Mapping[str, bytes]) -> RoundPlan:
         decoded = {box_id: _SUMMARY_DECODER.decode(item) for box_id, item in summaries.items()}
-        return aggregation.plan_round(self._model, self.policy, decoded)
+        planner = RoundCloser(self.get_model(base.details.tasks), self.policy, None)
+        return planner.plan_round(self._decode_base(base), decoded, base.allows_variants)
 
-    def sum_updates(self, items: Iterable[tuple[Bytes, Sequence[float]]]) -> Bytes:
-        return aggregation.compute_partial_sum(self._model, items).view(np.uint8).data
+    def sum_updates(self, tasks: Tasks, items: Iterable[tuple[Bytes, Sequence[float]]]) -> Bytes:
+        model = self.get_model(tasks)
+        corrections = np.zeros(model.parameter_count, np.float32)
 
-    def presum_update(self, entry: UploadEntry, payload: Bytes) -> None:
-        """Several threads may call this at once."""
-        if self._running_sums is None:
-            return
-        record, delta = decode_update(self._model, payload)
-        scores = compute_scores(self.policy, record)
-        norm = _SUMMARY_DECODER.decode(entry.summary).norm
-        key = (entry.box_id, entry.digest)
-        self._running_sums.add_update(entry.round, key, delta, scores, norm)
+        def scale_heads(payload: Bytes, coefficients: Sequence[float]) -> tuple[Bytes, float]:
+            if len(set(coefficients)) > 1:
+                _add_head_corrections(model, payload, coefficients, corrections)
+            return payload, coefficients[0]
+
+        total = sum_updates(model, (scale_heads(*item) for item in items))
+        total += corrections
+        return total.view(np.uint8).data
+
+    def presum_update(self, tasks: Tasks, entry: UploadEntry, payload: Bytes) -> None:
+        record, delta = decode_update(self.get_model(tasks), payload)
+        group, score = self._scorer.get_group(record), self._scorer.compute_score(record)
+        key, norm = (entry.box_id, entry.digest), _SUMMARY_DECODER.decode(entry.summary).norm
+        self._running_sums.add_update(entry.round, group, key, delta, score, norm)
 
     def list_presummed(self, round_number: int) -> tuple[str, ...]:
         sums = self._running_sums
-        return sums.list_box_ids() if sums and sums.round == round_number else ()
+        return sums.list_box_ids() if sums.round == round_number else ()
 
     def reduce_terms(self, request: Sum) -> tuple[Bytes, list[SumTerm]] | None:
-        sums = self._running_sums
-        reduction = sums.reduce_terms(request.round, request.terms) if sums else None
-        if reduction is None:
+        if any(len(set(term.coefficients)) > 1 for term in request.terms):
             return None
-        zeros = (0,) * self._model.task_count
-        record = TrainingRecord(zeros, zeros, zeros, 0)
-        items = (
-            (encode_update(self._model, record, vector), coefficients.tolist())
-            for vector, coefficients in reduction.vectors
-        )
-        return self.sum_updates(items), reduction.terms
+        coefficients = {(term.box_id, term.digest): term.coefficients[0] for term in request.terms}
+        if (reduction := self._running_sums.reduce_terms(request.round, coefficients)) is None:
+            return None
+        terms = [SumTerm(*key, (value,)) for key, value in reduction.coefficients.items()]
+        return reduction.partial_sum.view(np.uint8).data, terms
 
-    def add_sums(self, partial_sums: Sequence[Bytes]) -> Bytes:
-        total = aggregation.compute_partial_sum(self._model, ())
+    def add_sums(self, tasks: Tasks, partial_sums: Sequence[Bytes]) -> Bytes:
+        total = np.zeros(self.get_model(tasks).parameter_count, np.float32)
         for partial_sum in partial_sums:
             total += np.frombuffer(partial_sum, total.dtype)
         return total.view(np.uint8).data
 
-    def finish_round(self, base_model: bytes, plan: RoundPlan, total: Bytes) -> Candidate | Skip:
-        base_weights = self._model.deserialize(base_model)
-        return aggregation.finish_round(
-            self._model,
-            self.policy,
-            base_weights,
-            plan,
-            np.frombuffer(total, np.float32),
-            self._gate,
-        )
+    def finish_round(
+        self, base: RoundBase, plan: RoundPlan, totals: Mapping[int, Bytes]
+    ) -> RoundResult:
+        vectors = {variant: np.frombuffer(total, np.float32) for variant, total in totals.items()}
+        with self._gate_lock:
+            closer = self._load_closer(base.details.tasks)
+            return closer.finish_round(self._decode_base(base), plan, vectors)
+
+    def _decode_base(self, base: RoundBase) -> BaseVersion:
+        model = self.get_model(base.details.tasks)
+        weights = {variant: model.deserialize(content) for variant, content in base.models.items()}
+        return BaseVersion(base.version, base.details.table, weights)
+
+    def _load_closer(self, tasks: Tasks) -> RoundCloser:
+        model, path = self.get_model(tasks), self._config.validation_file
+        if self._closer is None or self._closer[0] is not model:
+            self._closer = validation = None  # it holds a copy of the inputs
+            if self._gate_data is not None:
+                validation = self.read_gate_data(tasks, self._gate_data)
+            elif path is not None:
+                validation = read_dataset_for_model(path, model.spec, exact=tasks is None)
+            self._closer = (model, RoundCloser(model, self.policy, validation))
+        return self._closer[1]
+
+
+def _add_head_corrections(
+    model: Model, payload: Bytes, coefficients: Sequence[float], corrections: FloatArray
+) -> None:
+    """In a rolling upgrade, a closer that runs 0.1.0 gives each head its own coefficient."""
+    excess = np.repeat(np.subtract(coefficients[1:], coefficients[0]), model.class_counts)
+    tensors = model.view_parameters(decode_update(model, payload)[1])
+    for name in (HEAD_WEIGHT, HEAD_BIAS):
+        model.view_parameters(corrections)[name] += tensors[name] * excess

@@ -20,7 +20,7 @@ from mirabel.common.structs import Message
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.metadata import MetadataStore, MetadataUnavailableError
 from mirabel.coordinator.protocol.messages import UnavailableError
-from mirabel.coordinator.protocol.records import Catalog, Head, StoredVersion
+from mirabel.coordinator.protocol.records import Catalog, Head
 from mirabel.coordinator.protocol.replica import Replica
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.learning.spec import ModelSpec
@@ -131,7 +131,7 @@ def _plan_restore(
 ) -> tuple[Head, dict[BlobKey, bytes], Catalog]:
     """Record the restore as round `number`, which commits version `number`."""
     old, task_names = index.head.current, index.model.task_names
-    version = StoredVersion(number, old.model)
+    version = replace(old, version=number)
     manifest = Manifest(
         round=number,
         status="committed",
@@ -141,6 +141,7 @@ def _plan_restore(
         model_digest=old.model.digest,
         task_weights=index.head.task_weights or dict.fromkeys(task_names, 1 / len(task_names)),
         commit_delay_s=0.0,
+        variants=version.list_records(),
     )
     manifest_bytes = msgspec.json.encode(manifest)
     manifest_key = BlobKey.from_content(number, "manifest", manifest_bytes)

@@ -31,3 +31,7 @@ NO_PRECONDITION = Precondition()
 
 class CommandConflictError(Exception):
     """The state has changed since the operator issued the command."""
+
+
+class CommandRefusedError(Exception):
+    """The command does not apply to the fleet in its present state."""

@@ -6,7 +6,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from mirabel.common.errors import InputError
-from mirabel.common.structs import Identifier, Port, PositiveInt, Settings
+from mirabel.common.structs import Identifier, Port, PositiveFloat, PositiveInt, Settings
 from mirabel.security.tls import check_url, is_loopback
 from mirabel.wire.fleet import FleetSettings
 
@@ -53,6 +53,7 @@ class CoordinatorConfig(Settings, frozen=True, kw_only=True):
     secret_file: Path  # the key that signs and verifies credentials
     initial_model_file: Path  # version 1
     validation_file: Path | None = None
+    manifest_retention_days: PositiveFloat = 90.0
     start_frozen: bool = False  # applies only at bootstrap
     # On storage that is never restored together with data_dir. It proves that data_dir is current,
     # so the replica restarts without hearing from its peers. Off by default because it needs a

@@ -5,13 +5,15 @@ import zlib
 from collections import deque
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from mirabel.coordinator.mismatches import MismatchDetector
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
-from mirabel.coordinator.protocol.records import Head
+from mirabel.coordinator.protocol.records import Head, Tasks
 from mirabel.learning.early_commits import EarlyCommitRule
 from mirabel.learning.policies import Policy
 from mirabel.scheduling.controller import TaskWeightController
-from mirabel.scheduling.demand import TaskGuidance
+from mirabel.scheduling.demand import DemandReport, TaskGuidance
 from mirabel.scheduling.upload_timing import scale_to_period
 from mirabel.wire.boxes import Report
 from mirabel.wire.fleet import FleetSettings
@@ -45,15 +47,18 @@ class GuidanceService:
         self._policy = policy
         self._update_bytes = update_bytes
         self._monitor = monitor
+        self.tasks = fleet.model.tasks  # of the current stable model
         self._controller: TaskWeightController | None = None
         self._early_commits = EarlyCommitRule(policy.early_commits, fleet.round_period_s)
         self._unsent = {peer_id: deque[Report](maxlen=UNSENT_REPORTS_MAX) for peer_id in peer_ids}
         self.mismatches = MismatchDetector(fleet)
         self.guidance: TaskGuidance | None = None
 
-    def start_controller(self, head: Head) -> None:
+    def _start_controller(self, head: Head, tasks: Tasks) -> None:
         """Start from the leader's weights if they are known, or else from the last recorded."""
-        tasks = self._fleet.model.tasks
+        tasks = self.tasks = tasks or self._fleet.model.tasks
+        if self.guidance and len(self.guidance.weights) != len(tasks):
+            self.guidance = None
         weights = self.guidance.weights if self.guidance else None
         if weights is None and head.task_weights:
             weights = tuple(head.task_weights[task.name] for task in tasks)
@@ -64,6 +69,11 @@ class GuidanceService:
             self._fleet.deadline_ms / 1000,
         )
         self.advance_controller(is_leader=self.guidance is None)
+
+    def follow_tasks(self, head: Head, tasks: Tasks) -> None:
+        """Start the controller, or start it again if a publish or a rollback changed the tasks."""
+        if self._controller is None or self.tasks != (tasks or self._fleet.model.tasks):
+            self._start_controller(head, tasks)
 
     def advance_controller(self, is_leader: bool) -> None:
         if self._controller is not None:
@@ -79,7 +89,7 @@ class GuidanceService:
         return self._early_commits.limit_round_end(now_s + remaining_s, now_s) - now_s
 
     def accept_report(self, report: Report) -> None:
-        """Take a report from a box. Raise `ValueError` if it has the wrong number of tasks."""
+        """Take a report from a box."""
         self.observe_report(report)
         for queue in self._unsent.values():
             queue.append(report)
@@ -90,7 +100,9 @@ class GuidanceService:
         index = self.mismatches.observe_report(report, now_s)
         if self._controller is not None:
             sender = f"{report.box_id}/{index}" if index else report.box_id
-            self._controller.observe_report(sender, report.demand, now_s)
+            self._controller.observe_report(
+                sender, _fit_demand(report.demand, len(self.tasks)), now_s
+            )
         if index == 0:
             self._monitor.observe_report(report)
 
@@ -107,6 +119,16 @@ class GuidanceService:
             len(self._monitor.telemetry.boxes),
             self._update_bytes,
         )
+
+
+def _fit_demand(demand: DemandReport, task_count: int) -> DemandReport:
+    """A box on a canary or on an older version may count more or fewer tasks."""
+    counters = {
+        name: (*values, *[0] * task_count)[:task_count]
+        for name in ("offered", "refused", "labelled", "wrong", "backlog")
+        if len(values := getattr(demand, name)) != task_count
+    }
+    return replace(demand, **counters) if counters else demand
 
 
 def compute_pacing_lead_s(

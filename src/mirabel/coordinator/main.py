@@ -114,9 +114,9 @@ async def _run_tasks(node: Node) -> None:
             membership.progress.mark_recovered,
             restore_fleet if node.config.restore else None,
         )
-        node.guidance.start_controller(replica.view.get_head())
         logger.info("replica_ready", extra={"round": replica.view.get_head().round})
         tasks.create_task(replica.follow_head())
+        tasks.create_task(replica.prepare_gates())
         for disk in node.disks.values():
             tasks.create_task(disk.probe_periodically())
         tasks.create_task(node.follow_leader())

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import importlib.metadata
 import logging
+import time
 
 from mirabel.coordinator.access import AccessControl
 from mirabel.coordinator.aggregation import ModelAggregator
@@ -23,6 +24,7 @@ from mirabel.coordinator.storage.disk import DirectoryDisk
 from mirabel.coordinator.storage.monitored_disk import MonitoredDisk
 from mirabel.coordinator.storage.spool import UploadSpool
 from mirabel.coordinator.witness import WitnessCheck
+from mirabel.learning.updates import get_update_bytes_max
 from mirabel.security.credentials import read_secret
 from mirabel.wire.operator import FleetState, ReplicaStatus
 
@@ -54,7 +56,9 @@ class Node:
             self.replica.head_store,
             self.replica.view,
         )
-        spool = UploadSpool(config.data_dir / "spool", self.aggregator.update_bytes_max)
+        spool = UploadSpool(
+            config.data_dir / "spool", get_update_bytes_max(self.aggregator.get_model(None))
+        )
         self.ingest = Ingest(self.replica, self.aggregator, spool)
         self.monitor = FleetMonitor(config.id, config.fleet)
         self.guidance = GuidanceService(
@@ -106,7 +110,7 @@ class Node:
     def get_status(self) -> ReplicaStatus:
         reason = self.waiting_reason
         guidance = self.guidance.guidance
-        task_names = self.aggregator.task_names
+        task_names = [task.name for task in self.guidance.tasks]
         keys = self.replica.blobs.list_keys() if self.replica.acceptor.loaded else []
         return ReplicaStatus(
             id=self.config.id,
@@ -114,7 +118,9 @@ class Node:
             waiting_reason=reason,
             leader_id=self.leader_id,
             fleet=self.get_fleet_state() if self.replica.view.head else None,
-            task_weights=dict(zip(task_names, guidance.weights, strict=True)) if guidance else None,
+            task_weights=dict(zip(task_names, guidance.weights, strict=False))
+            if guidance
+            else None,
             stored_models=tuple(key.digest for key in keys if key.kind == "model"),
             software_version=SOFTWARE_VERSION,
             blocked_reason=self._blocked_reason,
@@ -206,12 +212,14 @@ class Node:
         self._warnings = warnings
 
     async def follow_manifests(self) -> None:
-        """Show each decided round to the monitor, and drop its partial uploads, forever."""
+        """Show each decided round to the controller, the monitor and the spool, forever."""
         archive, view = self.replica.archive, self.replica.view
         while True:
             head = view.get_head()
             self.ingest.spool.prune_rounds(head.round - 1)
             with contextlib.suppress(UnavailableError):
+                details = await self.replica.versions.read_details(head.current)
+                self.guidance.follow_tasks(head, details.tasks)
                 for key in (await archive.read_catalog(head)).manifests[-ROUND_COUNT_MAX:]:
                     last = self.monitor.last_manifest
                     if last is None or key.round > last.round:
@@ -226,6 +234,7 @@ class Node:
             round_period_s=config.fleet.round_period_s,
             start_frozen=config.start_frozen,
             initial_model=self.aggregator.initial_model,
+            manifest_retention_s=config.manifest_retention_days * 86_400,
             restored_round=config.restore.first_version if config.restore else 0,
         )
         environment = Environment(
@@ -234,5 +243,7 @@ class Node:
             peers=self.peers,
             metadata=self.membership.store,
             aggregator=self.aggregator,
+            get_unix_time=time.time,
+            list_absences=lambda *_: ({}, {}),
         )
         return Replica(settings, environment)

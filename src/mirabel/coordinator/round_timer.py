@@ -7,10 +7,10 @@ from mirabel.coordinator.health import is_close_overdue, select_closer
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import Head
+from mirabel.scheduling.upload_timing import get_grace_s
 
 logger = logging.getLogger(__name__)
 
-GRACE_S = 2.0
 GRACE_POLL_INTERVAL_S = 0.02
 # Boxes that were uploading to a replica that fell silent need this long to reach another.
 BOX_FAILOVER_S = 3.0
@@ -22,7 +22,7 @@ class RoundTimer:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._view = node.replica.view
-        self._grace_s = min(GRACE_S, node.config.fleet.round_period_s / 2)
+        self._grace_s = get_grace_s(node.config.fleet.round_period_s)
 
     async def close_rounds(self) -> None:
         """Close each round when it is due, forever."""
@@ -52,7 +52,7 @@ class RoundTimer:
         node = self._node
         node.is_closing = True
         try:
-            await node.replica.transitions.close_round(head)
+            await node.replica.rounds.close_round(head)
         except UnavailableError as error:
             message = f"cannot close round {head.round}: {error}"
             if self._view.head is head and node.close_failures.record_failure(message):

@@ -1,131 +1,113 @@
 """Sums of a round's updates that are built as they arrive, so that the close reads few of them.
 
-An update's coefficients are unknown until the round closes. But apart from clipping they are a
-linear function, the same for every box, of per-task scores that are known on arrival:
+An update's coefficient is unknown until the round closes. But within a group, such as the updates
+of one variant, it is normally proportional to a score that is known on arrival:
 
-    c_i = M s_i + r_i        so        sum_i c_i u_i = M (sum_i s_i u_i) + sum_i r_i u_i
+    c_i = k s_i + r_i        so        sum_i c_i u_i = k (sum_i s_i u_i) + sum_i r_i u_i
 
-A replica keeps `sum_i s_i u_i`, one vector per task. At the close it fits `M`, and reads from disk
-only the updates whose residual `r_i` is not zero. The identity holds for any `M`, so a change of
-the weighting can make this slower but not wrong. See journal/running-sums.md.
+A replica keeps `sum_i s_i u_i` for each group. At the close `k` is the median of `c_i / s_i`, and
+it reads from disk only the updates whose residual `r_i` is not zero. The identity holds for any
+`k`, so a change of the weighting can make this slower but not wrong. See journal/running-sums.md.
 """
 
 import threading
-from collections.abc import Sequence
+from collections.abc import Hashable, Mapping
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
 
-from mirabel.coordinator.protocol.messages import SumTerm
-from mirabel.learning.backbone import Array, FloatArray
+from mirabel.learning.backbone import FloatArray
 
-# A residual below this fraction of the coefficients is less than float32's rounding error.
+# A residual below this fraction of the coefficient is less than float32's rounding error.
 RESIDUAL_RATIO_MIN = 1e-8
 # Subtracting an update loses precision in proportion to its size. Above this multiple of the
-# result's size, the running sums are not used.
+# result's size, a group's sum is not used.
 CANCELLATION_RATIO_MAX = 100.0
-FIT_ITERATION_COUNT = 4
-# One matrix product over a batch moves a third of the bytes that separate additions do.
-BATCH_SIZE = 8
+
+UpdateKey = tuple[str, str]  # the box and the digest
 
 
 class Reduction(NamedTuple):
-    vectors: list[tuple[FloatArray, Array]]  # each with its coefficients
-    terms: list[SumTerm]  # what must still be read
+    partial_sum: FloatArray
+    coefficients: dict[UpdateKey, float]  # of the updates that must still be read
 
 
-class _Member(NamedTuple):
-    scores: Array
-    norm: float
+@dataclass
+class _Group:
+    total: FloatArray
+    members: dict[UpdateKey, tuple[float, float]] = field(default_factory=dict)  # score and norm
 
 
 class RunningSums:
     """The sums of one round. Every method is thread-safe."""
 
-    def __init__(self, task_count: int, parameter_count: int) -> None:
+    def __init__(self) -> None:
         self.round = 0
         self._lock = threading.Lock()
-        self._sums = np.zeros((task_count, parameter_count), np.float32)
-        self._product = np.empty_like(self._sums)
-        self._batch = np.empty((BATCH_SIZE, parameter_count), np.float32)
-        self._batch_scores: list[Array] = []
-        self._members: dict[tuple[str, str], _Member] = {}  # by box and digest
+        self._groups: dict[Hashable, _Group] = {}
 
     def list_box_ids(self) -> tuple[str, ...]:
-        return tuple(box_id for box_id, _ in list(self._members))
+        groups = list(self._groups.values())
+        return tuple(box_id for group in groups for box_id, _ in list(group.members))
 
     def add_update(
-        self, round_number: int, key: tuple[str, str], delta: FloatArray, scores: Array, norm: float
+        self,
+        round_number: int,
+        group_key: Hashable,
+        key: UpdateKey,
+        delta: FloatArray,
+        score: float,
+        norm: float,
     ) -> None:
         """An update of a later round empties the sums first. One of an earlier round is ignored."""
+        with np.errstate(over="ignore", invalid="ignore"):
+            term = delta * np.float32(score)
+            with self._lock:
+                if round_number > self.round:
+                    self.round, self._groups = round_number, {}
+                if round_number < self.round:
+                    return
+                if (group := self._groups.get(group_key)) is None:
+                    group = self._groups[group_key] = _Group(term)
+                elif key not in group.members:
+                    group.total += term
+                group.members[key] = (score, norm)
+
+    def reduce_terms(
+        self, round_number: int, coefficients: Mapping[UpdateKey, float]
+    ) -> Reduction | None:
+        """Return a shorter way to compute the weighted sum, or `None` if none is accurate."""
+        remaining, partial_sums = dict(coefficients), []
         with self._lock:
-            if round_number > self.round:
-                self._start_round(round_number)
-            if round_number < self.round or key in self._members:
-                return
-            self._batch[len(self._batch_scores)] = delta
-            self._batch_scores.append(scores)
-            self._members[key] = _Member(scores, norm)
-            if len(self._batch_scores) == BATCH_SIZE:
-                self._add_batch()
-
-    def reduce_terms(self, round_number: int, terms: Sequence[SumTerm]) -> Reduction | None:
-        """Return a shorter way to sum `terms`, or `None` if there is none that is accurate."""
-        with self._lock:
-            if round_number != self.round:
-                return None
-            self._add_batch()
-            members, sums = dict(self._members), self._sums.copy()
-        by_key = {(term.box_id, term.digest): term for term in terms}
-        is_requested = np.array([key in by_key for key in members])
-        if not is_requested.any() or not np.isfinite(sums).all():
+            for group in self._groups.values() if round_number == self.round else ():
+                if (fit := _fit_group(group, coefficients)) is not None:
+                    partial_sums.append(group.total * np.float32(fit[0]))
+                    remaining = {
+                        key: value for key, value in remaining.items() if key not in group.members
+                    }
+                    remaining |= fit[1]
+        if not partial_sums:
             return None
-        zeros = (0.0,) * len(terms[0].coefficients)
-        coefficients = np.array(
-            [by_key[key].coefficients if key in by_key else zeros for key in members]
-        )
-        scores = np.array([member.scores for member in members.values()])
-        norms = np.array([member.norm for member in members.values()])
-
-        matrix = _fit_matrix(scores[is_requested], coefficients[is_requested], norms[is_requested])
-        residuals = coefficients - scores @ matrix
-        sizes = np.abs(coefficients).sum(axis=1)
-        has_residual = np.abs(residuals).sum(axis=1) > RESIDUAL_RATIO_MIN * sizes
-        remaining = [term for key, term in by_key.items() if key not in members] + [
-            SumTerm(*key, tuple(residual.tolist()))
-            for key, residual, is_needed in zip(members, residuals, has_residual, strict=True)
-            if is_needed
-        ]
-        gross_size = (scores @ np.abs(matrix)).sum(axis=1) @ norms
-        if len(remaining) >= len(terms) or gross_size > CANCELLATION_RATIO_MAX * (sizes @ norms):
-            return None
-        return Reduction(list(zip(sums, matrix, strict=True)), remaining)
-
-    def _start_round(self, round_number: int) -> None:
-        """The arrays are kept, because malloc would retain the freed ones."""
-        self.round = round_number
-        self._sums.fill(0)
-        self._batch_scores.clear()
-        self._members = {}
-
-    def _add_batch(self) -> None:
-        if self._batch_scores:
-            scores = np.array(self._batch_scores, np.float32)
-            with np.errstate(over="ignore", invalid="ignore"):
-                self._sums += np.dot(scores.T, self._batch[: len(scores)], out=self._product)
-            self._batch_scores.clear()
+        return Reduction(sum(partial_sums[1:], partial_sums[0]), remaining)
 
 
-def _fit_matrix(scores: Array, coefficients: Array, norms: Array) -> Array:
-    """Fit `M` to the boxes that were not clipped.
-
-    Those with the smaller norms were not. One whose score was clipped fits worst, and is dropped.
-    """
-    scale = np.maximum(scores.sum(axis=1, keepdims=True), np.finfo(float).tiny)
-    scores, coefficients = scores / scale, coefficients / scale
-    selected = norms <= np.median(norms)
-    for _ in range(FIT_ITERATION_COUNT):
-        matrix: Array = np.linalg.lstsq(scores[selected], coefficients[selected], rcond=1e-9)[0]
-        errors = np.abs(coefficients - scores @ matrix).sum(axis=1)
-        selected &= errors <= np.quantile(errors[selected], 0.9)
-    return matrix
+def _fit_group(
+    group: _Group, coefficients: Mapping[UpdateKey, float]
+) -> tuple[float, dict[UpdateKey, float]] | None:
+    """Return the factor of the group's sum and the residuals, if that saves reads."""
+    scores, norms = np.array(list(group.members.values())).T
+    values = np.array([coefficients.get(key, 0.0) for key in group.members])
+    if not (is_scored := scores > 0).any():
+        return None
+    factor = float(np.quantile(values[is_scored] / scores[is_scored], 0.5, method="higher"))
+    residuals = values - factor * scores
+    has_residual = np.abs(residuals) > RESIDUAL_RATIO_MIN * np.abs(values)
+    if (
+        has_residual.sum() >= sum(key in coefficients for key in group.members)
+        or factor * scores @ norms > CANCELLATION_RATIO_MAX * np.abs(values) @ norms
+        or not np.isfinite(group.total).all()
+    ):
+        return None
+    items = zip(group.members, residuals.tolist(), has_residual, strict=True)
+    return factor, {key: residual for key, residual, is_needed in items if is_needed}

@@ -25,6 +25,7 @@ class VariantRecord(Message, frozen=True, kw_only=True):
     created_version: int
     model_digest: str
     canary_tag: str | None = None  # KEY=VALUE
+    gate_accuracies: dict[str, float] | None = None  # of a canary, in the round that publishes it
 
 
 class Manifest(Message, frozen=True, kw_only=True):

@@ -176,17 +176,17 @@ async def test_a_frozen_fleet_keeps_its_round_and_receipts_across_a_restart(tmp_
 
 async def test_old_versions_and_uploads_are_pruned(replica, monkeypatch):
     monkeypatch.setattr(records, "RETAINED_VERSION_COUNT", 2)
-    monkeypatch.setattr(records, "RETAINED_MANIFEST_COUNT", 2)
+    monkeypatch.setattr(records, "RETAINED_MULTIPLE_COUNT", 1)
     for seed in range(5):
         await commit_round(replica, seed)
 
     async def is_pruned():
         data_dir = replica.config.data_dir
         patterns = ("blobs/*.model", "blobs/*.manifest", "blobs/*.catalog", "uploads/*.segment")
-        return [len(list(data_dir.glob(pattern))) for pattern in patterns] == [3, 2, 1, 0]
+        return [len(list(data_dir.glob(pattern))) for pattern in patterns] == [4, 5, 1, 0]
 
     await wait_until_async(is_pruned)
-    for version in (1, 5, 6):
+    for version in (1, 4, 5, 6):
         await asyncio.to_thread(replica.operator.download_model, version)
     with pytest.raises(OperationError, match="version 3 is no longer stored"):
         await asyncio.to_thread(replica.operator.download_model, 3)

@@ -1,4 +1,4 @@
-"""An aggregator whose model lists the updates that were summed, so a double count is visible."""
+"""An aggregator whose models list the updates that were summed, so a double count is visible."""
 
 from collections import Counter, defaultdict
 
@@ -6,25 +6,41 @@ import msgspec
 
 from mirabel.common.files import compute_digest
 from mirabel.coordinator.protocol.messages import SumTerm
-from mirabel.learning.aggregation import Candidate, RoundPlan, Skip
+from mirabel.learning.closing import Contribution, NewModel, RoundPlan, RoundResult, TargetPlan
+from mirabel.learning.variants import STABLE, GateReference, Variant, VariantTable
 
 
 class ListingAggregator:
-    task_names = ("task",)
+    """It founds, trains, evicts and refuses variants at random."""
 
     def __init__(self, random):
         self._random = random
         self._presummed = defaultdict(set)
+        self.gate_data_digest = None
 
-    def plan_round(self, summaries):
-        return RoundPlan(dict.fromkeys(summaries, (1.0,)), dict.fromkeys(summaries, 1.0), (1.0,))
+    def list_task_names(self, tasks):
+        return ("task",)
 
-    def sum_updates(self, items):
-        return msgspec.json.encode(
-            [(compute_digest(payload), scale) for payload, (scale,) in items]
-        )
+    def load_gate_data(self, content):
+        self.gate_data_digest = compute_digest(content)
 
-    def presum_update(self, entry, payload):
+    def measure_model(self, content):
+        return None, GateReference(self.gate_data_digest or "", (1.0,), (1.0,))
+
+    def plan_round(self, base, summaries):
+        canaries = {item.variant for item in base.details.table.variants if item.canary_tag}
+        numbers = sorted({STABLE, 1, 2} - canaries) if base.allows_variants else [STABLE]
+        targets = {}
+        for box_id in summaries:
+            variant = self._random.choice(numbers)
+            parent = variant if variant in base.models else STABLE
+            targets.setdefault(variant, TargetPlan(parent, {})).coefficients[box_id] = 1.0
+        return RoundPlan(targets, {}, {}, (1.0,))
+
+    def sum_updates(self, tasks, items):
+        return msgspec.json.encode([(compute_digest(item), scales[0]) for item, scales in items])
+
+    def presum_update(self, tasks, entry, payload):
         self._presummed[entry.round].add((entry.box_id, entry.digest))
 
     def list_presummed(self, round_number):
@@ -40,20 +56,43 @@ class ListingAggregator:
         partial_sum = msgspec.json.encode([(key[1], count) for key, count in presummed.items()])
         return partial_sum, [SumTerm(*key, (count,)) for key, count in residuals.items() if count]
 
-    def add_sums(self, partial_sums):
+    def add_sums(self, tasks, partial_sums):
         return msgspec.json.encode(
             [term for item in partial_sums for term in msgspec.json.decode(item)]
         )
 
-    def finish_round(self, base_model, plan, total):
-        if not plan.coefficients:
-            return Skip("no_updates")
-        if self._random.random() < 0.05:
-            return Skip("validation_failed")
+    def finish_round(self, base, plan, totals):
+        variants = {item.variant: item for item in base.details.table.variants}
+        models, counted, rejected = {}, {}, {}
+        for variant, target in plan.targets.items():
+            if self._random.random() < 0.05:
+                rejected |= dict.fromkeys(target.coefficients, "validation_failed")
+                continue
+            content = self._create_model(base.models[target.parent], totals[variant])
+            models[variant] = NewModel(content, None, target.parent)
+            counted |= dict.fromkeys(target.coefficients, Contribution(variant, 1.0))
+            if variant not in base.models:
+                version = base.version + 1
+                variants[variant] = Variant(
+                    variant=variant, created_version=version, trained_version=version
+                )
+        if not models:
+            return RoundResult(
+                base.details.table, "validation_failed" if rejected else "no_updates"
+            )
+        for variant in sorted(base.models.keys() - {STABLE, *models}):
+            if self._random.random() < 0.3:
+                del variants[variant]
+        table = VariantTable(tuple(variants[number] for number in sorted(variants)))
+        return RoundResult(table, None, models, counted, rejected)
+
+    def _create_model(self, parent_model, total):
         counts = Counter()
         for digest, scale in msgspec.json.decode(total):
             counts[digest] += int(scale)
         digests = [*counts.elements(), *(f"minus {digest}" for digest in -counts)]
         # Real sums depend on their order, so two closers never compute the same bytes.
-        model = {"base": compute_digest(base_model), "sum": digests, "noise": self._random.random()}
-        return Candidate(msgspec.json.encode(model), None)
+        noise = self._random.random()
+        return msgspec.json.encode(
+            {"base": compute_digest(parent_model), "sum": digests, "noise": noise}
+        )

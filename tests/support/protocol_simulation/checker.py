@@ -6,7 +6,7 @@ import msgspec
 
 from mirabel.common.files import compute_digest
 from mirabel.coordinator.protocol.records import Catalog, Head
-from mirabel.wire.manifest import Manifest
+from mirabel.wire.manifest import Manifest, RejectedUpdate
 
 
 class ViolationError(Exception):
@@ -37,6 +37,10 @@ class Checker:
         catalog = msgspec.json.decode(self._read_blob(head.catalog), type=Catalog)
         self._committed_keys = [head.catalog, *catalog.list_keys()]
         require(catalog.versions[-1] == head.current, "the catalog ends with another version")
+        rounds = [key.round for key in catalog.manifests]
+        for item in reversed(catalog.histories):
+            rounds[:0] = msgspec.msgpack.decode(self._read_blob(item.key))[1]
+        require(rounds == list(range(1, head.round)), "the catalog lacks a round's manifest")
         if previous is not None:
             require(
                 head.sequence == previous.sequence + 1, "a head replaced one that it never read"
@@ -46,8 +50,8 @@ class Checker:
             for round_number in range(previous.round, head.round):
                 key = catalog.find_manifest(round_number)
                 manifest = msgspec.json.decode(self._read_blob(key), type=Manifest)
-                is_rollback = "rollback" in (manifest.reason or "")
-                require(is_rollback or not previous.frozen, "a round closed while frozen")
+                is_command = (manifest.reason or "").startswith(("rollback", "publish", "promote"))
+                require(is_command or not previous.frozen, "a round closed while frozen")
                 version = self._check_manifest(manifest, version, catalog)
                 self.manifests[round_number] = manifest
             require(version == head.current, "the version changed without a manifest")
@@ -81,15 +85,31 @@ class Checker:
             return base
         require(manifest.version == base.version + 1, "a version number was reused or skipped")
         stored = catalog.find_version(manifest.version)
-        require(stored.model.digest == manifest.model_digest, "the manifest names another model")
+        digests = {0: manifest.model_digest}
+        digests |= {item.variant: item.model_digest for item in manifest.variants}
+        actual = {variant: item.model.digest for variant, item in stored.models.items()}
+        require(actual == digests, "the manifest names other models")
+        keys = {item.model for item in stored.models.values()}
+        require(keys <= set(self._committed_keys), "a model is not retained")
         if manifest.reason is None:
-            model = msgspec.json.decode(self._read_blob(stored.model))
-            require(model["base"] == base.model.digest, "the model was built on another base")
             require(
-                sorted(model["sum"]) == sorted(update.digest for update in manifest.updates),
-                f"the model of round {manifest.round} is not the sum of its manifest's updates",
+                {update.variant for update in manifest.updates} <= digests.keys(),
+                "an update was counted in a variant that the version lacks",
             )
+            for variant, item in stored.models.items():
+                self._check_model(manifest, base, variant, item.model)
         return stored
+
+    def _check_model(self, manifest, base, variant, key):
+        name = f"variant {variant} of round {manifest.round}"
+        parent_digest = base.models.get(variant, base).model.digest
+        expected = sorted(item.digest for item in manifest.updates if item.variant == variant)
+        if not expected:
+            require(key.digest == parent_digest, f"{name} changed without an update")
+            return
+        model = msgspec.json.decode(self._read_blob(key))
+        require(model["base"] == parent_digest, f"{name} was built on another base")
+        require(sorted(model["sum"]) == expected, f"{name} is not the sum of its updates")
 
     def _check_receipt(self, round_number, box_id, payload):
         name = f"the update of {box_id} in round {round_number}"
@@ -101,7 +121,9 @@ class Checker:
                     payload in item for item in machine.upload_disk.durable.values()
                 ),
             )
-        elif manifest.status == "skipped":
+        elif manifest.status == "skipped" or (
+            RejectedUpdate(box_id, "validation_failed") in manifest.rejected
+        ):
             listed = [item.box_id for item in (*manifest.updates, *manifest.rejected)]
             require(box_id in listed, f"{name} has a receipt but is not in the manifest")
         else:

@@ -63,7 +63,7 @@ def _is_healthy(machine):
 
 
 def _damage_trusted_disk(world, machine):
-    """Truncate every segment, and restart without the peers while one of them is cut off."""
+    """Truncate every segment, and restart without the peers while one of them is down."""
     machine.damaged_round, machine.trusts_disk = world.checker.head.round, True
     _crash_machine(world, machine, loses_power=True)
     files = machine.upload_disk.durable
@@ -71,13 +71,12 @@ def _damage_trusted_disk(world, machine):
         {name: content[: world.random.randint(0, len(content))] for name, content in files.items()}
     )
     peer = world.random.choice([item for item in world.machines.values() if item is not machine])
-    peer.is_isolated = True
-    world.start_outside(_reconnect_later(world, peer))
+    _crash_machine(world, peer, loses_power=False, delay_min_s=3)
 
 
-def _crash_machine(world, machine, loses_power):
+def _crash_machine(world, machine, loses_power, delay_min_s=0):
     async def restart_later():
-        await asyncio.sleep(world.random.uniform(0, world.restart_delay_max_s))
+        await asyncio.sleep(delay_min_s + world.random.uniform(0, world.restart_delay_max_s))
         machine.start_process()
 
     machine.kill_process(loses_power)

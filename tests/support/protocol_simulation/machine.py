@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 
+from mirabel.coordinator.commands import CommandRefusedError
 from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
 from mirabel.coordinator.protocol.messages import UnavailableError
+from mirabel.coordinator.protocol.operations import UnknownVersionError
 from mirabel.coordinator.protocol.records import HEAD_KEY
 from mirabel.coordinator.protocol.replica import Environment, Replica, ReplicaSettings
-from mirabel.coordinator.protocol.transitions import UnknownVersionError
 from tests.support.protocol_simulation.aggregator import ListingAggregator
 from tests.support.protocol_simulation.disk import SimulatedDisk
 from tests.support.protocol_simulation.event_loop import Process
@@ -50,6 +51,7 @@ class Machine:
             round_period_s=ROUND_PERIOD_S,
             start_frozen=False,
             initial_model=b"version 1",
+            manifest_retention_s=1000.0,
         )
         environment = Environment(
             upload_disk=self.upload_disk,
@@ -57,6 +59,8 @@ class Machine:
             peers=SimulatedPeers(world, self),
             metadata=SimulatedMetadata(world, self),
             aggregator=ListingAggregator(world.random),
+            get_unix_time=asyncio.get_running_loop().time,
+            list_absences=lambda *_: ({}, {}),
         )
         self.process, self.replica = Process(), Replica(settings, environment)
         world.processes.append(self.process)
@@ -87,7 +91,7 @@ class Machine:
         await replica.join_fleet(lambda: self.trusts_disk, self._mark_recovered)
         self._world.watch_task(asyncio.create_task(replica.follow_head()))
         while True:
-            with contextlib.suppress(UnavailableError, UnknownVersionError):
+            with contextlib.suppress(UnavailableError, UnknownVersionError, CommandRefusedError):
                 await self._act_as_leader(replica)
 
     def _mark_recovered(self):
@@ -102,12 +106,21 @@ class Machine:
         choice = random.random() if world.is_faulty else 1.0
         if world.is_finished:
             return
+        operations = replica.operations
         if choice < 0.05:
-            await replica.transitions.roll_back(random.randint(1, head.current.version))
-        elif choice < 0.1 or head.frozen:
-            await replica.transitions.set_frozen(not head.frozen)
+            await operations.roll_back(random.randint(1, head.current.version))
+        elif choice < 0.1:
+            await operations.publish_model(
+                random.randbytes(8), random.choice([None, "depot=north"])
+            )
+        elif choice < 0.13:
+            await operations.promote_canary()
+        elif choice < 0.15:
+            await operations.replace_gate_data(random.randbytes(8))
+        elif choice < 0.2 or head.frozen:
+            await operations.set_frozen(not head.frozen)
         else:
-            await replica.transitions.close_round(replica.view.get_head())
+            await replica.rounds.close_round(replica.view.get_head())
 
 
 class SimulatedPeers:

@@ -7,10 +7,12 @@ import textwrap
 from mirabel.coordinator.protocol import inventory, quorum, recovery, summation
 from mirabel.coordinator.protocol.archive import Archive
 from mirabel.coordinator.protocol.head import HeadStore
+from mirabel.coordinator.protocol.operations import Operations
 from mirabel.coordinator.protocol.receipts import ReceiptRegister
+from mirabel.coordinator.protocol.records import StoredVersion
 from mirabel.coordinator.protocol.recovery import Recovery
 from mirabel.coordinator.protocol.replica import Replica
-from mirabel.coordinator.protocol.transitions import Transitions
+from mirabel.coordinator.protocol.rounds import Rounds
 from mirabel.coordinator.storage.upload_log import UploadLog
 from tests.support.protocol_simulation.checker import ViolationError
 from tests.support.protocol_simulation.runs import create_seeded_world
@@ -40,9 +42,9 @@ PLANTED_BUGS = {
         "''",
     ),
     "commit_omits_lost_update": (
-        Transitions,
+        Rounds,
         "_aggregate_uploads",
-        "inventory.lost_box_ids and",
+        "bool(inventory.lost_box_ids) and",
         "False and",
     ),
     "receipt_ignores_seal": (
@@ -52,10 +54,17 @@ PLANTED_BUGS = {
         "= batch.is_seal and self._round_to_seal == round_number",
     ),
     "close_keeps_failed_holder": (
-        Transitions,
+        Rounds,
         "close_round",
         "excluded_ids.append(error.replica_id)",
         "raise",
+    ),
+    "variant_is_not_retained": (StoredVersion, "list_keys", "self.models.values()", "[self]"),
+    "commit_precedes_variants": (
+        Operations,
+        "_commit_version",
+        "replicate_blobs(blobs.contents)",
+        "replicate_blobs({})",
     ),
     "every_holder_sums": (
         summation,
@@ -64,7 +73,7 @@ PLANTED_BUGS = {
         "[assignments[holder].append(entry.box_id) for holder in holders]",
     ),
     "commit_omits_unreadable_update": (
-        Transitions,
+        Rounds,
         "_aggregate_uploads",
         "not partial.every_replica_answered",
         "False",

@@ -5,8 +5,10 @@ import contextlib
 import logging
 from collections import Counter
 from random import Random
+from unittest import mock
 
 from mirabel.common.files import compute_digest
+from mirabel.coordinator.protocol import history
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.replica import UploadRefusedError
 from mirabel.coordinator.storage.segments import UploadEntry
@@ -57,7 +59,8 @@ class World:
         loop = VirtualTimeLoop(self.draw_delay)
         logging.disable(logging.ERROR)
         try:
-            loop.run_until_complete(self._run_phases())
+            with mock.patch.object(history, "PACKED_MANIFEST_COUNT", 2):
+                loop.run_until_complete(self._run_phases())
         finally:
             self._cancel_tasks(loop)
             loop.close()
@@ -179,7 +182,7 @@ class World:
             if replica.waiting_reason is not None:
                 raise UnavailableError(replica.waiting_reason)
             if await replica.check_upload(entry.round, entry.box_id, entry.digest, base_version):
-                await replica.store_upload(entry, payload)
+                await replica.store_upload(None, entry, payload)
                 try:
                     await replica.register_receipt(entry.round, entry.box_id, entry.digest)
                 except RoundFencedError as error:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import AsyncIterator, Callable
 
 import msgspec
 from aiohttp import hdrs, web
@@ -25,16 +26,19 @@ from mirabel.coordinator.api.replies import (
 )
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.node import Node
+from mirabel.coordinator.offers import create_box_pointer
 from mirabel.coordinator.protocol.messages import UnavailableError
-from mirabel.coordinator.protocol.records import StoredVersion
-from mirabel.coordinator.protocol.transitions import UnknownVersionError
+from mirabel.coordinator.protocol.operations import UnknownVersionError
+from mirabel.coordinator.protocol.records import StoredModel, StoredVersion
 from mirabel.coordinator.storage.blobs import BlobKey
+from mirabel.learning.variants import STABLE
 from mirabel.security.credentials import AuthorizationError, Identity, Role
 from mirabel.wire.boxes import (
     BASE_VERSION_HEADER,
     DIGEST_HEADER,
     OFFSET_HEADER,
     Directive,
+    ModelPointer,
     Receipt,
     Report,
     UploadStatus,
@@ -86,25 +90,26 @@ class BoxRoutes:
         lacks_witness = (
             report.witness_version is not None and report.witness_version < state.model.version
         )
+        pointer = await self._create_pointer(self._replica.view.get_head().current, identity)
         directive = Directive(
             round=state.round,
             remaining_s=state.remaining_s,
             upload_lead_s=node.guidance.compute_upload_lead_s(report.box_id),
             frozen=state.frozen,
-            model=state.model,
+            model=pointer,
             guidance=node.guidance.guidance,
             signature=node.witnesses.sign_version(state.model) if lacks_witness else None,
         )
         return web.Response(body=msgspec.msgpack.encode(directive))
 
     async def _get_current_model(self, request: web.Request) -> web.Response:
-        await self._authenticate(request, "box", "operator")
+        identity = await self._authenticate(request, "box", "operator")
         self._node.check_ready()
         head, _ = await self._replica.head_store.read_existing_head()
-        return create_json_reply(head.current.pointer)
+        return create_json_reply(await self._create_pointer(head.current, identity))
 
     async def _get_version(self, request: web.Request) -> web.Response:
-        await self._authenticate(request, "box", "operator")
+        identity = await self._authenticate(request, "box", "operator")
         version = parse_parameter("version", request.match_info["version"], PositiveInt)
         head = self._replica.view.get_head()
         if version > head.current.version:
@@ -115,45 +120,53 @@ class BoxRoutes:
             raise UnknownVersionError(
                 f"version {version} {cause}; the current version is {head.current.version}"
             )
-        return create_json_reply(stored.pointer)
+        return create_json_reply(await self._create_pointer(stored, identity))
+
+    async def _create_pointer(self, version: StoredVersion, identity: Identity) -> ModelPointer:
+        if identity.role == "operator":
+            return version.pointer
+        table = (await self._replica.versions.read_details(version)).table
+        return create_box_pointer(version, table, identity.name, {})
 
     async def _get_model(self, request: web.Request) -> web.StreamResponse:
-        stored = await self._find_version(request, needs_delta=False)
-        return await self._send_blob(request, stored.model)
+        return await self._send_blob(request, lambda stored: stored.model)
 
     async def _get_delta(self, request: web.Request) -> web.StreamResponse:
-        stored = await self._find_version(request, needs_delta=True)
-        if stored.delta is None:
-            raise UnknownVersionError(f"version {stored.version} has no delta")
-        return await self._send_blob(request, stored.delta)
+        return await self._send_blob(request, lambda stored: stored.delta)
 
-    async def _send_blob(self, request: web.Request, key: BlobKey) -> web.StreamResponse:
-        return await send_content(request, await self._replica.archive.read_blob(key))
-
-    async def _find_version(self, request: web.Request, needs_delta: bool) -> StoredVersion:
-        """Return the newest version with the requested digest. A rollback repeats a digest."""
-        await self._authenticate(request, "box", "operator")
+    async def _send_blob(
+        self, request: web.Request, get_key: Callable[[StoredModel], BlobKey | None]
+    ) -> web.StreamResponse:
+        """Send a blob of the newest model with the requested digest that the caller may see."""
+        identity = await self._authenticate(request, "box", "operator")
         digest = parse_parameter("digest", request.match_info["digest"], Digest)
-        head = self._replica.view.get_head()
-        for is_confirmed in (False, True):
-            if is_confirmed:
-                head, _ = await self._replica.head_store.read_existing_head()
-            versions: tuple[StoredVersion, ...] = (head.current,)
-            if head.current.model.digest != digest or (needs_delta and not head.current.delta):
-                versions = (await self._replica.archive.read_catalog(head)).versions
-            matches = [item for item in versions if item.model.digest == digest]
-            if matches:
-                return max(
-                    matches, key=lambda item: (needs_delta and bool(item.delta), item.version)
-                )
-        raise UnknownVersionError(f"no stored version has the digest {digest}")
+        async for version in self._iterate_versions():
+            for variant, stored in version.models.items():
+                if stored.model.digest != digest or (key := get_key(stored)) is None:
+                    continue
+                if variant != STABLE:
+                    offered = (await self._create_pointer(version, identity)).variants
+                    if all(item.variant != variant for item in offered):
+                        continue
+                return await send_content(request, await self._replica.archive.open_blob(key))
+        raise UnknownVersionError(f"{request.path} is not stored, or is not for {identity.name}")
+
+    async def _iterate_versions(self) -> AsyncIterator[StoredVersion]:
+        """Yield the newest first, from this replica's view and then from a linearizable read."""
+        head, archive = self._replica.view.get_head(), self._replica.archive
+        yield head.current
+        for version in reversed((await archive.read_catalog(head)).versions):
+            yield version
+        head, _ = await self._replica.head_store.read_existing_head()
+        for version in reversed((await archive.read_catalog(head)).versions):
+            yield version
 
     async def _put_update(self, request: web.Request) -> web.Response:
         node = self._node
         limit_receive_buffer(request)
         try:
             identity = await self._authenticate(request, "box")
-            claim = _parse_claim(request, node.aggregator.update_bytes_max)
+            claim = _parse_claim(request, await node.ingest.read_update_bytes_max())
             _check_owner(identity, claim.box_id)
             with node.ingest.track_request(claim.box_id):
                 node.check_ready()

@@ -21,11 +21,13 @@ from mirabel.coordinator.api.replies import RequestError
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.quorum import NoQuorumError
+from mirabel.coordinator.protocol.records import Tasks
 from mirabel.coordinator.protocol.replica import Replica
 from mirabel.coordinator.storage.buffers import allocate_buffer
 from mirabel.coordinator.storage.segments import UploadEntry
 from mirabel.coordinator.storage.spool import PartialRemovedError, PartialUpload, UploadSpool
 from mirabel.coordinator.storage.upload_log import RoundFencedError
+from mirabel.learning.updates import get_update_bytes_max
 
 # An upload holds its memory until it is on two disks, so this bounds the rate of a flood. See
 # journal/upload-data-path.md.
@@ -84,6 +86,12 @@ class Ingest:
             self._request_counts[box_id] -= 1
             if not self._request_counts[box_id]:
                 del self._request_counts[box_id]
+
+    async def read_update_bytes_max(self) -> int:
+        """Return the largest update size of any model so far, and make room for it."""
+        details = await self._replica.versions.read_details(self._replica.view.get_head().current)
+        model = self._aggregator.get_model(details.tasks)
+        return self.spool.enlarge_slots(get_update_bytes_max(model))
 
     async def receive_upload(self, request: web.Request, claim: UploadClaim) -> None:
         """Return once a receipt is due."""
@@ -193,11 +201,15 @@ class Ingest:
         return received_bytes
 
     async def _store_payload(self, claim: UploadClaim, payload: memoryview) -> None:
-        summary = await asyncio.to_thread(self._inspect_payload, claim, payload)
+        head = self._replica.view.get_head()
+        if head.round != claim.round:  # the base, which defines the update's shape, has changed
+            raise RoundFencedError
+        tasks = (await self._replica.versions.read_details(head.current)).tasks
+        summary = await asyncio.to_thread(self._inspect_payload, tasks, claim, payload)
         entry = UploadEntry(claim.round, claim.box_id, claim.digest, claim.size, summary)
-        await self._replica.store_upload(entry, payload)
+        await self._replica.store_upload(tasks, entry, payload)
 
-    def _inspect_payload(self, claim: UploadClaim, payload: memoryview) -> bytes:
+    def _inspect_payload(self, tasks: Tasks, claim: UploadClaim, payload: memoryview) -> bytes:
         if (digest := compute_digest(payload)) != claim.digest:
             # The spooled prefix may be at fault, and 416 makes the box start again.
             raise RequestError(
@@ -205,4 +217,4 @@ class Ingest:
                 "wrong_digest",
                 f"the body's digest is {digest}, expected {claim.digest}",
             )
-        return self._aggregator.summarize_update(payload)
+        return self._aggregator.summarize_update(tasks, payload)

@@ -74,16 +74,19 @@ class OperatorRoutes:
 
     async def _get_manifests(self, request: web.Request) -> web.Response:
         await self._authenticate(request)
-        after_round = parse_parameter("after", request.query.get("after", "0"), NonNegativeInt)
-        limit = parse_parameter("limit", request.query.get("limit", "1000"), PositiveInt)
+        query = request.query
+        after_round = parse_parameter("after", query.get("after", "0"), NonNegativeInt)
+        limit = parse_parameter("limit", query.get("limit", "1000"), PositiveInt)
+        since_s = parse_parameter("since", query["since"], float) if "since" in query else None
         self._node.check_ready()
         head, _ = await self._replica.head_store.read_existing_head()
         page: list[msgspec.Raw] = []
         size = 0
-        for key in (await self._replica.archive.read_catalog(head)).manifests:
-            if key.round > after_round and len(page) < limit and size < MANIFEST_PAGE_BYTES:
-                page.append(msgspec.Raw(await self._replica.archive.read_uncached_blob(key)))
-                size += len(page[-1])
+        async for content in self._replica.history.iterate_manifests(head, after_round, since_s):
+            page.append(msgspec.Raw(content))
+            size += len(content)
+            if len(page) == limit or size >= MANIFEST_PAGE_BYTES:
+                break
         return create_json_reply(page)
 
     async def _get_explanation(self, request: web.Request) -> web.Response:
@@ -98,14 +101,13 @@ class OperatorRoutes:
         last_report = self._node.monitor.get_last_report(box_id)
         counted, text = False, "The round is still open."
         if round_number != head.round:
-            key = (await self._replica.archive.read_catalog(head)).find_manifest(round_number)
-            if key is None:
+            manifest = await self._replica.history.read_manifest(head, round_number)
+            if manifest is None:
                 raise RequestError(
                     404,
                     "unknown_round",
                     f"round {round_number} has no stored manifest; the open round is {head.round}",
                 )
-            manifest = await self._replica.archive.read_manifest(key)
             counted, text = explain_decided_round(box_id, manifest, last_report)
         explanation = BoxExplanation(
             box_id=box_id,
@@ -133,13 +135,13 @@ class OperatorRoutes:
     async def _post_freeze_or_resume(self, request: web.Request) -> web.Response:
         await self._authorize_change(request)
         frozen = request.match_info["action"] == "freeze"
-        await self._replica.transitions.set_frozen(frozen, parse_precondition(request))
+        await self._replica.operations.set_frozen(frozen, parse_precondition(request))
         return create_json_reply(self._node.get_fleet_state())
 
     async def _post_rollback(self, request: web.Request) -> web.Response:
         await self._authorize_change(request)
         version = parse_parameter("version", request.match_info["version"], PositiveInt)
-        await self._replica.transitions.roll_back(version, parse_precondition(request))
+        await self._replica.operations.roll_back(version, parse_precondition(request))
         return create_json_reply(self._node.get_fleet_state())
 
     async def _post_enrollment(self, request: web.Request) -> web.Response:

@@ -8,11 +8,16 @@ import msgspec
 from aiohttp import web
 
 from mirabel.common.structs import NonNegativeInt
-from mirabel.coordinator.commands import CommandConflictError, CommandId, Precondition
+from mirabel.coordinator.commands import (
+    CommandConflictError,
+    CommandId,
+    CommandRefusedError,
+    Precondition,
+)
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.protocol.messages import RefusalError, UnavailableError
+from mirabel.coordinator.protocol.operations import UnknownVersionError
 from mirabel.coordinator.protocol.replica import UploadRefusedError
-from mirabel.coordinator.protocol.transitions import UnknownVersionError
 from mirabel.learning.updates import InvalidUpdateError
 from mirabel.security.credentials import AuthenticationError, AuthorizationError
 from mirabel.wire.boxes import ErrorReply
@@ -37,6 +42,7 @@ _ERROR_STATUSES: dict[type[Exception], tuple[int, str]] = {
     UnknownVersionError: (404, "unknown_version"),
     UploadRefusedError: (409, "refused"),
     CommandConflictError: (409, "command_conflict"),
+    CommandRefusedError: (409, "command_refused"),
     UnavailableError: (503, "unavailable"),
     MetadataUnavailableError: (503, "unavailable"),
     ConnectionError: (503, "connection_lost"),

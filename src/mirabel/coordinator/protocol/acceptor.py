@@ -119,20 +119,20 @@ class Acceptor:
         sums: list[Bytes] = []
         unreadable: list[str] = []
         if reduction := await asyncio.to_thread(self._aggregator.reduce_terms, request):
-            sums, unreadable = await self._sum_from_disk(request.round, reduction[1])
+            sums, unreadable = await self._sum_from_disk(request, reduction[1])
             sums.append(reduction[0])
         # The reply must omit an unreadable update entirely, and the reduction has a part of it.
         if not reduction or unreadable:
-            sums, unreadable = await self._sum_from_disk(request.round, request.terms)
-        total = await asyncio.to_thread(self._aggregator.add_sums, sums)
+            sums, unreadable = await self._sum_from_disk(request, request.terms)
+        total = await asyncio.to_thread(self._aggregator.add_sums, request.tasks, sums)
         return replace(self._create_reply(), unreadable_box_ids=tuple(unreadable)), total
 
     async def _sum_from_disk(
-        self, round_number: int, terms: Sequence[SumTerm]
+        self, request: Sum, terms: Sequence[SumTerm]
     ) -> tuple[list[Bytes], list[str]]:
         """Return partial sums, and the boxes whose updates they omit."""
         uploads = [
-            (term, self._uploads.get_uploads(round_number, term.box_id).get(term.digest))
+            (term, self._uploads.get_uploads(request.round, term.box_id).get(term.digest))
             for term in terms
         ]
         unreadable = [term.box_id for term, upload in uploads if upload is None]
@@ -148,7 +148,7 @@ class Acceptor:
 
         sums = await asyncio.gather(
             *(
-                asyncio.to_thread(self._aggregator.sum_updates, read_items(index))
+                asyncio.to_thread(self._aggregator.sum_updates, request.tasks, read_items(index))
                 for index in range(min(SUM_THREAD_COUNT, len(uploads)))
             )
         )

@@ -1,24 +1,42 @@
 """What the protocol needs from the learning code. Methods that block run in a thread."""
 
 from collections.abc import Iterable, Mapping, Sequence
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from mirabel.common.files import Bytes
 from mirabel.coordinator.protocol.messages import Sum, SumTerm
+from mirabel.coordinator.protocol.records import Tasks, VersionDetails
 from mirabel.coordinator.storage.segments import UploadEntry
-from mirabel.learning.aggregation import Candidate, RoundPlan, Skip
+from mirabel.learning.closing import RoundPlan, RoundResult
+from mirabel.learning.variants import GateReference
+
+
+class RoundBase(NamedTuple):
+    version: int
+    details: VersionDetails
+    models: Mapping[int, bytes]  # by variant, without a canary
+    allows_variants: bool
 
 
 class Aggregator(Protocol):
-    task_names: tuple[str, ...]
+    gate_data_digest: str | None  # of the data that `load_gate_data` last got
 
-    def plan_round(self, summaries: Mapping[str, bytes]) -> RoundPlan:
+    def list_task_names(self, tasks: Tasks) -> tuple[str, ...]:
+        """It does not block."""
+
+    def load_gate_data(self, content: bytes) -> None:
+        """Use this dataset in place of the configured one."""
+
+    def measure_model(self, content: bytes) -> tuple[Tasks, GateReference]:
+        """Return a model file's tasks and accuracies, or raise `InputError` if it cannot serve."""
+
+    def plan_round(self, base: RoundBase, summaries: Mapping[str, bytes]) -> RoundPlan:
         """Weight the updates, given each box's `UploadEntry.summary`."""
 
-    def sum_updates(self, items: Iterable[tuple[Bytes, Sequence[float]]]) -> Bytes:
-        """Return the sum of the payloads, each scaled by its coefficients."""
+    def sum_updates(self, tasks: Tasks, items: Iterable[tuple[Bytes, Sequence[float]]]) -> Bytes:
+        """Return the sum of the payloads, each scaled by its `SumTerm.coefficients`."""
 
-    def presum_update(self, entry: UploadEntry, payload: Bytes) -> None:
+    def presum_update(self, tasks: Tasks, entry: UploadEntry, payload: Bytes) -> None:
         """Optionally do part of the summation now, for an update that is on this replica's disk."""
 
     def list_presummed(self, round_number: int) -> tuple[str, ...]:
@@ -27,8 +45,9 @@ class Aggregator(Protocol):
     def reduce_terms(self, request: Sum) -> tuple[Bytes, list[SumTerm]] | None:
         """Return a partial sum and the fewer terms that complete it, if presumming helped."""
 
-    def add_sums(self, partial_sums: Sequence[Bytes]) -> Bytes: ...
+    def add_sums(self, tasks: Tasks, partial_sums: Sequence[Bytes]) -> Bytes: ...
 
     def finish_round(
-        self, base_model: bytes, plan: RoundPlan, total: Bytes
-    ) -> Candidate | Skip: ...
+        self, base: RoundBase, plan: RoundPlan, totals: Mapping[int, Bytes]
+    ) -> RoundResult:
+        """`totals` has the sum of each of `plan.targets`."""

@@ -1,6 +1,7 @@
 """Committed models and manifests: reads from any replica that has them, catch-up and pruning."""
 
 import asyncio
+import weakref
 from collections.abc import Mapping
 
 import msgspec
@@ -9,13 +10,28 @@ from mirabel.common.files import compute_digest
 from mirabel.coordinator.protocol.messages import ReadBlob, StoreBlob, UnavailableError
 from mirabel.coordinator.protocol.quorum import ReplicaSet
 from mirabel.coordinator.protocol.records import Catalog, Head
-from mirabel.coordinator.storage.blobs import BlobKey, BlobStore
+from mirabel.coordinator.storage.blobs import BlobKey, BlobKind, BlobStore
 from mirabel.wire.manifest import Manifest
 
 CACHE_BYTES_MAX = 16 << 20
-CACHE_BLOB_COUNT_MAX = 4  # the model and the delta of the current and the previous version
+CACHE_BLOB_COUNT_MAX = 12  # the models and deltas of one version
+# Each catch-up fetches at most this many, so that an empty disk still follows the head.
+FETCHED_HISTORY_COUNT_MAX = 8
 # A replica beyond the majority that misses this fetches the blobs after the commit.
 STORE_LINGER_S = 0.05
+
+
+class NewBlobs:
+    """The blobs that one change of the head adds. `round_number` is not decided yet."""
+
+    def __init__(self, round_number: int) -> None:
+        self._round = round_number
+        self.contents: dict[BlobKey, bytes] = {}
+
+    def add_blob(self, kind: BlobKind, content: bytes, round_number: int | None = None) -> BlobKey:
+        key = BlobKey.from_content(round_number or self._round, kind, content)
+        self.contents[key] = content
+        return key
 
 
 class Archive:
@@ -24,6 +40,7 @@ class Archive:
         self._replicas = replicas
         self._cache: dict[BlobKey, bytes] = {}  # the least recently used first
         self._reads: dict[BlobKey, asyncio.Task[bytes | UnavailableError]] = {}
+        self._views = weakref.WeakValueDictionary[BlobKey, memoryview]()
         self._catalog: tuple[BlobKey, Catalog] | None = None
 
     async def read_blob(self, key: BlobKey) -> bytes:
@@ -43,6 +60,12 @@ class Archive:
         ):
             del self._cache[next(iter(self._cache))]
         return content
+
+    async def open_blob(self, key: BlobKey) -> memoryview:
+        """Like `read_blob`, for slow downloads: they share one copy for as long as any lasts."""
+        if (view := self._views.get(key)) is None:
+            view = self._views.setdefault(key, memoryview(await self.read_blob(key)))
+        return view
 
     async def read_catalog(self, head: Head) -> Catalog:
         if self._catalog is None or self._catalog[0] != head.catalog:
@@ -70,14 +93,17 @@ class Archive:
         """Remove what `head` no longer names, and fetch what it names and this replica lacks."""
         keys = [head.catalog, *(await self.read_catalog(head)).list_keys()]
         await self._blobs.prune_blobs(head.round - 1, set(keys))
+        await self._blobs.verify_next_blob()
         failures = []
+        history_count = 0
         for key in keys:
-            if key not in self._blobs:
+            if key not in self._blobs and history_count < FETCHED_HISTORY_COUNT_MAX:
                 result = await self._read_any_replica(key)
                 if isinstance(result, UnavailableError):
                     failures.append(result)
                 else:
                     await self._blobs.write_blob(key, result)
+                    history_count += key.kind == "history"
         if failures:
             raise failures[0]
 
@@ -86,6 +112,10 @@ class Archive:
         if isinstance(result, UnavailableError):
             raise result
         return result
+
+    async def try_read_blob(self, key: BlobKey) -> bytes | None:
+        result = await self._read_any_replica(key)
+        return None if isinstance(result, UnavailableError) else result
 
     async def _read_any_replica(self, key: BlobKey) -> bytes | UnavailableError:
         for replica_id in self._replicas.list_by_preference():

@@ -4,7 +4,7 @@ from typing import Protocol
 
 from mirabel.common.files import Bytes
 from mirabel.common.structs import Message, PositiveInt
-from mirabel.coordinator.protocol.records import Head
+from mirabel.coordinator.protocol.records import Head, Tasks
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.coordinator.storage.segments import UploadEntry
 
@@ -36,7 +36,7 @@ class Fence(Message, frozen=True, tag=True):
 class SumTerm(Message, frozen=True, array_like=True):
     box_id: str
     digest: str
-    coefficients: tuple[float, ...]
+    coefficients: tuple[float, ...]  # one, or with a head of format 1, one more for each task
 
 
 class Sum(Message, frozen=True, tag=True):
@@ -44,6 +44,7 @@ class Sum(Message, frozen=True, tag=True):
 
     round: PositiveInt
     terms: list[SumTerm]
+    tasks: Tasks = None  # of the round's base
 
 
 class StoreBlob(Message, frozen=True, tag=True):

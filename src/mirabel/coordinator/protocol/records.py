@@ -1,48 +1,121 @@
 """The fleet's committed state: one small record in the metadata store, and the blobs that it names.
 
-    Head ──▶ Catalog ──▶ manifests, models and deltas
+    Head ──▶ Catalog ──▶ manifests, models, deltas, each version's details and the gate's data
 
-Every blob that a head names is durable on a majority before the head is written.
+Every blob that a head names is durable on a majority before the head is written. Format 1 is what
+release 0.1.0 reads and rewrites, so it has no variants, details, histories or gate data.
 """
 
-from collections.abc import Sequence
 from typing import Literal, Self
 
-import msgspec
+from msgspec.structs import replace
 
 from mirabel.common.structs import Message
 from mirabel.coordinator.storage.blobs import BlobKey
-from mirabel.wire.boxes import ModelPointer
+from mirabel.learning.spec import TaskSpec
+from mirabel.learning.variants import STABLE, VariantTable
+from mirabel.wire.boxes import ModelPointer, VariantPointer
+from mirabel.wire.manifest import VariantRecord
 
 HEAD_KEY = "head"
 
-RETAINED_MANIFEST_COUNT = 720  # one day of two-minute rounds
-# The newest versions are all kept. Of older ones, every 32nd is kept as long as its manifest is.
+# Version 1 and the newest versions are kept. Of the others, so are the newest multiples of this.
 RETAINED_VERSION_COUNT = 32
+RETAINED_MULTIPLE_COUNT = 22  # together, one day of two-minute rounds
+
+Format = Literal[1, 2]
+Tasks = tuple[TaskSpec, ...] | None  # `None` stands for those of version 1
 
 
-class StoredVersion(Message, frozen=True):
-    version: int
+class StoredModel(Message, frozen=True, kw_only=True):
     model: BlobKey
     delta: BlobKey | None = None  # rebuilds `model` from the model with `delta_base_digest`
     delta_base_digest: str | None = None
 
+
+class StoredVariant(StoredModel, frozen=True, kw_only=True):
+    variant: int
+    created_version: int
+    canary_tag: str | None = None
+
+    @property
+    def pointer(self) -> VariantPointer:
+        return VariantPointer(
+            self.variant,
+            self.created_version,
+            self.model.digest,
+            self.delta_base_digest,
+            canary=self.canary_tag is not None,
+        )
+
+
+class StoredVersion(StoredModel, frozen=True, kw_only=True):
+    """The inherited fields are those of the stable model."""
+
+    version: int
+    variants: tuple[StoredVariant, ...] = ()
+    details: BlobKey | None = None  # a `VersionDetails`
+
     @property
     def pointer(self) -> ModelPointer:
-        return ModelPointer(self.version, self.model.digest, self.delta_base_digest)
+        """With every variant, as the operator sees it."""
+        variants = tuple(item.pointer for item in self.variants)
+        return ModelPointer(self.version, self.model.digest, self.delta_base_digest, variants)
+
+    @property
+    def models(self) -> dict[int, StoredModel]:
+        """By variant, the stable model included."""
+        return {STABLE: self} | {item.variant: item for item in self.variants}
+
+    def list_keys(self) -> list[BlobKey]:
+        keys = [key for item in self.models.values() for key in (item.model, item.delta)]
+        return [key for key in (self.details, *keys) if key]
+
+    def list_records(self) -> tuple[VariantRecord, ...]:
+        return tuple(
+            VariantRecord(
+                variant=item.variant,
+                created_version=item.created_version,
+                model_digest=item.model.digest,
+                canary_tag=item.canary_tag,
+            )
+            for item in self.variants
+        )
+
+
+class VersionDetails(Message, frozen=True):
+    """The part of a version that is too large for the head."""
+
+    table: VariantTable = VariantTable()
+    tasks: Tasks = None  # of every model but a canary
+    format: Literal[1] = 1
+
+
+class StoredHistory(Message, frozen=True, array_like=True):
+    """Consecutive manifests in one blob."""
+
+    key: BlobKey
+    last_round: int
+    manifest_count: int
+    decided_at_s: float  # the Unix time of its last round
 
 
 class Catalog(Message, frozen=True):
     """Everything that replicas must retain, in ascending order."""
 
     versions: tuple[StoredVersion, ...]
-    manifests: tuple[BlobKey, ...] = ()
-    format: Literal[1] = 1
+    manifests: tuple[BlobKey, ...] = ()  # the newest ones
+    format: Format = 1
+    histories: tuple[StoredHistory, ...] = ()  # the earlier manifests
+    gate_data: BlobKey | None = None  # replaces each replica's `validation_file`
+    known_tasks: Tasks = None  # every task and class that a version has had
 
     def list_keys(self) -> list[BlobKey]:
-        """Return every blob's key, the newest models first."""
-        keys = [key for item in reversed(self.versions) for key in (item.model, item.delta) if key]
-        return keys + list(reversed(self.manifests))
+        """Return every blob's key once, those that the next round needs first."""
+        keys = [self.gate_data] if self.gate_data else []
+        keys += [key for item in reversed(self.versions) for key in item.list_keys()]
+        keys += [*reversed(self.manifests), *(item.key for item in reversed(self.histories))]
+        return list(dict.fromkeys(keys))
 
     def find_version(self, version: int) -> StoredVersion | None:
         return next((item for item in self.versions if item.version == version), None)
@@ -50,28 +123,18 @@ class Catalog(Message, frozen=True):
     def find_manifest(self, round_number: int) -> BlobKey | None:
         return next((key for key in reversed(self.manifests) if key.round == round_number), None)
 
-    def add_rounds(self, manifests: Sequence[BlobKey], version: StoredVersion | None) -> Self:
-        """Return a catalog with the new entries and without the expired ones."""
-        all_manifests = (*self.manifests, *manifests)[-RETAINED_MANIFEST_COUNT:]
-        all_versions = self.versions if version is None else (*self.versions, version)
-        retained = tuple(
-            item
-            for index, item in enumerate(all_versions)
-            if index == 0  # the validation gate's reference
-            # By index, because a restore leaves a gap in the numbers.
-            or index >= len(all_versions) - RETAINED_VERSION_COUNT
-            or (
-                item.version % RETAINED_VERSION_COUNT == 0
-                and item.model.round >= all_manifests[0].round
-            )
-        )
-        return msgspec.structs.replace(self, versions=retained, manifests=all_manifests)
+    def add_version(self, version: StoredVersion) -> Self:
+        """Versions expire by index, because a restore leaves a gap in their numbers."""
+        first, *others = (*self.versions, version)
+        older, newest = others[:-RETAINED_VERSION_COUNT], others[-RETAINED_VERSION_COUNT:]
+        multiples = [item for item in older if item.version % RETAINED_VERSION_COUNT == 0]
+        return replace(self, versions=(first, *multiples[-RETAINED_MULTIPLE_COUNT:], *newest))
 
 
 class Head(Message, frozen=True, kw_only=True):
-    """A commit, skip, freeze, resume or rollback is one compare-and-swap of this record."""
+    """A commit, a skip or an operator's command is one compare-and-swap of this record."""
 
-    format: Literal[1] = 1
+    format: Format = 1
     sequence: int  # increases with every change
     round: int  # the open round; all earlier ones are decided
     current: StoredVersion  # the open round's base
@@ -79,7 +142,7 @@ class Head(Message, frozen=True, kw_only=True):
     frozen: bool
     remaining_s: float  # of the open round, when this record was written
     task_weights: dict[str, float] | None = None  # of the last committed round
-    command_count: int = 0  # the freezes, resumes and rollbacks so far
+    command_count: int = 0  # the operator's commands so far
     last_command_id: int | None = None
     # From a restore to the first resume, while the operator repeats the revocations that it lacks.
     refuses_uploads: bool = False

@@ -12,14 +12,19 @@ from mirabel.coordinator.metadata import MetadataStore
 from mirabel.coordinator.protocol.acceptor import Acceptor
 from mirabel.coordinator.protocol.aggregator import Aggregator
 from mirabel.coordinator.protocol.archive import Archive
+from mirabel.coordinator.protocol.commits import Committer, ListAbsences
 from mirabel.coordinator.protocol.failures import FailureTracker
+from mirabel.coordinator.protocol.formats import FormatRegister
 from mirabel.coordinator.protocol.head import HeadStore, HeadView
+from mirabel.coordinator.protocol.history import ManifestHistory
 from mirabel.coordinator.protocol.messages import Append, Peers, UnavailableError
+from mirabel.coordinator.protocol.operations import Operations
 from mirabel.coordinator.protocol.quorum import NoQuorumError, ReplicaSet
 from mirabel.coordinator.protocol.receipts import ReceiptRegister
-from mirabel.coordinator.protocol.records import Head
+from mirabel.coordinator.protocol.records import Head, Tasks
 from mirabel.coordinator.protocol.recovery import Recovery, begin_incarnation
-from mirabel.coordinator.protocol.transitions import Transitions
+from mirabel.coordinator.protocol.rounds import Rounds
+from mirabel.coordinator.protocol.versions import VersionReader
 from mirabel.coordinator.storage.blobs import BlobStore
 from mirabel.coordinator.storage.disk import Disk
 from mirabel.coordinator.storage.segments import UploadEntry
@@ -54,6 +59,7 @@ class ReplicaSettings:
     round_period_s: float
     start_frozen: bool
     initial_model: bytes
+    manifest_retention_s: float
     restored_round: int = 0  # disks from before a restore have fences below this
 
 
@@ -66,6 +72,8 @@ class Environment:
     peers: Peers
     metadata: MetadataStore
     aggregator: Aggregator
+    get_unix_time: Callable[[], float]  # only for dates in manifests, and their expiry
+    list_absences: ListAbsences
 
 
 class Replica:
@@ -86,15 +94,23 @@ class Replica:
         )
         self.archive = Archive(self.blobs, self.replicas)
         self._receipts = ReceiptRegister(environment.metadata, settings.own_id)
-        self.transitions = Transitions(
-            self.replicas,
-            self.head_store,
-            self.view,
-            self.archive,
-            self._receipts,
-            aggregator,
-            settings.round_period_s,
+        self._formats = FormatRegister(environment.metadata, settings.replica_ids)
+        self.versions = VersionReader(self.archive, aggregator)
+        self.history = ManifestHistory(
+            self.archive, settings.manifest_retention_s, settings.round_period_s
         )
+        committer = Committer(
+            store=self.head_store,
+            view=self.view,
+            archive=self.archive,
+            history=self.history,
+            formats=self._formats,
+            round_period_s=settings.round_period_s,
+            get_unix_time=environment.get_unix_time,
+            list_absences=environment.list_absences,
+        )
+        parts = (self.replicas, self._receipts, self.versions, committer, aggregator)
+        self.rounds, self.operations = Rounds(*parts), Operations(*parts)
         self.waiting_reason: str | None = "checking the data directory"
         self.base_failures = FailureTracker()  # of reading what the next close needs
         self.catch_up_failures = FailureTracker()
@@ -124,6 +140,7 @@ class Replica:
                     self.acceptor.observe_incarnations(incarnations)
                     incarnation = incarnations[own_id]
                 if not self.acceptor.ready:
+                    await self._formats.announce_support(own_id, incarnation)
                     await self._read_head()
                     await recovery.recover_data(incarnation, disk_is_current())
                     await asyncio.to_thread(on_recovered)
@@ -132,7 +149,7 @@ class Replica:
                     await (
                         restore_fleet()
                         if restore_fleet
-                        else self.transitions.bootstrap_fleet(
+                        else self.rounds.bootstrap_fleet(
                             settings.initial_model, settings.start_frozen
                         )
                     )
@@ -152,6 +169,14 @@ class Replica:
                 await self._catch_up(head)
                 await self.view.wait_for_change(head, POLL_INTERVAL_S)
 
+    async def prepare_gates(self) -> None:
+        """Forever. The gate can take a minute, so neither the start nor catch-up waits for it."""
+        while True:
+            head = self.view.get_head()
+            with contextlib.suppress(UnavailableError):
+                await self.versions.prepare_gate(head)
+            await self.view.wait_for_change(head, POLL_INTERVAL_S)
+
     async def _poll_head(self) -> None:
         """The replica that changed the head may have crashed before it told anyone."""
         while True:
@@ -163,8 +188,9 @@ class Replica:
         failures = self.base_failures
         try:
             await self.archive.read_catalog(head)
-            if head.current.model not in self.blobs:
-                await self.archive.read_blob(head.current.model)
+            for key in head.current.list_keys():
+                if key.kind != "delta" and key not in self.blobs:
+                    await self.archive.read_blob(key)
             failures.record_success()
             failures = self.catch_up_failures
             await self.uploads.prune_rounds(head.round - 1)
@@ -200,7 +226,7 @@ class Replica:
             )
         return True
 
-    async def store_upload(self, entry: UploadEntry, payload: Bytes) -> None:
+    async def store_upload(self, tasks: Tasks, entry: UploadEntry, payload: Bytes) -> None:
         """Store the upload on a majority. Call `check_upload` first, and verify the digest."""
         try:
             await self.replicas.write_majority(Append(entry), payload)
@@ -211,7 +237,7 @@ class Replica:
             raise
         if entry.digest in self.uploads.get_uploads(entry.round, entry.box_id):
             async with self._presum_queue:
-                await asyncio.to_thread(self._aggregator.presum_update, entry, payload)
+                await asyncio.to_thread(self._aggregator.presum_update, tasks, entry, payload)
 
     async def register_receipt(self, round_number: int, box_id: str, digest: str) -> None:
         """Call this after `store_upload`. Return once a receipt is due.
@@ -233,10 +259,9 @@ class Replica:
         # A close makes every unfinished upload ask at once, and one read must serve them all.
         async with self._round_statuses_lock:
             if self._round_statuses[0] != round_number:
-                key = (await self.archive.read_catalog(head)).find_manifest(round_number)
-                if key is None:
+                manifest = await self.history.read_manifest(head, round_number)
+                if manifest is None:
                     return UploadStatus("unknown", reason="the round's manifest has been pruned")
-                manifest = await self.archive.read_manifest(key)
                 self._round_statuses = (round_number, _index_statuses(manifest))
             return self._round_statuses[1].get(box_id, UploadStatus("absent"))
 

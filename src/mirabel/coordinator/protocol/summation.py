@@ -9,6 +9,7 @@ from mirabel.common.files import Bytes
 from mirabel.coordinator.protocol.inventory import HeldUpload
 from mirabel.coordinator.protocol.messages import Reply, Sum, SumTerm, UnavailableError
 from mirabel.coordinator.protocol.quorum import ReplicaSet
+from mirabel.coordinator.protocol.records import Tasks
 
 
 class HolderFailedError(UnavailableError):
@@ -28,17 +29,19 @@ class PartialSums(NamedTuple):
 async def collect_partial_sums(
     replicas: ReplicaSet,
     round_number: int,
+    tasks: Tasks,
     uploads: Mapping[str, HeldUpload],
     coefficients: Mapping[str, tuple[float, ...]],
 ) -> PartialSums:
-    """Have each upload summed by one of its holders, or raise `HolderFailedError`."""
+    """Have each upload in `coefficients` summed by one holder, or raise `HolderFailedError`."""
+    uploads = {box_id: uploads[box_id] for box_id in coefficients}
     terms = {
         box_id: SumTerm(box_id, upload.entry.digest, coefficients[box_id])
         for box_id, upload in uploads.items()
     }
 
     async def request_sum(replica_id: str, box_ids: Sequence[str]) -> tuple[Reply, Bytes]:
-        request = Sum(round_number, [terms[box_id] for box_id in box_ids])
+        request = Sum(round_number, [terms[box_id] for box_id in box_ids], tasks)
         try:
             return await replicas.call_unless_bypassed(replica_id, request)
         except UnavailableError as error:

@@ -1,10 +1,11 @@
-"""Immutable, content-addressed files: models, deltas, manifests and catalogs."""
+"""Immutable, content-addressed files: models, deltas, manifests, catalogs and datasets."""
 
 import asyncio
+import contextlib
 import logging
 import re
 from collections.abc import Collection
-from typing import Literal, Self
+from typing import Literal, Self, get_args
 
 import msgspec
 
@@ -14,8 +15,8 @@ from mirabel.coordinator.storage.disk import CorruptDataError, Disk, is_data_los
 
 logger = logging.getLogger(__name__)
 
-BlobKind = Literal["model", "delta", "manifest", "catalog"]
-_NAME_PATTERN = re.compile(r"(\d{1,18})-([0-9a-f]{64})\.(model|delta|manifest|catalog)")
+BlobKind = Literal["model", "delta", "manifest", "catalog", "details", "history", "dataset"]
+_NAME_PATTERN = re.compile(rf"(\d{{1,18}})-([0-9a-f]{{64}})\.({'|'.join(get_args(BlobKind))})")
 
 
 class BlobKey(Message, frozen=True, array_like=True):
@@ -38,6 +39,7 @@ class BlobStore:
         self._disk = disk
         # Whether each file is durable and intact. The others are tracked only to be pruned.
         self._files: dict[BlobKey, bool] = {}
+        self._unverified_keys: list[BlobKey] = []
 
     def __contains__(self, key: BlobKey) -> bool:
         return self._files.get(key, False)
@@ -46,12 +48,21 @@ class BlobStore:
         return [key for key, is_intact in self._files.items() if is_intact]
 
     def load_files(self) -> None:
-        """Index the blobs that match their digests. It blocks."""
+        """Index the blobs that match their digests. It blocks.
+
+        Histories can fill many gigabytes, so they are left to `verify_next_blob`.
+        """
         self._disk.sync_files()
         for name in self._disk.list_files():
             if match := _NAME_PATTERN.fullmatch(name):
                 key = msgspec.convert((int(match[1]), match[2], match[3]), BlobKey)
-                self._files[key] = self._read_verified(key) is not None
+                self._files[key] = key.kind == "history" or self._read_verified(key) is not None
+        self._unverified_keys = [key for key in self._files if key.kind == "history"]
+
+    async def verify_next_blob(self) -> None:
+        if self._unverified_keys:
+            with contextlib.suppress(CorruptDataError):
+                await self.read_blob(self._unverified_keys.pop())
 
     async def write_blob(self, key: BlobKey, content: Bytes) -> None:
         """Return once `content`, which the caller has checked against `key`, is durable."""

@@ -48,7 +48,7 @@ class UploadSpool:
         directory.mkdir()
         self._directory = directory
         self._descriptor = os.open(directory / "slots", os.O_RDWR | os.O_CREAT, 0o644)
-        self._slot_bytes = upload_bytes_max + -upload_bytes_max % BLOCK_BYTES
+        self._upload_bytes_max = upload_bytes_max
         self._free_offsets: list[int] = []
         self._partials: dict[str, PartialUpload] = {}
         self._executor = ThreadPoolExecutor(1, "spool")
@@ -59,6 +59,14 @@ class UploadSpool:
     def close(self) -> None:
         self._executor.submit(os.close, self._descriptor)
         self._executor.shutdown(wait=False)
+
+    def enlarge_slots(self, upload_bytes_max: int) -> int:
+        """Raise the limit and return it. A change drops the uploads, which fit a smaller model."""
+        if upload_bytes_max > self._upload_bytes_max:
+            self._upload_bytes_max = upload_bytes_max
+            self._partials.clear()
+            self._free_offsets.clear()
+        return self._upload_bytes_max
 
     def get_partial(self, round_number: int, box_id: str) -> PartialUpload | None:
         partial = self._partials.get(box_id)
@@ -71,7 +79,8 @@ class UploadSpool:
         if partial is None or partial.digest != digest:
             if box_id in self._partials:
                 self.remove_partial(self._partials[box_id])
-            free_offsets, end_offset = self._free_offsets, len(self._partials) * self._slot_bytes
+            slot_bytes = self._upload_bytes_max + -self._upload_bytes_max % BLOCK_BYTES
+            free_offsets, end_offset = self._free_offsets, len(self._partials) * slot_bytes
             slot_offset = free_offsets.pop() if free_offsets else end_offset
             partial = PartialUpload(round_number, box_id, digest, slot_offset)
             self._partials[box_id] = partial

@@ -1,0 +1,175 @@
+"""The steps that a close and an operator's command share: build the records, and swap the head."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import dataclass
+from datetime import UTC, datetime
+
+import msgspec
+from msgspec.structs import replace
+
+from mirabel.coordinator.protocol.archive import Archive, NewBlobs
+from mirabel.coordinator.protocol.formats import FormatRegister
+from mirabel.coordinator.protocol.head import HeadStore, HeadView
+from mirabel.coordinator.protocol.history import ManifestHistory
+from mirabel.coordinator.protocol.records import (
+    Catalog,
+    Head,
+    StoredModel,
+    StoredVariant,
+    StoredVersion,
+    VersionDetails,
+)
+from mirabel.learning.variants import STABLE
+from mirabel.wire.manifest import Manifest, RejectedUpdate
+
+logger = logging.getLogger(__name__)
+
+Absences = dict[str, tuple[str, ...]]  # box ids by reason
+# From a round, its base version and its uploaders to `absent` and `previously_absent`.
+ListAbsences = Callable[[int, int, Collection[str]], tuple[Absences, Absences]]
+
+
+@dataclass(frozen=True, kw_only=True)
+class Committer:
+    store: HeadStore
+    view: HeadView
+    archive: Archive
+    history: ManifestHistory
+    formats: FormatRegister
+    round_period_s: float
+    get_unix_time: Callable[[], float]
+    list_absences: ListAbsences
+
+    async def upgrade_head(self, head: Head) -> Head:
+        """Return `head` in the newest format that every replica supports."""
+        if head.format == 1 and not await self.formats.list_old_replicas():
+            return replace(head, format=2)
+        return head
+
+    def describe_skip(
+        self, head: Head, task_names: Sequence[str], box_ids: Collection[str], reason: str
+    ) -> Manifest:
+        """Return the manifest of the open round if it rejects the updates of `box_ids`."""
+        current, now = head.current, datetime.fromtimestamp(self.get_unix_time(), UTC)
+        absent, previously_absent = self.list_absences(head.round, current.version, box_ids)
+        return Manifest(
+            round=head.round,
+            status="skipped",
+            reason=reason,
+            version=current.version,
+            base_version=current.version,
+            model_digest=current.model.digest,
+            task_weights=fit_task_weights(head.task_weights, task_names),
+            rejected=tuple(RejectedUpdate(box_id, "round_skipped") for box_id in box_ids),
+            commit_delay_s=max(0.0, -self.view.get_remaining_s()),
+            decided_at=format_time(now),
+            variants=current.list_records(),
+            absent=absent,
+            previously_absent=previously_absent,
+        )
+
+    async def commit_rounds(
+        self,
+        head: Head,
+        revision: int,
+        catalog: Catalog,
+        manifests: Sequence[Manifest],
+        blobs: NewBlobs,
+        remaining_s: float,
+    ) -> bool:
+        """Decide the rounds of `manifests`. The last version of `catalog` becomes current."""
+        started_at = asyncio.get_running_loop().time()
+        last = manifests[-1]
+        keys = [
+            blobs.add_blob("manifest", msgspec.json.encode(item), item.round) for item in manifests
+        ]
+        catalog = replace(catalog, format=head.format)
+        catalog = await self.history.compact_catalog(catalog, blobs, self.get_unix_time())
+        catalog = replace(catalog, manifests=(*catalog.manifests, *keys))
+        catalog_key = blobs.add_blob("catalog", msgspec.json.encode(catalog))
+        await self.archive.replicate_blobs(blobs.contents)
+        elapsed_s = asyncio.get_running_loop().time() - started_at
+        successor = replace(
+            head,
+            sequence=head.sequence + 1,
+            round=last.round + 1,
+            current=catalog.versions[-1],
+            catalog=catalog_key,
+            remaining_s=max(remaining_s - elapsed_s, self.round_period_s / 2),
+            task_weights=last.task_weights,
+        )
+        if not await self.store.swap_head(revision, successor):
+            return False
+        logger.info(
+            "round_decided",
+            extra={
+                "round": last.round,
+                "status": last.status,
+                "reason": last.reason,
+                "version": last.version,
+                "update_count": len(last.updates),
+                "variant_count": len(last.variants),
+                "commit_delay_s": round(last.commit_delay_s, 3),
+            },
+        )
+        return True
+
+
+def create_version(
+    head: Head, blobs: NewBlobs, models: Mapping[int, StoredModel], details: VersionDetails
+) -> StoredVersion:
+    """Return the successor of `head.current`, with those of `models` that `details` lists."""
+    variants = tuple(
+        StoredVariant(
+            model=models[item.variant].model,
+            delta=models[item.variant].delta,
+            delta_base_digest=models[item.variant].delta_base_digest,
+            variant=item.variant,
+            created_version=item.created_version,
+            canary_tag=item.canary_tag,
+        )
+        for item in details.table.variants
+    )
+    content = msgspec.json.encode(details, order="deterministic")
+    return StoredVersion(
+        model=models[STABLE].model,
+        delta=models[STABLE].delta,
+        delta_base_digest=models[STABLE].delta_base_digest,
+        version=head.current.version + 1,
+        variants=variants,
+        details=blobs.add_blob("details", content) if head.format > 1 else None,
+    )
+
+
+def describe_commit(
+    skipped: Manifest, version: StoredVersion, details: VersionDetails, task_names: Sequence[str]
+) -> Manifest:
+    """Turn the manifest of a skip into one that commits `version` with no updates."""
+    reference = details.table.gate_reference
+    pairs = zip(task_names, reference.accuracies if reference else (), strict=False)
+    return replace(
+        skipped,
+        status="committed",
+        reason=None,
+        version=version.version,
+        model_digest=version.model.digest,
+        task_weights=fit_task_weights(skipped.task_weights, task_names),
+        rejected=(),
+        variants=version.list_records(),
+        gate_accuracies={name: value for name, value in pairs if value is not None} or None,
+    )
+
+
+def fit_task_weights(
+    weights: dict[str, float] | None, task_names: Sequence[str]
+) -> dict[str, float]:
+    """Return `weights` if they are for these tasks, and otherwise equal ones."""
+    if weights is not None and weights.keys() == set(task_names):
+        return weights
+    return dict.fromkeys(task_names, 1 / len(task_names))
+
+
+def format_time(time: datetime) -> str:
+    return time.isoformat(timespec="milliseconds").replace("+00:00", "Z")

@@ -1,0 +1,243 @@
+"""The operator's changes of the head. Each takes effect by one compare-and-swap."""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from mirabel.coordinator.commands import NO_PRECONDITION, CommandRefusedError, Precondition
+from mirabel.coordinator.protocol.aggregator import Aggregator
+from mirabel.coordinator.protocol.archive import NewBlobs
+from mirabel.coordinator.protocol.commits import Committer, create_version, describe_commit
+from mirabel.coordinator.protocol.inventory import collect_inventory
+from mirabel.coordinator.protocol.messages import UnavailableError
+from mirabel.coordinator.protocol.publishing import add_canary, merge_tasks, restore_table
+from mirabel.coordinator.protocol.quorum import ReplicaSet
+from mirabel.coordinator.protocol.receipts import ReceiptRegister
+from mirabel.coordinator.protocol.records import Head, StoredModel, Tasks, VersionDetails
+from mirabel.coordinator.protocol.versions import VersionReader
+from mirabel.learning.variants import STABLE, GateReference, VariantTable
+
+SWAP_CONFLICTS_MAX = 5
+
+# Raises `CommandRefusedError` if the fleet must not go from the first tasks to the second.
+CheckTaskChange = Callable[[Tasks, Tasks], None]
+
+
+class UnknownVersionError(Exception):
+    """The version was never committed, or it has been pruned."""
+
+
+class _NewVersion(NamedTuple):
+    reason: str  # for its manifest; the first word is the reason of the skipped round
+    models: dict[int, StoredModel]
+    details: VersionDetails
+    new_tasks: Tasks = None  # of a published model
+    canary_accuracies: dict[str, float] | None = None
+
+
+def _allow_task_change(_old: Tasks, _new: Tasks) -> None:
+    return
+
+
+@dataclass(frozen=True)
+class Operations:
+    replicas: ReplicaSet
+    receipts: ReceiptRegister
+    versions: VersionReader
+    committer: Committer
+    aggregator: Aggregator
+
+    async def set_frozen(self, frozen: bool, precondition: Precondition = NO_PRECONDITION) -> None:
+        """Freeze or resume. A close that is in progress fails its swap.
+
+        A command that changes nothing is counted too, so that it cancels a delayed earlier one.
+        """
+
+        async def swap_flag(head: Head, revision: int) -> bool:
+            if frozen != head.frozen:
+                head = replace(head, remaining_s=self.committer.round_period_s)
+            head = replace(head, frozen=frozen, refuses_uploads=head.refuses_uploads and frozen)
+            return await self._swap_within_round(head, revision)
+
+        await self._run_command(precondition, swap_flag)
+
+    async def replace_gate_data(
+        self, content: bytes, precondition: Precondition = NO_PRECONDITION
+    ) -> None:
+        """The caller has checked `content`. The next close measures its reference again."""
+
+        async def swap_catalog(head: Head, revision: int) -> bool:
+            await self._require_format_2(head)
+            blobs = NewBlobs(head.round)
+            catalog = replace(
+                await self.committer.archive.read_catalog(head),
+                format=head.format,
+                gate_data=blobs.add_blob("dataset", content),
+            )
+            key = blobs.add_blob("catalog", msgspec.json.encode(catalog))
+            await self.committer.archive.replicate_blobs(blobs.contents)
+            return await self._swap_within_round(replace(head, catalog=key), revision)
+
+        await self._run_command(precondition, swap_catalog)
+
+    async def roll_back(
+        self, old_version: int, precondition: Precondition = NO_PRECONDITION
+    ) -> None:
+        """Commit the models of `old_version` under a new version."""
+
+        async def plan_version(head: Head, _: NewBlobs) -> _NewVersion:
+            archive = self.committer.archive
+            old = (await archive.read_catalog(head)).find_version(old_version)
+            if old is None:
+                raise UnknownVersionError(f"version {old_version} is not stored")
+            for item in old.models.values():  # this also repairs copies that were lost
+                await archive.replicate_blobs({item.model: await archive.read_blob(item.model)})
+            details = await self.versions.read_details(old)
+            current = await self.versions.read_details(head.current)
+            table = restore_table(details.table, current.table, head.current.version + 1)
+            return _NewVersion(
+                f"rollback to version {old_version}",
+                {variant: StoredModel(model=item.model) for variant, item in old.models.items()},
+                replace(details, table=table),
+            )
+
+        await self._commit_version(precondition, plan_version)
+
+    async def publish_model(
+        self,
+        content: bytes,
+        canary_tag: str | None = None,
+        precondition: Precondition = NO_PRECONDITION,
+        check_task_change: CheckTaskChange = _allow_task_change,
+    ) -> None:
+        """Commit a model as the only one of a new version, or as a canary beside the others."""
+        measurements: list[tuple[Tasks, GateReference]] = []
+
+        async def plan_version(head: Head, blobs: NewBlobs) -> _NewVersion:
+            await self._require_format_2(head)
+            if not measurements:
+                measurements.append(await self.versions.measure_model(head, content))
+            tasks, reference = measurements[0]
+            current = await self.versions.read_details(head.current)
+            model = StoredModel(model=blobs.add_blob("model", content))
+            if canary_tag is None:
+                check_task_change(current.tasks, tasks)
+                details = VersionDetails(VariantTable(gate_reference=reference), tasks)
+                return _NewVersion("publish", {STABLE: model}, details, tasks)
+            variant, table = add_canary(current.table, canary_tag, head.current.version + 1)
+            pairs = zip(self.aggregator.list_task_names(tasks), reference.accuracies, strict=True)
+            return _NewVersion(
+                f"publish of variant {variant} for {canary_tag}",
+                head.current.models | {variant: model},
+                replace(current, table=table),
+                tasks,
+                {name: value for name, value in pairs if value is not None} or None,
+            )
+
+        await self._commit_version(precondition, plan_version)
+
+    async def promote_canary(
+        self,
+        precondition: Precondition = NO_PRECONDITION,
+        check_task_change: CheckTaskChange = _allow_task_change,
+    ) -> None:
+        """Commit the canary's bytes as the only model of a new version."""
+        measurements: list[tuple[Tasks, GateReference]] = []
+
+        async def plan_version(head: Head, _: NewBlobs) -> _NewVersion:
+            canary = next((item for item in head.current.variants if item.canary_tag), None)
+            if canary is None:
+                raise CommandRefusedError(
+                    f"version {head.current.version} has no canary; publish one with --canary"
+                )
+            if not measurements:
+                content = await self.committer.archive.read_blob(canary.model)
+                measurements.append(await self.versions.measure_model(head, content))
+            tasks, reference = measurements[0]
+            check_task_change((await self.versions.read_details(head.current)).tasks, tasks)
+            return _NewVersion(
+                f"promote of variant {canary.variant}",
+                {STABLE: StoredModel(model=canary.model)},
+                VersionDetails(VariantTable(gate_reference=reference), tasks),
+            )
+
+        await self._commit_version(precondition, plan_version)
+
+    async def _commit_version(
+        self,
+        precondition: Precondition,
+        plan_version: Callable[[Head, NewBlobs], Awaitable[_NewVersion]],
+    ) -> None:
+        """Skip the open round, whose updates were trained on other weights.
+
+        The next round, which is never open and so has no receipts, records the new version.
+        """
+        committer, list_task_names = self.committer, self.aggregator.list_task_names
+
+        async def swap_version(head: Head, revision: int) -> bool:
+            blobs = NewBlobs(head.round + 1)
+            catalog = await committer.archive.read_catalog(head)
+            old_tasks = (await self.versions.read_details(head.current)).tasks
+            new = await plan_version(head, blobs)
+            version = create_version(head, blobs, new.models, new.details)
+            known_tasks = merge_tasks(catalog.known_tasks, new.new_tasks)
+            catalog = replace(catalog.add_version(version), known_tasks=known_tasks)
+            # The fence starts a competing close, so everything slow comes before it.
+            await committer.archive.replicate_blobs(blobs.contents)
+            inventory = await collect_inventory(self.replicas, self.receipts, head.round)
+            skipped = committer.describe_skip(
+                head, list_task_names(old_tasks), inventory.box_ids, new.reason.split()[0]
+            )
+            committed = describe_commit(
+                skipped, version, new.details, list_task_names(new.details.tasks)
+            )
+            committed = replace(
+                committed,
+                round=head.round + 1,
+                reason=new.reason,
+                absent={},
+                previously_absent={},
+                variants=tuple(
+                    replace(item, gate_accuracies=new.canary_accuracies)
+                    if item.canary_tag
+                    else item
+                    for item in committed.variants
+                ),
+            )
+            manifests, period_s = [skipped, committed], committer.round_period_s
+            return await committer.commit_rounds(
+                head, revision, catalog, manifests, NewBlobs(head.round + 1), period_s
+            )
+
+        await self._run_command(precondition, swap_version)
+
+    async def _run_command(
+        self, precondition: Precondition, try_swap: Callable[[Head, int], Awaitable[bool]]
+    ) -> None:
+        """Call `try_swap` with the head, in which the command is counted, and its revision."""
+        for _ in range(SWAP_CONFLICTS_MAX):
+            head, revision = await self.committer.store.read_existing_head()
+            if not precondition.check_revision(head.command_count, head.last_command_id):
+                return
+            counted = replace(
+                await self.committer.upgrade_head(head),
+                command_count=head.command_count + 1,
+                last_command_id=precondition.command_id,
+                remaining_s=self.committer.view.get_remaining_s(),
+            )
+            if await try_swap(counted, revision):
+                return
+        raise UnavailableError("the fleet's state kept changing during the command")
+
+    async def _swap_within_round(self, head: Head, revision: int) -> bool:
+        return await self.committer.store.swap_head(
+            revision, replace(head, sequence=head.sequence + 1)
+        )
+
+    async def _require_format_2(self, head: Head) -> None:
+        if head.format == 1:
+            old_ids = ", ".join(await self.committer.formats.list_old_replicas())
+            raise CommandRefusedError(f"upgrade and start every replica first: {old_ids} did not")

@@ -1,0 +1,166 @@
+"""The close of a round. Any replica may run it at any time, and a crash leaves only work to repeat.
+
+1. Fence the round on a majority, and seal its register of receipts. That majority intersects the
+   one behind each receipt, so its inventories hold each such upload that no disk has lost.
+2. Have the holders sum each variant's uploads, and put the results through the validation gate.
+3. Store every new model, the manifest and the catalog on a majority.
+4. Swap the head.
+"""
+
+import asyncio
+from dataclasses import dataclass
+
+import msgspec
+from msgspec.structs import replace
+
+from mirabel.common.files import Bytes
+from mirabel.coordinator.protocol.aggregator import Aggregator, RoundBase
+from mirabel.coordinator.protocol.archive import NewBlobs
+from mirabel.coordinator.protocol.commits import Committer, create_version, describe_commit
+from mirabel.coordinator.protocol.inventory import RoundInventory, collect_inventory
+from mirabel.coordinator.protocol.quorum import ReplicaSet
+from mirabel.coordinator.protocol.receipts import ReceiptRegister
+from mirabel.coordinator.protocol.records import Catalog, Head, StoredModel, StoredVersion
+from mirabel.coordinator.protocol.summation import HolderFailedError, collect_partial_sums
+from mirabel.coordinator.protocol.versions import VersionReader
+from mirabel.learning.closing import RoundPlan, RoundResult
+from mirabel.wire.manifest import CountedUpdate, RejectedUpdate
+
+
+@dataclass(frozen=True)
+class Rounds:
+    replicas: ReplicaSet
+    receipts: ReceiptRegister
+    versions: VersionReader
+    committer: Committer
+    aggregator: Aggregator
+
+    async def bootstrap_fleet(self, initial_model: bytes, frozen: bool) -> None:
+        """Commit version 1, unless there is a head."""
+        blobs = NewBlobs(0)
+        current = StoredVersion(version=1, model=blobs.add_blob("model", initial_model))
+        catalog = blobs.add_blob("catalog", msgspec.json.encode(Catalog((current,))))
+        await self.committer.archive.replicate_blobs(blobs.contents)
+        head = Head(
+            sequence=1,
+            round=1,
+            current=current,
+            catalog=catalog,
+            frozen=frozen,
+            remaining_s=self.committer.round_period_s,
+        )
+        await self.committer.store.swap_head(0, head)
+
+    async def close_round(self, expected: Head) -> None:
+        """Commit or skip the open round, unless it is frozen or the head is not `expected`."""
+        head, revision = await self.committer.store.read_existing_head()
+        if head != expected or head.frozen:
+            return
+        head = await self.committer.upgrade_head(head)
+        base = await self.versions.read_base(head)
+        excluded_ids: list[str] = []
+        while True:
+            inventory = await collect_inventory(
+                self.replicas, self.receipts, head.round, excluded_ids
+            )
+            try:
+                plan, result = await self._aggregate_uploads(head, base, inventory)
+                break
+            except HolderFailedError as error:
+                # It may answer the next fence from memory, but any other majority will do.
+                excluded_ids.append(error.replica_id)
+                if len(excluded_ids) >= self.replicas.majority:
+                    raise
+        await self._commit_result(head, revision, base, inventory, plan, result)
+
+    async def _aggregate_uploads(
+        self, head: Head, base: RoundBase, inventory: RoundInventory
+    ) -> tuple[RoundPlan, RoundResult]:
+        aggregator, tasks = self.aggregator, base.details.tasks
+        # Release 0.1.0 expects a coefficient for the backbone and one for each head.
+        repeat_count = 1 + len(aggregator.list_task_names(tasks)) if head.format == 1 else 1
+        readable = dict(inventory.uploads)
+        # An update with a receipt may be intact on a silent replica, so no commit may omit it.
+        must_skip = bool(inventory.lost_box_ids) and not inventory.every_replica_answered
+        while True:
+            summaries = {box_id: upload.entry.summary for box_id, upload in readable.items()}
+            plan = await asyncio.to_thread(aggregator.plan_round, base, summaries)
+            if must_skip:
+                return plan, RoundResult(base.details.table, "unreadable_update")
+            totals: dict[int, Bytes] = {}
+            for variant, target in plan.targets.items():
+                terms = {key: (value,) * repeat_count for key, value in target.coefficients.items()}
+                partial = await collect_partial_sums(
+                    self.replicas, head.round, tasks, readable, terms
+                )
+                if partial.unreadable_box_ids:
+                    must_skip = not partial.every_replica_answered
+                    for box_id in partial.unreadable_box_ids:
+                        del readable[box_id]
+                    break
+                totals[variant] = await asyncio.to_thread(aggregator.add_sums, tasks, partial.sums)
+            else:
+                return plan, await asyncio.to_thread(aggregator.finish_round, base, plan, totals)
+
+    async def _commit_result(
+        self,
+        head: Head,
+        revision: int,
+        base: RoundBase,
+        inventory: RoundInventory,
+        plan: RoundPlan,
+        result: RoundResult,
+    ) -> None:
+        committer, blobs = self.committer, NewBlobs(head.round)
+        catalog = await committer.archive.read_catalog(head)
+        task_names = self.aggregator.list_task_names(base.details.tasks)
+        manifest = committer.describe_skip(
+            head, task_names, inventory.box_ids, result.skip_reason or ""
+        )
+        if result.skip_reason is None:
+            details = replace(base.details, table=result.table)
+            version = create_version(head, blobs, _add_models(blobs, head.current, result), details)
+            catalog = catalog.add_version(version)
+            manifest = replace(
+                describe_commit(manifest, version, details, task_names),
+                task_weights=dict(zip(task_names, plan.task_weights, strict=True)),
+            )
+        default_reason = "round_skipped" if result.skip_reason else "every_copy_corrupt"
+        manifest = replace(
+            manifest,
+            updates=tuple(
+                CountedUpdate(
+                    box_id,
+                    inventory.uploads[box_id].entry.digest,
+                    item.weight,
+                    item.variant,
+                    item.note,
+                )
+                for box_id, item in sorted(result.counted.items())
+            ),
+            rejected=tuple(
+                RejectedUpdate(box_id, result.rejected.get(box_id, default_reason))
+                for box_id in inventory.box_ids
+                if box_id not in result.counted
+            ),
+            gate_accuracies=result.gate_accuracies or manifest.gate_accuracies,
+        )
+        # Rounds keep their cadence, but one that follows a long outage is not cut short.
+        remaining_s = committer.round_period_s - manifest.commit_delay_s
+        if remaining_s < committer.round_period_s / 2:
+            remaining_s = committer.round_period_s
+        await committer.commit_rounds(head, revision, catalog, [manifest], blobs, remaining_s)
+
+
+def _add_models(
+    blobs: NewBlobs, base: StoredVersion, result: RoundResult
+) -> dict[int, StoredModel]:
+    """A model that the round left alone keeps its blobs, so that no box downloads it again."""
+    models = base.models
+    for variant, (model_bytes, delta_bytes, parent) in result.models.items():
+        models[variant] = StoredModel(
+            model=blobs.add_blob("model", model_bytes),
+            delta=blobs.add_blob("delta", delta_bytes) if delta_bytes else None,
+            delta_base_digest=base.models[parent].model.digest if delta_bytes else None,
+        )
+    return models

@@ -1,0 +1,66 @@
+"""Reads what the learning code and the boxes need to know about a committed version."""
+
+import asyncio
+
+import msgspec
+from msgspec.structs import replace
+
+from mirabel.coordinator.protocol.aggregator import Aggregator, RoundBase
+from mirabel.coordinator.protocol.archive import Archive
+from mirabel.coordinator.protocol.records import Head, StoredVersion, Tasks, VersionDetails
+from mirabel.coordinator.storage.blobs import BlobKey
+from mirabel.learning.variants import GateReference
+
+CACHED_DETAILS_COUNT_MAX = 4
+
+
+class VersionReader:
+    def __init__(self, archive: Archive, aggregator: Aggregator) -> None:
+        self._archive = archive
+        self._aggregator = aggregator
+        self._details: dict[BlobKey | None, VersionDetails] = {}
+        self._measured: tuple[BlobKey, GateReference] | None = None  # of one stable model
+
+    async def read_details(self, version: StoredVersion) -> VersionDetails:
+        """If the version has no gate reference, the one from `prepare_gate` is filled in."""
+        details = self._details.get(version.details)
+        if details is None:
+            content = await self._archive.read_blob(version.details) if version.details else b"{}"
+            details = msgspec.json.decode(content, type=VersionDetails)
+            retained = list(self._details.items())[1 - CACHED_DETAILS_COUNT_MAX :]
+            self._details = dict(retained) | {version.details: details}
+        measured = self._measured
+        if details.table.gate_reference is None and measured and measured[0] == version.model:
+            return replace(details, table=replace(details.table, gate_reference=measured[1]))
+        return details
+
+    async def read_base(self, head: Head) -> RoundBase:
+        current = head.current
+        await self._load_gate_data(head)
+        canaries = [item.variant for item in current.variants if item.canary_tag is not None]
+        models = {
+            variant: await self._archive.read_blob(item.model)
+            for variant, item in current.models.items()
+            if variant not in canaries
+        }
+        details = await self.read_details(current)
+        return RoundBase(current.version, details, models, allows_variants=head.format > 1)
+
+    async def prepare_gate(self, head: Head) -> None:
+        """Measure a stable model that was committed unmeasured, as version 1 is.
+
+        Boxes need its error rates to recognise a drift, and the close is then one pass shorter.
+        """
+        if (await self.read_details(head.current)).table.gate_reference is None:
+            content = await self._archive.read_blob(head.current.model)
+            self._measured = (head.current.model, (await self.measure_model(head, content))[1])
+
+    async def measure_model(self, head: Head, content: bytes) -> tuple[Tasks, GateReference]:
+        await self._load_gate_data(head)
+        return await asyncio.to_thread(self._aggregator.measure_model, content)
+
+    async def _load_gate_data(self, head: Head) -> None:
+        key = (await self._archive.read_catalog(head)).gate_data
+        if key is not None and key.digest != self._aggregator.gate_data_digest:
+            content = await self._archive.read_uncached_blob(key)
+            await asyncio.to_thread(self._aggregator.load_gate_data, content)
