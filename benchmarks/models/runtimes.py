@@ -5,6 +5,7 @@ Run it on the cores that a box would have: `taskset -c 0 python benchmarks/model
 
 import argparse
 import functools
+import gc
 import json
 import os
 import random
@@ -53,6 +54,7 @@ def measure_size(side):
     }
     calibration = json.loads(versions["int8"][INT8_RANGES].tobytes())
     print(f"{side} px: {len(calibration['layers'])} layers in INT8")
+    gc.freeze()  # as the server does
     runtimes = {"pytorch": functools.partial(model.backbone.compute_features, weights)}
     for name, version in versions.items():
         runtimes[name] = model.prepare(version).compute_features

@@ -37,6 +37,7 @@ def read_table(directory, text, options=OPTIONS):
     "text",
     [
         CLEAN_TABLE,
+        CLEAN_TABLE.replace(",12,", ",1.200e+01,"),
         "\ufeff" + CLEAN_TABLE.replace("\n", "\r\n"),
         CLEAN_TABLE.replace("pram;dog", '"pram, dog"').replace(",NA", ",N/A").upper(),
         "sep=;\n" + CLEAN_TABLE.replace(";", "|").replace(",", ";"),
@@ -68,6 +69,7 @@ def test_common_ways_of_saving_a_table_give_the_same_data(directory, text):
         (",12,", ",1.200,", "line 4: people = '1.200', expected a whole number"),
         (",12,", ",many,", "line 4: people = 'many', expected a whole number"),
         (",12,", ",99999,", "line 4: .* from 0 to 10000"),
+        ("dry", "#REF!", "line 3: weather = '#ref!' has a control character or a formula's error"),
         (",12,NA", ",12", "line 4 has 3 cells, expected 4"),
         ("pram;dog", "pram,dog", "line 2 has 5 cells, expected 4"),
         ("day/b.png", "night/b.png", "line 3: 'night/b.png' is not an image file"),

@@ -22,10 +22,14 @@ _DELIMITERS = ",;\t|"
 _HEADER_SEARCH_ROW_COUNT = 100
 _MISSING_VALUES = frozenset(["na", "n/a", "#n/a", "nan", "null", "-", "-1", "-1.0"])
 _EMPTY_SET_VALUES = frozenset(["", "none"])
-# pandas writes the integers of a column with gaps as 3.0. "1.000" could also mean a thousand.
-_INTEGER_PATTERN = re.compile(r"\+?([0-9]{1,9})(?:[.,]00?)?")
+# pandas writes the integers of a column with gaps as 3.0, and NumPy writes 3.000e+00. "1.000" could
+# also mean a thousand.
+_INTEGER_PATTERN = re.compile(
+    r"\+?([0-9]{1,9})(?:[.,]00?)?|([0-9](?:\.[0-9]{1,20})?e\+?[0-9]{1,2})"
+)
 _NUMBER_PATTERN = re.compile(r"[-+]?[0-9][0-9.,' ]*(e[-+]?[0-9]+)?")
 _LIST_SEPARATOR_PATTERN = re.compile(r"[;|,]")
+_DAMAGED_CELL_PATTERN = re.compile(r"[\x00-\x1f\x7f]|^#[a-z/0]+[!?]$")
 _INDEX_COLUMN_PATTERN = re.compile(r"(unnamed_[0-9]+)?")
 # Below this many labels, a column of distinct values may still be a task.
 _IDENTIFIER_COLUMN_ROWS_MIN = 20
@@ -142,14 +146,16 @@ def _convert_column(table: LabelTable, name: str, kind: TaskKind | None) -> tupl
         for cell in dict.fromkeys(cells)
         if cell not in _MISSING_VALUES and (cell or kind == "multi_label")
     ]
-    if not values:
+    if not any(values):
         raise InputError(f"the column {name[:80]!r} has no label; select the tasks with --task")
     items = {value: _split_list(value) if kind == "multi_label" else [value] for value in values}
     classes = {item for value_items in items.values() for item in value_items}
     is_numeric = kind == "count" or all(map(_NUMBER_PATTERN.fullmatch, classes))
-    integers = {item: _INTEGER_PATTERN.fullmatch(item) for item in classes}
+    integers = {item: _parse_integer(item) for item in classes}
     for value in values:
-        if is_numeric and not all(integers[item] for item in items[value]):
+        if _DAMAGED_CELL_PATTERN.search(value):
+            raise InputError(f"{describe_cell(value)} has a control character or a formula's error")
+        if is_numeric and any(integers[item] is None for item in items[value]):
             raise InputError(f"{describe_cell(value)}, expected a whole number, such as 12")
         if kind is None and not is_numeric and _LIST_SEPARATOR_PATTERN.search(value):
             raise InputError(
@@ -167,7 +173,7 @@ def _convert_column(table: LabelTable, name: str, kind: TaskKind | None) -> tupl
             "so it does not hold classes; select the tasks with --task"
         )
     if is_numeric:
-        indices = {item: int(match[1]) for item, match in integers.items() if match}
+        indices = {item: number for item, number in integers.items() if number is not None}
     else:
         indices = {item: index for index, item in enumerate(sorted(classes))}
     class_count = 1 if kind == "count" else max(indices.values(), default=0) + 1
@@ -189,6 +195,12 @@ def _convert_column(table: LabelTable, name: str, kind: TaskKind | None) -> tupl
         except ValueError as error:
             raise InputError(f"{describe_cell(value)}: {error}") from None
     return task, np.array([labels_by_value.get(cell, NO_LABEL) for cell in cells], np.int64)
+
+
+def _parse_integer(text: str) -> int | None:
+    match = _INTEGER_PATTERN.fullmatch(text)
+    number = float(match[1] or match[2]) if match else 0.5
+    return int(number) if number.is_integer() else None
 
 
 def _split_list(value: str) -> list[str]:
