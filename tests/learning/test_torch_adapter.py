@@ -171,3 +171,10 @@ def test_ranges_of_another_graph_are_served_in_float32_and_say_so(model, data, c
     ranges = model.backbone.calibrate(weights, data.inputs).tobytes().replace(b"Conv", b"Cone")
     prepared = model.prepare({**weights, INT8_RANGES: np.frombuffer(ranges, np.uint8)}, 1)
     assert (prepared.precision, caplog.messages) == ("fp32", ["serving_in_fp32"])
+
+
+def test_a_large_batch_runs_in_several_passes(model, data):
+    prepared = model.prepare(model.initialize_weights(0), 1)
+    expected = np.tile(prepared.compute_features(data.inputs), (50, 1))
+    actual = prepared.compute_features(np.tile(data.inputs, (50, 1, 1)))
+    np.testing.assert_allclose(actual, expected, atol=1e-5)

@@ -44,6 +44,7 @@ logger = logging.getLogger(__name__)
 warnings.filterwarnings("ignore", "The given NumPy array is not writable", module=__name__)
 
 _ONNX_OPSET = 17
+_PASS_VALUE_COUNT_MAX = 1 << 20  # input values; a larger pass is no faster per row
 _CALIBRATION_BATCH_SIZE = 8
 
 
@@ -120,7 +121,8 @@ class TorchBackbone:
         graph = self._get_export(weights)
         if isinstance(graph, str):
             torch.set_num_threads(thread_count)
-            return PreparedBackbone(functools.partial(self.compute_features, weights), "pytorch")
+            run_module = functools.partial(self.compute_features, weights)
+            return PreparedBackbone(functools.partial(_run_in_passes, run_module), "pytorch")
         session, precision = None, "fp32"
         if INT8_RANGES in weights:
             try:
@@ -130,8 +132,9 @@ class TorchBackbone:
             except ValueError as error:
                 logger.warning("serving_in_fp32", extra={"reason": str(error)})
         session = session or graph.create_session(weights, thread_count)
+        run_session = functools.partial(self._run_session, session)
         return PreparedBackbone(
-            functools.partial(self._run_session, session), "onnxruntime", precision
+            functools.partial(_run_in_passes, run_session), "onnxruntime", precision
         )
 
     def calibrate(self, weights: Weights, inputs: Array) -> Array:
@@ -200,6 +203,15 @@ class TorchBackbone:
         with torch.random.fork_rng(devices=[]):
             torch.manual_seed(seed)
             return self._create_module()
+
+
+def _run_in_passes(compute_features: Callable[[Array], FloatArray], inputs: Array) -> FloatArray:
+    """Bound the activations' memory, which is 8 MB for each 224 px row of ResNet-18."""
+    row_count = max(_PASS_VALUE_COUNT_MAX // inputs[0].size, 1)
+    if len(inputs) <= row_count:
+        return compute_features(inputs)
+    starts = range(0, len(inputs), row_count)
+    return np.concatenate([compute_features(inputs[start : start + row_count]) for start in starts])
 
 
 def _trace_module(template: Any, inputs: FloatArray) -> bytes:
