@@ -1,5 +1,6 @@
 """The figures by which policies are compared, computed without a history."""
 
+from collections import Counter
 from collections.abc import Sequence
 
 import msgspec
@@ -28,9 +29,11 @@ class RoundMetrics(msgspec.Struct, frozen=True):
     status: str
     reason: str | None
     update_count: int
-    # Of the boxes that surged for at least a tenth of the round; 0 if there were none.
+    # Of the boxes that surged for at least a tenth of the round; 0 if there were none. Each
+    # variant's weights count in proportion to the requests of the boxes that trained it.
     surging_weight_share: float
     surging_request_share: float
+    variant_count: int = 0
 
 
 class Metrics(msgspec.Struct, frozen=True):
@@ -126,12 +129,22 @@ def compute_round_metrics(
         for index in surge.select_boxes(scenario.box_count)
     }
     surging_ids = set(map(format_box_id, surging))
+    box_offered = {format_box_id(index): count for index, count in enumerate(offered.tolist())}
+    variant_offered = Counter[int]()
+    for update in manifest.updates:
+        variant_offered[update.variant] += box_offered[update.box_id]
+    surging_weight = sum(
+        update.weight * variant_offered[update.variant]
+        for update in manifest.updates
+        if update.box_id in surging_ids
+    )
     return RoundMetrics(
         manifest.status,
         manifest.reason,
         len(manifest.updates),
-        sum(update.weight for update in manifest.updates if update.box_id in surging_ids),
+        surging_weight / max(variant_offered.total(), 1),
         int(offered[list(surging)].sum()) / max(int(offered.sum()), 1),
+        len(manifest.variants),
     )
 
 
