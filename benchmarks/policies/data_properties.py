@@ -19,7 +19,7 @@ from mirabel.harness.data.sources import SYNTHETIC_SOURCE, Part, Source, open_so
 from mirabel.harness.scenario import Distribution
 from mirabel.learning.central import train_centrally
 from mirabel.learning.examples import LabelledData
-from mirabel.learning.gate import measure_accuracy
+from mirabel.learning.gate import ValidationGate
 from mirabel.learning.model import load_model
 from mirabel.learning.settings import CentralSettings
 
@@ -48,13 +48,17 @@ def measure_best_head(model, weights, training, test) -> float:
 def measure_errors(model, weights, source: Source, task_index: int, drift: str | None):
     training = draw_examples(source, Part.LABELLED_REQUESTS, task_index, 20_000, drift)
     test = draw_examples(source, Part.UNLABELLED_REQUESTS, task_index, 2000, drift)
-    labels = tuple(np.where(k == task_index, training[1], -1) for k in range(model.task_count))
-    trained = train_centrally(model, weights, LabelledData(training[0], labels), TRAINING, SEED)
+    training_data, test_data = (
+        LabelledData(x, tuple(np.where(k == task_index, y, -1) for k in range(model.task_count)))
+        for x, y in (training, test)
+    )
+    trained = train_centrally(model, weights, training_data, TRAINING, SEED)
+    gate = ValidationGate(model, test_data)
     return (
         measure_best_head(model, model.initialize_weights(SEED), training, test),
-        1 - measure_accuracy(model, weights, task_index, *test),
+        1 - gate.measure_accuracies(weights)[task_index],
         measure_best_head(model, weights, training, test),
-        1 - measure_accuracy(model, trained, task_index, *test),
+        1 - gate.measure_accuracies(trained)[task_index],
     )
 
 

@@ -14,13 +14,12 @@ from msgspec.structs import replace
 from mirabel.common.structs import Message
 from mirabel.learning.aggregation import apply_step, propose_steps
 from mirabel.learning.backbone import FloatArray, Weights
-from mirabel.learning.contributions import average_task_weights, compute_score, weight_updates
 from mirabel.learning.examples import LabelledData
 from mirabel.learning.forking import route_updates
+from mirabel.learning.gate import ValidationGate, Verdict, advance_reference
 from mirabel.learning.model import Model
 from mirabel.learning.policies import Policy
 from mirabel.learning.updates import TrainingRecord, UpdateSummary
-from mirabel.learning.validation import ValidationGate, Verdict, advance_reference
 from mirabel.learning.variants import (
     PUBLIC_CONTRIBUTOR_COUNT_MIN,
     STABLE,
@@ -28,6 +27,7 @@ from mirabel.learning.variants import (
     Variant,
     VariantTable,
 )
+from mirabel.learning.weighting import average_task_weights, compute_score, weight_updates
 
 # A refused step is attributed to an update that makes up at least this share of it.
 _DOMINANT_SHARE_MIN = 0.3

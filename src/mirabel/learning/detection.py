@@ -17,6 +17,7 @@ _LEVEL_RANGE = (0.04, 0.7)
 # The level stays within this of its prior, so that a slow drift, or one that was there when the box
 # started, is not taken for the box's class mix.
 _LEVEL_EXCESS_MAX = 0.2
+_ELEVATED_EXCESS = 0.08
 _RAISED_LEVEL_MAX = 0.97
 _MEMORY_LABEL_COUNT = 200.0
 # Labels enter the level while the score is at most this. With 0, a level that starts too low would
@@ -35,7 +36,7 @@ class ErrorDetector:
         """Start as if `label_count` labels had shown `error_rate`."""
         self._label_count = label_count
         self._wrong_count = error_rate * label_count
-        self._level_max = min(error_rate + _LEVEL_EXCESS_MAX, _LEVEL_RANGE[1])
+        self._prior_error_rate = error_rate
         self.reset_scores()
 
     def reset_scores(self) -> None:
@@ -58,7 +59,14 @@ class ErrorDetector:
         """The error rate before any change, plus one standard error of that estimate."""
         rate = self._wrong_count / self._label_count
         rate += math.sqrt(rate * (1 - rate) / (self._label_count + 1))
-        return min(max(rate, _LEVEL_RANGE[0]), self._level_max)
+        level_max = min(self._prior_error_rate + _LEVEL_EXCESS_MAX, _LEVEL_RANGE[1])
+        return min(max(rate, _LEVEL_RANGE[0]), level_max)
+
+    @property
+    def is_elevated(self) -> bool:
+        """Whether a drift is possible, though a hard class mix would look the same."""
+        excess = self._wrong_count / self._label_count - self._prior_error_rate
+        return excess >= _ELEVATED_EXCESS or self.score >= SUSPECTED_SCORE
 
     def observe_label(self, is_wrong: bool, now_s: float) -> None:
         level = self.level

@@ -14,7 +14,6 @@ import numpy as np
 
 from mirabel.learning.backbone import Array, Weights
 from mirabel.learning.detection import (
-    ALARM_SCORE,
     SUSPECTED_SCORE,
     ErrorDetector,
     compute_evidence,
@@ -60,8 +59,9 @@ class Trial(NamedTuple):
 class _Candidate:
     offer: VariantOffer
     weights: Weights | None = None  # possibly of an earlier version
-    is_sibling_due: bool = False  # compare it with the served variant, even without an alarm
-    is_refuted: bool = False  # it was clearly worse, so only an alarm tries it again
+    is_due: bool = False  # compare it with the served model, even without an alarm
+    is_refuted: bool = False  # it was no better, so only an alarm tries it again
+    is_promising: bool = False  # it was better, but that may have been chance
     tried_row_count: int = 0  # in its last trial of this version and alarm
 
 
@@ -143,7 +143,7 @@ class VariantSelector:
             return VariantRequest("switch", version, self._switch_variant)
         is_alarmed = bool(self._list_tasks(_DOWNLOAD_SCORE))
         for candidate in self._list_due_candidates():
-            if candidate.weights is None and (is_alarmed or candidate.is_sibling_due):
+            if candidate.weights is None and (is_alarmed or candidate.is_due):
                 return VariantRequest("try", version, candidate.offer.variant)
         if self._served is not None and self._stable_weights is None:
             return VariantRequest("try", version, STABLE)
@@ -186,9 +186,9 @@ class VariantSelector:
         is_merge = is_complete and z_score >= 0 and self._is_larger_sibling(candidate.offer)
         if z_score >= _DIFFERENCE_Z_SCORE or is_merge:
             self._switch_variant = trial.variant
-        candidate.is_refuted = z_score <= -_DIFFERENCE_Z_SCORE
-        if is_complete or candidate.is_refuted:
-            candidate.is_sibling_due = False
+        candidate.is_promising = z_score > 0
+        if is_complete or z_score <= -_DIFFERENCE_Z_SCORE:
+            candidate.is_due, candidate.is_refuted = False, not candidate.is_promising
 
     def _record_stable_trial(self, rows: Sequence[LabelledRow], is_wrong: Sequence[bool]) -> None:
         """Return only if the stable model is as good as before the drift, and as the variant.
@@ -216,13 +216,15 @@ class VariantSelector:
             task: self.detectors[task].onset_s for task in self._list_tasks(SUSPECTED_SCORE)
         }
         for candidate in self._list_due_candidates():
-            since_s = suspected
-            if candidate.is_sibling_due:
-                since_s = dict.fromkeys(self.drifted_tasks, -math.inf)
+            since_s = {
+                task: suspected.get(task, -math.inf)
+                for task in candidate.offer.task_indices
+                if task in suspected or (candidate.is_due and task < self._task_count)
+            }
             rows = self._select_rows(since_s)[-self._row_count_max :]
             # Each trial has half as many rows again as the last, which bounds their total cost.
             row_count_min = max(_TRIAL_ROW_COUNT_MIN, 1.5 * candidate.tried_row_count)
-            if candidate.is_sibling_due:
+            if not suspected:
                 row_count_min = max(row_count_min, _RETURN_ROW_COUNT)
             if candidate.weights and len(rows) >= min(row_count_min, self._row_count_max):
                 return Trial(self._offer.version, candidate.offer.variant, candidate.weights, rows)
@@ -241,26 +243,29 @@ class VariantSelector:
         suspected = set(self._list_tasks(SUSPECTED_SCORE))
         due = []
         for candidate in self._candidates.values():
-            if not (candidate.is_sibling_due or suspected):
+            if not (candidate.is_due or suspected):
                 candidate.tried_row_count = 0
             elif candidate.tried_row_count < self._row_count_max and (
-                candidate.is_sibling_due or suspected.intersection(candidate.offer.task_indices)
+                candidate.is_due or suspected.intersection(candidate.offer.task_indices)
             ):
                 due.append(candidate)
         return sorted(due, key=lambda candidate: -candidate.offer.contributor_count)
 
     def _update_candidates(self, is_switch: bool) -> None:
         previous, self._candidates = self._candidates, {}
+        relevant_tasks = {task for task, item in enumerate(self.detectors) if item.is_elevated}
+        relevant_tasks.update(self.drifted_tasks)
         for offer in self._offer.variants:
             if offer.variant == self.variant:
                 continue
             old = previous.get(_get_identity(offer), _Candidate(offer))
             candidate = _Candidate(offer, is_refuted=old.is_refuted and not is_switch)
-            is_sibling = not set(offer.task_indices).isdisjoint(self.drifted_tasks)
-            if is_sibling and not candidate.is_refuted:
+            if not (candidate.is_refuted or relevant_tasks.isdisjoint(offer.task_indices)):
+                # A new variant is a small delta from its parent. A later try needs the whole model.
                 is_new = offer.created_version == self._offer.version
-                candidate.is_sibling_due = is_new or self._is_larger_sibling(offer)
-            elif self._list_tasks(SUSPECTED_SCORE):
+                is_promising = old.is_promising and not is_switch
+                candidate.is_due = is_new or is_promising or self._is_larger_sibling(offer)
+            if not candidate.is_due and self._list_tasks(SUSPECTED_SCORE):
                 candidate.weights = old.weights
             self._candidates[_get_identity(offer)] = candidate
 
@@ -282,7 +287,7 @@ class VariantSelector:
     def _is_larger_sibling(self, offer: VariantOffer) -> bool:
         return self._served is not None and offer.contributor_count > self._served.contributor_count
 
-    def _list_tasks(self, score_min: float = ALARM_SCORE) -> list[int]:
+    def _list_tasks(self, score_min: float) -> list[int]:
         return [task for task, item in enumerate(self.detectors) if item.score >= score_min]
 
     def _select_rows(self, since_s: dict[int, float]) -> list[LabelledRow]:

@@ -16,7 +16,6 @@ from mirabel.harness.data.sources import Part, open_source
 from mirabel.harness.events import Drift
 from mirabel.harness.scenario import DataSettings, Distribution, Scenario
 from mirabel.learning.datasets import read_dataset
-from mirabel.learning.gate import measure_accuracy
 from mirabel.learning.initial_training import QUICK_INITIAL_STEP_COUNT
 from mirabel.learning.model import load_model
 
@@ -31,6 +30,11 @@ def create_scenario(source="synthetic", task="road_hazards", seed=1):
     drift = Drift(start_s=0, duration_s=5, task=task, name="rain")
     data = DataSettings(str(source))
     return Scenario(name="test", seed=seed, duration_s=10, box_count=2, data=data, events=(drift,))
+
+
+def measure_accuracy(model, weights, task_index, inputs, labels):
+    prediction = model.predict(weights, inputs, np.full(len(labels), task_index))
+    return np.mean(prediction.probabilities.argmax(axis=1) == labels)
 
 
 def test_version_1_is_good_but_imperfect_and_every_drift_defeats_it():
