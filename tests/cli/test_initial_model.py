@@ -50,7 +50,7 @@ def test_version_1_trains_on_every_row_but_the_gates(
 ):
     trained = []
 
-    def record_training(model, data, seed):
+    def record_training(model, data, seed, step_count):
         trained.extend(row.tobytes() for row in data.inputs)
         return model.initialize_weights(seed)
 

@@ -92,6 +92,6 @@ def _prepare_demonstration(
         sources.seed,
         sources.factory,
         sources.validation,
-        QUICK_INITIAL_STEP_COUNT,
+        sources.training_step_count or QUICK_INITIAL_STEP_COUNT,
     )
     return assets.spec, assets.initial_model_file, assets.validation_file

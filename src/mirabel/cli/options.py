@@ -52,6 +52,16 @@ PrecisionOption = Annotated[
         "Default: that of --weights, or fp32.",
     ),
 ]
+TrainingStepsOption = Annotated[
+    int | None,
+    typer.Option(
+        "--training-steps",
+        min=1,
+        max=10_000_000,
+        help="Without --weights, the most steps of 128 labels. Default: 500 to 4,000, by the "
+        "model's size.",
+    ),
+]
 WeightsOption = Annotated[
     Path | None,
     typer.Option(

@@ -27,7 +27,7 @@ from mirabel.learning.examples import LabelledData
 from mirabel.learning.factories import find_row_dependence, import_factory
 from mirabel.learning.head_fitting import compute_all_features, fit_head
 from mirabel.learning.heads import HEAD_BIAS, HEAD_WEIGHT, create_slices
-from mirabel.learning.initial_training import train_initial_model
+from mirabel.learning.initial_training import INITIAL_STEP_COUNT, train_initial_model
 from mirabel.learning.model import Model, load_model
 from mirabel.learning.spec import ModelSpec, TaskSpec
 
@@ -35,6 +35,9 @@ from mirabel.learning.spec import ModelSpec, TaskSpec
 _GATE_SHARE = 0.1
 _GATE_ROWS_PER_TASK_MAX = 1000
 _TASK_LABEL_COUNT_MIN = 10
+# By default a large model gets fewer steps, so that the largest reference model takes minutes.
+_TRAINING_PARAMETER_UPDATES_MAX = 6_000_000_000
+_TRAINING_STEP_COUNT_MIN = 500
 _CALIBRATION_ROW_COUNT = 128
 
 _Head = dict[str, Array]
@@ -50,6 +53,7 @@ class ModelSources:
     weights_file: Path | None = None
     factory: str | None = None
     seed: int = 1
+    training_step_count: int | None = None  # the most, without `weights_file`
     # INT8 serves ResNet-18 about twice as fast. It is off by default because it changes the
     # features, and boxes train in float32; turn it on when a box refuses frames for lack of time
     # and the accuracy that `fit` prints is acceptable. See journal/model-runtime.md.
@@ -73,6 +77,8 @@ class ModelInputs:
 
 def read_model_inputs(sources: ModelSources) -> ModelInputs:
     """Read and check every file, so that no error follows the slow steps."""
+    if sources.weights_file and sources.training_step_count:
+        raise InputError("--training-steps does not apply to --weights, which are not trained")
     if sources.factory is not None:
         import_factory(sources.factory)
     checkpoint = read_checkpoint(sources.weights_file) if sources.weights_file else None
@@ -115,7 +121,11 @@ def create_weights(sources: ModelSources, inputs: ModelInputs) -> Weights:
     if inputs.backbone_weights is None:
         if training is None:
             raise InputError("pass --dataset or --weights")
-        weights = train_initial_model(model, training, seed)
+        step_count = sources.training_step_count or min(
+            max(_TRAINING_PARAMETER_UPDATES_MAX // model.parameter_count, _TRAINING_STEP_COUNT_MIN),
+            INITIAL_STEP_COUNT,
+        )
+        weights = train_initial_model(model, training, seed, step_count)
     else:
         heads = dict(inputs.heads_by_task)
         if training is not None and len(heads) < model.task_count:

@@ -23,6 +23,7 @@ def fit_model(
     model: options.ModelOption = None,
     weights: options.WeightsOption = None,
     precision: options.PrecisionOption = None,
+    training_steps: options.TrainingStepsOption = None,
     seed: options.ModelSeedOption = 1,
     validation_output: Annotated[
         Path | None,
@@ -47,6 +48,7 @@ def fit_model(
         validation=validation,
         weights_file=weights,
         precision=precision,
+        training_step_count=training_steps,
         factory=model,
         seed=seed,
     )
