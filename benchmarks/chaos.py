@@ -2,8 +2,9 @@
 
     python benchmarks/chaos.py --output-dir results/chaos --first-seed 0 --seed-count 200
 
-Each run has its own cores. Odd seeds use TLS, and every fifth seed has five coordinators. Only the
-directories of failed runs are kept. `runs.jsonl` has one line per seed; to combine several
+Each run has its own cores. Odd seeds use TLS, every other pair of seeds has the second record, and
+every fifth seed has five coordinators. A round must be decided within 15 s of the end of a fault.
+Only the directories of failed runs are kept. `runs.jsonl` has one line per seed; to combine several
 machines, concatenate those files and pass the result to `--report`.
 """
 
@@ -21,6 +22,7 @@ from pathlib import Path
 import msgspec
 
 from mirabel.common.toml_files import encode_toml
+from mirabel.harness.checks.progress import RESUME_TIMEOUT_S, measure_resume_delays
 from mirabel.harness.history.events import Injection, read_events
 from mirabel.harness.scenario import load_scenario
 
@@ -32,7 +34,8 @@ def build_command(seed, directory, scenario_name):
     scenario_file = directory / "scenario.toml"
     scenario_file.write_bytes(encode_toml(scenario))
     command = [sys.executable, "-m", "mirabel", "run", str(scenario_file), "--chaos", str(seed)]
-    return [*command, "--output-dir", str(directory), *["--tls"] * (seed % 2)]
+    options = ["--tls"] * (seed % 2) + ["--second-record"] * (seed // 2 % 2)
+    return [*command, "--output-dir", str(directory), *options]
 
 
 def name_fault(injection):
@@ -56,9 +59,14 @@ def read_result(directory):
         f"{item['promise']} {item['rule']} x{item['count']}: {item['example']}"
         for item in summary["violations"]
     ]
+    events = read_events(directory)
+    resume_s = max((delay_s for _, delay_s in measure_resume_delays(events)), default=0.0)
+    if resume_s > RESUME_TIMEOUT_S:
+        problems.append(f"rounds resumed {resume_s:.1f} s after a fault")
     return {
         "problems": problems,
-        "faults": Counter(map(name_fault, read_events(directory).get_events(Injection))),
+        "resume_s": round(resume_s, 2),
+        "faults": Counter(map(name_fault, events.get_events(Injection))),
         "totals": {key: summary[key] for key in ("offered", "rounds_committed", "rounds_skipped")},
     }
 
@@ -112,6 +120,11 @@ def print_report(result_file):
         print()
         for name, count in sorted(counts.items()):
             print(f"{count:12,}  {name}")
+    if delays_s := sorted(result["resume_s"] for result in results if "resume_s" in result):
+        print(
+            f"\nlongest time from the end of a fault to a decided round, per run: "
+            f"median {delays_s[len(delays_s) // 2]:.1f} s, worst {delays_s[-1]:.1f} s"
+        )
     failed_seeds = sorted(result["seed"] for result in results if result["problems"])
     print(f"\n{len(results)} runs, {len(failed_seeds)} failed", *failed_seeds)
     return bool(results) and not failed_seeds

@@ -137,12 +137,14 @@ class ClockSkew(NodeEvent, frozen=True, kw_only=True, tag="clock_skew"):
 
 
 class Crash(NodeEvent, frozen=True, kw_only=True, tag="crash"):
-    disk: Literal["kept", "empty", "old"] = "kept"
+    disk: Literal["kept", "empty", "old", "damaged"] = "kept"
 
     def __post_init__(self) -> None:
         super().__post_init__()
         if self.target == "trainer" and self.disk != "kept":
             raise ValueError(f"disk = {self.disk!r}: a trainer has no disk; use target 'box'")
+        if self.disk == "damaged" and self.coordinator is None:
+            raise ValueError(f"disk = 'damaged': target = {self.target!r} is not a coordinator")
 
 
 class Pause(NodeEvent, frozen=True, kw_only=True, tag="pause"):
@@ -154,6 +156,15 @@ class Partition(NodeEvent, frozen=True, kw_only=True, tag="partition"):
         super().__post_init__()
         if self.coordinator is None:
             raise ValueError(f"target = {self.target!r}: expected a coordinator; use 'offline'")
+
+
+class DiskHang(NodeEvent, frozen=True, kw_only=True, tag="disk_hang"):
+    includes_etcd: bool = True
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if self.coordinator is None:
+            raise ValueError(f"target = {self.target!r}: expected a coordinator")
 
 
 class BadUpdate(BoxEvent, frozen=True, kw_only=True, tag="bad_update"):
@@ -173,6 +184,7 @@ Event = (
     | Crash
     | Pause
     | Partition
+    | DiskHang
     | BadUpdate
 )
 EVENT_KINDS = tuple(str(kind.__struct_config__.tag) for kind in get_args(Event))

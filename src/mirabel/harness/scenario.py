@@ -107,6 +107,7 @@ class Scenario(Settings, frozen=True, kw_only=True):
     duration_s: PositiveSeconds
     box_count: Annotated[int, msgspec.Meta(ge=1, le=BOX_COUNT_MAX)] = 1000
     coordinator_count: int = 3
+    etcd_snapshot_entry_count: Annotated[int, msgspec.Meta(ge=1, le=100_000)] | None = None
     round_period_s: Annotated[float, msgspec.Meta(ge=1, le=86_400)] = 120.0
     deadline_ms: Annotated[float, msgspec.Meta(ge=1, le=60_000)] = 150.0
     compute: ComputeSettings = ComputeSettings()

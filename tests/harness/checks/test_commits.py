@@ -97,3 +97,11 @@ def test_gap_in_one_final_list_is_caught(history):
     history.add_manifest(1000, create_manifest(1), REPLICA_IDS[:2], final=True)
     history.add_rounds(create_manifest(2))
     assert history.count_violations("P2") == {"round_lost": 1}
+
+
+@pytest.mark.parametrize(("fault_end_s", "violations"), [(30, {}), (22, {"rounds_stalled": 1})])
+def test_a_cluster_that_stays_stuck_after_its_faults_is_caught(history, fault_end_s, violations):
+    history.add_injection("crash", 21, fault_end_s, (), target="coordinator")
+    history.add_rounds(create_manifest(1), create_manifest(2, commit_delay_s=20))
+    history.add_poll(50, REPLICA_IDS[0], 2, [2])
+    assert history.count_violations() == violations

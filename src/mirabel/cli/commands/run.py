@@ -45,6 +45,9 @@ def run_scenario(
         int | None,
         typer.Option("--chaos", metavar="SEED", min=0, help="Add random faults of every kind."),
     ] = None,
+    has_second_record: Annotated[
+        bool, typer.Option("--second-record", help="Let every node restart without the others.")
+    ] = False,
     pauses_trainers: Annotated[
         bool, typer.Option("--pause-trainers", help="Pause trainers at random times, to test P5.")
     ] = False,
@@ -68,6 +71,7 @@ def run_scenario(
         policy=policy,
         tls=tls,
         device=device,
+        has_second_record=has_second_record,
         validation_file=validation_file,
         keeps_data=keeps_data,
     )

@@ -30,6 +30,8 @@ TESTED_VERSIONS = ((3, 4, 16), (3, 5, 16))
 FAST_FAILOVER_VERSION_MIN = (3, 4, 20)
 # A leadership transfer takes a few round trips. After it, etcd only waits for its connections.
 STOP_TIMEOUT_S = 0.3
+# The Raft log stays in memory until a snapshot, by default for 100,000 entries.
+SNAPSHOT_ENTRY_COUNT = 1000
 # An exit with one of these messages says nothing about the content of the member's files.
 _ENVIRONMENT_ERROR_PATTERN = re.compile(
     "no space left|quota exceeded|input/output error|read-only file system|permission denied|"
@@ -152,8 +154,7 @@ class EtcdProcess:
             "strict-reconfig-check": "false",
             "auto-compaction-mode": "revision",
             "auto-compaction-retention": 1000,
-            # The Raft log stays in memory until a snapshot, by default for 100,000 entries.
-            "snapshot-count": 1000,
+            "snapshot-count": SNAPSHOT_ENTRY_COUNT,
             "max-wals": 2,
             "logger": "zap",
             "log-outputs": "stderr",

@@ -6,6 +6,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from mirabel.harness.checks.findings import Case, Finding, collect_violations, format_count
+from mirabel.harness.checks.progress import check_progress
 from mirabel.harness.history.events import (
     EventLog,
     ManifestObservation,
@@ -49,6 +50,7 @@ def check_commits(run: RunInfo, events: EventLog) -> Finding:
     commit_count = sum(manifest.status == "committed" for manifest in manifests)
     evidence = format_count(commit_count, "commit")
     if run.mode == "real":
+        cases += check_progress(run, events)
         cases += _check_survival(observations, first_observations)
         cases += _check_majority(run, list(first_observations.values()), polls)
         evidence += f", {len(polls):,} polls of {format_count(run.coordinator_count, 'replica')}"

@@ -17,9 +17,11 @@ from mirabel.harness.scenario import RandomStream, Scenario
 
 T = TypeVar("T")
 
-_NODE_KINDS = ["crash", "crash", "pause", "partition"]
+_NODE_KINDS = ["crash", "crash", "pause", "partition", "disk_hang"]
 _NODE_EVENTS_PER_ROUND = 0.8  # in addition to one event of each kind
 _EXTRA_EVENT_COUNT_MAX = 1000
+_SNAPSHOT_ENTRY_COUNT = 10  # so that a short run has a compacted log, as every older fleet has
+_REJOIN_DURATION_S = 1.0
 _PAUSED_GROUP_COUNT = 10
 _PAUSES_PER_GROUP_MAX = 20
 _PAUSE_INTERVAL_S = 100.0
@@ -32,6 +34,7 @@ def add_chaos(scenario: Scenario, chaos_seed: int, task_names: Sequence[str]) ->
     events = _EventGenerator(scenario, task_names, generator).draw_events()
     document = msgspec.to_builtins(scenario)
     document["name"] = f"{scenario.name[:160]} (chaos {chaos_seed})"
+    document["etcd_snapshot_entry_count"] = _SNAPSHOT_ENTRY_COUNT
     document["events"] = [*document["events"], *sorted(events, key=lambda item: item["start_s"])]
     return convert_settings(document, Scenario, f"--chaos {chaos_seed}")
 
@@ -75,11 +78,29 @@ class _EventGenerator:
         round_count = self._scenario.duration_s / self._period_s
         extra_count = min(round(_NODE_EVENTS_PER_ROUND * round_count), _EXTRA_EVENT_COUNT_MAX)
         kinds = [*EVENT_KINDS, *(self._choose(_NODE_KINDS) for _ in range(extra_count))]
-        return [
+        events: list[dict[str, Any]] = [
             {"kind": kind} | self._draw_interval(kind) | self._draw_keys(kind)
             for kind in kinds
             if kind != "partition" or self._scenario.coordinator_count > 1
         ]
+        return events + [
+            self._draw_crash_during_rejoin(event)
+            for event in events
+            if event["kind"] == "crash"
+            and event["target"].startswith("coordinator")
+            and event["start_s"] + event["duration_s"] + _REJOIN_DURATION_S
+            < self._scenario.duration_s
+            and self._generator.random() < 0.5
+        ]
+
+    def _draw_crash_during_rejoin(self, crash: dict[str, Any]) -> dict[str, Any]:
+        restart_s = crash["start_s"] + crash["duration_s"]
+        index = self._generator.integers(self._scenario.coordinator_count)
+        return self._draw_interval("crash") | {
+            "kind": "crash",
+            "start_s": self._draw_number(restart_s, restart_s + _REJOIN_DURATION_S),
+            "target": f"coordinator:{index}",
+        }
 
     def _choose(self, options: Sequence[T]) -> T:
         return options[int(self._generator.integers(len(options)))]
@@ -117,7 +138,7 @@ class _EventGenerator:
 
     def _draw_crash(self) -> dict[str, Any]:
         keys = self._draw_target()
-        disk = self._choose(["kept", "empty", "old"])
+        disk = self._choose(["kept", "empty", "old", *["damaged"] * 2 * (keys["target"] != "box")])
         if keys["target"] in ("trainer", "coordinator:all"):
             return keys
         if keys["target"] != "box" and disk != "kept":
@@ -137,6 +158,8 @@ class _EventGenerator:
                 return self._draw_target()
             case "partition":
                 return self._draw_coordinator()
+            case "disk_hang":
+                return self._draw_coordinator() | {"includes_etcd": self._choose([True, False])}
             case "clock_skew":
                 return self._draw_target() | {"offset_s": self._choose([-3600, -2, 2, 3600])}
             case "upload_flood":

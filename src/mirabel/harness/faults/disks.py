@@ -92,6 +92,8 @@ def damage_file(directories: list[Path], generator: random.Random) -> str:
         for parent, _, names in sorted(os.walk(directory))
         if (paths := [Path(parent, name) for name in sorted(names) if name != "FORMAT"])
     ]
+    if not groups:
+        return "no file to damage"
     path = generator.choice(generator.choice(groups))
     with path.open("r+b") as file:
         # A log is preallocated, and its unwritten part holds nothing to damage.

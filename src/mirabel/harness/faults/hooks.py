@@ -18,9 +18,11 @@ from mirabel.box.hooks import BoxHooks
 from mirabel.box.training.messages import Checkpoint
 from mirabel.cluster.hooks import ClusterHooks
 from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.coordinator.consensus import etcd_process
 from mirabel.harness.clock import RunClock
 from mirabel.harness.conditions import BoxConditions
-from mirabel.harness.events import ClockSkew, Throttle
+from mirabel.harness.events import ClockSkew, DiskHang, Throttle
+from mirabel.harness.faults.disks import hang_disk_while
 from mirabel.harness.faults.updates import UpdateFaults
 from mirabel.harness.history.events import EventWriter, ReceiptObservation, Transfer
 from mirabel.harness.scenario import RandomStream, Scenario
@@ -52,6 +54,11 @@ class RunFiles:
         """Map each coordinator's wall-clock error, in seconds."""
         path = self.cluster_directory / "clock-offsets"
         return create_shared_array(coordinator_count, np.float64, path)
+
+    def open_disk_hang_counts(self, coordinator_count: int) -> NDArray[np.int64]:
+        """Map the number of active `disk_hang` events of each coordinator."""
+        path = self.cluster_directory / "disk-hangs"
+        return create_shared_array(coordinator_count, np.int64, path)
 
 
 class ScenarioHooks(BoxHooks):
@@ -173,8 +180,13 @@ class ScenarioClusterHooks(ClusterHooks):
         return ScenarioHooks(self._scenario, box_index, model, self._clock, self._writer)
 
     def on_coordinator_started(self, config: CoordinatorConfig) -> None:
-        offsets_s = self._files.open_clock_offsets(self._scenario.coordinator_count)
-        _skew_wall_clock(offsets_s, _parse_node_index(config.id))
+        scenario, index = self._scenario, _parse_node_index(config.id)
+        _skew_wall_clock(self._files.open_clock_offsets(scenario.coordinator_count), index)
+        if scenario.select_events(DiskHang):
+            hang_counts = self._files.open_disk_hang_counts(scenario.coordinator_count)
+            hang_disk_while(lambda: hang_counts.item(index) > 0)
+        if scenario.etcd_snapshot_entry_count:
+            etcd_process.SNAPSHOT_ENTRY_COUNT = scenario.etcd_snapshot_entry_count
 
 
 def _parse_node_index(node_id: str) -> int:

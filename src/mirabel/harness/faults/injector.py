@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import random
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -9,17 +10,20 @@ import msgspec
 
 from mirabel.cluster.local import LocalCluster
 from mirabel.cluster.plan import format_box_id, format_coordinator_id
+from mirabel.common.toml_files import read_toml
+from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.harness.events import (
     ClockSkew,
     CpuShortage,
     Crash,
+    DiskHang,
     Event,
     NodeEvent,
     Partition,
     Pause,
     Throttle,
 )
-from mirabel.harness.faults.disks import Snapshot, empty_disk
+from mirabel.harness.faults.disks import Snapshot, damage_file, empty_disk
 from mirabel.harness.faults.hooks import RunFiles
 from mirabel.harness.faults.partitions import Partitions
 from mirabel.harness.faults.processes import ProcessController, Scope
@@ -53,6 +57,8 @@ class FaultInjector:
         self._is_native = is_native
         self._clock = files.open_clock()
         self._clock_offsets_s = files.open_clock_offsets(scenario.coordinator_count)
+        self._disk_hang_counts = files.open_disk_hang_counts(scenario.coordinator_count)
+        self._layout = cluster.layout
         self._snapshot_directory = cluster.layout.directory / "snapshots"
         self._processes = ProcessController(cluster)
         self._partitions = partitions
@@ -88,6 +94,8 @@ class FaultInjector:
             self._partitions.event_counts[indices] += 1
             await self._clock.sleep_until(injection.end_s)
             self._partitions.event_counts[indices] -= 1
+        elif isinstance(event, DiskHang):
+            await self._hang_disks(event, injection)
         elif isinstance(event, ClockSkew):
             self._skews[index] = (event.offset_s, replica_ids)
             self._apply_skews()
@@ -125,6 +133,16 @@ class FaultInjector:
             self._processes.resume(box_ids, "node")
         await self._clock.sleep_until(planned.end_s)
 
+    async def _hang_disks(self, event: DiskHang, planned: Injection) -> None:
+        """etcd's calls cannot be intercepted, so its member is stopped instead."""
+        indices = [self._coordinator_ids.index(replica_id) for replica_id in planned.replica_ids]
+        member_ids = planned.replica_ids if event.includes_etcd else ()
+        self._disk_hang_counts[indices] += 1
+        self._processes.pause(member_ids, "member")
+        await self._clock.sleep_until(planned.end_s)
+        self._disk_hang_counts[indices] -= 1
+        self._processes.resume(member_ids, "member")
+
     async def _play_signals(
         self, event: Crash | Pause, planned: Injection, snapshots: dict[str, Snapshot]
     ) -> Injection:
@@ -149,7 +167,7 @@ class FaultInjector:
             applied_s = self._clock.get_time_s()
             await processes.wait_for_exit(pids)
             if event.disk != "kept":
-                await self._replace_disks(node_ids, snapshots)
+                await self._replace_disks(event, node_ids, snapshots)
             await self._clock.sleep_until(planned.end_s)
             async with self._disk_lock:
                 pass  # a snapshot of a dead node must finish before the node starts
@@ -158,13 +176,26 @@ class FaultInjector:
             planned, time_s=start_s, applied_s=applied_s, end_s=self._clock.get_time_s()
         )
 
-    async def _replace_disks(self, node_ids: Sequence[str], snapshots: dict[str, Snapshot]) -> None:
+    async def _replace_disks(
+        self, event: Crash, node_ids: Sequence[str], snapshots: dict[str, Snapshot]
+    ) -> None:
         for node in self._processes.read_nodes(node_ids):
             async with self._disk_lock:
                 if node.id in snapshots:
                     await asyncio.to_thread(snapshots[node.id].restore)
+                elif event.disk == "damaged":
+                    await asyncio.to_thread(self._damage_disk, node.id, event)
                 else:
                     await asyncio.to_thread(empty_disk, Path(node.data_dir))
+
+    def _damage_disk(self, node_id: str, event: Crash) -> None:
+        config = read_toml(self._layout.get_config_file(node_id), CoordinatorConfig)
+        directories = [path for path in (config.data_dir, config.progress_dir) if path]
+        description = damage_file(directories, random.Random(f"{node_id} {event.start_s}"))
+        with self._layout.get_log_file(node_id).open("ab") as log:
+            log.write(
+                msgspec.json.encode({"event": "damage_injected", "what": description}) + b"\n"
+            )
 
     async def _take_snapshots(self, index: int, event: Crash) -> dict[str, Snapshot]:
         """Copy the disk of each node that `event` may hit. A box's server keeps running."""

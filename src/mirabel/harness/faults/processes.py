@@ -8,7 +8,7 @@ import signal
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
-from typing import Literal
+from typing import Literal, get_args
 from urllib.parse import urlsplit
 
 import psutil
@@ -18,8 +18,8 @@ from mirabel.cluster.local import LocalCluster
 from mirabel.common.errors import OperationError
 from mirabel.common.processes import list_child_pids
 
-# "trainer" is a box's training side: its agent and its trainer.
-Scope = Literal["node", "trainer", "supervisor"]
+# "trainer" is a box's training side: its agent and its trainer. "member" is a replica's etcd.
+Scope = Literal["node", "trainer", "supervisor", "member"]
 
 _POLL_INTERVAL_S = 0.02
 _TIMEOUT_S = 60.0
@@ -97,11 +97,10 @@ class ProcessController:
         self._apply_pauses(node_ids)
 
     def _apply_pauses(self, node_ids: Sequence[str]) -> None:
-        scopes: tuple[Scope, ...] = ("node", "trainer", "supervisor")
         for node in self.read_nodes(set(node_ids) - self._starting_ids):
             paused_pids = [
                 pid
-                for scope in scopes
+                for scope in get_args(Scope)
                 if self._pause_counts[node.id, scope]
                 for pid in _list_pids(node, scope)
             ]
@@ -135,7 +134,7 @@ def _list_pids(node: Node, scope: Scope) -> list[int]:
         children = list_child_pids(node.pids[0])
     if scope == "trainer" and isinstance(node, BoxNode):
         return [pid for pid in children if pid != node.server_pid]
-    return [node.pids[0], *children]
+    return children if scope == "member" else [node.pids[0], *children]
 
 
 def _has_all_pids(node: Node) -> bool:

@@ -33,7 +33,7 @@ class Injection(Event, frozen=True, kw_only=True):
     box_indices: tuple[NonNegativeInt, ...] = ()
     replica_ids: tuple[str, ...] = ()  # with "coordinator:leader" resolved
     task: str | None = None
-    disk: Literal["kept", "empty", "old"] = "kept"
+    disk: Literal["kept", "empty", "old", "damaged"] = "kept"
     rate_per_s: float | None = None  # of a surge
     # For a crash or pause: read after the last SIGKILL or SIGSTOP was sent.
     applied_s: float | None = None

@@ -7,7 +7,7 @@ import os
 import shutil
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Literal
 
@@ -16,6 +16,7 @@ from rich.console import Console
 
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.local import LocalCluster
+from mirabel.cluster.plan import LOCAL_RECORD_ROOT
 from mirabel.cluster.ports import PortReservation
 from mirabel.cluster.provisioning import is_etcd_installed
 from mirabel.common.errors import InputError, OperationError
@@ -23,6 +24,7 @@ from mirabel.common.files import lock_directory
 from mirabel.common.processes import raise_open_file_limit
 from mirabel.harness.data.assets import prepare_assets
 from mirabel.harness.data.pools import load_pools
+from mirabel.harness.events import NodeEvent
 from mirabel.harness.faults.hooks import HOOKS_CLASS, RunFiles
 from mirabel.harness.faults.injector import FaultInjector
 from mirabel.harness.faults.partitions import Partitions
@@ -57,6 +59,7 @@ class RunOptions:
     tls: bool = False
     device: Literal["metered", "native"] = "metered"
     validation_file: Path | None = None
+    has_second_record: bool = False
     keeps_data: bool = False  # whether the nodes' disks and keys remain after the run
 
 
@@ -102,7 +105,7 @@ def _create_cluster_directory(directory: Path, keeps_data: bool) -> Iterator[Pat
         try:
             yield cluster_directory
         finally:
-            for name in () if keeps_data else ("data", "nodes", "operator", "snapshots"):
+            for name in () if keeps_data else ("data", "records", "nodes", "operator", "snapshots"):
                 shutil.rmtree(cluster_directory / name, ignore_errors=True)
     finally:
         os.close(lock_descriptor)
@@ -137,6 +140,8 @@ def _record_run(
     start_s = time.monotonic()
     with PortReservation() as ports, Workers() as proxies:
         plan = plan_fleet(scenario, assets, policy, options.tls, options.device, ports)
+        if options.has_second_record:
+            plan = replace(plan, record_root=LOCAL_RECORD_ROOT)
         for routes in plan_proxies(scenario, plan, workload.clock, partitions):
             proxies.fork_worker("a proxy", functools.partial(prepare_proxy, routes))
         proxies.wait_until_ready()
@@ -188,8 +193,11 @@ async def _play_scenario(
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(injector.play_events())
                 tasks.create_task(playback.wait_for_workers(shards))
+            had_faults = any(event.coordinator for event in scenario.select_events(NodeEvent))
             with observer.record_failure():
-                version = await freeze_after_last_round(client, observer, scenario.round_period_s)
+                version = await freeze_after_last_round(
+                    client, observer, scenario.round_period_s, had_faults
+                )
                 await wait_for_boxes(cluster.read_nodes().boxes, task_names[0], version)
             await observer.record_final_state()
         await playback.wait_for_threads()

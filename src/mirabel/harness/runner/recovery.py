@@ -1,6 +1,7 @@
 """The end of a run: with every fault healed, the whole fleet must converge on one version."""
 
 import asyncio
+import math
 import time
 import urllib.request
 from collections.abc import Awaitable, Callable
@@ -24,11 +25,17 @@ class _ModelMetadata(msgspec.Struct):
 
 
 async def freeze_after_last_round(
-    client: OperatorClient, observer: ReplicaObserver, round_period_s: float
+    client: OperatorClient,
+    observer: ReplicaObserver,
+    round_period_s: float,
+    had_faults: bool = False,
 ) -> int:
-    """Close the last round, freeze the fleet and return its version."""
+    """Close the last round, freeze the fleet and return its version.
+
+    With `had_faults`, a short round always closes, which shows that rounds have resumed.
+    """
     state = await _wait_for_replicas(observer, lambda _state: True, "agree on a round")
-    if state.remaining_s < min(_ROUND_WAIT_S_MAX, round_period_s / 2):
+    if state.remaining_s < min(_ROUND_WAIT_S_MAX, math.inf if had_faults else round_period_s / 2):
         open_round = state.round
         await _wait_for_replicas(
             observer, lambda state: state.round > open_round, f"close round {open_round}"
