@@ -1,7 +1,6 @@
-"""Install, start and load the servers that the benchmarks compare."""
+"""Start and load the servers that the benchmarks compare."""
 
 import contextlib
-import importlib.metadata
 import json
 import os
 import signal
@@ -16,13 +15,12 @@ from pathlib import Path
 from mirabel.cluster.ports import PortReservation
 
 DIRECTORY = Path(__file__).resolve().parent
-PEER_PACKAGES = {"mosec": "mosec==0.9.8", "mlserver": "mlserver==1.7.1"}
-# Peers run the same model code on the same libraries.
-SHARED_PACKAGES = ("numpy", "msgspec", "safetensors", "blake3", "httptools")
+CHECKOUT = DIRECTORY.parents[1]
 START_TIMEOUT_S = 60
 
 
 def build_generator(work_directory):
+    work_directory.mkdir(parents=True, exist_ok=True)
     executable = work_directory / "load_generator"
     subprocess.run(
         ["cc", "-O2", "-o", executable, DIRECTORY / "load_generator.c", "-lm"], check=True
@@ -30,38 +28,21 @@ def build_generator(work_directory):
     return executable
 
 
-def install_peer(name, work_directory):
-    """Return the interpreter of a virtual environment that holds the peer."""
-    environment = work_directory / name
-    if not (environment / "installed").exists():
-        pins = [f"{package}=={importlib.metadata.version(package)}" for package in SHARED_PACKAGES]
-        subprocess.run([sys.executable, "-m", "venv", environment], check=True)
-        subprocess.run(
-            [environment / "bin/pip", "install", "-qq", PEER_PACKAGES[name], *pins], check=True
-        )
-        (environment / "installed").touch()
-    return environment / "bin/python"
-
-
 @contextlib.contextmanager
-def run_server(name, core, work_directory, variables, checkout=DIRECTORY.parents[1]):
-    """Run a server from `checkout` with all of its processes on `core`. Yield its port."""
-    python = install_peer(name, work_directory) if name in PEER_PACKAGES else sys.executable
-    script = checkout / "benchmarks" / "serving" / f"serve_{name}.py"
+def run_server(script, core, work_directory, variables, checkout=CHECKOUT):
+    """Run `script` on the package in `checkout`, all of it on `core`. Yield its port and pid."""
+    paths = (DIRECTORY, checkout.absolute() / "src", CHECKOUT / "examples" / "resnet18")
     environment = os.environ | {
-        "PYTHONPATH": f"{script.parent}:{checkout / 'src'}",
+        "PYTHONPATH": ":".join(map(str, paths)),
         "OPENBLAS_NUM_THREADS": "1",
-        "OTEL_SDK_DISABLED": "true",
+        "OMP_NUM_THREADS": "1",
         **{key: str(value) for key, value in variables.items()},
     }
     with PortReservation() as ports, tempfile.TemporaryDirectory(dir=work_directory) as directory:
         port = ports.reserve_port()
-        arguments = [str(port)]
-        if name == "mosec":
-            arguments = f"--address 127.0.0.1 --port {port} --log-level error".split()
-        with (work_directory / f"{name}.log").open("w") as log:
+        with (work_directory / f"{Path(script).stem}.log").open("w") as log:
             process = subprocess.Popen(
-                ["taskset", "-c", str(core), python, script, *arguments],
+                ["taskset", "-c", str(core), sys.executable, DIRECTORY / script, str(port)],
                 cwd=directory,
                 env=environment,
                 stdout=log,
@@ -70,9 +51,10 @@ def run_server(name, core, work_directory, variables, checkout=DIRECTORY.parents
             )
         try:
             _wait_for_port(port, process)
-            yield port
+            yield port, process.pid
         finally:
-            os.killpg(process.pid, signal.SIGKILL)
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
             process.wait()
 
 

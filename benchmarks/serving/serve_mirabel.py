@@ -1,5 +1,6 @@
-"""serve_mirabel.py PORT: a box's server alone, on the native device, with default settings."""
+"""serve_mirabel.py PORT: a box's server alone, with default settings. DEVICE is its kind."""
 
+import os
 import sys
 from pathlib import Path
 
@@ -34,4 +35,4 @@ def serve_model(port, directory, device_kind, **serving_settings):
 
 
 if __name__ == "__main__":
-    serve_model(int(sys.argv[1]), Path(), "native")
+    serve_model(int(sys.argv[1]), Path(), os.environ.get("DEVICE", "native"))

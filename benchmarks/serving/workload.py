@@ -1,12 +1,10 @@
-"""The model, weights and requests that every server in the comparison gets."""
+"""The model, weights and requests of the benchmarks with the reference perceptron."""
 
-import gc
 import struct
 
 import msgspec
 import numpy as np
 
-from mirabel.box.serving.batches import BatchResult
 from mirabel.learning.model import load_model
 from mirabel.learning.spec import ModelSpec, TaskSpec
 
@@ -22,24 +20,11 @@ MODEL = load_model(SPEC)
 WEIGHTS = MODEL.initialize_weights(VERSION)
 
 
-def predict_rows(rows):
-    _, probabilities = MODEL.predict(WEIGHTS, rows, np.zeros(len(rows), np.intp))
-    return BatchResult(
-        VERSION, 0, "fp32", rows, probabilities, probabilities.argmax(1).tolist(), True
-    )
-
-
-def tune_garbage_collector():
-    """Keep collections from limiting a peer's throughput."""
-    gc.freeze()
-    gc.set_threshold(50_000)
-
-
 def encode_sample(index, rows, is_binary):
     """Return an HTTP request for `rows`, and bytes that a correct answer contains."""
     tensor = {"name": "image", "datatype": "UINT8", "shape": rows.shape}
     document = {"id": f"{index:08}", "inputs": [tensor]}
-    labels = np.array(predict_rows(rows).labels)
+    labels = MODEL.predict(WEIGHTS, rows, np.zeros(len(rows), np.intp)).probabilities.argmax(1)
     if is_binary:
         tensor["parameters"] = {"binary_data_size": rows.nbytes}
         text = msgspec.json.encode(document | {"parameters": {"binary_data_output": True}})

@@ -6,6 +6,7 @@ from mirabel.box.config import BoxConfig
 from mirabel.cluster.operator_client import OperatorConfig
 from mirabel.common.toml_files import encode_toml, read_toml
 from mirabel.security.credentials import read_credential
+from mirabel.security.label_credentials import read_label_credential
 from tests.support.clusters import kill_node, run_cluster
 from tests.support.commands import run_command, run_json_command
 from tests.support.waiting import wait_until
@@ -67,6 +68,7 @@ def test_enroll_writes_a_complete_box_directory(target, tmp_path):
     run_command("enroll", "bus-17", "--output-dir", tmp_path, *target)
     config = read_toml(tmp_path / "config.toml", BoxConfig)
     first_credential = read_credential(config.credential_file)
+    assert read_label_credential(config.server.label_credential_file)
     assert (config.id, config.data_dir.name) == ("bus-17", "bus-17")
     assert config.ca_file.exists()
     run_command("revoke", "bus-17", *target)

@@ -14,10 +14,12 @@ from mirabel.cluster.operator_client import OperatorClient, validate_box_id
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import create_directory, write_atomically
 from mirabel.common.toml_files import encode_toml, read_toml
+from mirabel.security.label_credentials import generate_label_credential
 
 BOX_TEMPLATE_NAME = "box-template.toml"
 CA_FILE = Path("ca.pem")
 CREDENTIAL_FILE = Path("credential")
+LABEL_CREDENTIAL_FILE = Path("label-credential")
 PRIVATE_MODE = 0o600
 _FLOOR_LINE_PATTERN = re.compile(r"^[ \t]*version_floor_file\s*=.*\n", re.MULTILINE)
 
@@ -28,6 +30,15 @@ def write_node_files(config_file: Path, config: msgspec.Struct, files: dict[Path
     for name, content in files.items():
         write_atomically(config_file.parent / name, content, mode=PRIVATE_MODE)
     write_atomically(config_file, encode_toml(config))
+
+
+def write_box_files(config_file: Path, config: BoxConfig, files: dict[Path, bytes]) -> None:
+    """Give the box a label credential of its own, unless `config` names one."""
+    if config.server.label_credential_file is None:
+        server = msgspec.structs.replace(config.server, label_credential_file=LABEL_CREDENTIAL_FILE)
+        config = msgspec.structs.replace(config, server=server)
+        files = files | {LABEL_CREDENTIAL_FILE: generate_label_credential()}
+    write_node_files(config_file, config, files)
 
 
 def locate_floor_file(record_root: Path, box_id: str) -> Path:
@@ -119,4 +130,4 @@ def _copy_template(template_file: Path, box_id: str, config_file: Path) -> None:
         seed=zlib.crc32(box_id.encode()),
     )
     files = {CA_FILE: template.ca_file.read_bytes()} if template.ca_file else {}
-    write_node_files(config_file, config, files)
+    write_box_files(config_file, config, files)

@@ -16,6 +16,7 @@ from mirabel.cluster.enrollment import (
     CREDENTIAL_FILE,
     PRIVATE_MODE,
     locate_floor_file,
+    write_box_files,
     write_node_files,
 )
 from mirabel.cluster.layout import FleetLayout
@@ -120,7 +121,7 @@ class _Provisioner:
     def write_box(self, index: int) -> None:
         config = self._create_box_config(format_box_id(index), self._plan.boxes[index])
         files = self._create_client_files(Identity("box", config.id))
-        write_node_files(self._layout.get_config_file(config.id), config, files)
+        write_box_files(self._layout.get_config_file(config.id), config, files)
 
     def write_operator(self) -> None:
         config_file = self._layout.operator_config_file
