@@ -10,19 +10,8 @@ from mirabel.cluster.backups import prepare_restore, write_backup
 from mirabel.cluster.operator_client import OperatorClient
 from mirabel.cluster.rotation import rotate_operator_credential
 from mirabel.common.errors import InputError
-from mirabel.common.toml_files import read_toml
-from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.wire.client import UnavailableError
-from tests.support.coordinators import run_embedded_replica
-
-
-async def restore_replica(replica, backup_file):
-    await replica.stop()
-    shutil.rmtree(replica.config.data_dir)
-    version = prepare_restore(replica.layout, backup_file, None)
-    replica.config = read_toml(replica.layout.get_config_file("coordinator-0"), CoordinatorConfig)
-    await replica.start()
-    return version
+from tests.support.coordinators import restore_replica, run_embedded_replica
 
 
 async def test_restored_versions_outlive_the_next_round(tmp_path):

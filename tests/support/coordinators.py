@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import shutil
 
+from mirabel.cluster.backups import prepare_restore
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.operator_client import OperatorClient
 from mirabel.cluster.ports import PortReservation
@@ -138,3 +140,13 @@ async def run_embedded_replicas(directory, count, round_period_s=1000.0, **optio
 async def run_embedded_replica(directory, round_period_s=1000.0, **options):
     async with run_embedded_replicas(directory, 1, round_period_s, **options) as (replica,):
         yield replica
+
+
+async def restore_replica(replica, backup_file):
+    """Replace a single replica's data by the backup, and return the new version."""
+    await replica.stop()
+    shutil.rmtree(replica.config.data_dir)
+    version = prepare_restore(replica.layout, backup_file, None)
+    replica.config = read_toml(replica.layout.get_config_file("coordinator-0"), CoordinatorConfig)
+    await replica.start()
+    return version

@@ -84,7 +84,9 @@ def _summarize_replica(url: str, status: ReplicaStatus | Exception) -> ReplicaSu
 
 def format_fleet_state(state: FleetState) -> str:
     progress = "is frozen" if state.frozen else f"closes in {max(state.remaining_s, 0):.0f} s"
-    return f"Version {state.model.version} is current. Round {state.round} {progress}."
+    numbers = [f"{item.variant}{' (canary)' * item.canary}" for item in state.model.variants]
+    variants = f", with variant{'s' * (len(numbers) > 1)} {', '.join(numbers)}" if numbers else ""
+    return f"Version {state.model.version} is current{variants}. Round {state.round} {progress}."
 
 
 def print_status(summary: StatusSummary) -> None:
@@ -120,14 +122,16 @@ def print_manifests(manifests: list[Manifest]) -> None:
     )
     print(
         f"{'round':>{round_width}}  status     {'version':>{version_width}}"
-        "  counted  rejected  delay_s  digest    detail"
+        "  counted  rejected  delay_s  digest    variants  decided_at            detail"
     )
     for manifest in manifests:
+        decided_at = f"{manifest.decided_at[:19]}Z" if manifest.decided_at else "-"
         print(
             f"{manifest.round:{round_width}}  {manifest.status:9}"
             f"  {manifest.version:{version_width}}"
             f"  {len(manifest.updates):7}  {len(manifest.rejected):8}"
             f"  {manifest.commit_delay_s:7.2f}  {manifest.model_digest[:8]}"
+            f"  {len(manifest.variants):8}  {decided_at:20}"
             f"  {manifest.reason or _format_weights(manifest.task_weights)}"
         )
 

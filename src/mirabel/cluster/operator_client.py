@@ -5,6 +5,7 @@ import http.client
 import logging
 import queue
 import secrets
+import sys
 import threading
 import time
 import urllib.error
@@ -88,15 +89,33 @@ class OperatorClient:
         with ThreadPoolExecutor(len(urls)) as executor:
             return dict(zip(urls, executor.map(get_status, urls), strict=True))
 
-    def list_manifests(self, after_round: int = 0) -> list[Manifest]:
+    def list_manifests(
+        self, after_round: int | None = 0, limit: int = sys.maxsize, since_s: float | None = None
+    ) -> list[Manifest]:
+        """Return the first `limit` later rounds, from the first decided at or after `since_s`.
+
+        With `after_round` as `None` and no `since_s`, return the newest `limit` rounds.
+        """
         manifests: list[Manifest] = []
-        while page := self._call("GET", f"/v1/manifests?after={after_round}", list[Manifest]):
+        query = f"after={after_round or 0}" + ("" if since_s is None else f"&since={since_s}")
+        if after_round is None and since_s is None:
+            query = f"newest={limit}"
+        while remaining_count := limit - len(manifests):
+            page = self._call(
+                "GET", f"/v1/manifests?{query}&limit={remaining_count}", list[Manifest]
+            )
+            if not page:
+                break
             manifests += page
-            after_round = page[-1].round
+            query = f"after={page[-1].round}"
         return manifests
 
-    def download_model(self, version: int) -> bytes:
-        digest = self._call("GET", f"/v1/versions/{version}", ModelPointer).digest
+    def download_model(self, version: int, variant: int = 0) -> bytes:
+        pointer = self._call("GET", f"/v1/versions/{version}", ModelPointer)
+        digests = {0: pointer.digest} | {item.variant: item.digest for item in pointer.variants}
+        if (digest := digests.get(variant)) is None:
+            numbers = ", ".join(map(str, digests))
+            raise OperationError(f"version {version} has no variant {variant}; it has {numbers}")
         content = self.send_with_failover("GET", f"/v1/models/{digest}")
         if compute_digest(content) != digest:
             raise OperationError(f"the download of version {version} does not match {digest}")
@@ -141,7 +160,13 @@ class OperatorClient:
     def _call(self, method: str, path: str, reply_type: type[T]) -> T:
         return msgspec.json.decode(self.send_with_failover(method, path), type=reply_type)
 
-    def send_with_failover(self, method: str, path: str, body: bytes | None = None) -> bytes:
+    def send_with_failover(
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        reply_timeout_s: float | None = None,
+    ) -> bytes:
         """Return the body of the first reply that is not a replica's failure.
 
         Every attempt of a POST carries one revision and command id. So the command takes effect at
@@ -159,16 +184,23 @@ class OperatorClient:
                 try:
                     if method == "GET":
                         return self._read_first_reply(urls, path, errors)
-                    return self.send_request(urls.pop(0), method, path, body)
+                    return self.send_request(urls.pop(0), method, path, body, reply_timeout_s)
                 except ReplicaUnavailableError as error:
                     errors.append(error)
             if time.monotonic() > deadline or not any(error.request_sent for error in errors):
                 raise OperationError(f"no coordinator succeeded: {'; '.join(map(str, errors))}")
             time.sleep(_RETRY_INTERVAL_S)
 
-    def send_request(self, url: str, method: str, path: str, body: bytes | None = None) -> bytes:
+    def send_request(
+        self,
+        url: str,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        timeout_s: float | None = None,
+    ) -> bytes:
         """Send one request to one replica and return the body of its reply."""
-        with _convert_errors(url), self._open_reply(url, method, path, body) as response:
+        with _convert_errors(url), self._open_reply(url, method, path, body, timeout_s) as response:
             return response.read()
 
     def _read_first_reply(
@@ -210,10 +242,17 @@ class OperatorClient:
             errors.append(outcome)
 
     def _open_reply(
-        self, url: str, method: str, path: str, body: bytes | None = None
+        self,
+        url: str,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        timeout_s: float | None = None,
     ) -> http.client.HTTPResponse:
         request = urllib.request.Request(url.rstrip("/") + path, body, self._headers, method=method)
-        timeout_s = min(self._timeout_s, _READ_TIMEOUT_S) if method == "GET" else self._timeout_s
+        timeout_s = timeout_s or self._timeout_s
+        if method == "GET":
+            timeout_s = min(timeout_s, _READ_TIMEOUT_S)
         response: http.client.HTTPResponse = self._opener.open(request, timeout=timeout_s)
         return response
 

@@ -22,6 +22,7 @@ from mirabel.learning.closing import BaseVersion, RoundCloser, RoundPlan, RoundR
 from mirabel.learning.datasets import read_dataset_for_model
 from mirabel.learning.examples import LabelledData
 from mirabel.learning.model import HEAD_BIAS, HEAD_WEIGHT, InvalidModelError, Model, load_model
+from mirabel.learning.model_files import decode_description, decode_tensors
 from mirabel.learning.policies import get_policy
 from mirabel.learning.updates import (
     UpdateSummary,
@@ -90,6 +91,12 @@ class ModelAggregator:
         with self._gate_lock:
             self._gate_data, self._closer = content, None
             self.gate_data_digest = compute_digest(content)
+
+    def add_task_metadata(self, tasks: Tasks, content: bytes) -> bytes:
+        """Give a plain safetensors file the current `tasks`. A model file stays as it is."""
+        if decode_description(content) is not None:
+            return content
+        return self.get_model(tasks).serialize(decode_tensors(content))
 
     def measure_model(self, content: bytes) -> tuple[Tasks, GateReference]:
         model = self._model.read_architecture(content)

@@ -57,10 +57,10 @@ class MismatchDetector:
             self._causes[warning] = {
                 node_id: time_s for node_id, time_s in times_s.items() if now_s - time_s < EXPIRY_S
             }
-        return tuple(f"{text}: {_format_ids(ids)}" for text, ids in self._causes.items() if ids)
+        return tuple(f"{text}: {format_ids(ids)}" for text, ids in self._causes.items() if ids)
 
 
-def _format_ids(node_ids: Iterable[str]) -> str:
+def format_ids(node_ids: Iterable[str]) -> str:
     ordered = sorted(node_ids)
     omitted_count = len(ordered) - LISTED_ID_COUNT_MAX
     suffix = f" and {omitted_count} more" if omitted_count > 0 else ""

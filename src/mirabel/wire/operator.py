@@ -1,7 +1,8 @@
 """The operator's protocol. Any replica serves it, given the operator's credential.
 
 GET  /v1/status                      ReplicaStatus; answers in every state
-GET  /v1/manifests?after=R&limit=N   list[Manifest]; one page, empty after the last
+GET  /v1/manifests?after=R&limit=N   list[Manifest]; one page, empty after the last. It starts
+                                     at `since=UNIX_TIME`, or with `newest=N`, N before the end
 GET  /v1/versions/{version}          ModelPointer; the bytes are at /v1/models/{digest}
 GET  /v1/boxes/{box_id}?round=ROUND  BoxExplanation
 POST /v1/admin/freeze                FleetState; no round closes until the fleet is resumed

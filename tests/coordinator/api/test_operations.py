@@ -68,9 +68,9 @@ async def test_a_delayed_attempt_does_not_take_effect_after_its_retry(replica, m
     operator, attempts = replica.operator, []
     send_request = operator.send_request
 
-    def record_request(url, method, path, body=None):
+    def record_request(url, method, path, *arguments):
         attempts.append((method, path))
-        return send_request(url, method, path, body)
+        return send_request(url, method, path, *arguments)
 
     monkeypatch.setattr(operator, "send_request", record_request)
     await commit_round(replica)  # resumes and freezes
@@ -112,8 +112,8 @@ async def test_a_command_whose_reply_is_lost_takes_effect_once(replica, monkeypa
     operator, sent_paths = replica.operator, set()
     send_request = operator.send_request
 
-    def lose_first_reply(url, method, path, body):
-        reply = send_request(url, method, path, body)
+    def lose_first_reply(url, method, path, *arguments):
+        reply = send_request(url, method, path, *arguments)
         if path in sent_paths:
             return reply
         sent_paths.add(path)

@@ -1,6 +1,7 @@
 import pytest
 
 from mirabel.harness.history.events import RecoveryFailure
+from mirabel.wire.manifest import VariantRecord
 from tests.support.histories import REPLICA_IDS, create_digest, create_manifest
 
 
@@ -105,3 +106,9 @@ def test_a_cluster_that_stays_stuck_after_its_faults_is_caught(history, fault_en
     history.add_rounds(create_manifest(1), create_manifest(2, commit_delay_s=20))
     history.add_poll(50, REPLICA_IDS[0], 2, [2])
     assert history.count_violations() == violations
+
+
+def test_a_variant_must_be_on_a_majority_and_in_every_replicas_pointer(history):
+    variant = VariantRecord(variant=1, created_version=2, model_digest=create_digest(50))
+    history.add_rounds(create_manifest(1, variants=(variant,)))  # the polls show only version 2
+    assert history.count_violations("P2").keys() == {"not_on_majority", "version_reused"}

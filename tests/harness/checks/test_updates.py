@@ -1,6 +1,6 @@
 import pytest
 
-from mirabel.wire.manifest import CountedUpdate, RejectedUpdate
+from mirabel.wire.manifest import CountedUpdate, RejectedUpdate, VariantRecord
 from tests.support.histories import create_digest, create_manifest
 
 UPDATE = CountedUpdate("box-0000", create_digest(101), 0.5)
@@ -51,21 +51,30 @@ def test_only_the_open_round_may_lack_a_manifest(history, number, expected):
     assert history.count_violations() == expected
 
 
+def test_a_wiped_box_must_have_its_receipted_update_counted(history):
+    history.add_injection("crash", 10, 11, disk="empty")
+    history.add_receipt(1, "box-0000", create_digest(7))
+    history.add_rounds(create_manifest(1))
+    assert history.count_violations() == {"different_update_counted": 1}
+
+
 @pytest.mark.parametrize(
-    ("crash_round", "disk", "is_excused"),
+    ("counted_variants", "canary_tag", "expected"),
     [
-        (4, "empty", True),
-        (4, "old", True),
-        (4, "kept", False),
-        (1, "old", False),
-        (5, "old", False),
+        ((0, 1), None, {}),
+        ((0, 0), None, {"changed_without_update": 1}),
+        ((1, 1), None, {"changed_without_update": 1}),
+        ((0, 1, 2), None, {"counted_in_unknown_variant": 1}),
+        ((0, 1), "depot=north", {"counted_in_unknown_variant": 1}),
     ],
 )
-def test_only_a_box_wiped_in_that_round_may_have_another_update_counted(
-    history, crash_round, disk, is_excused
-):
-    crash_s = (crash_round - 0.5) * history.run.round_period_s
-    history.add_injection("crash", crash_s, crash_s + 1, disk=disk)
-    history.add_receipt(4, "box-0000", create_digest(7))
-    history.add_rounds(*map(create_manifest, range(1, 6)))
-    assert history.count_violations() == ({} if is_excused else {"different_update_counted": 1})
+def test_updates_must_match_the_variants(history, counted_variants, canary_tag, expected):
+    updates = tuple(
+        CountedUpdate(f"box-000{index}", create_digest(300 + index), 1.0, variant)
+        for index, variant in enumerate(counted_variants)
+    )
+    variant = VariantRecord(
+        variant=1, created_version=3, model_digest=create_digest(50), canary_tag=canary_tag
+    )
+    history.add_rounds(create_manifest(1), create_manifest(2, updates=updates, variants=(variant,)))
+    assert history.count_violations("P4") == expected

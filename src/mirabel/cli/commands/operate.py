@@ -1,5 +1,6 @@
 """Commands that inspect or change a running fleet."""
 
+from datetime import datetime
 from pathlib import Path
 from typing import Annotated
 
@@ -13,7 +14,7 @@ from mirabel.cli.options import (
     create_operator_client,
     print_json,
 )
-from mirabel.common.errors import OperationError
+from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import compute_digest, write_atomically
 from mirabel.wire.operator import FleetState
 
@@ -44,13 +45,26 @@ def show_status(
 def list_versions(
     data_dir: FleetDirectoryOption = None,
     config: OperatorConfigOption = None,
-    after_round: Annotated[int, typer.Option(min=0, help="List only later rounds.")] = 0,
+    after_round: Annotated[
+        int | None, typer.Option(min=0, max=2**62, help="Start after this round.")
+    ] = None,
+    since: Annotated[
+        str | None,
+        typer.Option(metavar="TIME", help="Start at an ISO 8601 date or time, by default local."),
+    ] = None,
+    limit: Annotated[
+        int, typer.Option(min=1, max=2**62, help="Without a start, the newest ones.")
+    ] = 720,
     json: JsonOption = False,
 ) -> None:
     """List each round with the version that it committed."""
     from mirabel.cli.fleet_views import print_manifests
 
-    manifests = create_operator_client(data_dir, config).list_manifests(after_round)
+    try:
+        since_s = None if since is None else datetime.fromisoformat(since).timestamp()
+    except (ValueError, OverflowError):
+        raise InputError(f"--since {since!r}: expected a time such as 2027-01-31T17:30") from None
+    manifests = create_operator_client(data_dir, config).list_manifests(after_round, limit, since_s)
     (print_json if json else print_manifests)(manifests)
 
 
@@ -88,21 +102,25 @@ def resume_fleet(
 @application.command("export", rich_help_panel=_PANEL)
 def export_model(
     version: VersionArgument,
+    variant: Annotated[int, typer.Option(min=0, help="0 is the stable model.")] = 0,
     output: Annotated[
-        Path | None, typer.Option("--output", "-o", help="Default: version-VERSION.safetensors.")
+        Path | None,
+        typer.Option("--output", "-o", help="Default: version-VERSION[-variant-N].safetensors."),
     ] = None,
     data_dir: FleetDirectoryOption = None,
     config: OperatorConfigOption = None,
     json: JsonOption = False,
 ) -> None:
     """Write the weights of VERSION to a safetensors file."""
-    content = create_operator_client(data_dir, config).download_model(version)
-    output = output or Path(f"version-{version}.safetensors")
+    content = create_operator_client(data_dir, config).download_model(version, variant)
+    name = f"version {version}" + (f" variant {variant}" if variant else "")
+    output = output or Path(f"{name.replace(' ', '-')}.safetensors")
     write_atomically(output, content)
     if json:
-        print_json({"version": version, "digest": compute_digest(content), "path": str(output)})
+        digest = compute_digest(content)
+        print_json({"version": version, "variant": variant, "digest": digest, "path": str(output)})
     else:
-        print(f"Wrote version {version} to {output}")
+        print(f"Wrote {name} to {output}")
 
 
 @application.command("enroll", rich_help_panel=_PANEL)

@@ -132,6 +132,16 @@ async def read_small_body(request: web.Request, bytes_max: int) -> bytes:
         return await request.read()
 
 
+async def read_large_body(request: web.Request, bytes_max: int) -> bytes:
+    """Read a body into memory. Call it only for the operator: nothing limits how many run."""
+    buffer = memoryview(bytearray(get_content_length(request, bytes_max)))
+    with open_body(request) as body:
+        while remaining_bytes := body.remaining_bytes:
+            if not await body.receive_into(buffer[-remaining_bytes:], STALL_TIMEOUT_S):
+                raise TimeoutError(f"the body stopped {remaining_bytes} bytes before its end")
+    return bytes(buffer)
+
+
 def get_content_length(request: web.Request, bytes_max: int) -> int:
     size = request.content_length
     if size is None:

@@ -80,6 +80,9 @@ class OperatorRoutes:
         since_s = parse_parameter("since", query["since"], float) if "since" in query else None
         self._node.check_ready()
         head, _ = await self._replica.head_store.read_existing_head()
+        if "newest" in query:
+            count = parse_parameter("newest", query["newest"], PositiveInt)
+            after_round = await self._replica.history.find_round_before_newest(head, count)
         page: list[msgspec.Raw] = []
         size = 0
         async for content in self._replica.history.iterate_manifests(head, after_round, since_s):

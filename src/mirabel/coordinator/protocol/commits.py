@@ -21,7 +21,7 @@ from mirabel.coordinator.protocol.records import (
     StoredVersion,
     VersionDetails,
 )
-from mirabel.learning.variants import STABLE
+from mirabel.learning.variants import STABLE, GateReference
 from mirabel.wire.manifest import Manifest, RejectedUpdate
 
 logger = logging.getLogger(__name__)
@@ -147,8 +147,6 @@ def describe_commit(
     skipped: Manifest, version: StoredVersion, details: VersionDetails, task_names: Sequence[str]
 ) -> Manifest:
     """Turn the manifest of a skip into one that commits `version` with no updates."""
-    reference = details.table.gate_reference
-    pairs = zip(task_names, reference.accuracies if reference else (), strict=False)
     return replace(
         skipped,
         status="committed",
@@ -158,8 +156,15 @@ def describe_commit(
         task_weights=fit_task_weights(skipped.task_weights, task_names),
         rejected=(),
         variants=version.list_records(),
-        gate_accuracies={name: value for name, value in pairs if value is not None} or None,
+        gate_accuracies=name_accuracies(task_names, details.table.gate_reference),
     )
+
+
+def name_accuracies(
+    task_names: Sequence[str], reference: GateReference | None
+) -> dict[str, float] | None:
+    pairs = zip(task_names, reference.accuracies if reference else (), strict=False)
+    return {name: value for name, value in pairs if value is not None} or None
 
 
 def fit_task_weights(

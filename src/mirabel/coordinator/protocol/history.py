@@ -54,6 +54,19 @@ class ManifestHistory:
             return None
         return msgspec.json.decode(zstandard.decompress(frame), type=Manifest)
 
+    async def find_round_before_newest(self, head: Head, count: int) -> int:
+        """Return the round after which `count` manifests remain. A restore leaves gaps."""
+        catalog = await self._archive.read_catalog(head)
+        rounds = [key.round for key in catalog.manifests]
+        if count < len(rounds):
+            return rounds[-count - 1]
+        count -= len(rounds)
+        for history in reversed(catalog.histories):
+            if count < history.manifest_count:
+                return [0, *await self._read_frames(history)][-count - 1]
+            count -= history.manifest_count
+        return 0
+
     async def iterate_manifests(
         self, head: Head, after_round: int, since_s: float | None = None
     ) -> AsyncIterator[bytes]:
@@ -79,7 +92,7 @@ class ManifestHistory:
             key = blobs.add_blob("history", await asyncio.to_thread(_encode_history, contents))
             last_content = contents.get(packed[-1].round, b"{}")
             decided_at_s = read_decision_time_s(last_content) or now_s
-            histories.append(StoredHistory(key, packed[-1].round, len(packed), decided_at_s))
+            histories.append(StoredHistory(key, packed[-1].round, len(contents), decided_at_s))
         while histories and self._is_expired(histories, len(loose), now_s):
             del histories[0]
         return replace(catalog, manifests=loose, histories=tuple(histories))

@@ -10,7 +10,12 @@ from msgspec.structs import replace
 from mirabel.coordinator.commands import NO_PRECONDITION, CommandRefusedError, Precondition
 from mirabel.coordinator.protocol.aggregator import Aggregator
 from mirabel.coordinator.protocol.archive import NewBlobs
-from mirabel.coordinator.protocol.commits import Committer, create_version, describe_commit
+from mirabel.coordinator.protocol.commits import (
+    Committer,
+    create_version,
+    describe_commit,
+    name_accuracies,
+)
 from mirabel.coordinator.protocol.inventory import collect_inventory
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.publishing import add_canary, merge_tasks, restore_table
@@ -128,13 +133,12 @@ class Operations:
                 details = VersionDetails(VariantTable(gate_reference=reference), tasks)
                 return _NewVersion("publish", {STABLE: model}, details, tasks)
             variant, table = add_canary(current.table, canary_tag, head.current.version + 1)
-            pairs = zip(self.aggregator.list_task_names(tasks), reference.accuracies, strict=True)
             return _NewVersion(
                 f"publish of variant {variant} for {canary_tag}",
                 head.current.models | {variant: model},
                 replace(current, table=table),
                 tasks,
-                {name: value for name, value in pairs if value is not None} or None,
+                name_accuracies(self.aggregator.list_task_names(tasks), reference),
             )
 
         await self._commit_version(precondition, plan_version)

@@ -1,8 +1,8 @@
-"""P2: a committed version is on a majority, survives, and version numbers only rise."""
+"""P2: each model of a committed version is on a majority, and version numbers only rise."""
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from itertools import pairwise
+from itertools import pairwise, product
 from typing import NamedTuple
 
 from mirabel.harness.checks.findings import Case, Finding, collect_violations, format_count
@@ -59,6 +59,12 @@ def check_commits(run: RunInfo, events: EventLog) -> Finding:
     return Finding("P2", evidence, collect_violations("P2", cases), commit_count > 0)
 
 
+def _get_digests(manifest: Manifest) -> dict[int, str]:
+    """Return the digest of each model of the manifest's version, by variant."""
+    variants = {item.variant: item.model_digest for item in manifest.variants}
+    return {0: manifest.model_digest} | variants
+
+
 def _check_agreement(
     observations: Sequence[ManifestObservation], first_observations: dict[int, ManifestObservation]
 ) -> Iterator[Case]:
@@ -93,12 +99,13 @@ def _check_chain(manifests: Sequence[Manifest]) -> Iterator[Case]:
 
 
 def _check_pointers(manifests: Sequence[Manifest], polls: Sequence[_Poll]) -> Iterator[Case]:
-    digests: dict[int, set[str]] = defaultdict(set)
+    digests: dict[int, set[tuple[tuple[int, str], ...]]] = defaultdict(set)
     for manifest in manifests:
-        digests[manifest.version].add(manifest.model_digest)
+        digests[manifest.version].add(tuple(_get_digests(manifest).items()))
     previous_polls: dict[str, _Poll] = {}
     for poll in polls:
-        digests[poll.model.version].add(poll.model.digest)
+        variants = ((item.variant, item.digest) for item in poll.model.variants)
+        digests[poll.model.version].add(((0, poll.model.digest), *variants))
         previous = previous_polls.get(poll.replica_id, poll)
         if poll.sent_s >= previous.time_s and poll.model.version < previous.model.version:
             yield (
@@ -109,7 +116,7 @@ def _check_pointers(manifests: Sequence[Manifest], polls: Sequence[_Poll]) -> It
         previous_polls[poll.replica_id] = poll
     for version, found in digests.items():
         if len(found) > 1:
-            yield "version_reused", f"version {version} names {len(found)} different models"
+            yield "version_reused", f"version {version} names {len(found)} different sets of models"
 
 
 def _check_survival(
@@ -140,12 +147,12 @@ def _check_majority(
     """
     commits = [event for event in first_observations if event.manifest.status == "committed"]
     for commit in commits:
-        version, digest = commit.manifest.version, commit.manifest.model_digest
+        version, digests = commit.manifest.version, _get_digests(commit.manifest).values()
         disclosed_s = min(
             [commit.time_s, *(poll.time_s for poll in polls if poll.model.version == version)]
         )
         later = [p for p in polls if p.sent_s >= disclosed_s and p.model.version <= version]
-        for ordered in (reversed(later), later):
+        for digest, ordered in product(digests, (later[::-1], later)):
             selected = {poll.replica_id: poll for poll in ordered}
             lacking = [name for name, poll in selected.items() if digest not in poll.stored_models]
             if 2 * len(lacking) >= run.coordinator_count:
@@ -157,5 +164,5 @@ def _check_majority(
                 break
     if commits:
         newest = commits[-1].manifest
-        if not any(newest.model_digest in poll.stored_models for poll in polls):
+        if set(_get_digests(newest).values()).difference(*(poll.stored_models for poll in polls)):
             yield "not_on_majority", f"no replica was seen to store version {newest.version}"

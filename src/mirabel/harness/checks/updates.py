@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 
 from mirabel.harness.checks.findings import Case, Finding, collect_violations, format_count
-from mirabel.harness.history.events import EventLog, Injection, ReceiptObservation
+from mirabel.harness.history.events import EventLog, ReceiptObservation
 from mirabel.harness.history.run import RunInfo
 from mirabel.wire.boxes import Receipt
 from mirabel.wire.manifest import Manifest
@@ -27,7 +27,8 @@ def check_updates(run: RunInfo, events: EventLog) -> Finding:
     receipts = list(dict.fromkeys(event.receipt for event in events.get_events(ReceiptObservation)))
     cases = [
         *_check_uniqueness(manifests),
-        *_check_receipts(manifests, receipts, _find_wiped_boxes(run, events)),
+        *_check_receipts(manifests, receipts),
+        *_check_variants(manifests),
         *_check_weights(manifests, run.task_names),
     ]
     update_count = sum(len(manifest.updates) for manifest in manifests)
@@ -36,20 +37,28 @@ def check_updates(run: RunInfo, events: EventLog) -> Finding:
     return Finding("P4", evidence, collect_violations("P4", cases), update_count > 0)
 
 
-def _find_wiped_boxes(run: RunInfo, events: EventLog) -> set[tuple[int, str]]:
-    """Return the pairs of a round and a box that lost its disk while that round may have been open.
-
-    A decision is observed late, so round r counts as open from the observation of round r - 2.
-    """
-    times_s = {number: event.time_s for number, event in events.get_first_manifests().items()}
-    return {
-        (number, run.box_ids[index])
-        for crash in events.get_events(Injection)
-        if crash.kind == "crash" and crash.disk != "kept"
-        for number, decided_s in times_s.items()
-        if crash.time_s <= decided_s and crash.end_s >= times_s.get(number - 2, -math.inf)
-        for index in crash.box_indices
-    }
+def _check_variants(manifests: Sequence[Manifest]) -> Iterator[Case]:
+    """An update counts in a variant that the version holds, and only updates change a variant."""
+    previous_digests: dict[int, str] | None = None
+    for manifest in manifests:
+        digests = {0: manifest.model_digest}
+        digests |= {item.variant: item.model_digest for item in manifest.variants}
+        canaries = {item.variant for item in manifest.variants if item.canary_tag}
+        trained = {update.variant for update in manifest.updates}
+        for variant in sorted(trained - (digests.keys() - canaries)):
+            yield (
+                "counted_in_unknown_variant",
+                f"round {manifest.round} counts an update in variant {variant}, which its version "
+                "lacks or holds as a canary",
+            )
+        if previous_digests is not None and manifest.status == "committed" and not manifest.reason:
+            for variant in sorted(digests.keys() - trained):
+                if digests[variant] != previous_digests.get(variant):
+                    yield (
+                        "changed_without_update",
+                        f"round {manifest.round} changes variant {variant} with no update",
+                    )
+        previous_digests = digests
 
 
 def _check_uniqueness(manifests: Sequence[Manifest]) -> Iterator[Case]:
@@ -69,9 +78,7 @@ def _check_uniqueness(manifests: Sequence[Manifest]) -> Iterator[Case]:
                 )
 
 
-def _check_receipts(
-    manifests: Sequence[Manifest], receipts: Sequence[Receipt], wiped: set[tuple[int, str]]
-) -> Iterator[Case]:
+def _check_receipts(manifests: Sequence[Manifest], receipts: Sequence[Receipt]) -> Iterator[Case]:
     open_round = manifests[-1].round + 1 if manifests else 1
     committed = {m.round: m for m in manifests if m.status == "committed"}
     digests = {(m.round, update.box_id): update.digest for m in manifests for update in m.updates}
@@ -87,8 +94,7 @@ def _check_receipts(
             manifest = committed.get(receipt.round)
             if manifest and not (manifest.variants and rejected[key] in _VARIANT_REASONS):
                 yield "receipt_not_counted", f"{subject}, which committed and rejected it"
-        # A box that lost its disk may send a second update, and either one may be counted.
-        elif digests[key] != receipt.digest and key not in wiped:
+        elif digests[key] != receipt.digest:
             yield "different_update_counted", f"{subject}, which lists another digest for it"
 
 
