@@ -22,6 +22,7 @@ from mirabel.wire.boxes import (
     Receipt,
     Report,
     UploadStatus,
+    VariantPointer,
 )
 from mirabel.wire.fleet import FleetSettings
 
@@ -55,14 +56,16 @@ class FakeFleet:
         self.stale_pointer = None  # named by directives in place of the newest version
         self.has_quorum = True  # for linearizable reads
         self.accepts_uploads = True
-        self._add_version(model.serialize(model.initialize_weights(1)), None)
+        self.add_version(self.add_file(model.serialize(model.initialize_weights(1))))
 
     @property
     def urls(self):
         return tuple(replica.url for replica in self.replicas)
 
-    def get_model_bytes(self, version):
-        return self.files[f"/v1/models/{self.pointers[version - 1].digest}"]
+    def get_model_bytes(self, version, variant=0):
+        pointer = self.pointers[version - 1]
+        digests = {0: pointer.digest} | {item.variant: item.digest for item in pointer.variants}
+        return self.files[f"/v1/models/{digests[variant]}"]
 
     def list_paths(self, prefix):
         paths = [path for replica in self.replicas for path in replica.paths]
@@ -75,14 +78,30 @@ class FakeFleet:
         for replica in self.replicas:
             replica.mode = mode
 
-    def commit_version(self):
-        generator = np.random.default_rng(self.round)
-        step = 0.02 * generator.standard_normal(self.model.parameter_count, np.float32)
-        delta = encode_delta(self.model, step, 4)
-        base = self.get_model_bytes(len(self.pointers))
-        pointer = self._add_version(apply_delta(self.model, base, delta), compute_digest(base))
-        self.files[f"/v1/deltas/{pointer.digest}"] = delta
-        return pointer
+    def commit_version(self, parents=None, **fields):
+        """`parents` maps each model that changes, by default only stable, to its base variant."""
+        previous, parents = self.pointers[-1], parents or {0: 0}
+        base = {0: VariantPointer(0, 1, previous.digest, previous.delta_base_digest)}
+        base |= {item.variant: item for item in previous.variants}
+        models = dict(base)
+        for variant, parent in parents.items():
+            generator = np.random.default_rng([self.round, variant])
+            step = 0.02 * generator.standard_normal(self.model.parameter_count, np.float32)
+            delta, base_digest = encode_delta(self.model, step, 4), base[parent].digest
+            digest = self.add_file(
+                apply_delta(self.model, self.files[f"/v1/models/{base_digest}"], delta)
+            )
+            self.files[f"/v1/deltas/{digest}"] = delta
+            created = base[variant].created_version if variant == parent else previous.version + 1
+            models[variant] = VariantPointer(variant, created, digest, base_digest)
+        stable = models.pop(0)
+        fields = {"variants": tuple(models.values())} | fields
+        return self.add_version(stable.digest, stable.delta_base_digest, **fields)
+
+    def add_file(self, content):
+        digest = compute_digest(content)
+        self.files[f"/v1/models/{digest}"] = content
+        return digest
 
     def create_box_config(self, directory, round_period_s=1.0, **options):
         credential_file = directory / "credential"
@@ -98,10 +117,9 @@ class FakeFleet:
             **options,
         )
 
-    def _add_version(self, content, base_digest):
-        pointer = ModelPointer(len(self.pointers) + 1, compute_digest(content), base_digest)
+    def add_version(self, digest, base_digest=None, **fields):
+        pointer = ModelPointer(len(self.pointers) + 1, digest, base_digest, **fields)
         self.pointers.append(pointer)
-        self.files[f"/v1/models/{pointer.digest}"] = content
         self.round += 1
         self.set_remaining_s(3600)
         return pointer

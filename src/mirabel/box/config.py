@@ -31,7 +31,8 @@ class BoxConfig(Settings, frozen=True, kw_only=True):
     # coverage. See journal/box-boot-rule.md.
     version_floor_file: Path | None = None
     monthly_bytes_max: PositiveInt | None = None
-    label_log_bytes_max: Annotated[int, msgspec.Meta(ge=1 << 16, le=1 << 40)] = 8 << 20
+    # The default follows the input's size.
+    label_log_bytes_max: Annotated[int, msgspec.Meta(ge=1 << 16, le=1 << 40)] | None = None
     seed: int = 0
     log_level: Literal["debug", "info", "warning", "error"] = "info"
     device: DeviceSettings = DeviceSettings()

@@ -115,9 +115,10 @@ class _ExampleRing:
         self._write_offset[0] = stop
         return True
 
-    def read_rows(self) -> Examples:
-        rows = bytearray()
-        first, stop = self._read_offset[0], self._write_offset[0]
+    def read_rows(self, bytes_max: int) -> Examples:
+        rows, first = bytearray(), self._read_offset[0]
+        row_count_max = max(bytes_max // self._record_bytes, 1)
+        stop = min(self._write_offset[0], first + row_count_max * self._record_bytes)
         for start in range(first, stop, self._record_bytes):
             parts = self._split_range(start, start + self._record_bytes)
             record = memoryview(b"".join(self._memory[part] for part in parts))
@@ -170,7 +171,9 @@ class SharedState:
         self._task_count[0] = model.task_count
         self._serving_model = _allocate_counters(2)  # version and variant
         self._wake_count = _allocate_counters(1)
-        self._swaps = _Record(b"", SWAP_COUNT_MAX * _SWAP_FORMAT.size)
+        self._swaps = _Record(
+            _SWAP_FORMAT.pack(self.booted_at_s, 0, 0), SWAP_COUNT_MAX * _SWAP_FORMAT.size
+        )
         self._device = _Record(_DEVICE_FORMAT.pack(0, 0, 0, 0), _DEVICE_FORMAT.size)
         self._examples = _ExampleRing(model)
 
@@ -201,7 +204,7 @@ class SharedState:
         return self._serving_model[0]
 
     def list_swaps(self) -> list[Swap]:
-        """Return the latest `SWAP_COUNT_MAX` swaps since boot, oldest first."""
+        """Return the latest `SWAP_COUNT_MAX` swaps, oldest first. The boot is one, to version 0."""
         return list(map(Swap._make, _SWAP_FORMAT.iter_unpack(self._swaps.read())))
 
     def get_serving_s(self) -> float:
@@ -241,14 +244,14 @@ class SharedState:
         swaps = self.list_swaps()
         wrong = tuple(self.model_wrong[tasks])
         labelled = tuple(self.model_labelled[tasks])
-        swap = swaps[-1] if swaps else Swap(self.booted_at_s, 0, 0)
+        swap = swaps[-1]
         if swaps != self.list_swaps():
             return swap, (), ()
         return swap, labelled, tuple(map(min, wrong, labelled))
 
-    def read_examples(self) -> Examples:
-        """Remove and return the queued examples, possibly none. Only one process may call this."""
-        return self._examples.read_rows()
+    def read_examples(self, bytes_max: int = RING_BYTES_MAX) -> Examples:
+        """Remove and return the oldest examples, possibly none. Only one process may call this."""
+        return self._examples.read_rows(bytes_max)
 
     # Called in the server.
 

@@ -182,6 +182,7 @@ def _run_children(
         # These run in reverse: the server drains, and then the agent saves its last labels.
         stack.callback(trainer.stop, 0.0)
         stack.callback(agent.stop, STOP_TIMEOUT_S)
+        stack.callback(shared_state.set_serving_version, 0)
         stack.callback(server.stop, STOP_TIMEOUT_S)
         gc.freeze()
         server.start()

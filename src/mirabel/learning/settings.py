@@ -7,6 +7,9 @@ import msgspec
 from mirabel.common.structs import Fraction, NonNegativeFloat, PositiveFloat, PositiveInt, Settings
 
 FLOAT_BITS = 32
+# By default a box keeps two minutes of a surge's labels and a history, if they fit in this size.
+_STORE_ROW_COUNT = 3800
+_STORE_BYTES_MAX = 256 << 20
 Bits = Annotated[float, msgspec.Meta(ge=1.5, le=FLOAT_BITS)]
 
 
@@ -41,7 +44,11 @@ class TrainingSettings(Settings, frozen=True):
     window_s: PositiveFloat = 120.0  # an example is recent for this long
     replay_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = 0.2
     replay_window_s: PositiveFloat = 1200.0
-    store_bytes_max: PositiveInt = 3_000_000
+    store_bytes_max: PositiveInt | None = None  # the default follows the input's size
+
+    def count_store_rows(self, row_bytes: int) -> int:
+        default_bytes = min(max(_STORE_ROW_COUNT * row_bytes, 3_000_000), _STORE_BYTES_MAX)
+        return (self.store_bytes_max or default_bytes) // row_bytes
 
 
 class AggregationSettings(Settings, frozen=True):

@@ -4,6 +4,7 @@ A label of any kind of task is one non-negative 64-bit integer: a class index, a
 multi-label task a bitmask in which bit `i` is class `i`. An answer is encoded in the same way.
 """
 
+import math
 import reprlib
 from typing import Annotated, Any, Literal
 
@@ -120,6 +121,11 @@ class ModelSpec(Settings, frozen=True):
     def __post_init__(self) -> None:
         if len(set(self.task_names)) != len(self.tasks):
             raise ValueError(f"task names must be unique, got {self.task_names}")
+
+    @property
+    def input_bytes(self) -> int:
+        """The size of one row."""
+        return math.prod(self.input_shape) * (1 if self.input_datatype == "UINT8" else 4)
 
     @property
     def task_names(self) -> tuple[str, ...]:

@@ -25,8 +25,7 @@ class ExampleStore:
         self._settings = settings
         self._input_dtype, self._input_shape = model.input_dtype, model.spec.input_shape
         self._generator = np.random.default_rng(seed)
-        row_bytes = math.prod(model.spec.input_shape) * model.input_dtype.itemsize
-        capacity = min(settings.store_bytes_max // row_bytes, _CAPACITY_MAX)
+        capacity = min(settings.count_store_rows(model.spec.input_bytes), _CAPACITY_MAX)
         self._ring_capacity = max(capacity * 2 // 3, _RING_CAPACITY_MIN)
         self._history_capacity = self._ring_capacity // 2
         capacity = self._ring_capacity + self._history_capacity

@@ -34,8 +34,7 @@ class VariantLearner:
         self._costs = costs
         self._is_enabled = policy.training.enabled and policy.variants.enabled
         self._learner = LocalLearner(model, policy, costs, seed)
-        row_bytes = math.prod(model.spec.input_shape) * model.input_dtype.itemsize
-        row_count = policy.training.store_bytes_max // (model.task_count * row_bytes)
+        row_count = policy.training.count_store_rows(model.spec.input_bytes) // model.task_count
         row_count = min(max(row_count, _KEPT_ROW_COUNT_MIN), TRIAL_ROW_COUNT)
         self._selector = VariantSelector(model.task_count, row_count)
         self._label_fractions: tuple[float, ...] = ()

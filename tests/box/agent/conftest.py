@@ -54,11 +54,12 @@ class AgentDriver(BoxHooks):
         announcement = self.state.get_announcement()
         return announcement.version if announcement else 0
 
-    async def wait_for_version(self, version):
+    async def wait_for_version(self, version, variant=0):
         await wait_until_async(lambda: self.get_version() >= version)
+        await wait_until_async(lambda: self.state.get_announcement().variant == variant)
         announcement = self.state.get_announcement()
         assert announcement.version == version
-        assert announcement.path.read_bytes() == self.fleet.get_model_bytes(version)
+        assert announcement.path.read_bytes() == self.fleet.get_model_bytes(version, variant)
 
     async def wait_for_requests(self, path, count):
         total_count = len(self.fleet.list_paths(path)) + count

@@ -2,6 +2,7 @@ import math
 import time
 
 import msgspec
+import numpy as np
 import psutil
 import pytest
 
@@ -12,7 +13,9 @@ from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.device import NativeDevice
 from mirabel.box.training.messages import RoundKey, TrainingJob
 from mirabel.box.training.trainer import Trainer
+from mirabel.learning.examples import Examples
 from mirabel.learning.policies import get_policy
+from mirabel.learning.spec import TaskSpec
 from mirabel.learning.updates import inspect_update
 from mirabel.learning.variant_learner import VariantLearner
 from mirabel.learning.variants import VersionOffer
@@ -80,6 +83,27 @@ def test_restarted_trainer_counts_no_label_of_an_earlier_round(tmp_path, trainer
     trainer.accept_job(msgspec.structs.replace(job, key=RoundKey(2, 1)), 0.0)
     ((_, checkpoint),) = collect_checkpoints(trainer, channel, [0, 100])
     assert inspect_update(MODEL, checkpoint.payload).record.example_counts == (0, 30, 0)
+
+
+def test_label_of_an_appended_class_is_trained_on_once_the_model_has_it(
+    tmp_path, trainer, channel, job
+):
+    tasks = (*MODEL.spec.tasks, TaskSpec("passengers", 1, kind="count"))
+    larger, file = MODEL.replace_tasks(tasks), ModelFile(2, 0, "1" * 64)
+    ModelStore(tmp_path).write_model(file, larger.serialize(larger.initialize_weights(1)))
+    ones = np.ones(30, np.int64)
+    examples = Examples(create_data(30, seed=2).inputs, 3 * ones, 500 * ones, ones > 0, ones, ones)
+    writer = LabelLogWriter(tmp_path, 1 << 20)
+    writer.append_record(LabelRecord(time.time(), examples, round=2))
+    writer.close()
+    trainer.accept_job(job, 0.0)
+    ((_, checkpoint),) = collect_checkpoints(trainer, channel, [0, 100])
+    assert inspect_update(MODEL, checkpoint.payload).record.example_counts == (200, 0, 0)
+
+    changes = {"key": RoundKey(2, 2), "base": file, "offer": VersionOffer(2), "stop_time_s": 200.0}
+    trainer.accept_job(msgspec.structs.replace(job, **changes), 101.0)
+    ((_, checkpoint),) = collect_checkpoints(trainer, channel, [101, 200])
+    assert inspect_update(larger, checkpoint.payload).record.example_counts == (0, 0, 0, 30)
 
 
 def test_later_stop_time_resumes_training(trainer, channel, job):

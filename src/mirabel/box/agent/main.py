@@ -15,12 +15,12 @@ from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.agent.installer import ModelInstaller
 from mirabel.box.agent.label_saver import LabelSaver
 from mirabel.box.agent.reporter import Reporter
+from mirabel.box.agent.swap_recorder import SwapRecorder
 from mirabel.box.agent.traffic import TrafficMeter
 from mirabel.box.agent.uploader import Uploader
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
-from mirabel.box.storage.label_log import LabelLogWriter
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.messages import RequestChange
 from mirabel.common.allocator import release_free_memory, release_large_blocks_on_free
@@ -55,8 +55,8 @@ class Agent:
         self._uploader = Uploader(context, self._installer.planner, tasks, self._flush_state)
         self._machine = self._uploader.machine
         self._reporter = Reporter(context, self._create_report, self._accept_directive)
-        label_log = LabelLogWriter(config.data_dir, config.label_log_bytes_max)
-        self._labels = LabelSaver(context.shared_state, label_log)
+        self._labels = LabelSaver(config, context.shared_state)
+        self._swaps = SwapRecorder(config.data_dir, context.shared_state)
         self._flush_time_s = 0.0
         self._round_bytes: Counter[str] = Counter()
         self._usage_failures = FailureLog("traffic_file_write")
@@ -86,7 +86,7 @@ class Agent:
             await self._save_usage()
 
     def _flush_state(self) -> None:
-        """Save new labels, wake the trainer with its job, and count the traffic.
+        """Save new labels, wake the trainer with its job, and record swaps and traffic.
 
         A wake-up with cold caches costs more than this work, so it mostly follows a directive or a
         checkpoint, for which the agent is awake already.
@@ -94,6 +94,8 @@ class Agent:
         self._flush_time_s = now_s = time.monotonic()
         self._labels.save_labels(self._machine.get_label_round(now_s))
         self._channel.send_job(self._machine.get_job())
+        wall_time_s = time.time() + self._context.hooks.get_wall_clock_offset_s()
+        self._swaps.record_swaps(wall_time_s - time.monotonic())
         self._count_traffic()
 
     def _create_report(self, demand: DemandReport) -> Report:
@@ -105,7 +107,8 @@ class Agent:
             swap.version,
             state.get_serving_s(),
             state.get_training_s(),
-            *self._machine.last_result,
+            self._machine.last_result.round,
+            self._machine.last_result.code,
             serving_variant=swap.variant,
             late_count=state.late_count[0],
             model_labelled=model_labelled,

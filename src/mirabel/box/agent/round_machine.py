@@ -58,6 +58,7 @@ class UploadResult(NamedTuple):
 
     round: int
     code: str | None
+    digest: str | None = None
 
 
 Effect = StoreUpdate | SendUpload | CancelUpload | QueryUpload | UploadResult
@@ -138,11 +139,11 @@ class RoundMachine:
             self._phase, self.wake_time_s = _Phase.FINISHED, math.inf
             if has_receipt:
                 self._pending_upload = None
-        return self._record_result(upload.round, outcome.value)
+        return self._record_result(upload.round, outcome.value, upload.digest)
 
     def accept_status(self, upload: Upload, status: UploadStatus) -> list[Effect]:
         if status.state == "counted" and status.digest == upload.digest:
-            return self._record_result(upload.round, UploadOutcome.RECEIPT.value)
+            return self._record_result(upload.round, UploadOutcome.RECEIPT.value, upload.digest)
         if self.last_result.round == upload.round:
             return []
         return self._record_result(upload.round, "round_closed")
@@ -222,8 +223,10 @@ class RoundMachine:
         self._phase, self.wake_time_s = _Phase.SENDING, self._end_time_s + UPLOAD_GRACE_TIMEOUT_S
         return [SendUpload(upload, self._planner.estimate_transfer_s(len(upload.payload)))]
 
-    def _record_result(self, round_number: int, code: str) -> list[Effect]:
-        result = UploadResult(round_number, code)
+    def _record_result(
+        self, round_number: int, code: str, digest: str | None = None
+    ) -> list[Effect]:
+        result = UploadResult(round_number, code, digest)
         if result == self.last_result or round_number < self.last_result.round:
             return []
         self.last_result = result

@@ -60,8 +60,9 @@ class Uploader:
                     self._cancel_upload(upload)
                 case QueryUpload(upload):
                     self._tasks.create_task(self._query_upload(upload))
-                case UploadResult(round_number, code):
-                    logger.info("upload_result", extra={"round": round_number, "result": code})
+                case UploadResult(round_number, code, digest):
+                    details = {"round": round_number, "result": code, "digest": digest}
+                    logger.info("upload_result", extra=details)
         self.cancel_timer()
         if math.isfinite(delay_s := self.machine.wake_time_s - time.monotonic()):
             self._timer = asyncio.get_running_loop().call_later(delay_s, self._handle_timer)
@@ -117,8 +118,8 @@ class Uploader:
     def _finish_upload(self, upload: Upload, outcome: UploadOutcome) -> None:
         self._send_task = None
         duration_s = time.monotonic() - self._context.client.upload_start_time_s
-        details = {"digest": upload.digest, "bytes": len(upload.payload), "duration_s": duration_s}
-        logger.info("upload_ended", extra={"round": upload.round, **details})
+        details = {"round": upload.round, "bytes": len(upload.payload), "duration_s": duration_s}
+        logger.info("upload_ended", extra=details)
         self.perform_effects(self.machine.finish_upload(upload, outcome, duration_s))
 
     async def _query_upload(self, upload: Upload) -> None:

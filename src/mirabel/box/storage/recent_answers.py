@@ -1,6 +1,5 @@
 """Answered requests that wait in memory for their labels."""
 
-import math
 from collections import defaultdict, deque
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
@@ -19,7 +18,7 @@ _DEFAULT_BYTES_MAX = 256 << 20
 
 
 def compute_default_bytes(model: Model) -> int:
-    row_bytes = math.prod(model.spec.input_shape) * model.input_dtype.itemsize
+    row_bytes = model.spec.input_bytes
     return min(max(_DEFAULT_ROW_COUNT * row_bytes, _DEFAULT_BYTES_MIN), _DEFAULT_BYTES_MAX)
 
 

@@ -1,0 +1,46 @@
+import msgspec
+import numpy as np
+import pytest
+
+from mirabel.box.agent.label_saver import LabelSaver
+from mirabel.box.shared_state import SharedState
+from mirabel.box.storage.label_log import LabelLogReader
+from mirabel.learning.model import Model
+from mirabel.learning.policies import get_policy
+from mirabel.learning.spec import ModelSpec, TaskSpec
+from mirabel.learning.store import ExampleStore
+from tests.support.fake_coordinator import FakeFleet
+from tests.support.learning import load_small_model
+
+TASKS = (TaskSpec("passengers", 1, kind="count"), TaskSpec("objects", 63, kind="multi_label"))
+MODEL = Model(ModelSpec(TASKS, input_shape=(224, 224, 3)))
+LABELS = (10_000, (1 << 63) - 1)
+
+
+def save_labels(directory, row_count, **options):
+    config = FakeFleet(load_small_model()).create_box_config(directory, **options)
+    settings = msgspec.structs.replace(config.fleet, model=MODEL.spec)
+    config.data_dir.mkdir()
+    state, frame = SharedState(MODEL), np.ones(MODEL.spec.input_shape, np.uint8)
+    for index in range(row_count):
+        assert state.record_label(frame, index % 2, LABELS[index % 2], True, version=index)
+    LabelSaver(msgspec.structs.replace(config, fleet=settings), state).save_labels(1)
+    return [record.examples for record in LabelLogReader(config.data_dir).read_records()]
+
+
+def test_large_frames_and_labels_of_every_kind_reach_the_trainers_store(tmp_path):
+    store = ExampleStore(MODEL, get_policy("dpp").training, seed=0)
+    for examples in save_labels(tmp_path, 300):
+        store.add_examples(examples, 0.0)
+    slots = store.find_recent_slots(1.0)
+    assert len(slots) == 300
+    batch = store.draw_batch(slots, np.ones(2, np.float32), 1.0)
+    assert batch.labels.tolist() == [LABELS[index] for index in batch.task_indices]
+
+
+@pytest.mark.parametrize("bytes_max", [2 << 20, 8 << 20])
+def test_burst_above_the_logs_limit_keeps_the_newest_labels_within_it(tmp_path, bytes_max):
+    parts = save_labels(tmp_path, 100, label_log_bytes_max=bytes_max)
+    versions = np.concatenate([examples.versions for examples in parts]).tolist()
+    assert versions == list(range(100 - len(versions), 100))
+    assert 0.7 * bytes_max < len(versions) * MODEL.spec.input_bytes <= bytes_max

@@ -1,0 +1,102 @@
+import math
+
+import pytest
+
+from mirabel.box.agent.model_planner import ModelPlanner
+from mirabel.box.agent.round_machine import (
+    CancelUpload,
+    QueryUpload,
+    RoundMachine,
+    SendUpload,
+    StoreUpdate,
+    UploadOutcome,
+    UploadResult,
+)
+from mirabel.box.storage.models import ModelFile
+from mirabel.box.training.messages import Checkpoint, CheckpointHeader, RoundKey
+from mirabel.scheduling.demand import TaskGuidance
+from mirabel.wire.boxes import Directive, ModelPointer
+from mirabel.wire.client import Upload
+
+BASE = ModelFile(1, 0, "a")
+KEY = RoundKey(5, 1)
+UPLOAD = Upload(5, "box", 1, "digest", b"update")
+
+
+def create_directive(remaining_s, round_number=5, version=1, frozen=False):
+    pointer = ModelPointer(version, "a")
+    return Directive(round_number, remaining_s, 10.0, frozen, pointer, TaskGuidance((1.0,), (1.0,)))
+
+
+def create_checkpoint(is_final=True, key=KEY):
+    return Checkpoint(CheckpointHeader(key, is_final, False), UPLOAD.payload)
+
+
+@pytest.fixture
+def machine():
+    machine = RoundMachine(120.0, ModelPlanner([BASE], BASE), None)
+    assert machine.accept_directive(create_directive(120.0), 0.0) == []
+    return machine
+
+
+def start_upload(machine):
+    assert machine.accept_checkpoint(create_checkpoint(), 108.0) == [StoreUpdate(KEY, b"update")]
+    (effect,) = machine.finish_store(UPLOAD)
+    assert (type(effect), effect.upload) == (SendUpload, UPLOAD)
+
+
+def test_early_checkpoint_is_chosen_only_when_the_upload_is_due(machine):
+    assert machine.accept_checkpoint(create_checkpoint(is_final=False), 50.0) == []
+    assert 100 < machine.get_job().stop_time_s < machine.wake_time_s < 110
+    assert machine.handle_timer(machine.wake_time_s) == [StoreUpdate(KEY, b"update")]
+    assert machine.get_job().stop_time_s is None
+
+
+def test_round_takes_one_update_whatever_the_trainer_sends_later(machine):
+    assert machine.accept_checkpoint(create_checkpoint(key=RoundKey(4, 1)), 1.0) == []
+    start_upload(machine)
+    assert machine.accept_checkpoint(create_checkpoint(), 109.0) == []
+    assert machine.finish_upload(UPLOAD, UploadOutcome.RECEIPT, 1.0) == [(5, "uploaded", "digest")]
+    assert machine.accept_directive(create_directive(500.0), 110.0) == []
+    assert machine.accept_checkpoint(create_checkpoint(), 111.0) == []
+    assert machine.accept_directive(create_directive(120.0, 6), 122.0) == []
+
+
+def test_upload_is_suspended_in_an_outage_and_resumes_if_the_round_is_still_open(machine):
+    start_upload(machine)
+    assert machine.handle_timer(machine.wake_time_s) == [CancelUpload(UPLOAD)]
+    machine.finish_upload(UPLOAD, UploadOutcome.UNREACHABLE, 16.0)
+    assert machine.wake_time_s == math.inf
+    assert machine.accept_directive(create_directive(-80.0), 200.0) == []
+    assert machine.accept_directive(create_directive(30.0, frozen=True), 210.0) == []
+    (effect,) = machine.accept_directive(create_directive(30.0), 220.0)
+    assert (type(effect), effect.upload) == (SendUpload, UPLOAD)
+
+
+def test_next_round_cancels_the_upload_and_a_slow_link_moves_the_stop_time(machine):
+    lead_s = 120 - machine.get_job().stop_time_s
+    start_upload(machine)
+    effects = machine.accept_directive(create_directive(118.0, 6), 122.0)
+    assert effects == [CancelUpload(UPLOAD), QueryUpload(UPLOAD)]
+    machine.finish_upload(UPLOAD, UploadOutcome.TOO_LATE, 14.0)
+    assert machine.last_result.code == "link_too_slow"
+    assert 240 - machine.get_job().stop_time_s > lead_s + 28
+
+
+def test_update_that_becomes_durable_after_its_round_is_not_sent(machine):
+    machine.accept_checkpoint(create_checkpoint(), 108.0)
+    machine.accept_directive(create_directive(118.0, 6), 122.0)
+    assert machine.finish_store(UPLOAD) == []
+
+
+def test_box_without_the_base_version_does_not_train_and_says_so_once(machine):
+    machine.accept_directive(create_directive(120.0, 6, version=2), 120.0)
+    assert machine.get_job() is None
+    assert machine.handle_timer(239.0) == [UploadResult(6, "model_not_downloaded")]
+    assert machine.handle_timer(239.5) == []
+
+
+def test_no_round_counts_the_labels_of_a_long_outage_or_a_freeze(machine):
+    assert [machine.get_label_round(time_s) for time_s in (50, 115, 150, 3600)] == [5, 6, 6, 0]
+    machine.accept_directive(create_directive(120.0, frozen=True), 3600.0)
+    assert machine.get_label_round(3601.0) == 0

@@ -1,0 +1,73 @@
+import json
+import time
+
+import pytest
+
+from mirabel.box.agent.swap_recorder import SwapRecorder
+from mirabel.box.shared_state import SharedState
+from mirabel.box.storage import swap_log
+from mirabel.box.storage.swap_log import SwapEntry, append_swaps, read_periods
+from mirabel.common.errors import InputError, OperationError
+from mirabel.common.toml_files import encode_toml
+from tests.support.commands import invoke_command
+from tests.support.fake_coordinator import FakeFleet, FakeReplica
+from tests.support.learning import load_small_model
+
+MODEL = load_small_model()
+NOON = 1_585_742_400  # 2020-04-01T12:00:00Z
+
+
+def append_boot(directory, boot_id, *swaps):
+    append_swaps(directory, [SwapEntry(1, boot_id, swap[0], *swap) for swap in swaps])
+
+
+def test_swaps_before_a_clock_correction_get_their_true_date_once(tmp_path):
+    state = SharedState(MODEL)
+    recorder = SwapRecorder(tmp_path, state)
+    state.set_serving_version(4)
+    recorder.record_swaps(-time.monotonic())  # the clock starts in 1970
+    state.set_serving_version(4, variant=2)
+    recorder.record_swaps(NOON - time.monotonic())
+    SwapRecorder(tmp_path, state).record_swaps(NOON - time.monotonic())  # a restarted agent
+    first, second = read_periods(tmp_path)
+    assert first == (pytest.approx(NOON, abs=30), second.start_time, 4, 0)
+    assert second == (pytest.approx(NOON, abs=30), None, 4, 2)
+
+
+def test_log_is_bounded_and_a_torn_line_loses_only_itself(tmp_path, monkeypatch):
+    monkeypatch.setattr(swap_log, "FILE_BYTES_MAX", 2000)
+    for version in range(1, 200):
+        append_boot(tmp_path, 1, (NOON + version, version, 0))
+    path = tmp_path / "swaps.jsonl"
+    path.write_bytes(path.read_bytes()[:-9] + b"\0\xff")
+    append_boot(tmp_path, 2, (NOON + 300, 200, 0))
+    versions = [period.version for period in read_periods(tmp_path)]
+    assert versions == [*range(versions[0], 199), 200]
+    assert 20 < len(versions) < 50
+
+
+def test_command_names_the_model_at_a_time(tmp_path):
+    fleet = FakeFleet(MODEL)
+    fleet.replicas.append(FakeReplica(fleet))
+    fleet.replicas[0].url = "http://127.0.0.1:8400"
+    config, path = fleet.create_box_config(tmp_path), tmp_path / "config.toml"
+    path.write_bytes(encode_toml(config))
+    config.data_dir.mkdir()
+    append_boot(config.data_dir, 1, (NOON, 7, 0), (NOON + 60, 8, 1), (NOON + 120, 0, 0))
+    append_boot(config.data_dir, 2, (NOON + 600, 9, 0))
+
+    for text in ("2020-04-01T12:01:30Z", "2020-04-01 14:01+02:00", "2020-04-01t12:01:00z"):
+        assert json.loads(invoke_command("served", path, "--at", text, "--json")) == [
+            {
+                "from": "2020-04-01T12:01:00.000Z",
+                "until": "2020-04-01T12:02:00.000Z",
+                "version": 8,
+                "variant": 1,
+            }
+        ]
+    assert invoke_command("served", path).splitlines()[-1].split()[1:] == ["-", "9", "0"]
+    for text in ("2020-04-01T12:05Z", "2019-01-01", "2999-01-01"):
+        with pytest.raises(OperationError, match="no record"):
+            invoke_command("served", path, "--at", text)
+    with pytest.raises(InputError, match="ISO 8601"):
+        invoke_command("served", path, "--at", "1/4/2020")
