@@ -1,3 +1,6 @@
+import os
+import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -178,3 +181,9 @@ def test_a_large_batch_runs_in_several_passes(model, data):
     expected = np.tile(prepared.compute_features(data.inputs), (50, 1))
     actual = prepared.compute_features(np.tile(data.inputs, (50, 1, 1)))
     np.testing.assert_allclose(actual, expected, atol=1e-5)
+
+
+def test_importing_the_runtime_starts_no_telemetry_thread():
+    code = "import os, mirabel.learning.onnx_runtime; print(len(os.listdir('/proc/self/task')))"
+    environment = {"PATH": os.environ["PATH"], "OPENBLAS_NUM_THREADS": "1"}
+    assert subprocess.check_output([sys.executable, "-c", code], env=environment) == b"1\n"

@@ -1,12 +1,17 @@
 """Serve an ONNX graph whose weights change at each version. It needs the `torch` extra."""
 
 import functools
+import os
 
 import numpy as np
 import onnx
-import onnxruntime
 
 from mirabel.learning.backbone import Array, FloatArray, Weights
+
+# Unless this is set, importing the runtime starts a thread that sends usage events to Microsoft.
+os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
+
+import onnxruntime
 
 INPUT_NAME = "mirabel.inputs"
 
