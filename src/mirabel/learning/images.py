@@ -49,6 +49,8 @@ def decode_image(content: bytes | memoryview | Image.Image, input_shape: tuple[i
     try:
         # A JPEG is decoded at 1/2, 1/4 or 1/8 of its size where that suffices.
         image.draft(mode, (max(height, width),) * 2)
+        image.getexif()
+        image.info.pop("exif", None)  # `exif_transpose` would take 10 ms to write it anew
         ImageOps.exif_transpose(image, in_place=True)
         if image.mode.startswith("I"):  # 16-bit grey, which `convert` would clip
             image = Image.fromarray((np.asarray(image) >> 8).astype(np.uint8))
