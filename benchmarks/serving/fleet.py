@@ -68,7 +68,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--boxes", type=int, default=40)
     parser.add_argument("--seconds", type=float, default=15)
-    parser.add_argument("--shared-host", action="store_true", help="set serving.shared_host")
+    parser.add_argument("--target-latency-ms", type=float)
     arguments = parser.parse_args()
     raise_open_file_limit()
     groups = ["surging" if index % 10 < 3 else "quiet" for index in range(arguments.boxes)]
@@ -79,7 +79,11 @@ def main():
         for group in groups:
             port = ports.reserve_port()
             serve = functools.partial(
-                serve_model, port, Path(directory), "metered", shared_host=arguments.shared_host
+                serve_model,
+                port,
+                Path(directory),
+                "metered",
+                target_latency_ms=arguments.target_latency_ms,
             )
             pids[group].append(fork_process(serve))
             endpoints.append(Endpoint(socket.AF_INET, ("127.0.0.1", port)))

@@ -175,7 +175,7 @@ def main():
     parser.add_argument("--repeats", type=int, default=3, help="of each pause, for each process")
     parser.add_argument("--shards", type=int, help="default: as in `mirabel run`")
     parser.add_argument("--seed", type=int, default=101)
-    parser.add_argument("--serving", action="append", help="settings such as headroom_ms=20")
+    parser.add_argument("--serving", action="append", help="settings such as safety_margin_ms=30")
     arguments = parser.parse_args()
     variants = arguments.serving or [""]
     phases = plan_phases(arguments.seconds, arguments.repeats)
@@ -185,7 +185,7 @@ def main():
         directory, server_pids, urls = Path(name), [], {}
         for index in range(arguments.boxes):
             variant = variants[index % len(variants)]
-            _, settings = split_policy(f"dpp,shared_host=true,{variant}".rstrip(","))
+            _, settings = split_policy(f"dpp,target_latency_ms=75,{variant}".rstrip(","))
             port = ports.reserve_port()
             serve = functools.partial(serve_model, port, directory, "metered", **settings)
             server_pids.append(fork_process(serve))

@@ -15,17 +15,13 @@ def test_calibration_never_yields_a_flat_line():
     assert calibrate_latency(lambda rows: 0.001, 0.15, 256).row_s > 0
 
 
-def test_one_slow_batch_raises_the_estimate_and_it_recovers():
+def test_estimate_follows_three_slow_batches_and_ignores_two():
     latency = LatencyModel(0.01, 0.002)
-    for index in range(3):
-        latency.record_batch(10, 0.06, index)
-        assert latency.predict_duration(20) == pytest.approx(0.1)
-    latency.record_batch(10, 0.03, 10.0)
+    for expected_s in (0.05, 0.05, 0.1):
+        latency.record_batch(10, 0.06, 0.0, 0.15)
+        assert latency.predict_duration(20) == pytest.approx(expected_s)
+    for _ in range(3):
+        latency.record_batch(10, 0.03, 0.0, 0.15)
     assert latency.predict_duration(20) == pytest.approx(0.05)
-
-
-def test_preemption_of_a_short_batch_barely_changes_the_estimate():
-    latency = LatencyModel(0.0001, 0.00001)
-    for index, duration_s in enumerate([0.00011, 0.00011, 0.04, 0.00011, 0.04]):
-        latency.record_batch(1, duration_s, index / 100)
-        assert latency.slowdown <= 2
+    latency.record_batch(10, 0.3, 0.0, 0.15)
+    assert latency.predict_duration(20) == pytest.approx(0.5)

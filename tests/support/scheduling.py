@@ -1,36 +1,50 @@
-"""Drive the scheduler and the meter for one box in virtual time."""
+"""One box in virtual time, through the simulator's server."""
 
 import math
 from dataclasses import dataclass
 
 import numpy as np
 
+from mirabel.harness.simulation.virtual_server import VirtualServer
 from mirabel.scheduling.costs import ComputeCosts
-from mirabel.scheduling.latency import calibrate_latency
 from mirabel.scheduling.meter import Meter
-from mirabel.scheduling.scheduler import BatchScheduler
 from mirabel.scheduling.settings import ServingSettings
 
 DEADLINE_S = 0.15
 BUDGET_UNITS_PER_S = 350.0
+TICK_S = 0.5
 
 
 @dataclass
 class Outcomes:
     arrivals_s: np.ndarray
     task_indices: np.ndarray
+    reply_delays_s: np.ndarray  # of every reply, whatever its status
     latencies_s: np.ndarray  # NaN if refused, infinity if expired
     leftover_units_per_s: float
+    batch_count: int
 
     def get_refused_fraction(self, selection=slice(None)):
         return np.isnan(self.latencies_s[selection]).mean()
 
+    def list_late_arrivals(self):
+        return self.arrivals_s[(self.reply_delays_s > DEADLINE_S) | np.isinf(self.latencies_s)]
 
-def create_scheduler(task_count=3, **settings):
+
+def create_server(budget=BUDGET_UNITS_PER_S, get_resume_time=None, **settings):
     settings = ServingSettings(**settings)
-    meter = Meter(BUDGET_UNITS_PER_S, ComputeCosts(), settings.serving_share)
-    latency = calibrate_latency(meter.get_batch_duration, DEADLINE_S, settings.batch_rows_max)
-    return BatchScheduler(settings, DEADLINE_S, task_count, latency), meter
+    meter = Meter(budget, ComputeCosts(), settings.serving_share)
+    return VirtualServer(settings, DEADLINE_S, meter, get_resume_time)
+
+
+def stop_periodically(stop_s, period_s, start_s=0.0, end_s=math.inf):
+    """Return a `get_resume_time` for a process that is stopped at the start of each period."""
+
+    def get_resume_time(time_s):
+        phase_s = (time_s - start_s) % period_s
+        return time_s + max(0.0, stop_s - phase_s) if start_s <= time_s < end_s else time_s
+
+    return get_resume_time
 
 
 def draw_arrivals(rates_per_s, duration_s, clump_size=1, seed=0):
@@ -42,42 +56,35 @@ def draw_arrivals(rates_per_s, duration_s, clump_size=1, seed=0):
 
 
 def simulate_box(
-    arrivals_s,
-    task_indices,
-    row_counts=None,
-    timeouts_s=None,
-    get_factor=None,
-    get_wake_delay_s=None,
-    **settings,
+    arrivals_s, task_indices, row_counts=None, timeouts_s=None, on_tick=None, **options
 ):
-    scheduler, meter = create_scheduler(**settings)
-    times_s, tasks = [*arrivals_s.tolist(), math.inf], task_indices.tolist()
-    latencies_s = np.full(len(tasks), math.nan)
-    index, now_s, completion_s = 0, 0.0, math.inf
-    running, duration_s = [], 0.0
-    while True:
-        now_s = min(times_s[index], completion_s, max(now_s, scheduler.get_start_time()))
-        if now_s == math.inf:
-            break
-        if now_s == times_s[index]:
-            row_count = row_counts[index] if row_counts else 1
-            timeout_s = timeouts_s[index] if timeouts_s else None
-            if not scheduler.admit(index, tasks[index], row_count, now_s, now_s, timeout_s):
-                latencies_s[index] = -1  # stays negative if the scheduler loses the request
-            index += 1
-        elif now_s == completion_s:
-            scheduler.finish_batch(duration_s, now_s)
-            latencies_s[running] = now_s - arrivals_s[running]
-            completion_s = math.inf
-        else:
-            running, row_count, expired = scheduler.start_batch(now_s)
-            latencies_s[expired] = math.inf
-            if row_count:
-                if get_factor:
-                    meter.set_budget(BUDGET_UNITS_PER_S * get_factor(now_s), now_s)
-                completion_s = meter.start_batch(row_count, now_s)
-                duration_s = completion_s - now_s
-                if get_wake_delay_s:
-                    completion_s += get_wake_delay_s(now_s)
-    end_s = max(arrivals_s[-1], 1e-9)
-    return Outcomes(arrivals_s, task_indices, latencies_s, meter.get_idle_units(end_s) / end_s)
+    """`on_tick(server, now_s)` is called every `TICK_S`."""
+    server, count = create_server(**options), len(arrivals_s)
+    requests = list(
+        zip(
+            arrivals_s.tolist(),
+            [(index,) for index in task_indices.tolist()],
+            row_counts or [1] * count,
+            [min(s, DEADLINE_S) for s in timeouts_s or [DEADLINE_S] * count],
+            strict=True,
+        )
+    )
+    end_s, first = max(arrivals_s[-1], 1e-9), 0
+    for now_s in np.arange(TICK_S, end_s, TICK_S).tolist() if on_tick else ():
+        stop = arrivals_s.searchsorted(now_s)
+        server.run_until(now_s, requests[first:stop])
+        on_tick(server, now_s)
+        first = stop
+    server.run_until(math.inf, requests[first:])
+    delays_s, latencies_s = np.full(count, math.nan), np.zeros(count)
+    for replies, offset_s in (
+        (server.answered, 0.0),
+        (server.expired, math.inf),
+        (server.refused, math.nan),
+    ):
+        for indices, reply_s in replies:
+            delays_s[indices] = reply_s - arrivals_s[indices]
+            latencies_s[indices] = delays_s[indices] + offset_s
+    assert not np.isnan(delays_s).any(), "a request got no reply"
+    leftover = server.meter.get_idle_units(end_s) / end_s
+    return Outcomes(arrivals_s, task_indices, delays_s, latencies_s, leftover, len(server.answered))

@@ -1,51 +1,41 @@
 """A measured model of batch duration: `overhead_s + row_s * row_count`.
 
 Calibration fits the line. Every batch then yields a slowdown, its duration divided by the
-calibrated one, and the line is scaled by a high percentile of the recent slowdowns.
+calibrated one, and the line is scaled by the median of the recent slowdowns. A single slow batch is
+a stall, which the margin covers.
 """
 
-import math
 import statistics
 from collections import deque
 from collections.abc import Callable
 
 _CALIBRATION_REPEAT_COUNT = 3
 _CALIBRATION_BATCH_S = 0.015  # batch sizes grow until one takes this long
-_SAMPLE_COUNT_MAX = 16  # the second largest of 16 samples is about the 90th percentile
-_SAMPLE_AGE_MAX_S = 2.0
-# One preemption can multiply the duration of a shorter batch without any change in speed.
-_RELIABLE_DURATION_S = 0.004
+_SAMPLE_COUNT = 5
 
 
 class LatencyModel:
     def __init__(self, overhead_s: float, row_s: float) -> None:
-        self.overhead_s = self._calibrated_overhead_s = overhead_s
+        self.overhead_s = self.calibrated_overhead_s = overhead_s
         self.row_s = self._calibrated_row_s = row_s
-        self.slowdown = 1.0
-        self.measured_at_s = -math.inf
-        self._slowdowns: deque[float] = deque(maxlen=_SAMPLE_COUNT_MAX)
-        self._sample_times_s: deque[float] = deque(maxlen=_SAMPLE_COUNT_MAX)
+        self._slowdowns = deque([1.0] * _SAMPLE_COUNT, _SAMPLE_COUNT)
 
     def predict_duration(self, row_count: float) -> float:
         return self.overhead_s + self.row_s * row_count
 
-    def record_batch(self, row_count: int, duration_s: float, now_s: float) -> None:
-        slowdowns, times_s = self._slowdowns, self._sample_times_s
-        while times_s and times_s[0] < now_s - _SAMPLE_AGE_MAX_S:
-            times_s.popleft()
-            slowdowns.popleft()
-        calibrated_s = self._calibrated_overhead_s + self._calibrated_row_s * row_count
-        is_reliable = calibrated_s * self.slowdown >= _RELIABLE_DURATION_S
-        latest = duration_s / calibrated_s
-        if not is_reliable:
-            latest = min(latest, 2 * self.slowdown)
-        slowdowns.append(latest)
-        times_s.append(now_s)
-        percentile = sorted(slowdowns)[-2] if len(slowdowns) > 1 else latest
-        self.slowdown = max(percentile, latest) if is_reliable else percentile
-        self.overhead_s = self._calibrated_overhead_s * self.slowdown
-        self.row_s = self._calibrated_row_s * self.slowdown
-        self.measured_at_s = now_s
+    def record_batch(
+        self, row_count: int, duration_s: float, wake_s: float, deadline_s: float
+    ) -> None:
+        """`wake_s` passed between its end and its replies, and is expected after the next too.
+
+        A batch that took longer than `deadline_s` sets the estimate by itself.
+        """
+        calibrated_s = self.calibrated_overhead_s + self._calibrated_row_s * row_count
+        weight = _SAMPLE_COUNT // 2 + 1 if duration_s > deadline_s else 1
+        self._slowdowns.extend([duration_s / calibrated_s] * weight)
+        slowdown = sorted(self._slowdowns)[_SAMPLE_COUNT // 2]
+        self.overhead_s = self.calibrated_overhead_s * slowdown + wake_s
+        self.row_s = self._calibrated_row_s * slowdown
 
 
 def calibrate_latency(

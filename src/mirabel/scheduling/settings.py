@@ -15,14 +15,15 @@ class ServingSettings(Settings, frozen=True):
     serving_share: Annotated[float, msgspec.Meta(gt=0, le=1)] | None = None
     # Every admitted request is planned to finish at least this long before its deadline.
     safety_margin_ms: NonNegativeFloat = 20.0
-    # A lazy batch is planned to finish this much earlier still, which absorbs bursts of arrivals.
-    headroom_ms: NonNegativeFloat = 10.0
-    # The headroom grows with the fraction of rows recently refused, and batching is greedy at this
-    # fraction. A higher value trades refusals for training: journal/serving-scheduler.md.
-    lazy_refusal_fraction_max: PositiveFloat = 0.002
-    # For hundreds of boxes on one machine. Quiet boxes batch too, which saves a third of their CPU
-    # time and raises their median latency from 11 ms to 72 ms, and every box leaves more slack for
-    # a pause. It is off because a bus has its own CPU; `mirabel run` turns it on for a dense fleet.
-    # See journal/serving-request-path.md and journal/stalls.md.
-    shared_host: bool = False
+    # If set, every lazy batch, on a quiet box too, is planned to finish this long after its oldest
+    # request arrived. That saves a third of a quiet box's CPU time and adds to its latency, so it
+    # is unset on a bus. Set it for many boxes on one machine. See journal/serving-core.md.
+    target_latency_ms: PositiveFloat | None = None
+    # While a task's error is above its long-run level, lazy batching may refuse this fraction of
+    # the offered rows more than greedy batching would. 0 makes admission independent of labels.
+    learning_refusal_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = 0.02
+    # Also refuse requests of that task on purpose, within the same bound, to leave time for
+    # training. It gains 2-3 points on a device that a surge overloads, and nothing on a faster one.
+    # It is off because the box could answer those requests. See journal/refusal-budget.md.
+    reserve_training: bool = False
     batch_rows_max: Annotated[int, msgspec.Meta(ge=1, le=4096)] = 256

@@ -5,6 +5,7 @@ import os
 import signal
 import threading
 import time
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -115,6 +116,40 @@ def create_slow_backbone(spec):
 
 
 SLOW_SPEC = ModelSpec(SPEC.tasks, f"{__name__}:create_slow_backbone")
+
+
+class ContendedBackbone(Perceptron):
+    """Gets no CPU time for 200 ms of each batch, until the file `idle` exists."""
+
+    def compute_features(self, weights, inputs):
+        time.sleep(0 if Path("idle").exists() else 0.2)
+        return super().compute_features(weights, inputs)
+
+
+def create_contended_backbone(spec):
+    return ContendedBackbone(spec, (8,))
+
+
+@pytest.mark.cluster
+def test_box_that_boots_on_a_busy_cpu_refuses_and_then_recovers(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    spec = ModelSpec(SPEC.tasks, f"{__name__}:create_contended_backbone")
+    with run_server_process(tmp_path, spec=spec, deadline_ms=150) as server:
+        assert "refused: deadline" in server.send_request(encode_inference(IMAGE)).document["error"]
+        (tmp_path / "idle").touch()
+        wait_until(lambda: server.send_request(encode_inference(IMAGE)).status == 200)
+
+
+def test_box_swaps_between_variants_of_one_version(tmp_path):
+    with run_server_process(tmp_path, version=2) as server:
+        for variant in (1, 0):
+            server.shared_state.announce_model(2, tmp_path / "2.safetensors", variant)
+            wait_until(
+                lambda variant=variant: (
+                    server.send_request(encode_inference(IMAGE)).document["parameters"]
+                    == {"model_variant": variant}
+                )
+            )
 
 
 @pytest.mark.cluster
@@ -234,7 +269,7 @@ def test_long_stale_backlog_is_refused_and_later_requests_are_answered(tmp_path)
 
 @pytest.mark.cluster
 def test_lazy_box_with_no_idle_time_refuses_stale_requests_without_decoding(tmp_path):
-    overrides = {"serving": {"shared_host": True}}
+    overrides = {"serving": {"target_latency_ms": 75}}
     with run_server_process(tmp_path, device="metered", policy_overrides=overrides) as server:
         client = server.connect()
         assert client.send_request(encode_inference(IMAGE)).status == 200

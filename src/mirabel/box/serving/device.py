@@ -54,6 +54,8 @@ class Device:
             )
             shared_state.publish_device(0.0, self._meter.idle_account)
         self.is_metered = self._meter is not None
+        # The shortest measured batch, without the time in which other processes had the CPU.
+        self.duration_min_s = math.inf
         self._native_busy_s = 0.0
         self._compute_row_s = math.inf
         self._future: Future[Completion] | None = None
@@ -62,9 +64,11 @@ class Device:
     def measure_batch(self, loaded: LoadedModel, row_count: int) -> float:
         """Run a batch of zeros to its end, blocking the calling thread, and return its duration."""
         requests = [create_probe(loaded.model, row_count)]
-        now_s = time.monotonic()
+        now_s, cpu_before_s = time.monotonic(), time.thread_time()
         metered_s = self._start_meter(row_count, now_s)
         completion = self._compute_batch(loaded, requests, now_s, metered_s)
+        unloaded_s = max(metered_s or 0.0, time.thread_time() - cpu_before_s)
+        self.duration_min_s = min(self.duration_min_s, unloaded_s)
         time.sleep(max(0.0, completion.completed_at_s - time.monotonic()))
         return completion.duration_s
 

@@ -13,7 +13,7 @@ from collections.abc import Callable
 
 _EVENT_MASK = select.EPOLLIN | select.EPOLLOUT | select.EPOLLRDHUP | select.EPOLLET
 _EVENT_COUNT_MAX = 1024
-# `run_once` returns after this much work, so that a flood of input cannot delay a batch.
+# `handle_events` returns after this much work, so that a flood of input cannot delay a batch.
 _TIME_SLICE_S = 0.005
 # A poll that took longer than this has blocked, so no input was waiting before it.
 _BLOCKED_POLL_S = 0.001
@@ -55,14 +55,14 @@ class EventLoop:
         """Return how many polled events still wait for their handlers."""
         return len(self._events)
 
-    def run_once(self, wake_at_s: float, ignore_input: bool) -> None:
-        """Wait for input or `wake_at_s`, and handle one time slice of input.
+    def wait(self, wake_at_s: float, defers_input: bool) -> None:
+        """Wait for `wake_at_s`, or for input unless `defers_input`."""
+        if not self._events:
+            self._poll(-math.inf if self._deferred else wake_at_s, defers_input)
 
-        With `ignore_input`, input does not end the wait, and is handled after it.
-        """
+    def handle_events(self) -> None:
+        """Handle one time slice of input."""
         events, handlers = self._events, self._handlers
-        if not events:
-            self._poll(-math.inf if self._deferred else wake_at_s, ignore_input)
         slice_end_s = time.monotonic() + _TIME_SLICE_S
         if self._deferred:
             self._deferred.popleft()()
@@ -78,10 +78,10 @@ class EventLoop:
             os.sched_yield()
             self._running_since_s = time.monotonic()
 
-    def _poll(self, wake_at_s: float, ignore_input: bool) -> None:
+    def _poll(self, wake_at_s: float, defers_input: bool) -> None:
         before_s = time.monotonic()
         timeout_s = max(0.0, wake_at_s - before_s)
-        if ignore_input and timeout_s:
+        if defers_input and timeout_s:
             time.sleep(timeout_s)
             timeout_s = 0.0
         events = self._epoll.poll(min(timeout_s, 3600.0), _EVENT_COUNT_MAX)

@@ -4,6 +4,7 @@ import functools
 import logging
 import mmap
 import os
+import time
 from concurrent.futures import Future
 
 from mirabel.box.serving.background import BackgroundWorker
@@ -16,14 +17,19 @@ logger = logging.getLogger(__name__)
 
 
 class ModelLoader:
-    """Yields models in strictly increasing version order, whatever is announced."""
+    """Never yields an older version after a newer one, whatever is announced."""
 
     def __init__(self, model: Model, shared_state: SharedState, worker: BackgroundWorker) -> None:
         self._worker = worker
         self._model = model
         self._shared_state = shared_state
-        self._loaded_version = 0
+        self._loaded_version = self._loaded_variant = 0
+        self.load_cpu_s = 0.0  # the CPU time of the last load
         self._loading: tuple[Announcement, Future[LoadedModel]] | None = None
+
+    @property
+    def is_loading(self) -> bool:
+        return self._loading is not None
 
     def poll_model(self) -> LoadedModel | None:
         """Return a newly loaded model, if any. Call it whenever the announcement eventfd fires."""
@@ -35,7 +41,7 @@ class ModelLoader:
             self._loading = None
             try:
                 loaded = future.result()
-                self._loaded_version = loaded.version
+                self._loaded_version, self._loaded_variant = loaded.version, loaded.variant
             except (OSError, ValueError, InvalidModelError) as error:
                 # The agent may have pruned the file after announcing a newer one.
                 logger.warning(
@@ -45,7 +51,10 @@ class ModelLoader:
                 if self._shared_state.get_announcement() == announcement:
                     return None  # a repeated announcement retries
         latest = self._shared_state.get_announcement()
-        if latest is not None and latest.version > self._loaded_version:
+        if latest is not None and (
+            latest.version > self._loaded_version
+            or (latest.version == self._loaded_version and latest.variant != self._loaded_variant)
+        ):
             load = functools.partial(self._read_model, latest)
             self._loading = (latest, self._worker.submit(load))
         return loaded
@@ -56,10 +65,12 @@ class ModelLoader:
         Mapping the file would not do: `mmap` updates the access time, which can wait for the file
         system's journal, and it holds the GIL and the address space's lock meanwhile.
         """
+        started_at_s = time.thread_time()
         with announcement.path.open("rb") as file:
             buffer = mmap.mmap(-1, os.fstat(file.fileno()).st_size, mmap.MAP_PRIVATE)
             file.readinto(buffer)
         lock_buffer(buffer)
         model = self._model.read_architecture(buffer)
         prepared = model.prepare(model.deserialize(buffer))
+        self.load_cpu_s = time.thread_time() - started_at_s
         return LoadedModel(announcement.version, announcement.variant, model, prepared)

@@ -4,8 +4,8 @@ from mirabel.box.serving.http import HttpError
 
 REFUSAL_REASONS = {
     "deadline": "the request cannot finish before its deadline",
-    "overload": "the box is offered more than it can serve",
-    "fair_share": "the task is over its fair share of an overloaded box",
+    "overload": "the task is over its share of a box that is offered more than it can serve",
+    "training": "the box reserves compute for training",
     "stale": "the request waited too long in the socket buffer",
     "no_model": "the box does not yet hold the current model",
     "draining": "the box is shutting down",

@@ -159,12 +159,12 @@ class Router:
         version = self._shared_state.get_serving_version()
         yield "model_version", "The version that answers, or 0.", version
         yield "label_store_bytes", "Requests that await a label.", self._answers.byte_count
-        if scheduler := self._engine.scheduler:
-            latency = scheduler.latency
+        if core := self._engine.core:
+            latency = core.latency
             yield "batch_overhead_seconds", "Estimated time per batch.", latency.overhead_s
             yield "batch_row_seconds", "Estimated time per row of a batch.", latency.row_s
-            yield "safety_margin_seconds", "Planned slack before a deadline.", scheduler.margin_s
-            yield "lazy_batching", "1 while batches start as late as is safe.", scheduler.is_lazy
+            yield "safety_margin_seconds", "Planned slack before a deadline.", core.margins.margin_s
+            yield "lazy_batching", "1 while batches start as late as is safe.", core.is_lazy
 
 
 def _create_handler(head: RequestHead, create_reply: Callable[[], bytes]) -> Handler:

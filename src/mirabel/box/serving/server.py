@@ -28,13 +28,13 @@ from mirabel.box.serving.priority import (
 )
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.shared_state import SharedState
+from mirabel.common.allocator import keep_freed_memory
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.processes import raise_open_file_limit
 from mirabel.learning.model import Model
 from mirabel.learning.policies import get_policy
+from mirabel.scheduling.core import ServingCore
 from mirabel.scheduling.latency import LatencyModel, calibrate_latency
-from mirabel.scheduling.margins import get_base_margin
-from mirabel.scheduling.scheduler import BatchScheduler
 from mirabel.security.tls import create_server_context, is_loopback
 
 logger = logging.getLogger(__name__)
@@ -86,6 +86,7 @@ def run_server(
     listener: socket.socket,
 ) -> None:
     """Serve on `listener`, from `create_listener`, until SIGTERM and the drain that follows."""
+    keep_freed_memory()
     raise_open_file_limit()
     # The native device can keep a core busy, and at real-time priority would starve the agent.
     raise_priority(
@@ -117,7 +118,6 @@ class _Server:
     ) -> None:
         settings = config.server
         self._shared_state = shared_state
-        self._task_count = model.task_count
         self._serving = get_policy(config.fleet.policy, config.fleet.policy_overrides).serving
         self._deadline_s = config.fleet.deadline_ms / 1000
         # Announcements, background threads and signals all wake the loop through this eventfd.
@@ -148,8 +148,8 @@ class _Server:
         self._pool, self._jobs = self._frontend.pool, self._frontend.jobs
 
         self._calibration: Future[LatencyModel] | None = None
-        self._sweep_interval_s = min(settings.transfer_timeout_s, settings.idle_timeout_s) / 2
-        self._sweep_at_s = 0.0
+        self._check_interval_s = min(settings.transfer_timeout_s, settings.idle_timeout_s) / 2
+        self._check_at_s = 0.0
         self._swap_by_s = math.inf
         self._is_terminating = False
         self._drain_started_at_s = math.inf
@@ -163,20 +163,18 @@ class _Server:
             jobs_at_s = self._jobs.run_jobs()
             now_s = time.monotonic()
             prompt_until_s = pool.waited_on_at_s + _PROMPT_READ_S
-            wake_at_s, ignore_input = engine.plan_wait(
+            wake_at_s, defers_input = engine.plan_wait(
                 now_s > prompt_until_s and not self._jobs.job_count, loop.busy_since_s, now_s
             )
-            loop.run_once(min(wake_at_s, jobs_at_s, self._sweep_at_s), ignore_input)
-
-            expected_s, now_s = max(wake_at_s, now_s), time.monotonic()
-            if now_s > expected_s:
-                engine.record_lateness(now_s - expected_s, now_s)
-            engine.finish_batch(now_s)
+            loop.wait(min(wake_at_s, jobs_at_s, self._check_at_s), defers_input)
+            engine.finish_batch(time.monotonic())
+            loop.handle_events()
+            now_s = time.monotonic()
             if engine.next_loaded is not None:
                 self._try_swap(now_s)
-            if engine.start_batch(time.monotonic()) and not self._device.is_metered:
-                engine.finish_batch(time.monotonic())
-            if now_s >= self._sweep_at_s and not self._run_sweep(now_s):
+                now_s = time.monotonic()
+            engine.start_batch(now_s)
+            if now_s >= self._check_at_s and not self._enforce_timeouts(now_s):
                 break
         for connection in list(pool.connections):
             connection.close()
@@ -189,22 +187,26 @@ class _Server:
         self._shared_state.acknowledge_wake()
         now_s = time.monotonic()
         if self._is_terminating and self._drain_started_at_s == math.inf:
-            self._drain_started_at_s = self._sweep_at_s = now_s
+            self._drain_started_at_s = self._check_at_s = now_s
             self._engine.start_draining()
             self._frontend.acceptor.stop_listening()
+        was_loading = self._loader.is_loading
         if loaded := self._loader.poll_model():
             self._engine.next_loaded = loaded
             self._swap_by_s = min(self._swap_by_s, now_s + _SWAP_TIMEOUT_S)
-            self._sweep_at_s = min(self._sweep_at_s, self._swap_by_s)
+            self._check_at_s = min(self._check_at_s, self._swap_by_s)
             if self._calibration is None:
                 calibrate = functools.partial(self._calibrate_device, loaded)
                 self._calibration = self._worker.submit(calibrate)
-        if self._engine.scheduler is None and self._calibration and self._calibration.done():
-            latency = self._calibration.result()
+        if core := self._engine.core:
+            if self._loader.is_loading and not was_loading and not self._device.is_metered:
+                # The load takes its CPU time from the batches, at most half of theirs.
+                core.record_delay(min(self._loader.load_cpu_s, self._deadline_s / 2), now_s)
+        elif self._calibration and self._calibration.done():
             self._swap_by_s = math.inf
-            self._engine.start_serving(
-                BatchScheduler(self._serving, self._deadline_s, self._task_count, latency)
-            )
+            gc.freeze()  # the backbone's objects, which a collection would take long to visit
+            latency = self._calibration.result()
+            self._engine.start_serving(ServingCore(self._serving, self._deadline_s, latency))
 
     def _calibrate_device(self, loaded: LoadedModel) -> LatencyModel:
         """Measure and warm the device. This runs in a thread while the loop refuses requests."""
@@ -214,8 +216,9 @@ class _Server:
             for _ in range(1 if self._device.is_metered else _NATIVE_CALIBRATION_COUNT)
         ]
         latency = min(fits, key=lambda fit: fit.overhead_s)
-        row_ms = 1000 * latency.predict_duration(1)
-        margin_ms = 1000 * get_base_margin(self._serving, self._deadline_s)
+        # A busy CPU is no reason to exit: the box refuses requests until it gets enough time.
+        row_ms = 1000 * self._device.duration_min_s
+        margin_ms = min(self._serving.safety_margin_ms, 1000 * self._deadline_s / 3)
         if row_ms > 1000 * self._deadline_s - margin_ms:
             raise OperationError(
                 f"the model is too slow for this device: one row takes {row_ms:.0f} ms, but "
@@ -227,7 +230,7 @@ class _Server:
 
     def _try_swap(self, now_s: float) -> None:
         """Swap between batches, once every reply of the old version is in the kernel."""
-        if self._engine.scheduler is None or not self._engine.can_swap_model():
+        if self._engine.core is None or not self._engine.can_swap_model():
             return
         unsent = list(self._pool.blocked_connections)
         if unsent and now_s < self._swap_by_s:
@@ -237,14 +240,14 @@ class _Server:
         self._swap_by_s = math.inf
         self._engine.swap_model()
 
-    def _run_sweep(self, now_s: float) -> bool:
+    def _enforce_timeouts(self, now_s: float) -> bool:
         """Enforce the timeouts, and return whether to keep running."""
         self._frontend.enforce_timeouts(now_s)
         if not self._is_terminating:
             swap_at_s = max(self._swap_by_s, now_s + _RETRY_INTERVAL_S)
-            self._sweep_at_s = min(now_s + self._sweep_interval_s, swap_at_s)
+            self._check_at_s = min(now_s + self._check_interval_s, swap_at_s)
             return True
-        self._sweep_at_s = now_s + _RETRY_INTERVAL_S
+        self._check_at_s = now_s + _RETRY_INTERVAL_S
         elapsed_s = now_s - self._drain_started_at_s
         if self._engine.pending_count:
             return True

@@ -39,7 +39,7 @@ from mirabel.harness.runner import playback
 from mirabel.harness.runner.live_view import LiveView
 from mirabel.harness.runner.observer import ReplicaObserver
 from mirabel.harness.runner.planning import (
-    SHARED_HOST_KEY,
+    TARGET_LATENCY_KEY,
     count_boxes_in_memory,
     plan_fleet,
     plan_proxies,
@@ -78,8 +78,8 @@ def run_scenario(
             f"box_count = {scenario.box_count}: the available memory holds at most "
             f"{box_count_max} boxes; pass --boxes, or use `mirabel simulate`"
         )
-    if policy[1].get(SHARED_HOST_KEY):
-        console.print(f"The boxes share few cores, so quiet boxes batch too ({SHARED_HOST_KEY})")
+    if policy[1].get(TARGET_LATENCY_KEY):
+        console.print(f"The boxes share few cores, so quiet boxes batch too ({TARGET_LATENCY_KEY})")
     playback.interrupt_on_termination()
     raise_open_file_limit()
     with _create_cluster_directory(directory.absolute(), options.keeps_data) as cluster_directory:

@@ -24,7 +24,8 @@ from mirabel.harness.scenario import Scenario
 from mirabel.learning.policies import split_deployable_policy
 from mirabel.wire.fleet import FleetSettings
 
-SHARED_HOST_KEY = "serving.shared_host"
+TARGET_LATENCY_KEY = "serving.target_latency_ms"
+_DENSE_TARGET_LATENCY_MS = 75.0
 _DENSE_BOXES_PER_CORE = 10
 _BOX_MEMORY_BYTES_MIN = 25 << 20
 _BOXES_PER_PROXY = 250
@@ -41,7 +42,7 @@ def resolve_policy(text: str, box_count: int) -> tuple[str, dict[str, object]]:
     """Return the name and overrides in `text`. A dense fleet batches on quiet boxes too."""
     name, overrides = split_deployable_policy(text)
     if box_count > _DENSE_BOXES_PER_CORE * len(os.sched_getaffinity(0)):
-        overrides = {SHARED_HOST_KEY: True} | overrides
+        overrides = {TARGET_LATENCY_KEY: _DENSE_TARGET_LATENCY_MS} | overrides
     return name, overrides
 
 

@@ -7,7 +7,6 @@ from mirabel.common.errors import InputError
 from mirabel.harness.data.assets import Assets, prepare_assets
 from mirabel.harness.data.pools import ScenePools, load_pools
 from mirabel.harness.scenario import Scenario
-from mirabel.harness.simulation.serving import prepare_traces
 from mirabel.harness.traffic import Traffic
 from mirabel.learning.model import Model, load_model
 from mirabel.learning.policies import Policy
@@ -15,7 +14,7 @@ from mirabel.learning.policies import Policy
 # Boxes are divided into shards whatever the worker count, which fixes the order of float sums.
 SHARD_COUNT_MAX = 64
 _BOXES_PER_SHARD_MIN = 4
-# A box's trace is computed in one piece, and all traces are held in memory at 6 bytes a request.
+# Above these, a simulation would take hours.
 BOX_REQUEST_COUNT_MAX = 20_000_000
 FLEET_REQUEST_COUNT_MAX = 5_000_000_000
 
@@ -28,7 +27,6 @@ class SimulationContext:
     model: Model
     pools: ScenePools
     traffic: Traffic
-    trace_directory: Path
     output_directory: Path | None  # None records no history
 
     @property
@@ -50,15 +48,12 @@ def _check_size(scenario: Scenario, traffic: Traffic) -> None:
 
 
 def create_context(
-    scenario: Scenario, policy: Policy, output_directory: Path | None, process_count: int
+    scenario: Scenario, policy: Policy, output_directory: Path | None
 ) -> SimulationContext:
     pools = load_pools(scenario)
     traffic = Traffic(scenario, pools)
     _check_size(scenario, traffic)
     data = scenario.data
     assets = prepare_assets(data.source, scenario.seed, data.model, None, data.initial_step_count)
-    traces = prepare_traces(scenario, policy.serving, assets.spec, traffic, process_count)
     model = load_model(assets.spec)
-    return SimulationContext(
-        scenario, policy, assets, model, pools, traffic, traces, output_directory
-    )
+    return SimulationContext(scenario, policy, assets, model, pools, traffic, output_directory)

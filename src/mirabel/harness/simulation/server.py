@@ -1,5 +1,6 @@
 """A simulated box's answers, the labels that come back, and its demand counters."""
 
+import bisect
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +14,7 @@ from mirabel.harness.history.requests import (
     Requests,
 )
 from mirabel.harness.simulation.context import SimulationContext
-from mirabel.harness.simulation.serving import read_trace
+from mirabel.harness.simulation.serving import ServingTrace
 from mirabel.harness.simulation.versions import VersionCache
 from mirabel.harness.traffic import NO_LABEL, WINDOW_S
 from mirabel.learning.backbone import Array
@@ -46,8 +47,8 @@ class SimulatedServer:
         self._context = context
         self._versions = versions
         self._box_index = box_index
-        self._trace = trace = read_trace(context.trace_directory, box_index)
-        self.tick_times_s: list[float] = trace.tick_times_s.tolist()
+        self._trace = trace = ServingTrace(context, box_index)
+        self.tick_times_s = trace.tick_times_s
         self.model_file = versions.get_stable_file(1)
         self._requests: list[Requests] = []
         self._labels_in_flight: list[Label] = []
@@ -55,7 +56,6 @@ class SimulatedServer:
         task_count = context.model.task_count
         self._offered, self._refused = np.zeros((2, task_count), np.int64)
         self._labelled, self._wrong = [0] * task_count, [0] * task_count
-        self._request_count = 0
         self._answers: Array | None = None  # to the window's requests, by the present model
         self._load_window(0)
 
@@ -73,21 +73,29 @@ class SimulatedServer:
             self._wrong[label.task_index] += label.is_wrong
             self._labels.append(label)
         del self._labels_in_flight[:count]
+        self._trace.run_past(end_s)
 
     def swap_model(self, file: ModelFile, now_s: float) -> None:
         self.serve_until(now_s)
         self.model_file, self._answers = file, None
+        self._trace.record_swap()
 
     def get_idle_units(self, time_s: float) -> float:
         """Return the cumulative units that serving has left unused, up to the next tick."""
         trace = self._trace
-        return float(np.interp(time_s, trace.tick_times_s, trace.idle_units))
+        trace.run_past(time_s)
+        first = min(bisect.bisect(trace.tick_times_s, time_s), len(trace.idle_units) - 1) - 1
+        start_s, end_s = trace.tick_times_s[first : first + 2]
+        start_units, end_units = trace.idle_units[first : first + 2]
+        fraction = min(1.0, (time_s - start_s) / (end_s - start_s))
+        return start_units + fraction * (end_units - start_units)
 
     def get_busy_s(self, tick: int) -> float:
-        return float(self._trace.busy_s[tick])
+        return self._trace.busy_s[tick]
 
     def read_demand(self, tick: int) -> DemandReport:
-        """Call this after `serve_until` for the tick's time."""
+        """Call this after `serve_until` for the tick's time. It also informs the core."""
+        self._trace.record_labels(self._labelled, self._wrong, self.tick_times_s[tick])
         return DemandReport(
             0,
             tick,
@@ -96,7 +104,7 @@ class SimulatedServer:
             tuple(self._refused.tolist()),
             tuple(self._labelled),
             tuple(self._wrong),
-            tuple(self._trace.backlogs[tick].tolist()),
+            tuple(self._trace.backlogs[tick]),
         )
 
     def take_requests(self) -> Requests:
@@ -108,8 +116,7 @@ class SimulatedServer:
         return labels
 
     def _load_window(self, index: int) -> None:
-        start_s, end_s = index * WINDOW_S, (index + 1) * WINDOW_S
-        self._arrivals = self._context.traffic.generate_arrivals(self._box_index, start_s, end_s)
+        self._arrivals = self._trace.take_window()
         self._window_index, self._answered_count = index, 0
         self._answers = None
 
@@ -133,8 +140,7 @@ class SimulatedServer:
         if self._answers is None:
             self._answers = self._compute_answers()
         model, (version, variant, _) = self._context.model, self.model_file
-        part, traced = slice(self._answered_count, stop), self._request_count
-        self._answered_count, self._request_count = stop, traced + count
+        part, self._answered_count = slice(self._answered_count, stop), stop
         times_s, tasks, rows, true_labels, sent_labels = (item[part] for item in self._arrivals)
         answers = self._answers[part]
 
@@ -142,8 +148,9 @@ class SimulatedServer:
         requests["scheduled_us"] = times_s * 1e6
         requests["box_index"] = self._box_index
         requests["task_index"] = tasks
-        requests["latency_us"] = latencies_us = self._trace.latencies_us[traced : traced + count]
-        requests["status"] = statuses = self._trace.statuses[traced : traced + count]
+        statuses, reply_times_s = self._trace.take_replies(times_s)
+        requests["latency_us"] = np.minimum(np.rint((reply_times_s - times_s) * 1e6), 2**32 - 1)
+        requests["status"] = statuses
         is_answered = statuses == STATUS_ANSWERED
         requests["version"] = is_answered * version
         requests["correct"] = is_answered & ~model.find_wrong(answers, true_labels, tasks)
@@ -154,10 +161,9 @@ class SimulatedServer:
 
         labelled = np.flatnonzero(is_answered & (sent_labels != NO_LABEL))
         if len(labelled):
-            reply_times_s = times_s[labelled] + latencies_us[labelled] / 1e6
             tasks, sent_labels = tasks[labelled], sent_labels[labelled]
             columns = (
-                reply_times_s + self._context.scenario.traffic.label_delay_s,
+                reply_times_s[labelled] + self._context.scenario.traffic.label_delay_s,
                 rows[labelled],
                 tasks,
                 sent_labels,

@@ -45,7 +45,7 @@ def simulate_scenario(
     """
     find_leader_changes(scenario)  # rejects a scenario that cannot be simulated before any work
     worker_count = worker_count or count_available_cores()
-    context = create_context(scenario, policy, output_directory, worker_count)
+    context = create_context(scenario, policy, output_directory)
     if output_directory is not None:
         run = describe_scenario(
             scenario, context.model.spec, policy.name, "simulated", context.shard_count

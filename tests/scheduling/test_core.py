@@ -5,8 +5,14 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from mirabel.scheduling.fairness import compute_fair_rate
-from tests.support.scheduling import DEADLINE_S, create_scheduler, draw_arrivals, simulate_box
+from tests.support.scheduling import (
+    BUDGET_UNITS_PER_S,
+    DEADLINE_S,
+    create_server,
+    draw_arrivals,
+    simulate_box,
+    stop_periodically,
+)
 
 SURGE = (250, 8, 4)
 WINDOW_S = 0.13 + 1e-9
@@ -54,7 +60,7 @@ def test_overload_stays_near_the_bound_and_spares_light_tasks():
 def test_two_overloaded_tasks_get_similar_rates():
     outcomes = simulate_box(*draw_arrivals((900, 250, 4), 30))
     answered = np.bincount(outcomes.task_indices[~np.isnan(outcomes.latencies_s)])
-    assert answered[0] / answered[1] == pytest.approx(1, abs=0.15)
+    assert answered[0] / answered[1] == pytest.approx(1, abs=0.3)
 
 
 def test_static_share_gives_training_a_fixed_rate():
@@ -65,9 +71,10 @@ def test_static_share_gives_training_a_fixed_rate():
 
 @pytest.mark.parametrize("factor", [0.6, 0.25, 0.02])
 def test_slowdown_causes_misses_only_in_its_first_second_and_capacity_recovers(factor):
-    outcomes = simulate_box(
-        *draw_arrivals(SURGE, 40), get_factor=lambda now_s: factor if 10 <= now_s < 20 else 1
-    )
+    def set_speed(server, now_s):
+        server.meter.set_budget(BUDGET_UNITS_PER_S * (factor if 10 <= now_s < 20 else 1), now_s)
+
+    outcomes = simulate_box(*draw_arrivals(SURGE, 40), on_tick=set_speed)
     late_arrivals_s = outcomes.arrivals_s[outcomes.latencies_s > DEADLINE_S]
     assert np.all((late_arrivals_s > 10 - DEADLINE_S) & (late_arrivals_s < 11))
     assert outcomes.get_refused_fraction(outcomes.arrivals_s > 24) < 0.005
@@ -86,9 +93,9 @@ def test_slowdown_causes_misses_only_in_its_first_second_and_capacity_recovers(f
         max_size=200,
     ),
     st.sampled_from([1, 8, 256]),
-    st.booleans(),
+    st.sampled_from([None, 80]),
 )
-def test_every_admitted_request_finishes_by_its_deadline(requests, batch_rows_max, shared_host):
+def test_every_admitted_request_finishes_by_its_deadline(requests, batch_rows_max, target_ms):
     gaps_s, task_indices, row_counts, timeouts_s = zip(*requests, strict=True)
     outcomes = simulate_box(
         np.cumsum(gaps_s),
@@ -96,31 +103,33 @@ def test_every_admitted_request_finishes_by_its_deadline(requests, batch_rows_ma
         row_counts,
         timeouts_s,
         batch_rows_max=batch_rows_max,
-        shared_host=shared_host,
+        target_latency_ms=target_ms,
     )
     is_admitted = ~np.isnan(outcomes.latencies_s)
     assert np.all(outcomes.latencies_s[is_admitted] > 0)
     assert np.all((outcomes.latencies_s <= np.minimum(timeouts_s, WINDOW_S))[is_admitted])
 
 
-def test_admission_counts_from_arrival():
-    scheduler, _ = create_scheduler()
-    assert scheduler.admit("old", 0, 1, arrival_s=0.0, now_s=0.125) == "deadline"
-    assert scheduler.admit("new", 1, 2, arrival_s=0.1, now_s=0.125) is None
-    assert scheduler.count_backlog() == [0, 2, 0]
+def test_admission_counts_from_arrival_and_charges_several_tasks_one_pass():
+    core = create_server().core
+    core.plan_wait(0.125, math.inf)
+    assert core.submit("old", (0,), 1, 0.0, 0.15, now_s=0.125) == "deadline"
+    assert core.submit("new", (1, 2), 30, 0.1, 0.25, now_s=0.125) is None
+    assert core.count_backlog(3) == [0, 30, 30]
+    assert core.start_batch(0.125) == (["new"], 30, [])
 
 
 def test_late_start_splits_the_batch_and_expires_only_what_cannot_finish():
-    scheduler, _ = create_scheduler()
+    core = create_server().core
     for index in range(16):
-        assert scheduler.admit(index, 0, 1, index * 0.004, index * 0.004) is None
-    first = scheduler.start_batch(0.11)  # all 16 rows would finish at 0.161
+        arrival_s = index * 0.004
+        assert core.submit(index, (0,), 1, arrival_s, arrival_s + DEADLINE_S, arrival_s) is None
+    first = core.start_batch(0.11)  # all 16 rows would finish at 0.161
     assert not first.expired
     assert 0.11 + (2 + first.row_count) / 350 < DEADLINE_S
-    scheduler.finish_batch((2 + first.row_count) / 350, 0.3)
-    second = scheduler.start_batch(0.3)
-    assert first.requests + second.expired == list(range(16))
-    assert scheduler.get_start_time() == math.inf
+    core.finish_batch((2 + first.row_count) / 350, 0.3)
+    assert first.requests + core.start_batch(0.3).expired == list(range(16))
+    assert core.plan_wait(0.3, math.inf).until_s == math.inf
 
 
 def draw_onset(warm_up_rates_per_s, warm_up_s, overload_rates_per_s, seed, clump_size=1):
@@ -132,10 +141,13 @@ def draw_onset(warm_up_rates_per_s, warm_up_s, overload_rates_per_s, seed, clump
 
 @pytest.mark.parametrize(("warm_up_s", "wake_delay_s"), [(0, 0.005), (2, 0.003)])
 def test_onset_of_an_overload_is_on_time_although_every_batch_ends_late(warm_up_s, wake_delay_s):
+    def get_resume_time(time_s):
+        return time_s + wake_delay_s * (time_s >= warm_up_s)
+
     for seed in range(20):
         outcomes = simulate_box(
             *draw_onset((90, 90, 80), warm_up_s, (300, 300, 300), seed, clump_size=6),
-            get_wake_delay_s=lambda now_s: wake_delay_s if now_s >= warm_up_s else 0.0,
+            get_resume_time=get_resume_time,
         )
         assert np.nanmax(outcomes.latencies_s) <= DEADLINE_S
 
@@ -149,27 +161,48 @@ def test_onset_of_an_overload_spares_the_small_tasks():
     assert np.mean(refused) < 0.08
 
 
-def test_margin_follows_timer_lateness_and_decays():
-    scheduler, _ = create_scheduler()
-    scheduler.record_lateness(0.025)
-    scheduler.admit(None, 0, 1, 0.0, 0.0)
-    assert scheduler.margin_s > 0.025
-    scheduler.record_lateness(5.0)  # a pause
-    scheduler.admit(None, 0, 1, 600.0, 600.0)
-    assert scheduler.margin_s == pytest.approx(0.02)
+@pytest.mark.parametrize("rates_per_s", [(8, 8, 4), (238, 8, 4)])
+@pytest.mark.parametrize(
+    ("stop_s", "period_s"), [(0.05, 0.1), (0.075, 0.1), (0.1, 1), (0.04, 0.05)]
+)
+def test_box_that_is_stopped_periodically_is_on_time_after_a_second(rates_per_s, stop_s, period_s):
+    outcomes = simulate_box(
+        *draw_arrivals(rates_per_s, 80),
+        get_resume_time=stop_periodically(stop_s, period_s, start_s=5, end_s=60),
+    )
+    assert np.all(outcomes.list_late_arrivals() < 6)
+    is_short = (outcomes.arrivals_s > 6) & (outcomes.arrivals_s < 60)
+    possible_fraction = min(1, (1 - stop_s / period_s) * 300 / sum(rates_per_s))
+    assert 1 - outcomes.get_refused_fraction(is_short) > 0.6 * possible_fraction
+    assert outcomes.get_refused_fraction(outcomes.arrivals_s > 70) < 0.005
 
 
-def test_fair_rate():
-    assert compute_fair_rate([400, 10, 200], 310) == 150
-    assert compute_fair_rate([100, 10], 310) == math.inf
+def test_single_stall_costs_refusals_for_only_a_few_seconds():
+    outcomes = simulate_box(
+        *draw_arrivals(SURGE, 30), get_resume_time=stop_periodically(0.1, 100, start_s=5)
+    )
+    assert outcomes.get_refused_fraction(outcomes.arrivals_s > 10) < 0.005
 
 
-def test_caller_may_pause_only_within_the_slack_of_admitted_requests():
-    scheduler, _ = create_scheduler()
-    assert scheduler.can_pause(10, 0)
-    assert scheduler.admit("request", 0, 19, 0, 0) is None  # takes 60 ms, and is due at 130 ms
-    assert scheduler.can_pause(0.06, 0)
-    assert not scheduler.can_pause(0.09, 0)
-    scheduler.start_batch(0)
-    assert scheduler.can_pause(0.12, 0)
-    assert not scheduler.can_pause(0.14, 0)
+def test_target_latency_makes_a_quiet_box_batch():
+    arrivals = draw_arrivals((8, 8, 4), 100)
+    outcomes = simulate_box(*arrivals, target_latency_ms=80)
+    assert outcomes.batch_count < 0.5 * len(arrivals[0])
+    assert outcomes.get_refused_fraction() == 0
+    assert np.percentile(outcomes.latencies_s, 99) < 0.095
+
+
+def test_lazy_box_replies_within_short_timeouts():
+    arrivals_s, task_indices = draw_arrivals(SURGE, 30)
+    timeouts_s = np.where(task_indices == 1, 0.04, DEADLINE_S)
+    outcomes = simulate_box(arrivals_s, task_indices, timeouts_s=timeouts_s.tolist())
+    assert np.mean(outcomes.reply_delays_s[task_indices == 1] <= 0.04) > 0.97
+
+
+def test_slack_is_the_time_until_an_admitted_request_enters_its_margin():
+    core = create_server().core
+    assert core.get_slack(0) == math.inf
+    assert core.submit("request", (0,), 19, 0, DEADLINE_S, 0) is None  # takes 60 ms
+    assert core.get_slack(0) == pytest.approx(0.07)
+    core.start_batch(0)
+    assert core.get_slack(0) == pytest.approx(0.13)

@@ -1,0 +1,77 @@
+"""The product's serving core on a metered device, in virtual time."""
+
+import math
+from collections.abc import Callable, Iterable
+
+from mirabel.scheduling.core import ServingCore
+from mirabel.scheduling.latency import calibrate_latency
+from mirabel.scheduling.meter import Meter
+from mirabel.scheduling.settings import ServingSettings
+
+# The arrival time, the tasks, the row count and the timeout.
+VirtualRequest = tuple[float, tuple[int, ...], int, float]
+
+
+class VirtualServer:
+    """A request is identified by its index in the order of arrival."""
+
+    def __init__(
+        self,
+        settings: ServingSettings,
+        deadline_s: float,
+        meter: Meter,
+        get_resume_time: Callable[[float], float] | None = None,
+    ) -> None:
+        """`get_resume_time(time_s)` is when a process that is woken at `time_s` gets the CPU."""
+        latency = calibrate_latency(meter.get_batch_duration, deadline_s, settings.batch_rows_max)
+        self.core = ServingCore[int](settings, deadline_s, latency)
+        self.meter = meter
+        # The outcomes since the caller last cleared these lists, with the time of each reply.
+        self.answered: list[tuple[list[int], float]] = []
+        self.expired: list[tuple[list[int], float]] = []
+        self.refused: list[tuple[list[int], float]] = []
+        self._get_resume_time = get_resume_time
+        self._unread: list[VirtualRequest] = []
+        self._read_count = 0
+        self._running: list[int] = []
+        self._duration_s, self._completion_s = 0.0, math.inf
+        self._wait = self.core.plan_wait(0.0, math.inf)
+        self._now_s = 0.0
+
+    def run_until(self, end_s: float, requests: Iterable[VirtualRequest] = ()) -> None:
+        """Run every wake-up before `end_s`. `requests` are the further arrivals until then."""
+        core, get_resume_time = self.core, self._get_resume_time
+        unread = [*self._unread, *requests, (math.inf, (), 0, 0.0)]
+        index, first_request, submit = 0, self._read_count, core.submit
+        while True:
+            now_s, defers_input = self._wait
+            if not defers_input and unread[index][0] < now_s:
+                now_s = unread[index][0]
+            if now_s < self._now_s:
+                now_s = self._now_s
+            if get_resume_time and now_s < end_s:
+                now_s = get_resume_time(now_s)
+            if now_s >= end_s:
+                break
+            self._now_s = now_s
+            if self._completion_s <= now_s:
+                self.answered.append((self._running, now_s))
+                self._completion_s = math.inf
+                core.finish_batch(self._duration_s, now_s)
+            while unread[index][0] <= now_s:
+                arrival_s, task_indices, row_count, timeout_s = unread[index]
+                request = first_request + index
+                if submit(
+                    request, task_indices, row_count, arrival_s, arrival_s + timeout_s, now_s
+                ):
+                    self.refused.append(([request], now_s))
+                index += 1
+            if batch := core.start_batch(now_s):
+                if batch.expired:
+                    self.expired.append((batch.expired, now_s))
+                if batch.row_count:
+                    self._running = batch.requests
+                    self._completion_s = self.meter.start_batch(batch.row_count, now_s)
+                    self._duration_s = self._completion_s - now_s
+            self._wait = core.plan_wait(now_s, self._completion_s)
+        self._unread, self._read_count = unread[index:-1], first_request + index

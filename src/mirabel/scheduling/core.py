@@ -1,0 +1,339 @@
+"""Admission and batching for one device. docs/scheduling.md states the principles.
+
+The core has no socket, clock or device: time is passed in, and effects are returned. The server,
+the simulator and the tests all run this loop around it:
+
+    wait = plan_wait(now_s), and sleep as it says
+    finish_batch(duration_s, now_s), if the running batch has completed and been answered
+    submit(...), for each request that has arrived
+    batch = start_batch(now_s): fail batch.expired, and run the batch if it has rows
+"""
+
+import math
+from collections import defaultdict, deque
+from collections.abc import Sequence
+from typing import Generic, Literal, NamedTuple
+
+from mirabel.scheduling.latency import LatencyModel
+from mirabel.scheduling.margin import MarginEstimator
+from mirabel.scheduling.plan import Entry, PlannedBatch, R, repair_plan
+from mirabel.scheduling.refusal_budget import RefusalBudget
+from mirabel.scheduling.settings import ServingSettings
+
+Refusal = Literal["deadline", "overload", "training"]
+
+_UPDATE_INTERVAL_S = 0.25
+_RATE_TIME_CONSTANT_S = 1.0
+_PROBE_INTERVAL_S = 0.1
+# A request of the task with the largest backlog must leave the time for this part of the backlog.
+_BACKLOG_SLACK_FRACTION = 0.25
+# In an overload it must leave this part of its time, so that batches stay large.
+_OVERLOAD_SLACK_FRACTION = 0.4
+_OVERLOAD_UTILIZATION = 0.9  # of the device, by the offered rows without any overhead
+_BURST_BATCH_COUNT = 3  # so many planned batches show an overload before the rate does
+# A box is busy once batches of one row would occupy this fraction of the device.
+_BUSY_UTILIZATION = 0.5
+# With less overhead per batch, waiting saves too little to justify the added latency.
+_WAITING_OVERHEAD_MIN_S = 0.0005
+# A batch that waits leaves this fraction of the deadline free for a burst of arrivals.
+_HEADROOM_FRACTION = 0.1
+# A wait costs the rows of its own duration, and as many again through the small batches after it.
+_LEAD_FACTOR = 2.0
+_READ_INTERVAL_FRACTION = 0.5  # of the shortest recent timeout
+
+
+class Wait(NamedTuple):
+    until_s: float
+    defers_input: bool  # arrivals do not end the wait, and are read after it
+
+
+class Batch(NamedTuple, Generic[R]):
+    """The rows to run now. A batch with rows and no requests is a probe of the device's speed."""
+
+    requests: list[R]
+    row_count: int
+    expired: list[R]  # admitted earlier, and no longer answerable by their deadlines
+
+
+class ServingCore(Generic[R]):
+    """`R` is the caller's request type, which the core never inspects."""
+
+    def __init__(self, settings: ServingSettings, deadline_s: float, latency: LatencyModel) -> None:
+        self.latency = latency
+        self.budget = RefusalBudget(settings)
+        self.margins = MarginEstimator(settings.safety_margin_ms / 1000, deadline_s)
+        self.is_lazy = False
+        self._may_wait = (
+            settings.batching == "lazy" and latency.calibrated_overhead_s >= _WAITING_OVERHEAD_MIN_S
+        )
+        self._target_s = settings.target_latency_ms and settings.target_latency_ms / 1000
+        self._deadline_s = self._timeout_min_s = deadline_s
+        self._batch_rows_max = settings.batch_rows_max
+
+        self._plan: deque[PlannedBatch[R]] = deque()
+        self._running: PlannedBatch[R] | None = None
+        self._queued_row_count = 0
+        # By the tasks of a request: rows admitted and not finished, rows offered since the last
+        # update, and their rate.
+        self._backlogs = defaultdict[tuple[int, ...], int](int)
+        self._offered_counts = defaultdict[tuple[int, ...], int](int)
+        self._rates_per_s = defaultdict[tuple[int, ...], float](float)
+        self._rows_per_s = self._reserved_row_count = 0.0
+        # How far greedy batching could be ahead. Refusals count as extra until it is used up.
+        self._lead_s = 0.0
+        self._needs_probe = self._is_overloaded = False
+        self._started_at_s = self._free_at_s = self._overlapped_at_s = (
+            self._updated_at_s
+        ) = -math.inf
+        self._ready_at_s = -math.inf  # when greedy batching would have started the first batch
+        self._read_at_s = math.inf  # when input was planned to be read
+        self._start_at_s = math.inf  # when the first batch was planned to start
+        self._labelled_at_s = -math.inf
+
+    def submit(
+        self,
+        request: R,
+        task_indices: tuple[int, ...],
+        row_count: int,
+        arrival_s: float,
+        deadline_s: float,
+        now_s: float,
+    ) -> Refusal | None:
+        """Add `request` to the plan, or return why not. Its tasks share one backbone pass."""
+        margins = self.margins
+        if now_s - self._read_at_s > margins.delay_min_s:
+            self.record_delay(now_s - max(arrival_s, self._read_at_s), now_s)
+        if now_s - self._updated_at_s >= _UPDATE_INTERVAL_S:
+            self._update_estimates(now_s)
+        self._offered_counts[task_indices] += row_count
+        if self.budget.reserved_fraction and self._reserve_rows(task_indices, row_count):
+            return "training"
+        timeout_s = deadline_s - arrival_s
+        if timeout_s < self._timeout_min_s:
+            self._timeout_min_s = timeout_s
+        due_s = limit_s = deadline_s - margins.margin_s * timeout_s / self._deadline_s
+        if margins.period_s < deadline_s - now_s:
+            due_s = now_s + margins.compute_supply(deadline_s - now_s)
+
+        plan, overhead_s, row_s = self._plan, self.latency.overhead_s, self.latency.row_s
+        finish_s = self._free_at_s if self._free_at_s > now_s else now_s
+        finish_s += len(plan) * overhead_s + (self._queued_row_count + row_count) * row_s
+        last = plan[-1] if plan else None
+        if last or self._running:
+            self._overlapped_at_s = now_s
+        if last and (finish_s > last.due_s or last.row_count + row_count > self._batch_rows_max):
+            last = None
+        if last is None:
+            finish_s += overhead_s
+        if finish_s > due_s or row_count > self._batch_rows_max:
+            return self._refuse_rows("deadline", row_count, now_s)
+        backlogs = self._backlogs
+        if backlog := backlogs[task_indices]:
+            slack_s = _BACKLOG_SLACK_FRACTION * sum(backlogs.values()) * row_s
+            if self._is_overloaded or (last is None and len(plan) >= _BURST_BATCH_COUNT):
+                slack_s = _OVERLOAD_SLACK_FRACTION * (limit_s - arrival_s)
+            if finish_s + slack_s * backlog / max(backlogs.values()) > limit_s:
+                return self._refuse_rows("overload", row_count, now_s)
+
+        entry = Entry(request, task_indices, row_count, deadline_s, deadline_s - due_s)
+        if last is None:
+            if not plan:
+                self._ready_at_s = now_s
+            plan.append(PlannedBatch([entry], row_count, due_s))
+        else:
+            last.entries.append(entry)
+            last.row_count += row_count
+            if due_s < last.due_s:
+                last.due_s = due_s
+        self._queued_row_count += row_count
+        backlogs[task_indices] = backlog + row_count
+        return None
+
+    def is_stale(self, arrival_s: float, now_s: float) -> bool:
+        """Return whether `submit` would refuse any request that arrived at `arrival_s`."""
+        self.record_delay(now_s - max(arrival_s, self._read_at_s), now_s)
+        if now_s - self._updated_at_s >= _UPDATE_INTERVAL_S:
+            self._update_estimates(now_s)
+        return now_s - arrival_s > self._deadline_s - self.margins.margin_s
+
+    def reserve_time(
+        self, row_count: int, arrival_s: float, deadline_s: float, duration_s: float, now_s: float
+    ) -> bool:
+        """Take `duration_s` from the device to prepare a request, unless someone would be late."""
+        free_at_s = max(self._free_at_s, now_s) + duration_s
+        finish_s = free_at_s + max(1, len(self._plan)) * self.latency.overhead_s
+        finish_s += (self._queued_row_count + row_count) * self.latency.row_s
+        margin_s = self.margins.margin_s * (deadline_s - arrival_s) / self._deadline_s
+        # An idle box leaves the decision to `submit`, which keeps its estimates current.
+        if (self._plan or self._running) and (
+            finish_s > deadline_s - margin_s or (duration_s and self.get_slack(free_at_s) < 0)
+        ):
+            return False
+        if self._running:
+            self._free_at_s = free_at_s
+        return True
+
+    def plan_wait(self, now_s: float, completion_s: float, may_defer_input: bool = True) -> Wait:
+        """`completion_s` is when the running batch completes, or infinity if that is unknown."""
+        until_s = completion_s if self._running else self._get_start_time(now_s)
+        self._start_at_s = math.inf if self._running else max(now_s, until_s)
+        defers_input = may_defer_input and self.is_lazy and now_s < until_s < math.inf
+        if defers_input:
+            until_s = min(until_s, now_s + _READ_INTERVAL_FRACTION * self._timeout_min_s)
+        self._read_at_s = until_s if defers_input else now_s
+        return Wait(until_s, defers_input)
+
+    def start_batch(self, now_s: float) -> Batch[R] | None:
+        """Remove the next batch from the plan if it is due. Finish it only if it has rows."""
+        latency, start_at_s = self.latency, self._start_at_s
+        # Waiting for less than the overhead of a batch is not worth a wake-up.
+        if self._running or self._get_start_time(now_s) > now_s + latency.overhead_s:
+            return None
+        self._start_at_s = math.inf
+        expired: list[Entry[R]] = []
+        if self._plan:
+            if start_at_s < math.inf:
+                self.record_delay(now_s - start_at_s, now_s)
+                waited_s = min(start_at_s, now_s) - max(self._ready_at_s, self._free_at_s)
+                self._lead_s = _LEAD_FACTOR * waited_s if waited_s > 0 else self._lead_s
+            if self.get_slack(now_s) < -self.margins.guard_s:
+                self._plan, expired = repair_plan(self._plan, latency, self._batch_rows_max, now_s)
+                self._queued_row_count -= self._remove_entries(expired, now_s)
+        requests, row_count = [], int(self._needs_probe)
+        if self._plan:
+            self._running = first = self._plan.popleft()
+            requests, row_count = [entry.request for entry in first.entries], first.row_count
+            self._queued_row_count -= row_count
+        elif row_count:
+            self._running = PlannedBatch([], row_count, math.inf)
+        self._needs_probe = False
+        if row_count:
+            idle_s = min(now_s - self._free_at_s, self._deadline_s)
+            self.budget.idle_row_count += idle_s / latency.row_s
+            self._started_at_s = now_s
+            self._free_at_s = now_s + latency.overhead_s + latency.row_s * row_count
+        return Batch(requests, row_count, [entry.request for entry in expired])
+
+    def finish_batch(self, duration_s: float, now_s: float) -> None:
+        """Record that the running batch took `duration_s`, and was answered by `now_s`."""
+        batch, self._running = self._running, None
+        if batch is None:
+            raise RuntimeError("finish_batch was called with no running batch")
+        self.record_delay(now_s - self._free_at_s, now_s)
+        self._remove_entries(batch.entries, now_s)
+        # The usual wake-up latency is part of the service time. Anything longer is a stall.
+        wake_s = now_s - self._started_at_s - duration_s
+        wake_s = wake_s if 0 < wake_s < self.margins.delay_min_s / 2 else 0.0
+        self.latency.record_batch(batch.row_count, duration_s, wake_s, self._deadline_s)
+        self._free_at_s = now_s
+
+    def record_delay(self, delay_s: float, now_s: float) -> None:
+        """Widen the margin for a delay of `delay_s`, which has occurred or is expected."""
+        if delay_s > self.margins.delay_min_s:
+            self.margins.record_delay(delay_s, now_s)
+            self.margins.update_margin(self.latency.predict_duration(1), now_s)
+            self.is_lazy &= not self.margins.is_starved
+
+    def record_labels(
+        self, label_counts: Sequence[int], wrong_counts: Sequence[int], now_s: float
+    ) -> None:
+        """Report the cumulative counts per task, every few seconds."""
+        rates_per_s = defaultdict[int, float](float)
+        for task_indices, rate in self._rates_per_s.items():
+            for index in task_indices:
+                rates_per_s[index] += rate
+        elapsed_s, self._labelled_at_s = now_s - self._labelled_at_s, now_s
+        self.budget.record_labels(label_counts, wrong_counts, rates_per_s, elapsed_s)
+
+    def get_slack(self, now_s: float) -> float:
+        """Return how long the caller may block before an admitted request enters its margin."""
+        slack_s = self._running.due_s - now_s if self._running else math.inf
+        finish_s = now_s
+        for batch in self._plan:
+            finish_s += self.latency.overhead_s + self.latency.row_s * batch.row_count
+            slack_s = min(slack_s, batch.due_s - finish_s)
+        return slack_s
+
+    def stop_waiting(self) -> None:
+        """Start every remaining batch as early as possible, for a shutdown."""
+        self._may_wait = self.is_lazy = False
+
+    def count_backlog(self, task_count: int) -> list[int]:
+        """Return the rows per task that are admitted and not yet finished."""
+        counts = [0] * task_count
+        for task_indices, row_count in self._backlogs.items():
+            for index in task_indices:
+                counts[index] += row_count
+        return counts
+
+    def _get_start_time(self, now_s: float) -> float:
+        """Return when to start the first batch, which the expected arrivals will enlarge."""
+        plan = self._plan
+        if not plan:
+            return now_s if self._needs_probe else math.inf
+        first = plan[0]
+        if not self.is_lazy or len(plan) > 1 or first.row_count == self._batch_rows_max:
+            return now_s
+        headroom_s = _HEADROOM_FRACTION * self._deadline_s
+        finish_s = first.due_s - headroom_s
+        if self._target_s:
+            finish_s = min(
+                finish_s, first.entries[0].deadline_s - self._deadline_s + self._target_s
+            )
+        slack_s = finish_s - now_s - self.latency.predict_duration(first.row_count)
+        return now_s + slack_s / (1.0 + self._rows_per_s * self.latency.row_s)
+
+    def _remove_entries(self, entries: list[Entry[R]], now_s: float) -> int:
+        """Return their row count. A miss shows that the delays added up to more than the margin."""
+        row_count, missed_s = 0, 0.0
+        for entry in entries:
+            self._backlogs[entry.task_indices] -= entry.row_count
+            row_count += entry.row_count
+            if now_s > entry.deadline_s:
+                missed_s = max(missed_s, now_s - entry.deadline_s + entry.margin_s)
+        self.record_delay(missed_s, now_s)
+        return row_count
+
+    def _reserve_rows(self, task_indices: tuple[int, ...], row_count: int) -> bool:
+        """Return whether these rows are among the evenly spaced ones that training displaces."""
+        if task_indices != (self.budget.reserved_task_index,):
+            return False
+        self._reserved_row_count += self.budget.reserved_fraction * row_count
+        if self._reserved_row_count < row_count:
+            return False
+        self._reserved_row_count -= row_count
+        self.budget.extra_row_count += row_count
+        return True
+
+    def _refuse_rows(self, reason: Refusal, row_count: int, now_s: float) -> Refusal:
+        if not self._plan and not self._running:
+            # Without batches there are no measurements, so a pessimistic estimate would persist.
+            self._needs_probe = now_s - self._free_at_s > _PROBE_INTERVAL_S
+        elif self._lead_s > 0:
+            rows_s = min(self._lead_s, row_count * self.latency.row_s)
+            self._lead_s -= rows_s
+            self.budget.extra_row_count += rows_s / self.latency.row_s
+        return reason
+
+    def _update_estimates(self, now_s: float) -> None:
+        elapsed_s, self._updated_at_s = now_s - self._updated_at_s, now_s
+        gain = -math.expm1(-elapsed_s / _RATE_TIME_CONSTANT_S)
+        rates, counts = self._rates_per_s, self._offered_counts
+        row_count = sum(counts.values())
+        for key, count in counts.items():
+            rates[key] += gain * (count / elapsed_s - rates[key])
+            counts[key] = 0
+        self._rows_per_s = sum(rates.values())
+        self.budget.update_queue(row_count, self._rows_per_s)
+        row_duration_s = self.latency.predict_duration(1)
+        self.margins.update_margin(row_duration_s, now_s)
+        self._is_overloaded = self._rows_per_s * self.latency.row_s > _OVERLOAD_UTILIZATION
+        self._timeout_min_s += gain * (self._deadline_s - self._timeout_min_s)
+        # A client that waits for each reply never overlaps requests, and gains nothing by a delay.
+        is_busy = (
+            self._rows_per_s * row_duration_s >= _BUSY_UTILIZATION
+            and now_s - self._overlapped_at_s < self._deadline_s
+        )
+        is_starved = self.margins.is_starved
+        is_useful = bool(self._target_s) or (is_busy and self.budget.may_wait)
+        self.is_lazy = self._may_wait and is_useful and not is_starved
