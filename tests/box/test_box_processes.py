@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import pkgutil
 import signal
@@ -17,13 +18,16 @@ import pytest
 
 from mirabel.box.config import DeviceSettings
 from mirabel.box.storage.label_log import LabelLogReader
+from mirabel.box.storage.swap_log import read_periods
 from mirabel.box.supervisor import run_box
 from mirabel.cluster.ports import PortReservation
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import open_data_directory
 from mirabel.common.toml_files import encode_toml
 from mirabel.learning.model import load_model
+from mirabel.learning.spec import TaskSpec
 from mirabel.learning.updates import inspect_update
+from mirabel.wire.boxes import VariantPointer
 from tests.support.fake_coordinator import serve_fake_fleet
 from tests.support.serving import INFER_PATH, SPEC, create_images, create_json_body
 from tests.support.waiting import wait_until_async
@@ -118,10 +122,10 @@ async def box(fleet, tmp_path):
         await box.wait_for_exit()
 
 
-async def collect_update(fleet):
+async def collect_update(fleet, model=MODEL):
     fleet.set_remaining_s(2.0)
     await wait_until_async(lambda: fleet.uploads)
-    return inspect_update(MODEL, fleet.uploads[0][1]).record
+    return inspect_update(model, fleet.uploads[0][1]).record
 
 
 async def test_hundred_swaps_under_load_keep_outputs_and_versions_right(box, fleet):
@@ -155,6 +159,57 @@ async def test_hundred_swaps_under_load_keep_outputs_and_versions_right(box, fle
         expected = MODEL.predict(weights, create_images(1, seed), np.zeros(1, int)).probabilities
         outputs = {output["name"]: output["data"] for output in reply["outputs"]}
         np.testing.assert_allclose(outputs["probabilities"], expected[0], atol=1e-4)
+
+
+async def test_box_switches_to_the_variant_that_fits_its_labels_and_trains_it(box, fleet):
+    weights = MODEL.initialize_weights(2)
+    variant = VariantPointer(1, 2, fleet.add_file(MODEL.serialize(weights)), task_indices=(0,))
+    fleet.add_version(fleet.pointers[0].digest, variants=(variant,), error_rates=(0.05,) * 3)
+    await box.start()
+
+    async def send_labelled_request(seed):
+        images = create_images(8, seed)
+        expected = MODEL.predict(weights, images, np.zeros(8, int)).probabilities
+        _, reply = await box.infer(images, id=str(seed))
+        body = {"labels": [{"id": str(seed), "label": expected.argmax(axis=1).tolist()}]}
+        await box.session.post("/v1/labels", json=body)
+        await asyncio.sleep(0.05)
+        return reply, expected
+
+    async with asyncio.timeout(20):
+        for seed in itertools.count():
+            reply, expected = await send_labelled_request(seed)
+            if reply["parameters"]["model_variant"] == 1:
+                break
+    outputs = {output["name"]: output["data"] for output in reply["outputs"]}
+    np.testing.assert_allclose(outputs["probabilities"], expected.ravel(), atol=1e-4)
+    for later_seed in range(seed + 1, seed + 5):
+        await send_labelled_request(later_seed)
+    assert (await collect_update(fleet)).variant == 1
+    report = fleet.reports[-1]
+    assert (report.serving_variant, report.model_labelled[0], report.model_wrong[0]) == (1, 40, 0)
+
+    box.process.terminate()
+    await box.wait_for_exit()
+    periods = read_periods(box.config.data_dir)
+    assert [(period.version, period.variant) for period in periods] == [(2, 0), (2, 1)]
+    assert periods[-1].end_time == pytest.approx(time.time(), abs=10)
+
+
+async def test_published_task_is_served_and_trained_until_a_rollback(box, fleet):
+    await box.start()
+    larger = MODEL.replace_tasks((*SPEC.tasks, TaskSpec("passengers", 1, kind="count")))
+    fleet.add_version(fleet.add_file(larger.serialize(larger.initialize_weights(2))))
+    await wait_until_async(lambda: fleet.reports[-1].serving_version == 2)
+    path, body = "/v2/models/passengers/infer", create_json_body(create_images(20), id="new")
+    assert (await box.session.post(path, json=body)).status == 200
+    await box.session.post("/v1/labels", json={"labels": [{"id": "new", "label": [300] * 20}]})
+    assert (await collect_update(fleet, larger)).example_counts == (0, 0, 0, 20)
+
+    fleet.add_version(fleet.pointers[0].digest)
+    await wait_until_async(lambda: fleet.reports[-1].serving_version == 3)
+    assert (await box.session.post(path, json=body)).status == 404
+    assert fleet.reports[-1].demand.labelled == (0, 0, 0, 20)
 
 
 async def test_labels_survive_restarts_of_the_box_the_agent_and_the_trainer(box, fleet):

@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import zlib
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
@@ -27,6 +28,10 @@ from mirabel.scheduling.demand import TaskGuidance
 # The host may give the trainer no CPU time near the round's end. The agent then sends the update
 # as it was at the last of these fractions of the training window.
 CHECKPOINT_FRACTIONS = (0.4, 0.8)
+
+
+def compute_learner_seed(box_id: str, seed: int) -> int:
+    return zlib.crc32(f"{box_id} {seed}".encode())
 
 
 class Progress(NamedTuple):

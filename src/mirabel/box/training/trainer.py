@@ -9,7 +9,6 @@ import mmap
 import os
 import time
 import weakref
-import zlib
 from collections.abc import Callable
 from pathlib import Path
 
@@ -19,7 +18,7 @@ from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.label_log import LabelLogReader
 from mirabel.box.storage.models import ModelFile, get_model_path
 from mirabel.box.training.channel import TrainerChannel
-from mirabel.box.training.core import TrainerCore
+from mirabel.box.training.core import TrainerCore, compute_learner_seed
 from mirabel.box.training.device import MeteredDevice, NativeDevice
 from mirabel.box.training.messages import TrainingJob
 from mirabel.common.allocator import release_free_memory
@@ -118,7 +117,7 @@ def run_trainer(
             lambda: config.device.budget_units_per_s * hooks.get_budget_factor(),
         )
     policy = get_policy(config.fleet.policy, config.fleet.policy_overrides)
-    seed = zlib.crc32(f"{config.id} {config.seed}".encode())
+    seed = compute_learner_seed(config.id, config.seed)
 
     def create_learner(architecture: Model) -> VariantLearner:
         return VariantLearner(architecture, policy, config.device.costs, seed)

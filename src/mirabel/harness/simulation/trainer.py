@@ -4,9 +4,10 @@ import math
 from collections import deque
 from collections.abc import Callable
 
-from mirabel.box.training.core import CHECKPOINT_FRACTIONS, TrainerCore
+from mirabel.box.training.core import CHECKPOINT_FRACTIONS, TrainerCore, compute_learner_seed
 from mirabel.box.training.device import MeteredDevice
 from mirabel.box.training.messages import TrainerMessage, TrainingJob
+from mirabel.cluster.plan import format_box_id
 from mirabel.harness.conditions import BoxConditions
 from mirabel.harness.events import Crash
 from mirabel.harness.simulation.context import SimulationContext
@@ -30,7 +31,7 @@ class SimulatedTrainer:
         self._versions = versions
         self._conditions = conditions
         self._get_idle_units = get_idle_units
-        self._seed = context.scenario.seed * context.scenario.box_count + box_index
+        self._seed = compute_learner_seed(format_box_id(box_index), box_index)
         outages = select_outages(conditions.events, "box", "trainer")
         self._can_restart = any(isinstance(outage, Crash) for outage in outages)
         # An early checkpoint costs as much time as ten steps, and changes nothing without a fault.

@@ -1,0 +1,48 @@
+"""The simulator and a real cluster must give the same results for the same scenario."""
+
+import pytest
+
+from mirabel.harness.history.events import read_events
+from mirabel.harness.results.summary import summarize_run
+from tests.support.commands import invoke_command, run_command
+
+DRIFTED = {"boxes": [0, 0.5], "task": "hot", "duration_s": 12}
+OVERLOADED = {"boxes": [0.8, 1], "task": "cold", "duration_s": 12}
+
+
+def list_variants(manifest):
+    """The overloaded box is left out: whether it completes a step is a matter of milliseconds."""
+    return {item.box_id: item.variant for item in manifest.updates if item.box_id != "box-0005"}
+
+
+@pytest.mark.cluster
+def test_simulator_agrees_with_a_real_cluster(write_scenario, tmp_path):
+    path = write_scenario(
+        DRIFTED | {"kind": "surge", "rate_per_s": 100},
+        DRIFTED | {"kind": "drift", "name": "tilt_left"},
+        OVERLOADED | {"kind": "surge", "rate_per_s": 450},
+        box_count=6,
+        duration_s=12,
+        round_period_s=4,
+        coordinator_count=1,
+        traffic={"label_fraction": 0.5, "label_delay_s": 0.2, "rate_per_s": 40},
+    )
+    directories = [tmp_path / "simulated", tmp_path / "real"]
+    invoke_command("simulate", path, "--output-dir", directories[0], "--workers", 1)
+    run_command("run", path, "--output-dir", directories[1])
+
+    simulated, real = map(summarize_run, directories)
+    assert real.offered == simulated.offered
+    # Without learning, 20% of the requests would be answered wrongly.
+    assert 0.04 < simulated.wrong / simulated.offered < 0.1 < simulated.refused / simulated.offered
+    assert real.wrong == pytest.approx(simulated.wrong, abs=0.02 * real.offered)
+    assert real.refused == pytest.approx(simulated.refused, abs=0.02 * real.offered)
+    uploaded_bytes = simulated.bytes_per_box_per_round.up
+    assert real.bytes_per_box_per_round.up == pytest.approx(uploaded_bytes, rel=0.2)
+
+    rounds = [read_events(directory).get_first_manifests() for directory in directories]
+    for number in (1, 2, 3):
+        expected, actual = (observations[number].manifest for observations in rounds)
+        assert list_variants(actual) == list_variants(expected)
+        assert list(list_variants(actual).values()) == [1, 1, 1, 0, 0]
+        assert actual.task_weights == pytest.approx(expected.task_weights, abs=0.08)
