@@ -1,7 +1,6 @@
 """Applies a scenario's events to a local cluster and records when each took effect."""
 
 import asyncio
-import math
 import random
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -125,13 +124,8 @@ class FaultInjector:
     async def _stop_periodically(self, planned: Injection, stop_s: float, period_s: float) -> None:
         """Stop every process of the boxes for the first `stop_s` of each period."""
         box_ids = tuple(map(format_box_id, planned.box_indices))
-        for index in range(math.ceil((planned.end_s - planned.time_s) / period_s)):
-            start_s = planned.time_s + index * period_s
-            await self._clock.sleep_until(start_s)
-            self._processes.pause(box_ids, "node")
-            await self._clock.sleep_until(min(start_s + stop_s, planned.end_s))
-            self._processes.resume(box_ids, "node")
-        await self._clock.sleep_until(planned.end_s)
+        async with self._processes.stop_periodically(box_ids, stop_s, period_s):
+            await self._clock.sleep_until(planned.end_s)
 
     async def _hang_disks(self, event: DiskHang, planned: Injection) -> None:
         """etcd's calls cannot be intercepted, so its member is stopped instead."""

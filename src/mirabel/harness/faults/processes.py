@@ -3,12 +3,12 @@
 import asyncio
 import contextlib
 import functools
-import os
 import signal
+import sys
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
-from typing import Literal, get_args
+from typing import Literal, cast, get_args
 from urllib.parse import urlsplit
 
 import psutil
@@ -17,11 +17,13 @@ from mirabel.cluster.layout import BoxNode, Node
 from mirabel.cluster.local import LocalCluster
 from mirabel.common.errors import OperationError
 from mirabel.common.processes import list_child_pids
+from mirabel.harness.faults import periodic_stop
 
 # "trainer" is a box's training side: its agent and its trainer. "member" is a replica's etcd.
 Scope = Literal["node", "trainer", "supervisor", "member"]
 
 _POLL_INTERVAL_S = 0.02
+_PID_REFRESH_INTERVAL_S = 0.25
 _TIMEOUT_S = 60.0
 
 
@@ -33,6 +35,7 @@ class ProcessController:
         self._crash_counts: Counter[str] = Counter()
         self._pause_counts: Counter[tuple[str, Scope]] = Counter()
         self._starting_ids: set[str] = set()
+        self._stopper_inputs: dict[asyncio.StreamWriter, Sequence[str]] = {}  # with their node ids
 
     def read_nodes(self, node_ids: Iterable[str]) -> list[Node]:
         cluster = self._cluster.read_nodes()
@@ -63,11 +66,38 @@ class ProcessController:
         finally:
             self.resume([node_id], scope)
 
+    @contextlib.asynccontextmanager
+    async def stop_periodically(
+        self, node_ids: Sequence[str], stop_s: float, period_s: float
+    ) -> AsyncIterator[None]:
+        """Inside the block, stop the nodes for the first `stop_s` of each period."""
+        arguments = ("-I", "-S", periodic_stop.__file__, str(stop_s), str(period_s))
+        process = await asyncio.create_subprocess_exec(
+            sys.executable, *arguments, stdin=asyncio.subprocess.PIPE
+        )
+        writer = cast(asyncio.StreamWriter, process.stdin)
+        self._stopper_inputs[writer] = node_ids
+
+        async def refresh_pids() -> None:
+            while True:
+                self._send_stopper_pids()
+                await asyncio.sleep(_PID_REFRESH_INTERVAL_S)
+
+        refresh = asyncio.create_task(refresh_pids())
+        try:
+            yield
+        finally:
+            refresh.cancel()
+            del self._stopper_inputs[writer]
+            writer.close()
+            await process.wait()
+            self._apply_pauses(node_ids)
+
     def kill_trainers(self, node_ids: Sequence[str]) -> None:
         """The supervisors stay paused until `restart_trainers`, or they would restart at once."""
         self.pause(node_ids, "supervisor")
         for node in self.read_nodes(node_ids):
-            _send_signal(_list_pids(node, "trainer"), signal.SIGKILL)
+            periodic_stop.send_signal(_list_pids(node, "trainer"), signal.SIGKILL)
 
     def restart_trainers(self, node_ids: Sequence[str]) -> None:
         self.resume(node_ids, "supervisor")
@@ -75,7 +105,7 @@ class ProcessController:
     def kill_nodes(self, node_ids: Sequence[str]) -> list[int]:
         self._crash_counts.update(node_ids)
         pids = [pid for node in self.read_nodes(node_ids) for pid in _list_pids(node, "node")]
-        _send_signal(pids, signal.SIGKILL)
+        periodic_stop.send_signal(pids, signal.SIGKILL)
         return pids
 
     async def wait_for_exit(self, pids: Sequence[int]) -> None:
@@ -96,16 +126,26 @@ class ProcessController:
         self._starting_ids.difference_update(node_ids)
         self._apply_pauses(node_ids)
 
+    def _list_paused_pids(self, node: Node) -> list[int]:
+        scopes = (scope for scope in get_args(Scope) if self._pause_counts[node.id, scope])
+        return [pid for scope in scopes for pid in _list_pids(node, scope)]
+
+    def _send_stopper_pids(self) -> None:
+        """A periodic SIGCONT must not end a pause, so paused processes are left out."""
+        for writer, node_ids in self._stopper_inputs.items():
+            pids: set[int] = set()
+            for node in self.read_nodes(node_ids):
+                pids |= set(_list_pids(node, "node")) - set(self._list_paused_pids(node))
+            writer.write(f"{' '.join(map(str, pids))}\n".encode())
+
     def _apply_pauses(self, node_ids: Sequence[str]) -> None:
+        self._send_stopper_pids()
         for node in self.read_nodes(set(node_ids) - self._starting_ids):
-            paused_pids = [
-                pid
-                for scope in get_args(Scope)
-                if self._pause_counts[node.id, scope]
-                for pid in _list_pids(node, scope)
-            ]
-            _send_signal(paused_pids, signal.SIGSTOP)
-            _send_signal(set(_list_pids(node, "node")) - set(paused_pids), signal.SIGCONT)
+            paused_pids = self._list_paused_pids(node)
+            periodic_stop.send_signal(paused_pids, signal.SIGSTOP)
+            periodic_stop.send_signal(
+                set(_list_pids(node, "node")) - set(paused_pids), signal.SIGCONT
+            )
 
     async def _wait_for_listener(self, node: Node) -> None:
         address = urlsplit(node.url)
@@ -139,12 +179,6 @@ def _list_pids(node: Node, scope: Scope) -> list[int]:
 
 def _has_all_pids(node: Node) -> bool:
     return len(node.pids) > 1 or not isinstance(node, BoxNode)
-
-
-def _send_signal(pids: Iterable[int], signal_number: int) -> None:
-    for pid in pids:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, signal_number)
 
 
 async def _wait_for_status(pids: Sequence[int], statuses: set[str]) -> None:
