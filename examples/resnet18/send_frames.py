@@ -1,0 +1,134 @@
+"""Be each bus's camera: send JPEG frames to every box of a local cluster, and then their labels.
+
+Every few seconds it prints, for each model that answered, the share of right answers per task.
+"""
+
+import argparse
+import json
+import random
+import struct
+import threading
+import time
+import urllib.error
+import urllib.request
+from collections import Counter, defaultdict
+from pathlib import Path
+
+from scenes import HAZARDS, OBJECTS, SKY_COLOURS, Labels, draw_frame
+
+# A CSV file's classes get their indices in alphabetical order.
+CLASS_NAMES = {
+    "hazard": sorted(HAZARDS),
+    "objects": sorted(OBJECTS),
+    "weather": sorted(SKY_COLOURS),
+}
+DEADLINE_S = 0.150
+REPORT_INTERVAL_S = 10
+
+lock = threading.Lock()
+outcomes: Counter[str] = Counter()
+results: dict[tuple[int, int], dict[str, list[bool]]] = defaultdict(lambda: defaultdict(list))
+
+
+def post(url: str, body: bytes, headers: dict[str, str]) -> dict:
+    with urllib.request.urlopen(urllib.request.Request(url, body, headers), timeout=10) as reply:
+        return json.load(reply)
+
+
+def infer_all_tasks(box_url: str, frame_id: str, jpeg: bytes) -> dict:
+    """Send the file as a binary BYTES tensor: its length, and then its content."""
+    tensor = struct.pack("<I", len(jpeg)) + jpeg
+    entry = {"name": "encoded_image", "datatype": "BYTES", "shape": [1]}
+    entry["parameters"] = {"binary_data_size": len(tensor)}
+    header = json.dumps({"id": frame_id, "inputs": [entry]}).encode()
+    headers = {"Inference-Header-Content-Length": str(len(header))}
+    return post(f"{box_url}/v2/models/_all/infer", header + tensor, headers)
+
+
+def check_answers(reply: dict, labels: Labels) -> dict[str, bool]:
+    """Return whether each task's answer is right."""
+    checks = {}
+    for output in reply["outputs"]:
+        task, _, name = output["name"].partition(".")
+        if name != "label":
+            continue
+        values, label = output["data"], labels[task]
+        if task == "people":
+            checks[task] = abs(values[0] - label) <= 0.2 * label
+        elif task == "objects":
+            checks[task] = values == [item in label for item in CLASS_NAMES[task]]
+        else:
+            checks[task] = CLASS_NAMES[task][values[0]] == label
+    return checks
+
+
+def run_camera(box: dict, arguments: argparse.Namespace, stop: threading.Event) -> None:
+    generator, newest_version, due_s = random.Random(), 0, time.monotonic()
+    while not stop.wait(max(due_s - time.monotonic(), 0)):
+        due_s = max(due_s + 1 / arguments.rate, time.monotonic())
+        jpeg, labels = draw_frame(generator, arguments.drift)
+        frame_id, sent_at_s = f"frame-{generator.getrandbits(64):x}", time.monotonic()
+        try:
+            reply = infer_all_tasks(box["url"], frame_id, jpeg)
+        except OSError as error:
+            status = error.code if isinstance(error, urllib.error.HTTPError) else None
+            with lock:
+                outcomes[{503: "refused", 504: "late"}.get(status, "failed")] += 1
+            continue
+        is_late = time.monotonic() - sent_at_s > DEADLINE_S
+        version, checks = int(reply["model_version"]), check_answers(reply, labels)
+        with lock:
+            outcomes["late" if is_late else "on time"] += 1
+            outcomes["from an older version"] += version < newest_version
+            for task, is_right in checks.items():
+                results[version, reply["parameters"]["model_variant"]][task].append(is_right)
+        newest_version = max(version, newest_version)
+        entries = [{"id": frame_id, "task": task, "label": labels[task]} for task in checks]
+        try:
+            post(f"{box['url']}/v1/labels", json.dumps({"labels": entries}).encode(), {})
+        except OSError:
+            with lock:
+                outcomes["with labels not taken"] += 1
+
+
+def print_results(elapsed_s: float) -> None:
+    with lock:
+        for (version, variant), tasks in sorted(results.items()):
+            shares = [f"{task} {sum(row) / len(row):4.0%}" for task, row in tasks.items()]
+            model = f"version {version}, variant {variant}"
+            print(
+                f"{elapsed_s:4.0f} s  {model}: {len(tasks['hazard']):3} frames ",
+                *shares,
+                sep="  ",
+                flush=True,
+            )
+        results.clear()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--data-dir", type=Path, required=True, help="as given to `mirabel up`")
+    parser.add_argument("--duration", type=float, default=20, help="seconds")
+    parser.add_argument("--rate", type=float, default=5, help="frames per second to each box")
+    parser.add_argument("--drift", action="store_true", help="turn every camera upside down")
+    arguments = parser.parse_args()
+    boxes = json.loads((arguments.data_dir / "cluster.json").read_text())["boxes"]
+    stop, started_at_s = threading.Event(), time.monotonic()
+    threads = [threading.Thread(target=run_camera, args=(box, arguments, stop)) for box in boxes]
+    for thread in threads:
+        thread.start()
+    try:
+        while (remaining_s := started_at_s + arguments.duration - time.monotonic()) > 0:
+            time.sleep(min(REPORT_INTERVAL_S, remaining_s))
+            print_results(time.monotonic() - started_at_s)
+    except KeyboardInterrupt:
+        pass
+    finally:
+        stop.set()
+    for thread in threads:
+        thread.join()
+    print("Frames:", ", ".join(f"{count} {name}" for name, count in outcomes.items() if count))
+
+
+if __name__ == "__main__":
+    main()
