@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from mirabel.learning.backbone import Weights
-from mirabel.learning.detection import ALARM_SCORE
+from mirabel.learning.detection import ALARM_SCORE, SUSPECTED_SCORE
 from mirabel.learning.examples import Examples
 from mirabel.learning.learner import LocalLearner, Step
 from mirabel.learning.model import Model
@@ -52,7 +52,7 @@ class VariantLearner:
             for task_index in selector.drifted_tasks:
                 self._learner.discard_examples(task_index, selector.return_onset_s)
         if variant != selector.variant:
-            self._discard_outdated_examples(0.0)
+            self._discard_outdated_examples(SUSPECTED_SCORE)
         selector.start_model(base_weights, offer, variant)
         self._learner.start_round(base_weights, offer.version)
 
@@ -119,5 +119,5 @@ class VariantLearner:
     def _discard_outdated_examples(self, score_min: float) -> None:
         """The labels from before a drift would teach the model what the box no longer sees."""
         for task_index, detector in enumerate(self._selector.detectors):
-            if detector.score > score_min:
+            if detector.score >= score_min:
                 self._learner.discard_examples(task_index, detector.onset_s)
