@@ -57,7 +57,9 @@ def test_sketches_preserve_cosines():
 def test_clusters_are_the_drifts(sizes):
     parts = [draw_vectors(seed, size, 0.15, SKETCH_BYTES) for seed, size in enumerate(sizes)]
     rows = np.concatenate(parts)
-    clusters = cluster_sketches(rows / np.linalg.norm(rows, axis=1, keepdims=True))
+    clusters = cluster_sketches(
+        rows / np.linalg.norm(rows, axis=1, keepdims=True), np.full(len(rows), 50)
+    )
     expected = np.split(np.arange(len(rows)), np.cumsum(sizes)[:-1])
     assert sorted(map(list, clusters)) == list(map(list, expected))
 

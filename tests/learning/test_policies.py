@@ -8,7 +8,7 @@ def test_only_the_oracle_trains_centrally():
     assert [name for name in POLICY_NAMES if get_policy(name).central] == ["oracle"]
 
 
-@pytest.mark.parametrize("name", ["lazy-fedavg", "fedavg-adam", "frozen", "oracle"])
+@pytest.mark.parametrize("name", ["lazy-fedavg", "fedavg-adam"])
 def test_policies_that_share_the_serving_side_of_dpp(name):
     assert get_policy(name).serving == get_policy("dpp").serving
 

@@ -86,14 +86,17 @@ def test_a_drifted_box_moves_to_the_variant_that_fits_and_returns_afterwards():
     assert box.run(90, [0.1, 0.3, 0.15, 0.3]) == 0
 
 
-@pytest.mark.parametrize(("variant_error_rate", "expected"), [(0.05, 1), (0.4, 0)])
+@pytest.mark.parametrize(("variant_error_rate", "expected"), [(0.01, 1), (0.4, 0)])
 def test_a_box_whose_error_is_high_but_steady_tries_a_new_variant(variant_error_rate, expected):
     box = Box()
     box.run(300, [0.27])
-    box.offer = VersionOffer(6, (VariantOffer(1, 6, (0,), 10),))
-    box.selector.start_model({"variant": 0}, box.offer, 0)
     assert box.selector.detectors[0].score < 3
-    assert (box.run(3, [0.27, variant_error_rate]), box.downloads) == (expected, [1])
+    for version in range(6, 10):
+        box.offer = VersionOffer(version, (VariantOffer(1, 6, (0,), 10),))
+        box.selector.start_model({"variant": box.selector.variant}, box.offer, box.selector.variant)
+        box.run(40, [0.27, variant_error_rate])
+    assert box.selector.variant == expected
+    assert 1 <= len(box.downloads) <= 1 + expected
 
 
 def test_a_drifted_box_does_not_rejoin_the_stable_model_because_its_variant_is_worse():

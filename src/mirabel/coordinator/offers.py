@@ -26,6 +26,7 @@ def create_box_pointer(
                     stored.pointer,
                     task_indices=item.task_indices,
                     contributor_count=item.contributor_count,
+                    error_rates=item.error_rates,
                 )
             )
     return ModelPointer(

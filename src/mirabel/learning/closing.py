@@ -17,6 +17,7 @@ from mirabel.learning.backbone import FloatArray, Weights
 from mirabel.learning.examples import LabelledData
 from mirabel.learning.forking import route_updates
 from mirabel.learning.gate import ValidationGate, Verdict, advance_reference
+from mirabel.learning.head_refitting import compute_head_corrections
 from mirabel.learning.model import Model
 from mirabel.learning.policies import Policy
 from mirabel.learning.updates import TrainingRecord, UpdateSummary
@@ -27,16 +28,27 @@ from mirabel.learning.variants import (
     Variant,
     VariantTable,
 )
-from mirabel.learning.weighting import average_task_weights, compute_score, weight_updates
+from mirabel.learning.weighting import (
+    average_error_rates,
+    average_task_weights,
+    compute_score,
+    weight_updates,
+)
 
 # A refused step is attributed to an update that makes up at least this share of it.
 _DOMINANT_SHARE_MIN = 0.3
+# A task counts as undrifted while its error on a variant's boxes is within this of the gate's.
+_UNDRIFTED_EXCESS_MAX = 0.12
+# A variant that no box trained for this many versions is dropped. A private one can evict no other,
+# so it must find a number free.
+_UNUSED_VERSION_COUNT_MAX = 720
+_PRIVATE_UNUSED_VERSION_COUNT_MAX = 5
 
 
 class BaseVersion(NamedTuple):
     version: int
     table: VariantTable
-    weights: Mapping[int, Weights]  # by variant; only those that updates name are read
+    weights: Mapping[int, Weights]  # by variant; one that no update names need not be loaded
 
 
 class Contribution(Message, frozen=True):
@@ -54,6 +66,7 @@ class TargetPlan(Message, frozen=True):
     effective_count: float = 1.0
     founded_task_indices: tuple[int, ...] | None = None  # set if this round founds the variant
     dominant_box_id: str | None = None
+    task_error_rates: tuple[float | None, ...] = ()  # of `parent`, on the boxes' labels
 
 
 class RoundPlan(Message, frozen=True):
@@ -179,6 +192,7 @@ class RoundCloser:
             weighting.effective_count,
             founded_task_indices,
             longest if is_dominant else None,
+            average_error_rates([item.record for item in summaries.values()], weighting.weights),
         )
         is_isolated = len(summaries) < PUBLIC_CONTRIBUTOR_COUNT_MIN
         if founded_task_indices is None:
@@ -206,6 +220,8 @@ class RoundCloser:
             total = total * policy.variants.stable_step_fraction
             tolerance = min(tolerance, policy.variants.stable_gate_tolerance)
         for step in propose_steps(model, policy, total, target.effective_count, target.error_rate):
+            if variant != STABLE and reference is not None:
+                step = step + self._refit_heads(base, variant, target, step, reference)
             weights, delta_bytes = apply_step(model, policy, base.weights[target.parent], step)
             if variant == STABLE and reference is not None:
                 verdict = self.gate.check_accuracy(weights, reference.best_accuracies, tolerance)
@@ -214,6 +230,31 @@ class RoundCloser:
             if verdict.defect is None:
                 return NewModel(model.serialize(weights), delta_bytes, target.parent), verdict
         return None, verdict
+
+    def _refit_heads(
+        self,
+        base: BaseVersion,
+        variant: int,
+        target: TargetPlan,
+        step: FloatArray,
+        reference: GateReference,
+    ) -> FloatArray:
+        """Correct the heads of the tasks on which the variant's boxes show no sign of a drift."""
+        drifted = target.founded_task_indices
+        if drifted is None:
+            drifted = next(v.task_indices for v in base.table.variants if v.variant == variant)
+        pairs = zip(target.task_error_rates, reference.accuracies, strict=False)
+        task_indices = [
+            task
+            for task, (error_rate, accuracy) in enumerate(pairs)
+            if task not in drifted
+            and accuracy is not None
+            and (error_rate or 0) <= 1 - accuracy + _UNDRIFTED_EXCESS_MAX
+        ]
+        model, parent = self._model, base.weights[target.parent]
+        weights = model.replace_parameters(parent, model.flatten_parameters(parent) + step)
+        stable_weights = base.weights[STABLE]
+        return compute_head_corrections(model, self.gate, weights, stable_weights, task_indices)
 
     def _name_accuracies(self, accuracies: Sequence[float | None]) -> dict[str, float] | None:
         pairs = zip(self._model.spec.task_names, accuracies, strict=True)
@@ -261,7 +302,10 @@ def _list_variants(
                 private_box_ids=frozenset(target.coefficients) if is_private else None,
             )
         variants[number] = replace(
-            variants[number], trained_version=version, contributor_count=count
+            variants[number],
+            trained_version=version,
+            contributor_count=count,
+            error_rates=target.task_error_rates,
         )
     return tuple(
         replace(
@@ -269,4 +313,11 @@ def _list_variants(
             assigned_box_ids=frozenset(key for key in assigned if assigned[key] == number),
         )
         for number in sorted(variants)
+        if number in assigned.values() or not _is_expired(variants[number], version)
     )
+
+
+def _is_expired(variant: Variant, version: int) -> bool:
+    is_private = variant.private_box_ids is not None
+    limit = _PRIVATE_UNUSED_VERSION_COUNT_MAX if is_private else _UNUSED_VERSION_COUNT_MAX
+    return variant.canary_tag is None and version - variant.trained_version > limit

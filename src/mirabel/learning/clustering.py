@@ -19,17 +19,40 @@ _OUTLIER_RATIO_MAX = 0.2
 _COSINE_ERROR = 1 / math.sqrt(SKETCH_BYTES)
 _Z_SCORE_MIN = 3.0
 _GROUP_SIZE_MIN = 2
+# An update is short if it has fewer steps than this, or than this share of the median.
+_STEP_COUNT_MIN = 8
+_STEP_RATIO_MIN = 0.2
 _DEPTH_MAX = 4
 _POWER_ITERATION_COUNT = 12
 
 
-def cluster_sketches(sketches: FloatArray) -> list[Array]:
-    """Partition the row indices of the unit rows `sketches`, in time linear in their number."""
-    clusters = []
-    for group in _bisect_rows(sketches, np.arange(len(sketches)), _DEPTH_MAX):
-        is_member = _find_members(sketches[group])
-        clusters += [group[is_member], *group[~is_member, None]]
-    return [cluster for cluster in clusters if len(cluster)]
+def cluster_sketches(sketches: FloatArray, step_counts: Array) -> list[Array]:
+    """Partition the row indices of the unit rows `sketches`, in time linear in their number.
+
+    Rows are separated only on evidence. An update of a few steps is mostly noise and class mix, so
+    it joins the nearest group and has no say in the split.
+    """
+    step_count_min = max(_STEP_COUNT_MIN, _STEP_RATIO_MIN * np.median(step_counts))
+    is_long = step_counts >= step_count_min
+    if np.count_nonzero(is_long) < 2:
+        return [np.arange(len(sketches))]
+    groups, outliers = [], []
+    for group in _bisect_rows(sketches, np.flatnonzero(is_long), _DEPTH_MAX):
+        is_outlier = _find_outliers(sketches[group])
+        groups.append(group[~is_outlier])
+        outliers += list(group[is_outlier, None])
+    short = np.flatnonzero(~is_long)
+    means = np.array([sketches[group].mean(axis=0) for group in groups])
+    nearest = (sketches[short] @ means.T / np.linalg.norm(means, axis=1).clip(1e-9)).argmax(axis=1)
+    return [np.union1d(group, short[nearest == i]) for i, group in enumerate(groups)] + outliers
+
+
+def is_coherent(rows: FloatArray) -> bool:
+    """Return whether `rows` share a direction. Unrelated false alarms have none."""
+    if len(rows) < 2:
+        return False
+    error = _COSINE_ERROR / math.sqrt(math.comb(len(rows), 2))
+    return _compute_mean_cosine(rows) >= max(_Z_SCORE_MIN * error, _COSINE_ERROR)
 
 
 def _bisect_rows(sketches: FloatArray, indices: Array, depth: int) -> list[Array]:
@@ -41,7 +64,8 @@ def _bisect_rows(sketches: FloatArray, indices: Array, depth: int) -> list[Array
     if min(len(left), len(right)) < _GROUP_SIZE_MIN:
         return [indices]
     pair_counts = [math.comb(len(side), 2) for side in (left, right)]
-    within = (_compute_mean_cosine(left) + _compute_mean_cosine(right)) / 2
+    # One drift gives this cosine between the sides, even if one side is the noisier.
+    within = math.sqrt(math.prod(max(_compute_mean_cosine(side), 0) for side in (left, right)))
     between = float(left.mean(axis=0) @ right.mean(axis=0))
     variance = sum(1 / (4 * count) for count in pair_counts) + 1 / (len(left) * len(right))
     # Choosing the best split of pure noise gains about two standard errors per sqrt(rows).
@@ -71,12 +95,12 @@ def _compute_mean_cosine(rows: FloatArray) -> float:
     return float(total @ total - np.vdot(rows, rows)) / (len(rows) * (len(rows) - 1))
 
 
-def _find_members(rows: FloatArray) -> Array:
-    """Mark the rows that share the group's direction. Unrelated false alarms have none."""
-    if len(rows) == 1:
-        return np.ones(1, np.bool_)
-    cosines = (rows @ rows.sum(axis=0) - np.einsum("ij,ij->i", rows, rows)) / (len(rows) - 1)
-    if cosines.mean() < _COSINE_ERROR / math.sqrt(math.comb(len(rows), 2)):
+def _find_outliers(rows: FloatArray) -> Array:
+    """Mark the rows that clearly lack the direction that most of the others share."""
+    if not is_coherent(rows):
         return np.zeros(len(rows), np.bool_)
-    is_member: Array = cosines >= _OUTLIER_RATIO_MAX * np.median(cosines)
-    return is_member
+    cosines = (rows @ rows.sum(axis=0) - np.einsum("ij,ij->i", rows, rows)) / (len(rows) - 1)
+    median = np.median(cosines)
+    margin = _Z_SCORE_MIN * _COSINE_ERROR / math.sqrt(len(rows) - 1)
+    is_outlier: Array = cosines < min(_OUTLIER_RATIO_MAX * median, median - margin)
+    return is_outlier

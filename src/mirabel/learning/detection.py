@@ -36,7 +36,7 @@ class ErrorDetector:
         """Start as if `label_count` labels had shown `error_rate`."""
         self._label_count = label_count
         self._wrong_count = error_rate * label_count
-        self._prior_error_rate = error_rate
+        self.prior_error_rate = error_rate  # the caller may replace it with a newer figure
         self.reset_scores()
 
     def reset_scores(self) -> None:
@@ -59,13 +59,13 @@ class ErrorDetector:
         """The error rate before any change, plus one standard error of that estimate."""
         rate = self._wrong_count / self._label_count
         rate += math.sqrt(rate * (1 - rate) / (self._label_count + 1))
-        level_max = min(self._prior_error_rate + _LEVEL_EXCESS_MAX, _LEVEL_RANGE[1])
+        level_max = min(self.prior_error_rate + _LEVEL_EXCESS_MAX, _LEVEL_RANGE[1])
         return min(max(rate, _LEVEL_RANGE[0]), level_max)
 
     @property
     def is_elevated(self) -> bool:
         """Whether a drift is possible, though a hard class mix would look the same."""
-        excess = self._wrong_count / self._label_count - self._prior_error_rate
+        excess = self._wrong_count / self._label_count - self.prior_error_rate
         return excess >= _ELEVATED_EXCESS or self.score >= SUSPECTED_SCORE
 
     def observe_label(self, is_wrong: bool, now_s: float) -> None:

@@ -1,10 +1,12 @@
 """Decides which variant each update of a round is counted in, and which variants begin and end."""
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
-from mirabel.learning.clustering import cluster_sketches
+import numpy as np
+
+from mirabel.learning.clustering import cluster_sketches, is_coherent
 from mirabel.learning.detection import ALARM_SCORE, SUSPECTED_SCORE
 from mirabel.learning.sketches import decode_sketches
 from mirabel.learning.updates import TrainingRecord, UpdateSummary
@@ -17,7 +19,7 @@ from mirabel.learning.variants import (
 )
 
 # A cluster founds a variant if its scores exceed an alarm's by this much in all: one box that is
-# certain, or a few that agree.
+# certain, or a few whose updates agree.
 _FOUNDING_EXCESS_SCORE = 6
 # A task counts as drifted for a variant if this share of its founders suspect it.
 _DRIFTED_SHARE_MIN = 0.25
@@ -54,25 +56,36 @@ def route_updates(
         variant = variants.get(record.variant)
         if record.variant != STABLE and (variant is None or not variant.is_visible(box_id)):
             routing.rejected[box_id] = "unknown_variant"
-        elif can_fork and record.is_novel:
+        elif can_fork and record.is_novel and not (variant and variant.private_box_ids):
             novel[record.variant].append(box_id)
         else:
             routing.members[record.variant].append(box_id)
     forks = []
     for parent, box_ids in novel.items():
         inherited = () if parent == STABLE else variants[parent].task_indices
-        sketches = decode_sketches([summaries[box_id].sketch for box_id in box_ids])
-        for cluster in cluster_sketches(sketches):
-            cluster_ids = [box_ids[index] for index in cluster]
-            records = [summaries[box_id].record for box_id in cluster_ids]
-            excess = sum(max(record.drift_scores) - ALARM_SCORE for record in records)
-            if excess >= _FOUNDING_EXCESS_SCORE:
-                forks.append(Fork(parent, cluster_ids, _list_drifted_tasks(records, inherited)))
-            else:
-                routing.members[parent] += cluster_ids
+        founding_groups = list(_find_founders([summaries[box_id] for box_id in box_ids]))
+        for indices in founding_groups:
+            founder_ids = [box_ids[index] for index in indices]
+            records = [summaries[box_id].record for box_id in founder_ids]
+            forks.append(Fork(parent, founder_ids, _list_drifted_tasks(records, inherited)))
+        founding = set().union(*founding_groups)
+        if others := [key for index, key in enumerate(box_ids) if index not in founding]:
+            routing.members[parent] += others
     for fork in sorted(forks, key=lambda fork: -len(fork.box_ids)):
         _assign_number(routing, table, fork)
     return routing
+
+
+def _find_founders(summaries: Sequence[UpdateSummary]) -> Iterator[list[int]]:
+    """Yield the indices of each group of novel updates that should found a variant."""
+    sketches = decode_sketches([summary.sketch for summary in summaries])
+    step_counts = np.array([summary.record.step_count for summary in summaries])
+    excesses = np.array([max(item.record.drift_scores) - ALARM_SCORE for item in summaries])
+    for cluster in cluster_sketches(sketches, step_counts):
+        if not is_coherent(sketches[cluster]):
+            cluster = cluster[excesses[cluster] >= _FOUNDING_EXCESS_SCORE]
+        if excesses[cluster].sum() >= _FOUNDING_EXCESS_SCORE:
+            yield cluster.tolist()
 
 
 def _list_drifted_tasks(

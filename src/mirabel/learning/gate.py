@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from mirabel.learning.backbone import Array, Weights
+from mirabel.learning.backbone import Array, FloatArray, Weights
 from mirabel.learning.examples import LabelledData
 from mirabel.learning.model import Model
 from mirabel.learning.variants import GateReference
@@ -63,6 +63,17 @@ class ValidationGate:
         right_counts = np.bincount(self._task_indices[is_right], minlength=model.task_count)
         pairs = zip(right_counts.tolist(), self._row_counts.tolist(), strict=True)
         return tuple(right / count if count else None for right, count in pairs)
+
+    def get_rows(self, task_index: int) -> Array:
+        """Return the ascending indices of the inputs that have a label for the task."""
+        rows: Array = self._rows[self._task_indices == task_index]
+        return rows
+
+    def compute_features(self, weights: Weights, rows: Array) -> FloatArray:
+        prepared = self._model.prepare(weights, self._thread_count)
+        batches = np.split(rows, range(_BATCH_SIZE, len(rows), _BATCH_SIZE))
+        with np.errstate(all="ignore"):
+            return np.concatenate([prepared.compute_features(self._inputs[b]) for b in batches])
 
     def check_finite(self, weights: Weights) -> Verdict:
         model = self._model

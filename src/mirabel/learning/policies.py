@@ -66,6 +66,8 @@ _STATIC = {
 
 _ADAM = {"training.optimizer": "adam", "training.learning_rate": 0.0005}
 
+_NO_LOCAL_TRAINING = {"training.enabled": False, "serving.learning_refusal_fraction": 0.0}
+
 _ORACLE_TRAINING = {
     "step_count": 3000,
     "batch_size": 128,
@@ -80,8 +82,8 @@ _POLICY_OVERRIDES: dict[str, dict[str, Any]] = {
     "static": _FEDAVG | _STATIC,
     "lazy-fedavg": _FEDAVG,
     "fedavg-adam": _FEDAVG | _ADAM,
-    "frozen": {"training.enabled": False},
-    "oracle": {"training.enabled": False, "central": _ORACLE_TRAINING},
+    "frozen": _NO_LOCAL_TRAINING,
+    "oracle": _NO_LOCAL_TRAINING | {"central": _ORACLE_TRAINING},
 }
 
 POLICY_NAMES = tuple(_POLICY_OVERRIDES)

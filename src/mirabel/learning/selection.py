@@ -22,13 +22,14 @@ from mirabel.learning.variants import STABLE, VariantOffer, VariantRequest, Vers
 
 TRIAL_ROW_COUNT = 32
 _TRIAL_ROW_COUNT_MIN = 5
-# The prior error rate and its weight in labels. A variant has no gate data that describes it.
-_STABLE_PRIOR_LABEL_COUNT = 20.0
+# A model's offered error rate counts as this many labels. Without one, the prior is as follows.
+_PRIOR_LABEL_COUNT = 20.0
 _UNKNOWN_PRIOR = (0.5, 6.0)
 # A download may be a whole model, so it takes more evidence than a trial of weights that are held.
 _DOWNLOAD_SCORE = 5.0
 # Two models differ if their wrong counts on the same rows are this many standard errors apart.
 _DIFFERENCE_Z_SCORE = 1.7
+_SURPRISE_Z_SCORE = 2.2  # for a switch when no drift is suspected
 # A box whose serving leaves no compute for a trial moves without one, at this score and delay.
 _UNTESTED_SWITCH_SCORE = 10.0
 _TRIAL_TIMEOUT_S = 6.0
@@ -112,13 +113,16 @@ class VariantSelector:
         if not is_switch and offer.version == self._offer.version:
             return
         if not self._stable_detectors:
-            self.detectors = self._stable_detectors = self._create_stable_detectors(offer)
+            self.detectors = self._stable_detectors = self._create_detectors(offer.error_rates)
         self._offer, self._served = offer, served
         self._switch_variant = self._trial_due_since_s = None
         if served is None:
             self._stable_weights = weights
         if is_switch:
             self._restart_detection()
+        # A box whose error stays far above that of the model's other boxes has a drift of its own.
+        for detector, rate in zip(self.detectors, (served or offer).error_rates, strict=False):
+            detector.prior_error_rate = detector.prior_error_rate if rate is None else rate
         if is_switch or served is not None:
             for rows in self._rows:
                 rows.clear()  # another model answered them
@@ -184,7 +188,8 @@ class VariantSelector:
         is_complete = len(trial.rows) >= self._row_count_max
         # Of two equal variants, the one with more contributors learns faster.
         is_merge = is_complete and z_score >= 0 and self._is_larger_sibling(candidate.offer)
-        if z_score >= _DIFFERENCE_Z_SCORE or is_merge:
+        is_suspected = self._list_tasks(SUSPECTED_SCORE)
+        if is_merge or z_score >= (_DIFFERENCE_Z_SCORE if is_suspected else _SURPRISE_Z_SCORE):
             self._switch_variant = trial.variant
         candidate.is_promising = z_score > 0
         if is_complete or z_score <= -_DIFFERENCE_Z_SCORE:
@@ -274,13 +279,13 @@ class VariantSelector:
             detector.reset_scores()
         self.detectors = self._stable_detectors
         if self._served is not None:
-            self.detectors = [ErrorDetector(*_UNKNOWN_PRIOR) for _ in range(self._task_count)]
+            self.detectors = self._create_detectors(self._served.error_rates)
             self._return = _ReturnEvidence()
 
-    def _create_stable_detectors(self, offer: VersionOffer) -> list[ErrorDetector]:
-        rates = (*offer.error_rates, *[None] * self._task_count)[: self._task_count]
+    def _create_detectors(self, error_rates: Sequence[float | None]) -> list[ErrorDetector]:
+        rates = (*error_rates, *[None] * self._task_count)[: self._task_count]
         return [
-            ErrorDetector(*(_UNKNOWN_PRIOR if rate is None else (rate, _STABLE_PRIOR_LABEL_COUNT)))
+            ErrorDetector(*(_UNKNOWN_PRIOR if rate is None else (rate, _PRIOR_LABEL_COUNT)))
             for rate in rates
         ]
 

@@ -20,6 +20,7 @@ class VariantOffer(Message, frozen=True):
     created_version: int  # tells apart the variants that have had this number
     task_indices: tuple[int, ...] = ()  # the tasks that had drifted on its founders
     contributor_count: int = 0  # in the last round that trained it
+    error_rates: tuple[float | None, ...] = ()  # by task, on those contributors' labels
 
 
 class VersionOffer(Message, frozen=True):
@@ -56,6 +57,7 @@ class Variant(Message, frozen=True, kw_only=True):
     trained_version: int  # the last version that changed it
     task_indices: tuple[int, ...] = ()
     contributor_count: int = 0
+    error_rates: tuple[float | None, ...] = ()  # these three are as in `VariantOffer`
     # Its founders, or `None` if there were at least `PUBLIC_CONTRIBUTOR_COUNT_MIN`.
     private_box_ids: frozenset[str] | None = None
     # The boxes whose updates the round that committed this version moved here.
@@ -91,7 +93,11 @@ class VariantTable(Message, frozen=True):
             version,
             tuple(
                 VariantOffer(
-                    item.variant, item.created_version, item.task_indices, item.contributor_count
+                    item.variant,
+                    item.created_version,
+                    item.task_indices,
+                    item.contributor_count,
+                    item.error_rates,
                 )
                 for item in visible
             ),

@@ -39,8 +39,9 @@ class VariantPointer(Message, frozen=True, omit_defaults=True):
     digest: Digest
     delta_base_digest: Digest | None = None
     canary: bool = False  # published for the boxes with a tag; never trained or evicted
-    task_indices: tuple[int, ...] = ()  # this and the next are as in `VariantOffer`
+    task_indices: tuple[int, ...] = ()  # this and the rest are as in `VariantOffer`
     contributor_count: int = 0
+    error_rates: tuple[float | None, ...] = ()
 
 
 class ModelPointer(Message, frozen=True):
@@ -56,7 +57,11 @@ class ModelPointer(Message, frozen=True):
     def create_offer(self) -> VersionOffer:
         variants = tuple(
             VariantOffer(
-                item.variant, item.created_version, item.task_indices, item.contributor_count
+                item.variant,
+                item.created_version,
+                item.task_indices,
+                item.contributor_count,
+                item.error_rates,
             )
             for item in self.variants
         )

@@ -57,6 +57,7 @@ class VersionCache:
                 *models[item.variant][:2],
                 task_indices=item.task_indices,
                 contributor_count=item.contributor_count,
+                error_rates=item.error_rates,
             )
             for item in offer.variants
         )
