@@ -1,6 +1,7 @@
 import errno
 import os
 import time
+from importlib import metadata
 
 import pytest
 
@@ -104,6 +105,14 @@ async def test_byte_budget_skips_an_upload_and_keeps_downloads(box, fleet):
     await box.wait_for_result(1, "byte_budget")
     await box.wait_for_version(fleet.commit_version().version)
     assert not fleet.uploads
+
+
+async def test_report_carries_lateness_and_the_software_version(box, fleet):
+    await box.boot()
+    box.state.late_count[0] = 7
+    await box.wait_for_requests("/v1/reports", 2)
+    report = fleet.reports[-1]
+    assert (report.late_count, report.software_version) == (7, metadata.version("mirabel"))
 
 
 async def test_delayed_reports_carry_old_counters(box, fleet):

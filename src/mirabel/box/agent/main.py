@@ -1,6 +1,7 @@
 """The agent's process: connects the reporter, the installer, the uploader and the trainer."""
 
 import asyncio
+import importlib.metadata
 import logging
 import random
 import signal
@@ -35,6 +36,8 @@ from mirabel.wire.client import create_session, order_replicas
 from mirabel.wire.fleet import compute_settings_checksums
 
 logger = logging.getLogger(__name__)
+
+SOFTWARE_VERSION = importlib.metadata.version("mirabel")
 
 
 class Agent:
@@ -113,6 +116,7 @@ class Agent:
             late_count=state.late_count[0],
             model_labelled=model_labelled,
             model_wrong=model_wrong,
+            software_version=SOFTWARE_VERSION,
             settings_checksums=self._settings_checksums,
             has_version_floor=self._context.config.version_floor_file is not None,
         )

@@ -52,20 +52,11 @@ class Committer:
         self, head: Head, task_names: Sequence[str], box_ids: Collection[str], reason: str
     ) -> Manifest:
         """Return the manifest of the open round if it rejects the updates of `box_ids`."""
-        current, now = head.current, datetime.fromtimestamp(self.get_unix_time(), UTC)
-        absent, previously_absent = self.list_absences(head.round, current.version, box_ids)
-        return Manifest(
-            round=head.round,
-            status="skipped",
-            reason=reason,
-            version=current.version,
-            base_version=current.version,
-            model_digest=current.model.digest,
-            task_weights=fit_task_weights(head.task_weights, task_names),
-            rejected=tuple(RejectedUpdate(box_id, "round_skipped") for box_id in box_ids),
-            commit_delay_s=max(0.0, -self.view.get_remaining_s()),
-            decided_at=format_time(now),
-            variants=current.list_records(),
+        absent, previously_absent = self.list_absences(head.round, head.current.version, box_ids)
+        delay_s = max(0.0, -self.view.get_remaining_s())
+        return replace(
+            create_skip_manifest(head, task_names, box_ids, reason, delay_s),
+            decided_at=format_time(datetime.fromtimestamp(self.get_unix_time(), UTC)),
             absent=absent,
             previously_absent=previously_absent,
         )
@@ -115,6 +106,24 @@ class Committer:
             },
         )
         return True
+
+
+def create_skip_manifest(
+    head: Head, task_names: Sequence[str], box_ids: Collection[str], reason: str, delay_s: float
+) -> Manifest:
+    current = head.current
+    return Manifest(
+        round=head.round,
+        status="skipped",
+        reason=reason,
+        version=current.version,
+        base_version=current.version,
+        model_digest=current.model.digest,
+        task_weights=fit_task_weights(head.task_weights, task_names),
+        rejected=tuple(RejectedUpdate(box_id, "round_skipped") for box_id in box_ids),
+        commit_delay_s=delay_s,
+        variants=current.list_records(),
+    )
 
 
 def create_version(
@@ -172,7 +181,7 @@ def fit_task_weights(
 ) -> dict[str, float]:
     """Return `weights` if they are for these tasks, and otherwise equal ones."""
     if weights is not None and weights.keys() == set(task_names):
-        return weights
+        return {name: weights[name] for name in task_names}
     return dict.fromkeys(task_names, 1 / len(task_names))
 
 

@@ -11,20 +11,19 @@ import asyncio
 from dataclasses import dataclass
 
 import msgspec
-from msgspec.structs import replace
 
 from mirabel.common.files import Bytes
 from mirabel.coordinator.protocol.aggregator import Aggregator, RoundBase
 from mirabel.coordinator.protocol.archive import NewBlobs
-from mirabel.coordinator.protocol.commits import Committer, create_version, describe_commit
+from mirabel.coordinator.protocol.commits import Committer
 from mirabel.coordinator.protocol.inventory import RoundInventory, collect_inventory
 from mirabel.coordinator.protocol.quorum import ReplicaSet
 from mirabel.coordinator.protocol.receipts import ReceiptRegister
-from mirabel.coordinator.protocol.records import Catalog, Head, StoredModel, StoredVersion
+from mirabel.coordinator.protocol.records import Catalog, Head, StoredVersion
+from mirabel.coordinator.protocol.results import compute_next_duration_s, record_result
 from mirabel.coordinator.protocol.summation import HolderFailedError, collect_partial_sums
 from mirabel.coordinator.protocol.versions import VersionReader
 from mirabel.learning.closing import RoundPlan, RoundResult
-from mirabel.wire.manifest import CountedUpdate, RejectedUpdate
 
 
 @dataclass(frozen=True)
@@ -114,53 +113,12 @@ class Rounds:
         committer, blobs = self.committer, NewBlobs(head.round)
         catalog = await committer.archive.read_catalog(head)
         task_names = self.aggregator.list_task_names(base.details.tasks)
-        manifest = committer.describe_skip(
+        skipped = committer.describe_skip(
             head, task_names, inventory.box_ids, result.skip_reason or ""
         )
-        if result.skip_reason is None:
-            details = replace(base.details, table=result.table)
-            version = create_version(head, blobs, _add_models(blobs, head.current, result), details)
+        digests = {box_id: upload.entry.digest for box_id, upload in inventory.uploads.items()}
+        version, manifest = record_result(head, blobs, base.details, skipped, digests, plan, result)
+        if version is not None:
             catalog = catalog.add_version(version)
-            manifest = replace(
-                describe_commit(manifest, version, details, task_names),
-                task_weights=dict(zip(task_names, plan.task_weights, strict=True)),
-            )
-        default_reason = "round_skipped" if result.skip_reason else "every_copy_corrupt"
-        manifest = replace(
-            manifest,
-            updates=tuple(
-                CountedUpdate(
-                    box_id,
-                    inventory.uploads[box_id].entry.digest,
-                    item.weight,
-                    item.variant,
-                    item.note,
-                )
-                for box_id, item in sorted(result.counted.items())
-            ),
-            rejected=tuple(
-                RejectedUpdate(box_id, result.rejected.get(box_id, default_reason))
-                for box_id in inventory.box_ids
-                if box_id not in result.counted
-            ),
-            gate_accuracies=result.gate_accuracies or manifest.gate_accuracies,
-        )
-        # Rounds keep their cadence, but one that follows a long outage is not cut short.
-        remaining_s = committer.round_period_s - manifest.commit_delay_s
-        if remaining_s < committer.round_period_s / 2:
-            remaining_s = committer.round_period_s
+        remaining_s = compute_next_duration_s(committer.round_period_s, manifest.commit_delay_s)
         await committer.commit_rounds(head, revision, catalog, [manifest], blobs, remaining_s)
-
-
-def _add_models(
-    blobs: NewBlobs, base: StoredVersion, result: RoundResult
-) -> dict[int, StoredModel]:
-    """A model that the round left alone keeps its blobs, so that no box downloads it again."""
-    models = base.models
-    for variant, (model_bytes, delta_bytes, parent) in result.models.items():
-        models[variant] = StoredModel(
-            model=blobs.add_blob("model", model_bytes),
-            delta=blobs.add_blob("delta", delta_bytes) if delta_bytes else None,
-            delta_base_digest=base.models[parent].model.digest if delta_bytes else None,
-        )
-    return models
