@@ -8,6 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 from suite import (
     BASELINES,
+    FROZEN_POLICY,
     MODELS,
     RESERVING_POLICY,
     UNWEIGHTED_POLICY,
@@ -61,7 +62,7 @@ class Comparison:
 
     def compute_worst_loss(self, prefix: str) -> float | None:
         """Return the most that `dpp` lost against `frozen` on any seed, task and round."""
-        frozen = {run.seed: run.metrics.error_rates for run in self.rows["frozen"].results}
+        frozen = {run.seed: run.metrics.error_rates for run in self.rows[FROZEN_POLICY].results}
         losses = [
             np.subtract(rates, frozen[run.seed][group]).max()
             for run in self.rows["dpp"].results
@@ -154,7 +155,7 @@ def check_settings(comparison: Comparison) -> Iterator[Line]:
 
 
 def check_harm(comparison: Comparison) -> Iterator[Line]:
-    loss = comparison.rows["dpp"].bad_answer_rate - comparison.rows["frozen"].bad_answer_rate
+    loss = comparison.rows["dpp"].bad_answer_rate - comparison.rows[FROZEN_POLICY].bad_answer_rate
     undrifted_loss, side_loss = map(comparison.compute_worst_loss, ("undrifted:", "side:"))
     is_met = undrifted_loss <= UNDRIFTED_LOSS_MAX and (side_loss or 0) <= SIDE_LOSS_MAX
     if comparison.workload.scenario == "surge_only":
@@ -164,7 +165,7 @@ def check_harm(comparison: Comparison) -> Iterator[Line]:
 
 def check_costs(comparison: Comparison) -> Iterator[Line]:
     dpp = comparison.rows["dpp"]
-    extra_refusals = dpp.refusal_rate - comparison.select_best("serve-first").refusal_rate
+    extra_refusals = dpp.refusal_rate - comparison.rows[FROZEN_POLICY].refusal_rate
     late_count = sum(run.metrics.missed_count for run in dpp.results)
     statuses = [item.status for run in dpp.results for item in run.metrics.rounds]
     cells = [

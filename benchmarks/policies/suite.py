@@ -7,18 +7,28 @@ MODELS = {
     "convnet": "convnet:create_backbone",
     "residual_net": "residual_net:create_backbone",
 }
-BASELINES = ("fedavg-adam", "lazy-fedavg", "static", "serve-first", "frozen")
+BASELINES = ("fedavg-adam", "lazy-fedavg", "static", "frozen")
 RESERVING_POLICY = "dpp,serving.reserve_training=true"
 UNWEIGHTED_POLICY = "dpp,training.use_task_weights=false"
 SINGLE_MODEL_POLICY = "dpp,variants.enabled=false"
 
 # Each baseline's best settings for each model; journal/baseline-tuning.md has the search. `dpp` has
-# one setting for all.
-TUNED_OVERRIDES: dict[str, dict[str, str]] = {
-    "perceptron": {},
-    "convnet": {},
-    "residual_net": {},
+# one setting for all. `serve-first` is 10 points worse than the others and is left out.
+_ADAM = "training.optimizer=adam,training.batch_size=8,training.learning_rate="
+TUNED_OVERRIDES = {
+    "perceptron": dict.fromkeys(("fedavg-adam", "lazy-fedavg", "static"), ""),
+    # SGD is 6 points worse than Adam on this model.
+    "convnet": {"fedavg-adam": f"{_ADAM}0.0003", "static": f"{_ADAM}0.0004"},
+    "residual_net": {
+        "fedavg-adam": f"{_ADAM}0.0008",
+        "lazy-fedavg": "training.learning_rate=0.045",
+        "static": f"{_ADAM}0.0006",
+    },
 }
+# FedAvg forgets so much that the gate would skip its rounds, so it does better without.
+_NO_GATE = "aggregation.gate_tolerance=1"
+# With greedy batching it refuses the least, so it is also the reference for extra refusals.
+FROZEN_POLICY = "frozen,serving.batching=greedy"
 
 
 class Workload(NamedTuple):
@@ -29,10 +39,12 @@ class Workload(NamedTuple):
     extra_policies: tuple[str, ...] = ()
 
     def list_policies(self) -> list[str]:
-        names = ("oracle", *BASELINES) if self.ratio_min else ("frozen", "serve-first")
-        overrides = TUNED_OVERRIDES[self.model]
-        tuned = [f"{name},{overrides[name]}" if name in overrides else name for name in names]
-        return [*tuned, "dpp", *self.extra_policies]
+        policies = ["dpp", *self.extra_policies, FROZEN_POLICY]
+        if self.ratio_min is None:
+            return policies
+        tuned = TUNED_OVERRIDES[self.model].items()
+        baselines = [f"{name},{_NO_GATE},{overrides}".rstrip(",") for name, overrides in tuned]
+        return ["oracle", *baselines, *policies]
 
 
 WORKLOADS = (

@@ -39,32 +39,30 @@ _FEDAVG: dict[str, Any] = {
     "training.learning_rate": 0.12,
     "training.gradient_norm_max": 2.0,
     "training.batch_size": 8,
-    "training.epoch_count_max": 8.0,
+    "training.epoch_count_max": 20.0,
     "training.use_task_weights": False,
     "training.replay_fraction": 0.0,
     "variants.enabled": False,
     "aggregation.weighting": "examples",
-    "aggregation.server_learning_rate": 1.7,
+    "aggregation.server_learning_rate": 1.5,
     "aggregation.spectral_gain_max": 1.0,
     "aggregation.half_rate_update_count": 0.0,
 }
 
-# journal/baseline-tuning.md has the search for each baseline and for the oracle.
+# The baselines are tuned for the reference model. journal/baseline-tuning.md has the search, and
+# benchmarks/policies/suite.py the settings for two other models.
 _SERVE_FIRST = {
     "serving.batching": "greedy",
-    "training.learning_rate": 0.1,
+    "training.learning_rate": 0.08,
     "training.batch_size": 3,  # a surging box has only a few units a second
-    "aggregation.server_learning_rate": 2.0,
 }
 
 _STATIC = {
     "serving.batching": "greedy",
     "serving.serving_share": 0.93,
-    "training.learning_rate": 0.1,
-    "aggregation.server_learning_rate": 1.8,
 }
 
-_ADAM = {"training.optimizer": "adam", "training.learning_rate": 0.0005}
+_ADAM = {"training.optimizer": "adam", "training.learning_rate": 0.0007, "training.batch_size": 16}
 
 _NO_LOCAL_TRAINING = {"training.enabled": False, "serving.learning_refusal_fraction": 0.0}
 
