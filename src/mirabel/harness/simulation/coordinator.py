@@ -4,18 +4,20 @@ import itertools
 import math
 from collections.abc import Iterable, Mapping
 
-import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from mirabel.cluster.plan import format_box_id
-from mirabel.common.files import compute_digest
 from mirabel.coordinator.node import HEARTBEAT_INTERVAL_S
+from mirabel.coordinator.protocol.archive import NewBlobs
+from mirabel.coordinator.protocol.commits import create_skip_manifest
+from mirabel.coordinator.protocol.records import Head, StoredVersion, VersionDetails
+from mirabel.coordinator.protocol.results import compute_next_duration_s, record_result
 from mirabel.harness.history.events import TaskWeightSample
 from mirabel.harness.simulation.context import SimulationContext
 from mirabel.harness.simulation.faults import FAILOVER_S, find_leader_changes
 from mirabel.harness.simulation.messages import (
     BoxServing,
-    CommittedModel,
     CommittedVersion,
     DeliveredReport,
     Interval,
@@ -25,15 +27,15 @@ from mirabel.harness.simulation.messages import (
 )
 from mirabel.harness.simulation.metrics import find_period
 from mirabel.harness.simulation.oracle import Oracle
-from mirabel.learning.backbone import FloatArray
+from mirabel.learning.backbone import FloatArray, Weights
 from mirabel.learning.closing import BaseVersion, NewModel, RoundCloser, RoundPlan, RoundResult
 from mirabel.learning.datasets import read_dataset_for_model
 from mirabel.learning.early_commits import EarlyCommitRule
-from mirabel.learning.variants import STABLE
+from mirabel.learning.variants import STABLE, VariantTable
 from mirabel.scheduling.controller import TaskWeightController
 from mirabel.scheduling.report_timing import get_tick_interval_s
 from mirabel.scheduling.upload_timing import scale_to_period
-from mirabel.wire.manifest import CountedUpdate, Manifest, RejectedUpdate, VariantRecord
+from mirabel.wire.manifest import Manifest
 
 # A box hears the task weights as they were at the start of the interval.
 _TICKS_PER_INTERVAL = 2
@@ -46,15 +48,22 @@ class SimulatedCoordinator:
         content = assets.initial_model_file.read_bytes()
         validation = read_dataset_for_model(assets.validation_file, assets.spec)
         self._closer = RoundCloser(model, policy, validation, thread_count=1)
-        self._weights = {STABLE: model.deserialize(content)}  # by variant
-        digest = compute_digest(content)
-        table = self._closer.create_table(self._weights[STABLE])
-        self._version = CommittedVersion(1, table, {STABLE: CommittedModel(digest)})
-        self._unsent_contents = {digest: content}
+        blobs = NewBlobs(0)
+        first = StoredVersion(version=1, model=blobs.add_blob("model", content))
+        self._head = Head(
+            sequence=1,
+            round=1,
+            current=first,
+            catalog=blobs.add_blob("catalog", b""),  # nothing reads it
+            frozen=False,
+            remaining_s=context.scenario.round_period_s,
+        )
+        self._weights: dict[str, Weights] = {}  # by digest
+        self._unsent_version: CommittedVersion | None = None
+        self._commit_version(first, self._closer.create_table(model.deserialize(content)), blobs)
         self._oracle = None if policy.central is None else Oracle(context, policy.central)
         self._leader_changes_s = find_leader_changes(context.scenario)
-        self._recorded_weights = (1 / model.task_count,) * model.task_count
-        self._start_leader(self._recorded_weights)
+        self._start_leader((1 / model.task_count,) * model.task_count)
         self._now_s, self._guidance = 0.0, self._controller.advance(0.0)
         self.weight_samples: list[TaskWeightSample] = []
         self.open_round = OpenRound(1, 0.0, context.scenario.round_period_s, 0.0, 1)
@@ -71,9 +80,8 @@ class SimulatedCoordinator:
         end_s = min(start_s + length_s, (find_period(scenario, start_s) + 1) * period_s)
         if is_last := end_s > round_end_s - 1e-6:
             end_s = round_end_s
-        contents, self._unsent_contents = self._unsent_contents, {}
-        version = self._version if contents else None
-        return Interval(self.open_round, start_s, end_s, is_last, self._guidance, version, contents)
+        version, self._unsent_version = self._unsent_version, None
+        return Interval(self.open_round, start_s, end_s, is_last, self._guidance, version)
 
     def run_controller(self, interval: Interval, reports: Iterable[DeliveredReport]) -> None:
         """Deliver the reports of `interval` in order of time."""
@@ -110,75 +118,55 @@ class SimulatedCoordinator:
         """Decide the open round, and open the next."""
         closed, context = self.open_round, self._context
         result = self._compute_result(boxes, plan, sums)
-        if result.skip_reason is None:
-            self._commit_version(result)
-            self._recorded_weights = plan.task_weights
-        version, table, models = self._version
+        head, blobs = self._head, NewBlobs(closed.round)
         delay_s = self._get_commit_delay_s(closed.end_s)
-        end_s = round(closed.end_s + context.scenario.round_period_s, 6)
+        task_names, reason = context.model.spec.task_names, result.skip_reason or ""
+        skipped = create_skip_manifest(head, task_names, updates, reason, delay_s)
+        digests = {box_id: update.digest for box_id, update in updates.items()}
+        details = VersionDetails(self._table)
+        version, manifest = record_result(head, blobs, details, skipped, digests, plan, result)
+        self._head = replace(head, round=head.round + 1, task_weights=manifest.task_weights)
+        if version is not None:
+            self._commit_version(version, result.table, blobs)
+        opened_s = closed.end_s + delay_s
+        end_s = opened_s + compute_next_duration_s(context.scenario.round_period_s, delay_s)
         self.open_round = OpenRound(
-            closed.round + 1, closed.end_s, end_s, closed.end_s + delay_s, version
+            closed.round + 1, closed.end_s, round(end_s, 6), opened_s, manifest.version
         )
         self._limit_round_end(closed.end_s)
-        return Manifest(
-            round=closed.round,
-            status="committed" if result.skip_reason is None else "skipped",
-            reason=result.skip_reason,
-            version=version,
-            base_version=closed.version,
-            model_digest=models[STABLE].digest,
-            task_weights=dict(
-                zip(context.model.spec.task_names, self._recorded_weights, strict=True)
-            ),
-            updates=tuple(
-                CountedUpdate(box_id, updates[box_id].digest, item.weight, item.variant, item.note)
-                for box_id, item in sorted(result.counted.items())
-            ),
-            rejected=tuple(itertools.starmap(RejectedUpdate, sorted(result.rejected.items()))),
-            commit_delay_s=delay_s,
-            variants=tuple(
-                VariantRecord(
-                    variant=item.variant,
-                    created_version=item.created_version,
-                    model_digest=models[item.variant].digest,
-                )
-                for item in table.variants
-            ),
-            gate_accuracies=result.gate_accuracies,
-        )
+        return manifest
 
     def _get_base(self) -> BaseVersion:
-        return BaseVersion(self._version.version, self._version.table, self._weights)
+        current = self._head.current
+        weights = {key: self._weights[item.model.digest] for key, item in current.models.items()}
+        return BaseVersion(current.version, self._table, weights)
 
     def _compute_result(
         self, boxes: list[BoxServing], plan: RoundPlan, sums: list[PartialSum]
     ) -> RoundResult:
         if self._oracle is not None:
-            weights = self._oracle.train_model(self._weights[STABLE], boxes)
+            weights = self._oracle.train_model(self._get_base().weights[STABLE], boxes)
             if weights is None:
-                return RoundResult(self._version.table, "no_examples")
-            # The empty delta makes the oracle's downloads free.
-            new_model = NewModel(self._context.model.serialize(weights), b"", STABLE)
-            return RoundResult(self._version.table, models={STABLE: new_model})
+                return RoundResult(self._table, "no_examples")
+            # A delta of one byte makes the oracle's downloads free.
+            new_model = NewModel(self._context.model.serialize(weights), b"0", STABLE)
+            return RoundResult(self._table, models={STABLE: new_model})
         totals: dict[int, FloatArray] = {}
         for partial in sorted(sums, key=lambda partial: partial.shard_index):
             values = np.frombuffer(partial.values, np.float32)
             totals[partial.variant] = totals.get(partial.variant, np.float32(0)) + values
         return self._closer.finish_round(self._get_base(), plan, totals)
 
-    def _commit_version(self, result: RoundResult) -> None:
-        version, _, base_models = self._version
-        models = dict(base_models)
-        for variant, (content, delta, parent) in result.models.items():
-            base_digest = None if delta is None else base_models[parent].digest
-            models[variant] = CommittedModel(
-                compute_digest(content), base_digest, len(delta or b"")
-            )
-            self._weights[variant] = self._context.model.deserialize(content)
-            self._unsent_contents[models[variant].digest] = content
-        for variant in models.keys() - {STABLE, *(item.variant for item in result.table.variants)}:
-            del models[variant], self._weights[variant]
-        self._version = CommittedVersion(version + 1, result.table, models)
+    def _commit_version(self, version: StoredVersion, table: VariantTable, blobs: NewBlobs) -> None:
+        items = blobs.contents.items()
+        contents = {key.digest: content for key, content in items if key.kind == "model"}
+        sizes = {key.digest: len(content) for key, content in items if key.kind == "delta"}
+        deserialize = self._context.model.deserialize
+        weights = self._weights | {digest: deserialize(contents[digest]) for digest in contents}
+        digests = [item.model.digest for item in version.models.values()]
+        self._weights = {digest: weights[digest] for digest in digests}
+        self._head, self._table = replace(self._head, current=version), table
+        self._unsent_version = CommittedVersion(version, table, contents, sizes)
 
     def _get_commit_delay_s(self, end_s: float) -> float:
         close_s = scale_to_period(self._context.scenario.round_period_s, 0.004, 0.05, 0.5)
@@ -190,7 +178,7 @@ class SimulatedCoordinator:
 
     def _limit_round_end(self, now_s: float) -> None:
         end_s = self._early_commits.limit_round_end(self.open_round.end_s, now_s)
-        self.open_round = msgspec.structs.replace(self.open_round, end_s=end_s)
+        self.open_round = replace(self.open_round, end_s=end_s)
 
     def _start_leader(self, weights: tuple[float, ...]) -> None:
         """Start the soft state afresh, like a replica that takes over just after its restart."""

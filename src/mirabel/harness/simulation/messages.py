@@ -4,21 +4,18 @@ from typing import NamedTuple
 
 import msgspec
 
+from mirabel.coordinator.protocol.records import StoredVersion
 from mirabel.learning.updates import UpdateSummary
 from mirabel.learning.variants import VariantTable
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
 
 
-class CommittedModel(NamedTuple):
-    digest: str
-    delta_base_digest: str | None = None
-    delta_byte_count: int = 0
-
-
 class CommittedVersion(NamedTuple):
-    version: int
+    stored: StoredVersion
     table: VariantTable
-    models: dict[int, CommittedModel]  # by variant
+    # The blobs that the version adds, by digest.
+    model_contents: dict[str, bytes]
+    delta_byte_counts: dict[str, int]
 
 
 class OpenRound(msgspec.Struct, frozen=True):
@@ -38,7 +35,6 @@ class Interval(msgspec.Struct, frozen=True):
     is_last: bool  # of its round, whose `end_s` is then final
     guidance: TaskGuidance
     new_version: CommittedVersion | None
-    new_contents: dict[str, bytes]  # by digest: the model files that `new_version` adds
 
 
 class DeliveredReport(msgspec.Struct, frozen=True, array_like=True):

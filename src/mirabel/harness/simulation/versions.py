@@ -6,12 +6,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from mirabel.box.storage.models import ModelFile
+from mirabel.coordinator.offers import create_box_pointer
+from mirabel.coordinator.protocol.records import StoredVersion
 from mirabel.harness.data.pools import ScenePools
 from mirabel.harness.simulation.messages import CommittedVersion
 from mirabel.learning.backbone import Array, Weights
 from mirabel.learning.model import Model
-from mirabel.learning.variants import STABLE
-from mirabel.wire.boxes import ModelPointer, VariantPointer
+from mirabel.learning.variants import STABLE, VariantTable
+from mirabel.wire.boxes import ModelPointer
 
 _BLOCK_ROW_COUNT = 512
 _UNKNOWN = -1
@@ -26,44 +28,31 @@ class VersionCache:
         self._task_indices = np.empty(len(pools.labels), np.int64)
         for key, rows in pools.rows_by_pool.items():
             self._task_indices[rows.start : rows.stop] = key.task_index
-        self._versions: dict[int, CommittedVersion] = {}
+        self._versions: dict[int, tuple[StoredVersion, VariantTable]] = {}
         self._predictions: dict[str, NDArray[np.int64]] = {}
         self.weights: dict[str, Weights] = {}
-        self.delta_byte_counts: dict[str, int] = {}
+        self.delta_byte_counts: dict[str, int] = {}  # by the model that the delta rebuilds
 
-    def add_version(self, version: CommittedVersion, contents: dict[str, bytes]) -> None:
-        self._versions[version.version] = version
-        for model in version.models.values():
-            self.delta_byte_counts[model.digest] = model.delta_byte_count
+    def add_version(self, version: CommittedVersion) -> None:
+        stored, table, contents, delta_byte_counts = version
+        self._versions[stored.version] = (stored, table)
+        for model in stored.models.values():
+            if model.delta is not None and model.delta.digest in delta_byte_counts:
+                self.delta_byte_counts[model.model.digest] = delta_byte_counts[model.delta.digest]
         for digest, content in contents.items():
             self.weights[digest] = self._model.deserialize(content)
             self._predictions[digest] = np.full(len(self._inputs), _UNKNOWN)
 
     def retain_versions(self, versions: Collection[int]) -> None:
-        models = [model for item in versions for model in self._versions[item].models.values()]
-        for digest in self.weights.keys() - {model.digest for model in models}:
+        keys = [key for version in versions for key in self._versions[version][0].list_keys()]
+        for digest in self.weights.keys() - {key.digest for key in keys}:
             del self.weights[digest], self._predictions[digest]
 
     def get_stable_file(self, version: int) -> ModelFile:
-        return ModelFile(version, STABLE, self._versions[version].models[STABLE].digest)
+        return ModelFile(version, STABLE, self._versions[version][0].model.digest)
 
     def create_pointer(self, version: int, box_id: str) -> ModelPointer:
-        _, table, models = self._versions[version]
-        offer = table.create_offer(version, box_id)
-        variants = tuple(
-            VariantPointer(
-                item.variant,
-                item.created_version,
-                *models[item.variant][:2],
-                task_indices=item.task_indices,
-                contributor_count=item.contributor_count,
-                error_rates=item.error_rates,
-            )
-            for item in offer.variants
-        )
-        return ModelPointer(
-            version, *models[STABLE][:2], variants, offer.assigned_variant, offer.error_rates
-        )
+        return create_box_pointer(*self._versions[version], box_id, {})
 
     def compute_answers(self, digest: str, rows: Array | slice) -> NDArray[np.int64]:
         """Return the answer to each pool row."""

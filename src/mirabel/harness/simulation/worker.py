@@ -22,7 +22,7 @@ def run_worker(context: SimulationContext, shard_indices: Sequence[int], channel
         interval = channel.receive(Interval)
         current = interval.round
         if interval.new_version is not None:
-            versions.add_version(interval.new_version, interval.new_contents)
+            versions.add_version(interval.new_version)
         for index in sorted(recorders.keys() - shards.keys()):
             shards[index] = [
                 SimulatedBox(context, versions, recorders[index], box_index, interval)
