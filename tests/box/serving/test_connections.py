@@ -4,11 +4,15 @@ import json
 import select
 import socket
 import time
+from contextlib import ExitStack
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
+from mirabel.box.serving.acceptor import Acceptor
 from mirabel.box.serving.server import create_listener
+from mirabel.box.serving.settings import ServerSettings
 from mirabel.common.errors import InputError
 from mirabel.security.certificates import create_authority, issue_certificate
 from mirabel.security.tls import create_client_context
@@ -201,6 +205,19 @@ def test_connection_limit_evicts_idle_connections_and_never_busy_ones(tmp_path):
             200,
             503,
         ]
+
+
+def test_listen_queue_joins_the_event_loop_within_a_few_iterations():
+    pool, iteration_count = Mock(connections=(), settings=ServerSettings()), 1
+    with socket.create_server(("127.0.0.1", 0), backlog=600) as listener, ExitStack() as stack:
+        for _ in range(400):
+            stack.enter_context(socket.create_connection(listener.getsockname()))
+        pool.add_connection.side_effect = lambda client: client.close() or Mock()
+        Acceptor(listener, pool).accept_connections()
+        while pool.add_connection.call_count < 400:
+            pool.loop.defer.call_args.args[0]()
+            iteration_count += 1
+    assert iteration_count <= 3
 
 
 def test_buffer_limit_evicts_the_oldest_incomplete_request(tmp_path):

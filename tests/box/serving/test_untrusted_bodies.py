@@ -79,12 +79,14 @@ def list_steps(request):
     model, answers = load_model(SPEC), RecentAnswers(1 << 20, 60)
     if head.path == LABELS_PATH:
         answers.get_newest_tables(0.0)[0]["answered"] = (None, 0, 0, 2)
-        endpoint = labels.LabelEndpoint(dict(enumerate(SPEC.tasks)), answers, Mock())
+        endpoint = labels.LabelEndpoint(
+            model, lambda: dict(enumerate(SPEC.tasks)), answers, None, Mock()
+        )
         job = endpoint.handle_request(head, None, body, 0, 0)
     else:
         engine = Mock(loaded=None, **{"check_arrival.return_value": None})
-        engine.submit.return_value = engine.predict_refusal.return_value = None
-        endpoint = inference.InferenceEndpoint(model, engine, answers, 0.15, 256)
+        engine.submit.return_value = engine.reserve_decoding.return_value = None
+        endpoint = inference.InferenceEndpoint(model, engine, answers, None, None, 0.15, 256)
         route = inference.InferenceRoute(head, "crowding", None, None)
         job = endpoint.handle_request(route, None, body, 0.0, 0.0)
     yield 0.0

@@ -1,11 +1,13 @@
 """The HTTP side of the server, as one object for its main loop."""
 
+import functools
 import socket
 import ssl
 
 from mirabel.box.config import BoxConfig
 from mirabel.box.serving.acceptor import Acceptor
 from mirabel.box.serving.arrival import ArrivalClock
+from mirabel.box.serving.background import BackgroundWorker
 from mirabel.box.serving.batches import Answer
 from mirabel.box.serving.connection import ConnectionPool
 from mirabel.box.serving.engine import InferenceEngine
@@ -16,6 +18,8 @@ from mirabel.box.serving.jobs import JobRunner
 from mirabel.box.serving.labels import LabelEndpoint
 from mirabel.box.serving.routes import Router
 from mirabel.box.shared_state import SharedState
+from mirabel.box.storage.frame_queue import FrameQueue
+from mirabel.box.storage.frames import FrameStore, remove_frames
 from mirabel.box.storage.recent_answers import RecentAnswers, compute_default_bytes
 from mirabel.learning.model import Model
 
@@ -37,18 +41,35 @@ class HttpFrontend:
         self._answers = answers = RecentAnswers[Answer](
             settings.label_store_bytes_max or compute_default_bytes(model), settings.label_timeout_s
         )
+        self._frames = frames = _open_frames(config, model, shared_state)
+        image_worker = BackgroundWorker(shared_state.announcement_descriptor)
         deadline_s = config.fleet.deadline_ms / 1000
         engine.responder = inference = InferenceEndpoint(
-            model, engine, answers, deadline_s, row_count_max
+            model, engine, answers, frames, image_worker, deadline_s, row_count_max
         )
-        labels = LabelEndpoint(inference.tasks, answers, shared_state)
-        router = Router(settings, listener, shared_state, engine, inference, labels, answers)
+        labels = LabelEndpoint(model, inference.get_tasks, answers, frames, shared_state)
+        router = Router(settings, listener, shared_state, engine, inference, labels)
         heads = HeadCache(router.route_request, settings.header_bytes_max)
         self.jobs = JobRunner(engine.get_slack_s, settings.buffered_bytes_max)
         self.pool = ConnectionPool(loop, clock, heads, self.jobs, settings, tls_context)
         self.acceptor = Acceptor(listener, self.pool)
 
+    def has_unfinished_work(self) -> bool:
+        """Return whether an exit now would lose a reply, a label or a stored frame."""
+        is_writing = self._frames is not None and self._frames.is_busy
+        return bool(self.pool.blocked_connections or self.jobs.job_count or is_writing)
+
     def enforce_timeouts(self, now_s: float) -> None:
         self.pool.check_timeouts(now_s)
         self.acceptor.accept_connections()
         self._answers.evict_expired(now_s)
+        if self._frames and not self._frames.is_busy:
+            self._frames.delete_expired()
+
+
+def _open_frames(config: BoxConfig, model: Model, shared_state: SharedState) -> FrameQueue | None:
+    if (settings := config.server.stored_frames) is None:
+        remove_frames(config.data_dir)
+        return None
+    create_store = functools.partial(FrameStore, config.data_dir, settings, model.spec.input_bytes)
+    return FrameQueue(create_store, shared_state.wake_server)

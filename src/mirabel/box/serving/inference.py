@@ -9,12 +9,14 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from mirabel.box.encoded_images import decode_images, open_images
+from mirabel.box.serving.background import BackgroundWorker
 from mirabel.box.serving.batches import Answer, BatchResult, Inference
 from mirabel.box.serving.connection import Connection
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.http import Body, HttpError, RequestHead, decompress_body
-from mirabel.box.serving.inputs import JSON_STEP_BYTES
-from mirabel.box.serving.jobs import Job, Reply, Steps
+from mirabel.box.serving.inputs import JSON_STEP_BYTES, get_cpu_slowdown
+from mirabel.box.serving.jobs import Job, Reply, Steps, wait_for
 from mirabel.box.serving.metrics import LATENCY_BOUNDS_S
 from mirabel.box.serving.outputs import ALL_TASKS, Layout, encode_provenance
 from mirabel.box.serving.protocol import (
@@ -24,8 +26,12 @@ from mirabel.box.serving.protocol import (
     parse_short_request,
 )
 from mirabel.box.serving.refusals import LATE_REPLIES, REFUSAL_REPLIES
+from mirabel.box.storage.frame_queue import FrameQueue
+from mirabel.box.storage.frames import AnsweredRequest
 from mirabel.box.storage.recent_answers import RecentAnswers
+from mirabel.common.errors import InputError
 from mirabel.learning.model import Model
+from mirabel.learning.spec import TaskSpec
 
 _FAILURE_REPLY = HttpError(500, "the model raised an exception; see the box's log").encode_reply()
 _NOT_FINITE_REPLY = HttpError(400, "the model's output for this input is not finite").encode_reply()
@@ -55,17 +61,30 @@ class InferenceEndpoint:
         model: Model,
         engine: InferenceEngine,
         answers: RecentAnswers[Answer],
+        frames: FrameQueue | None,
+        image_worker: BackgroundWorker,
         deadline_s: float,
         row_count_max: int,
     ) -> None:
         self._model = model
         self._engine = engine
         self._answers = answers
+        self._frames = frames
+        self._image_worker = image_worker
         self._deadline_s = deadline_s
         self.row_count_max = row_count_max
         self._decoders: dict[str, RequestDecoder] = {}
-        # Every task that has been served, with the most classes that it has had.
-        self.tasks = dict(enumerate(model.spec.tasks))
+        self._tasks: dict[int, TaskSpec] = {}
+        self._tasks_model: Model | None = None
+
+    def get_tasks(self) -> dict[int, TaskSpec]:
+        """Return every task that was served since the start, with the most classes that it had."""
+        if (model := self.get_model()) is not self._tasks_model:
+            self._tasks_model = model
+            for index, task in enumerate(model.spec.tasks):
+                if task.class_count >= self._tasks.get(index, task).class_count:
+                    self._tasks[index] = task
+        return self._tasks
 
     def get_model(self) -> Model:
         """Return the architecture that is served, or version 1's until there is one."""
@@ -106,7 +125,8 @@ class InferenceEndpoint:
             request = parse_short_request(body[:json_bytes])
             layout = decoder.get_layout(request)
             if (inputs := decoder.get_binary_inputs(request, body[json_bytes:])) is not None:
-                return self._submit(route, connection, request, layout, inputs, arrival_s, now_s)
+                exchange = self._create_exchange(route, connection, request, layout, arrival_s)
+                return self._submit(route, exchange, inputs, now_s)
         steps = self._decode_request(route, connection, decoder, body, arrival_s)
         return Job(steps, len(body), functools.partial(self._check_arrival, decoder, arrival_s))
 
@@ -118,7 +138,7 @@ class InferenceEndpoint:
         counters, provenance = self._engine.counters, encode_provenance(result)
         late_count = first_row = first_pair = id_bytes = stored_count = 0
         tables = self._answers.get_newest_tables(time.monotonic())
-        connection = exchanges[0].connection
+        connection, frames = exchanges[0].connection, self._frames
         for exchange in exchanges:
             if exchange.connection is not connection:
                 connection.flush()  # consecutive replies of a pipeline need only one write
@@ -133,6 +153,17 @@ class InferenceEndpoint:
                 latency_s = now_s - exchange.arrival_s
                 counters.latency_counts[bisect_left(LATENCY_BOUNDS_S, latency_s)] += 1
                 counters.latency_sum_s += latency_s
+                if frames and request_id:
+                    answered = (exchange.inputs, result.labels[first_pair:end_pair])
+                    frames.add_request(
+                        AnsweredRequest(
+                            request_id,
+                            exchange.task_indices,
+                            *answered,
+                            result.version,
+                            result.variant,
+                        )
+                    )
                 for task_index in exchange.task_indices if request_id else ():
                     tables[task_index][request_id] = (result, first_row, first_pair, row_count)
                     first_pair += row_count
@@ -146,6 +177,8 @@ class InferenceEndpoint:
         if stored_count:
             byte_count = id_bytes + result.inputs.nbytes + result.probabilities.nbytes
             self._answers.record_batch(stored_count, byte_count)
+            if frames:
+                frames.flush()
         return late_count
 
     def send_late(self, exchanges: Sequence[Any]) -> None:
@@ -158,9 +191,7 @@ class InferenceEndpoint:
         if decoder is None or decoder.model is not model:
             decoder = RequestDecoder(model, model_name, self.row_count_max)
             self._decoders[model_name] = decoder
-            for index, task in enumerate(model.spec.tasks):
-                if task.class_count >= self.tasks.get(index, task).class_count:
-                    self.tasks[index] = task
+            self.get_tasks()
         return decoder
 
     def _check_arrival(
@@ -189,39 +220,67 @@ class InferenceEndpoint:
             request = parse_short_request(body[:json_bytes])
         else:
             request = yield from parse_request(memoryview(body)[:json_bytes])
-        decoder.get_layout(request)
+        layout = decoder.get_layout(request)
+        exchange = self._create_exchange(route, connection, request, layout, arrival_s)
+        if reason := self._engine.reserve_decoding(exchange, 0.0, time.monotonic()):
+            return REFUSAL_REPLIES[reason]
         if len(body) > 8 * JSON_STEP_BYTES:
             yield len(body) * 1e-9  # for the copies
         inputs = yield from decoder.decode_inputs(request, body[json_bytes:])
-        layout = self._get_decoder(route.model_name).get_layout(request)  # a swap may have passed
-        return self._submit(route, connection, request, layout, inputs, arrival_s, time.monotonic())
+        if isinstance(inputs, list):
+            pixels = yield from self._decode_images(exchange, inputs)
+            if isinstance(pixels, str):
+                return REFUSAL_REPLIES[pixels]
+            inputs = pixels
+        if decoder.model is not self.get_model():  # a swap has changed the tasks
+            layout = self._get_decoder(route.model_name).get_layout(request)
+            exchange = self._create_exchange(route, connection, request, layout, arrival_s)
+        return self._submit(route, exchange, inputs, time.monotonic())
 
-    def _submit(
+    def _decode_images(self, exchange: _Exchange, files: list[bytes]) -> Steps[bytes | str]:
+        """Return the rows, or the reason for a refusal."""
+        shape, submit = self._model.spec.input_shape, self._image_worker.submit
+        try:
+            images, decode_s = yield from wait_for(submit(lambda: open_images(files, shape)))
+            decode_s *= get_cpu_slowdown()
+            if (now_s := time.monotonic()) + decode_s > exchange.deadline_s:
+                return self._engine.count_refusal("deadline", exchange.task_indices, len(files))
+            if reason := self._engine.reserve_decoding(exchange, decode_s, now_s):
+                return reason
+            decode = functools.partial(decode_images, images, files, shape, self._deadline_s)
+            return (yield from wait_for(submit(decode)))
+        except InputError as error:
+            raise HttpError(400, f"invalid encoded_image: {str(error)[:200]}") from None
+
+    def _create_exchange(
         self,
         route: InferenceRoute,
         connection: Connection,
         request: Request,
         layout: Layout,
-        inputs: Body,
         arrival_s: float,
-        now_s: float,
-    ) -> Reply:
-        timeout_s, is_pinned = self._deadline_s, route.version is not None
+    ) -> _Exchange:
+        timeout_s = self._deadline_s
         if request.parameters and request.parameters.timeout:
             timeout_s = min(timeout_s, request.parameters.timeout * 1e-6)
-        if route.version is not None and not self._engine.closed_reason:
-            self.check_version(route.version)
-        exchange = _Exchange(
+        return _Exchange(
             layout.task_indices,
             layout.row_count,
             arrival_s,
             arrival_s + timeout_s,
-            inputs,
-            is_pinned,
+            b"",
+            route.version is not None,
             connection,
             request.id or "",
             layout,
         )
+
+    def _submit(
+        self, route: InferenceRoute, exchange: _Exchange, inputs: Body, now_s: float
+    ) -> Reply:
+        if route.version is not None and not self._engine.closed_reason:
+            self.check_version(route.version)
+        exchange.inputs = inputs
         reason = self._engine.submit(exchange, now_s)
         return REFUSAL_REPLIES[reason] if reason else exchange
 

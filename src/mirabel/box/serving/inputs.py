@@ -4,6 +4,7 @@ import functools
 import math
 import re
 import time
+import timeit
 from collections.abc import Iterator
 from typing import Any, TypeVar
 
@@ -20,9 +21,11 @@ T = TypeVar("T")
 JSON_STEP_BYTES = 32 << 10
 
 _TEXT_BYTES_PER_ELEMENT_MAX = 128  # enough for nested arrays with one indented number per line
+_REFERENCE_SCAN_S_PER_BYTE = 7e-9
 _NESTED_START = re.compile(rb"\[\s*\[")
 _NOT_STRUCTURE = bytes(set(range(256)) - set(b"[],"))
 _decode_integers = msgspec.json.Decoder(list[int]).decode
+_BASE64_DECODER = msgspec.json.Decoder(list[bytes])
 _decode_floats = msgspec.json.Decoder(list[float]).decode
 
 
@@ -39,12 +42,16 @@ def predict_scan_duration(byte_count: int) -> float:
     return byte_count * _measure_scan_duration_per_byte() if byte_count > JSON_STEP_BYTES else 0.0
 
 
+def get_cpu_slowdown() -> float:
+    """Return how much longer this CPU takes than the one that the cost constants are from."""
+    return _measure_scan_duration_per_byte() / _REFERENCE_SCAN_S_PER_BYTE
+
+
 @functools.cache
 def _measure_scan_duration_per_byte() -> float:
     text = b"[%b0]" % (b"[[[[[[0]]]]]]," * 4096)  # nesting is the slowest to scan
-    started_at_s = time.thread_time()
-    msgspec.json.decode(text, type=msgspec.Raw)
-    return 1.5 * (time.thread_time() - started_at_s) / len(text)
+    scan = functools.partial(msgspec.json.decode, text, type=msgspec.Raw)
+    return 1.5 * min(timeit.repeat(scan, timer=time.thread_time, repeat=3, number=1)) / len(text)
 
 
 def check_inputs(inputs: Body, shape: tuple[int, ...], dtype: np.dtype[Any]) -> Body:
@@ -77,6 +84,24 @@ def convert_data(data: msgspec.Raw, shape: tuple[int, ...], dtype: np.dtype[Any]
     if is_nested and b"[" + structure[:-1] + b"]" not in _list_structures(shape):
         raise HttpError(400, f"input data is nested unevenly, or not as shape {list(shape)}")
     return inputs
+
+
+def split_files(data: msgspec.Raw | None, binary: Body, file_count: int) -> Steps[list[bytes]]:
+    """Return the elements of a BYTES tensor: base64 strings in `data`, or else in `binary`."""
+    files, offset = [], 0
+    if data is not None:
+        yield predict_scan_duration(len(data))
+        if bytes(data).count(b",") == file_count - 1:
+            files = decode_json(_BASE64_DECODER, data, "base64 input")
+    while offset < len(binary) and len(files) < file_count:
+        start = offset + 4
+        offset = start + int.from_bytes(binary[offset:start], "little")
+        files.append(bytes(memoryview(binary)[start:offset]))
+    if len(files) != file_count or offset != len(binary):
+        raise HttpError(
+            400, f"the input does not hold the {file_count} BYTES elements of its shape"
+        )
+    return files
 
 
 def _split_elements(text: memoryview) -> Iterator[bytes]:

@@ -45,6 +45,12 @@ class Job:
     next_step: float | Future[Any] = 0.0
 
 
+def wait_for(future: Future[T]) -> Steps[T]:
+    """The event loop must be woken when `future` is done."""
+    yield future
+    return future.result()
+
+
 def encode_exception(error: Exception) -> bytes:
     """Return the reply to a request whose handler raised `error`."""
     if isinstance(error, HttpError):

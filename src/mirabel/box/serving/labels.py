@@ -1,19 +1,28 @@
 """The `/v1/labels` route: match each label to its answer, and queue the example for training."""
 
+import functools
 import reprlib
-from collections.abc import Mapping
+from collections.abc import Callable, Iterator, Mapping
 
 import msgspec
+import numpy as np
 
 from mirabel.box.serving.batches import Answer
 from mirabel.box.serving.connection import Connection
 from mirabel.box.serving.http import Body, HttpError, RequestHead, decompress_body, encode_reply
 from mirabel.box.serving.inputs import JSON_STEP_BYTES, decode_json, predict_scan_duration
-from mirabel.box.serving.jobs import Job, Reply, Steps
+from mirabel.box.serving.jobs import Job, Reply, Steps, wait_for
 from mirabel.box.serving.protocol import RequestId
 from mirabel.box.shared_state import SharedState
+from mirabel.box.storage.frame_queue import FrameQueue
+from mirabel.box.storage.frames import FrameStore, StoredAnswer
 from mirabel.box.storage.recent_answers import RecentAnswers
+from mirabel.learning.model import Model
 from mirabel.learning.spec import TaskSpec
+
+_LOOKUP_COUNT = 256  # ids per search of the stored frames
+# A step with a duration waits for the jobs before it, whose marks the search must see.
+_EXCLUSIVE_STEP_S = 1e-9
 
 
 class _Label(msgspec.Struct, gc=False):
@@ -33,14 +42,17 @@ _VALUE_DECODER = msgspec.json.Decoder(int | str | list[int | str | list[int | st
 class LabelEndpoint:
     def __init__(
         self,
-        tasks: Mapping[int, TaskSpec],
+        model: Model,
+        get_tasks: Callable[[], Mapping[int, TaskSpec]],
         answers: RecentAnswers[Answer],
+        frames: FrameQueue | None,
         shared_state: SharedState,
     ) -> None:
-        """`tasks` holds each task that has been served, with the most classes that it has had."""
         self.counts = {"accepted": 0, "unknown": 0, "ambiguous": 0, "dropped": 0}
-        self._tasks = tasks
+        self._model = model
+        self._get_tasks = get_tasks
         self._answers = answers
+        self._frames = frames
         self._shared_state = shared_state
 
     def handle_request(
@@ -48,56 +60,106 @@ class LabelEndpoint:
     ) -> Job:
         return Job(self._apply_labels(head, body), len(body))
 
+    def read_gauges(self) -> Iterator[tuple[str, str, float]]:
+        yield "label_store_bytes", "Requests that await a label.", self._answers.byte_count
+        if store := self._frames and self._frames.get_store():
+            yield "stored_frames_bytes", "The size of the stored frames.", store.count_bytes()
+            yield "stored_requests", "Requests stored since the start.", store.stored_count
+            yield "unstored_requests", "Those of which only the id was.", store.skipped_count
+
     def _apply_labels(self, head: RequestHead, body: Body) -> Steps[Reply]:
         """Check every label before applying any, so that an error leaves nothing half done."""
         body = yield from decompress_body(head, body)
-        yield predict_scan_duration(len(body))
+        yield predict_scan_duration(len(body)) + (_EXCLUSIVE_STEP_S if self._frames else 0.0)
         entries = decode_json(_REQUEST_DECODER, body, "labels").labels
-        counts, checked = dict.fromkeys(self.counts, 0), []
-        task_indices = {task.name: index for index, task in self._tasks.items()}
+        counts, tasks = dict.fromkeys(self.counts, 0), self._get_tasks()
+        task_indices = {task.name: index for index, task in tasks.items()}
+        matches: dict[tuple[str, int], tuple[Answer | StoredAnswer, list[int]]] = {}
         entries.reverse()
-        while entries:  # popping frees the entries one at a time
-            yield 0.0
-            entry = entries.pop()
-            answers = self._answers.find_answers(entry.id)
-            if entry.task is not None:
-                if (index := task_indices.get(entry.task)) is None:
-                    task = reprlib.repr(entry.task)
-                    raise _create_error(entry, f"task {task} is not one of {list(task_indices)}")
-                answers = {index: answers.get(index)}
-            if len(answers) > 1:
-                counts["ambiguous"] += 1
-                continue
-            task_index, answer = answers.popitem() if answers else (0, None)
-            if answer is None:
-                counts["unknown"] += 1
-            else:
-                labels = _encode_labels(entry, self._tasks[task_index], row_count=answer[3])
-                checked.append((entry.id, task_index, answer, labels))
-        for request_id, task_index, answer, labels in checked:
-            if self._answers.take_answer(request_id, task_index, answer):
-                has_room = yield from self._append_examples(task_index, answer, labels)
-                counts["accepted" if has_room else "dropped"] += 1
-            else:
-                counts["unknown"] += 1
+        while entries:  # a part at a time, which also frees them in small steps
+            part = [entries.pop() for _ in range(min(len(entries), _LOOKUP_COUNT))]
+            stored = yield from self._find_stored_answers([entry.id for entry in part])
+            for entry in part:
                 yield 0.0
+                if entry.task is not None and entry.task not in task_indices:
+                    name = reprlib.repr(entry.task)
+                    raise _create_error(entry, f"task {name} is not one of {list(task_indices)}")
+                match = self._match_label(
+                    entry.id, task_indices.get(entry.task or ""), stored.get(entry.id, [])
+                )
+                if isinstance(match, str) or match[0] not in tasks:
+                    counts[match if isinstance(match, str) else "unknown"] += 1
+                    continue
+                task_index, answer, row_count = match
+                labels = _encode_labels(entry, tasks[task_index], row_count)
+                counts["unknown"] += (entry.id, task_index) in matches
+                matches.setdefault((entry.id, task_index), (answer, labels))
+        for (request_id, task_index), (answer, labels) in matches.items():
+            yield 0.0
+            outcome = yield from self._apply_label(request_id, task_index, answer, labels)
+            counts[outcome] += 1
+        if self._frames and matches:
+            yield self._frames.submit(lambda store: None)  # the marks precede the reply
         for name, count in counts.items():
             self.counts[name] += count
         fields = {name: n for name, n in counts.items() if n or name in ("accepted", "unknown")}
         return encode_reply(200, msgspec.json.encode(fields))
 
-    def _append_examples(self, task_index: int, answer: Answer, labels: list[int]) -> Steps[bool]:
-        """Return whether the queue to the trainer had room for every row."""
-        result, first_row, first_pair, _ = answer
-        shared_state, task, has_room = self._shared_state, self._tasks[task_index], True
-        for offset, label in enumerate(labels):
-            row, pair = first_row + offset, first_pair + offset
-            is_wrong = task.is_wrong(result.labels[pair], label)
-            has_room &= shared_state.record_label(
-                result.inputs[row], task_index, label, is_wrong, result.version, result.variant
+    def _find_stored_answers(self, request_ids: list[str]) -> Steps[dict[str, list[StoredAnswer]]]:
+        if self._frames is None:
+            return {}
+        future = self._frames.submit(lambda store: store.find_answers(request_ids))
+        return (yield from wait_for(future)) or {}
+
+    def _match_label(
+        self, request_id: str, task_index: int | None, stored: list[StoredAnswer]
+    ) -> tuple[int, Answer | StoredAnswer, int] | str:
+        """Return the task, the answer and its row count, or how the label is counted."""
+        recent = self._answers.find_answers(request_id)
+        if task_index is None:
+            task_indices = recent.keys() | {answer.record.task_index for answer in stored}
+            if len(task_indices) != 1:
+                return "ambiguous" if task_indices else "unknown"
+            (task_index,) = task_indices
+        stored = [answer for answer in stored if answer.record.task_index == task_index]
+        answered = [answer for answer in stored if answer.record.row_count]
+        if len(answered) > 1:
+            return "ambiguous"
+        if len(stored) > len(answered):
+            return "unknown"  # it is marked as labelled
+        if answer := recent.get(task_index):
+            return task_index, answer, answer[3]
+        if answered and answered[0].record.inputs_offset >= 0:
+            return task_index, answered[0], answered[0].record.row_count
+        return "unknown"
+
+    def _apply_label(
+        self, request_id: str, task_index: int, answer: Answer | StoredAnswer, labels: list[int]
+    ) -> Steps[str]:
+        """Return how the label is counted."""
+        frames, model = self._frames, self._model
+        if isinstance(answer, StoredAnswer):
+            read = functools.partial(FrameStore.read_rows, answer=answer)
+            if not frames or not (rows := (yield from wait_for(frames.submit(read)))):
+                return "unknown"
+            inputs = np.frombuffer(rows[0], model.input_dtype).reshape(-1, *model.spec.input_shape)
+            answers, version, variant = rows[1], answer.record.version, answer.record.variant
+        elif self._answers.take_answer(request_id, task_index, answer):
+            result, first_row, first_pair, row_count = answer
+            inputs, version, variant = result.inputs[first_row:], result.version, result.variant
+            answers = result.labels[first_pair : first_pair + row_count]
+        else:
+            return "unknown"
+        if frames:
+            frames.submit(lambda store: store.mark_labelled(request_id, task_index))
+        task, has_room = self._get_tasks()[task_index], True
+        for row, label in enumerate(labels):
+            is_wrong = task.is_wrong(answers[row], label)
+            has_room &= self._shared_state.record_label(
+                inputs[row], task_index, label, is_wrong, version, variant
             )
             yield 0.0
-        return has_room
+        return "accepted" if has_room else "dropped"
 
 
 def _encode_labels(entry: _Label, task: TaskSpec, row_count: int) -> list[int]:

@@ -12,13 +12,17 @@ from mirabel.box.serving.inputs import (
     convert_data,
     decode_json,
     predict_scan_duration,
+    split_files,
 )
 from mirabel.box.serving.jobs import Steps
 from mirabel.box.serving.outputs import Layout, Output, list_outputs
 from mirabel.common.structs import NonNegativeInt
+from mirabel.learning.images import is_image_shape
 from mirabel.learning.model import Model
+from mirabel.learning.spec import ModelSpec
 
 JSON_LENGTH_HEADER = b"inference-header-content-length"
+ENCODED_INPUT = "encoded_image"
 RequestId = Annotated[str, msgspec.Meta(max_length=1024)]
 
 _LAYOUT_COUNT_MAX = 256
@@ -78,6 +82,10 @@ _REQUEST_DECODER = msgspec.json.Decoder(Request)
 _RAW_REQUEST_DECODER = msgspec.json.Decoder(_RawRequest)
 
 
+def accepts_encoded_images(spec: ModelSpec) -> bool:
+    return spec.input_datatype == "UINT8" and is_image_shape(spec.input_shape)
+
+
 def parse_short_request(text: Body) -> Request:
     return decode_json(_REQUEST_DECODER, text, "inference request")
 
@@ -133,31 +141,40 @@ class RequestDecoder:
             raise HttpError(
                 400, f"{len(binary)} bytes follow the JSON, but binary_data_size is {binary_bytes}"
             )
-        if binary_bytes is None:
+        if binary_bytes is None or tensor.datatype == "BYTES":
             return None
         return check_inputs(binary, tensor.shape, self.model.input_dtype)
 
-    def decode_inputs(self, request: Request, binary: Body) -> Steps[Body]:
+    def decode_inputs(self, request: Request, binary: Body) -> Steps[Body | list[bytes]]:
+        """Return the rows, or the image files that hold them."""
         if (inputs := self.get_binary_inputs(request, binary)) is not None:
             return inputs
         tensor = request.inputs[0]
+        if tensor.datatype == "BYTES":
+            data = None if tensor.data == _NULL else tensor.data
+            return (yield from split_files(data, binary, tensor.shape[0]))
         return (yield from convert_data(tensor.data, tensor.shape, self.model.input_dtype))
 
     def _check_tensor(self, tensor: _Input) -> None:
         spec = self.model.spec
+        name, datatype, shape = spec.input_name, str(spec.input_datatype), spec.input_shape
+        if tensor.name == ENCODED_INPUT and (tensor.datatype == "BYTES" or name != ENCODED_INPUT):
+            if not accepts_encoded_images(spec):
+                raise HttpError(400, f"{ENCODED_INPUT} needs a model whose input is a UINT8 image")
+            name, datatype, shape = ENCODED_INPUT, "BYTES", (1,) * (len(tensor.shape) == 2)
         for field, actual, expected in (
-            ("name", tensor.name, spec.input_name),
-            ("datatype", tensor.datatype, spec.input_datatype),
+            ("name", tensor.name, name),
+            ("datatype", tensor.datatype, datatype),
         ):
             if actual != expected:
                 raise HttpError(
                     400, f"input {field} is {reprlib.repr(actual)}, expected {expected!r}"
                 )
-        if tensor.shape[1:] != spec.input_shape or tensor.shape[:1] in ((), (0,)):
+        if tensor.shape[1:] != shape or tensor.shape[:1] in ((), (0,)):
             raise HttpError(
                 400,
                 f"input shape is {reprlib.repr(list(tensor.shape))}, "
-                f"expected {[-1, *spec.input_shape]} with at least one row",
+                f"expected {[-1, *shape]} with at least one row",
             )
         if (row_count := tensor.shape[0]) > self._row_count_max:
             raise HttpError(413, f"{row_count} rows exceed batch_rows_max={self._row_count_max}")

@@ -13,7 +13,6 @@ from typing import Any
 import msgspec
 from prometheus_client import CONTENT_TYPE_LATEST
 
-from mirabel.box.serving.batches import Answer
 from mirabel.box.serving.connection import Connection, Handler
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.http import Body, HttpError, RequestHead, encode_reply
@@ -21,10 +20,9 @@ from mirabel.box.serving.inference import InferenceEndpoint, InferenceRoute
 from mirabel.box.serving.labels import LabelEndpoint
 from mirabel.box.serving.metrics import encode_metrics
 from mirabel.box.serving.outputs import list_outputs
-from mirabel.box.serving.protocol import JSON_LENGTH_HEADER
+from mirabel.box.serving.protocol import ENCODED_INPUT, JSON_LENGTH_HEADER, accepts_encoded_images
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.shared_state import SharedState
-from mirabel.box.storage.recent_answers import RecentAnswers
 from mirabel.security.label_credentials import read_label_credential
 from mirabel.security.tls import is_loopback
 
@@ -52,13 +50,11 @@ class Router:
         engine: InferenceEngine,
         inference: InferenceEndpoint,
         labels: LabelEndpoint,
-        answers: RecentAnswers[Answer],
     ) -> None:
         self._shared_state = shared_state
         self._engine = engine
         self._inference = inference
         self._labels = labels
-        self._answers = answers
         row_json_bytes = _JSON_BYTES_PER_ELEMENT * math.prod(inference.get_model().spec.input_shape)
         self._json_bytes_max = settings.body_bytes_max or max(_JSON_BYTES_DEFAULT, row_json_bytes)
         self._binary_bytes_max = settings.body_bytes_max or max(
@@ -138,7 +134,10 @@ class Router:
         document: dict[str, object] = {"name": name, "platform": "mirabel_safetensors"}
         if action == "/config":
             document["max_batch_size"] = self._inference.row_count_max
-            document["input"] = [_convert_to_config(tensor) for tensor in inputs]
+            if accepts_encoded_images(spec):
+                inputs.append({"name": ENCODED_INPUT, "datatype": "BYTES", "shape": [-1]})
+            optional = {"optional": len(inputs) > 1}
+            document["input"] = [_convert_to_config(tensor) | optional for tensor in inputs]
             document["output"] = [_convert_to_config(tensor) for tensor in outputs]
         else:
             versions = [str(loaded.version)] if loaded else []
@@ -147,7 +146,7 @@ class Router:
 
     def _describe_metrics(self) -> bytes:
         text = encode_metrics(
-            tuple(task.name for task in self._inference.tasks.values()),
+            tuple(task.name for task in self._inference.get_tasks().values()),
             self._shared_state,
             self._engine.counters,
             self._labels.counts,
@@ -158,7 +157,7 @@ class Router:
     def _read_gauges(self) -> Iterator[tuple[str, str, float]]:
         version = self._shared_state.get_serving_version()
         yield "model_version", "The version that answers, or 0.", version
-        yield "label_store_bytes", "Requests that await a label.", self._answers.byte_count
+        yield from self._labels.read_gauges()
         if core := self._engine.core:
             latency = core.latency
             yield "batch_overhead_seconds", "Estimated time per batch.", latency.overhead_s

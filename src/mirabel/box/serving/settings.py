@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from mirabel.box.storage.frames import FrameSettings
 from mirabel.common.structs import PositiveFloat, PositiveInt, Settings
 
 
@@ -26,6 +27,10 @@ class ServerSettings(Settings, frozen=True):
     # Answered requests wait in memory for their labels, within both limits.
     label_store_bytes_max: PositiveInt | None = None  # the default depends on the input's size
     label_timeout_s: PositiveFloat = 120.0
+    # Keeps answered frames on disk, so that a label finds its frame hours later or after a reboot.
+    # Off by default: they are images of passengers, and writing them wears a flash disk. Turn it on
+    # where labels come later than `label_timeout_s`. See journal/stored-frames.md.
+    stored_frames: FrameSettings | None = None
 
     def __post_init__(self) -> None:
         if (self.certificate_file is None) != (self.key_file is None):

@@ -1,0 +1,274 @@
+"""Answered frames on disk, for labels that come after the memory has dropped them.
+
+The store is a directory of numbered segments, each an index of fixed-size records and a data file.
+Both are only appended to, and a segment is deleted whole, so nothing is written twice. Every
+answered id gets a record, even if its frame is not kept: otherwise a label could reach another
+frame with the same id. As in the label log, nothing is fsynced, and checksums expose a torn write.
+"""
+
+import contextlib
+import hashlib
+import os
+import shutil
+import struct
+import time
+import zlib
+from array import array
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated, NamedTuple
+
+import msgspec
+import numpy as np
+
+from mirabel.common.errors import InputError
+from mirabel.common.structs import PositiveFloat, PositiveInt, Settings
+from mirabel.learning.spec import TASK_COUNT_MAX
+
+FORMAT_VERSION = 1
+
+_SEGMENT_COUNT = 16
+_SEGMENT_COUNT_MAX = 256  # every boot opens a segment
+_HEADER = struct.Struct("<Qd")  # the format's version, and the wall time of the first record
+_RECORD = struct.Struct("<QBbHqqqI")
+# Against `bytes_max` a record counts as this much, which bounds the memory of the ids' hashes.
+_RECORD_CHARGE_BYTES = 256
+_BURST_S = 60.0  # of `write_bytes_per_s_max`
+_RECORD_COUNT_MAX_PER_ID = 2 * TASK_COUNT_MAX + 1  # so many include a repeated answer
+
+
+class FrameSettings(Settings, frozen=True):
+    """The `[server.stored_frames]` table."""
+
+    sample_fraction: Annotated[float, msgspec.Meta(gt=0, le=1)] = 1.0
+    expiry_s: PositiveFloat = 86_400.0
+    bytes_max: Annotated[int, msgspec.Meta(ge=1 << 16, le=1 << 40)] = 1 << 30
+    write_bytes_per_s_max: PositiveInt = 256 << 10
+
+
+class AnsweredRequest(NamedTuple):
+    id: str
+    task_indices: tuple[int, ...]
+    inputs: bytes | bytearray  # empty if the frame is not to be kept
+    answers: list[int]  # by task, then by row
+    version: int
+    variant: int
+
+
+class Record(NamedTuple):
+    id_hash: int
+    task_index: int
+    variant: int = 0
+    row_count: int = 0  # 0 marks the id's answer for this task as labelled
+    version: int = 0
+    inputs_offset: int = -1  # -1 if the frame was not kept
+    answers_offset: int = -1
+    checksum: int = 0  # of the fields above, the inputs and the answers
+
+    def compute_checksum(self, inputs_checksum: int, answers: bytes) -> int:
+        return zlib.crc32(_RECORD.pack(*self[:-1], 0) + answers, inputs_checksum)
+
+
+@dataclass(slots=True)
+class _Segment:
+    index_path: Path
+    started_at_s: float  # wall time
+    opened_at_s: float  # monotonic time
+    id_hashes: "array[int]"
+    data_bytes: int = 0
+
+    @property
+    def data_path(self) -> Path:
+        return self.index_path.with_suffix(".data")
+
+    def count_bytes(self) -> int:
+        return self.data_bytes + _RECORD_CHARGE_BYTES * len(self.id_hashes)
+
+
+class StoredAnswer(NamedTuple):
+    record: Record
+    data_path: Path
+
+
+def _hash_id(request_id: str) -> int:
+    return int.from_bytes(hashlib.blake2b(request_id.encode(), digest_size=8).digest())
+
+
+def remove_frames(data_dir: Path) -> None:
+    shutil.rmtree(data_dir / "frames", ignore_errors=True)
+
+
+class FrameStore:
+    """For one thread. Any method may block on the disk, and may raise `OSError`."""
+
+    def __init__(
+        self,
+        data_dir: Path,
+        settings: FrameSettings,
+        row_bytes: int,
+        read_wall_clock: Callable[[], float] = time.time,
+        read_monotonic_clock: Callable[[], float] = time.monotonic,
+    ) -> None:
+        self._directory = data_dir / "frames"
+        self._settings = settings
+        self._row_bytes = row_bytes
+        self._read_wall_clock = read_wall_clock
+        self._read_monotonic_clock = read_monotonic_clock
+        self._allowed_bytes = _BURST_S * settings.write_bytes_per_s_max
+        self._allowed_at_s = read_monotonic_clock()
+        self._open_segment: _Segment | None = None
+        self.stored_count = self.skipped_count = 0  # requests
+        self._directory.mkdir(mode=0o700, exist_ok=True)
+        paths = sorted(self._directory.glob("[0-9]" * 12 + ".index"))
+        self._segments = [self._load_segment(path) for path in paths]
+        self.delete_segments()
+
+    def count_bytes(self) -> int:
+        return sum(segment.count_bytes() for segment in self._segments)
+
+    def add_requests(self, requests: Iterable[AnsweredRequest]) -> None:
+        settings, now_s = self._settings, self._read_monotonic_clock()
+        rate = settings.write_bytes_per_s_max
+        refilled_bytes = self._allowed_bytes + rate * (now_s - self._allowed_at_s)
+        self._allowed_bytes, self._allowed_at_s = min(refilled_bytes, _BURST_S * rate), now_s
+        for request in requests:
+            id_hash, inputs = _hash_id(request.id), request.inputs
+            # Sampling by the id keeps all of a frame's tasks, or none.
+            is_kept = id_hash < settings.sample_fraction * 2**64 and (
+                0 < len(inputs) <= min(self._allowed_bytes, settings.bytes_max // 2)
+            )
+            self._append_request(id_hash, request, is_kept)
+            self.stored_count += is_kept
+            self.skipped_count += not is_kept
+
+    def find_answers(self, request_ids: Sequence[str]) -> dict[str, list[StoredAnswer]]:
+        """Return the records of each id that has any, the marks of labelled answers included."""
+        ids_by_hash = {_hash_id(request_id): request_id for request_id in request_ids}
+        found = self._find_records(np.array(sorted(ids_by_hash), np.uint64))
+        return {ids_by_hash[id_hash]: answers for id_hash, answers in found.items()}
+
+    def mark_labelled(self, request_id: str, task_index: int) -> None:
+        mark = Record(_hash_id(request_id), task_index)
+        self._append_records(self._get_open_segment(), [mark], b"")
+
+    def read_rows(self, answer: StoredAnswer) -> tuple[bytes, list[int]] | None:
+        """Return the inputs and the box's answers, or None if they have expired or are damaged."""
+        record = answer.record
+        try:
+            with answer.data_path.open("rb", buffering=0) as file:
+                input_bytes = record.row_count * self._row_bytes
+                inputs = os.pread(file.fileno(), input_bytes, record.inputs_offset)
+                answers = os.pread(file.fileno(), 8 * record.row_count, record.answers_offset)
+        except OSError:
+            return None
+        if record.compute_checksum(zlib.crc32(inputs), answers) != record.checksum:
+            return None
+        return inputs, np.frombuffer(answers, "<i8").tolist()
+
+    def delete_segments(self, extra_bytes: int = 0) -> None:
+        """Enforce the expiry and the size limit, leaving room for `extra_bytes`."""
+        segments, settings = self._segments, self._settings
+        while segments and (
+            max(map(self._get_age_s, segments)) >= settings.expiry_s
+            or self.count_bytes() + extra_bytes > settings.bytes_max
+            or len(segments) > _SEGMENT_COUNT_MAX
+        ):
+            self._delete_oldest_segment()
+
+    def delete_all(self) -> None:
+        while self._segments:
+            self._delete_oldest_segment()
+
+    def _delete_oldest_segment(self) -> None:
+        segment = self._segments.pop(0)
+        if segment is self._open_segment:
+            self._open_segment = None
+        segment.data_path.unlink(missing_ok=True)
+        segment.index_path.unlink(missing_ok=True)
+
+    def _get_age_s(self, segment: _Segment) -> float:
+        """A wall clock that was set back, or that starts at 1970, does not stop the ageing."""
+        wall_age_s = self._read_wall_clock() - segment.started_at_s
+        return max(wall_age_s, self._read_monotonic_clock() - segment.opened_at_s)
+
+    def _load_segment(self, index_path: Path) -> _Segment:
+        content = index_path.read_bytes().ljust(_HEADER.size, b"\0")
+        version, started_at_s = _HEADER.unpack_from(content)
+        if version > FORMAT_VERSION:
+            raise InputError(f"{index_path} has format {version}, expected {FORMAT_VERSION}")
+        count = (len(content) - _HEADER.size) // _RECORD.size
+        words = np.frombuffer(content, "<u8", count * _RECORD.size // 8, _HEADER.size)
+        id_hashes = array("Q", words[:: _RECORD.size // 8].astype(np.uint64).tobytes())
+        # A header that a power loss has zeroed says nothing of the segment's age.
+        started_at_s = started_at_s if version else self._read_wall_clock()
+        segment = _Segment(index_path, started_at_s, self._read_monotonic_clock(), id_hashes)
+        with contextlib.suppress(FileNotFoundError):
+            segment.data_bytes = segment.data_path.stat().st_size
+        return segment
+
+    def _get_open_segment(self) -> _Segment:
+        segment, settings = self._open_segment, self._settings
+        if (
+            segment is None
+            or segment.count_bytes() * _SEGMENT_COUNT >= settings.bytes_max
+            or self._get_age_s(segment) * _SEGMENT_COUNT >= settings.expiry_s
+        ):
+            number = int(self._segments[-1].index_path.stem) + 1 if self._segments else 1
+            path = self._directory / f"{number:012d}.index"
+            started_at_s = self._read_wall_clock()
+            path.write_bytes(_HEADER.pack(FORMAT_VERSION, started_at_s))
+            segment = _Segment(path, started_at_s, self._read_monotonic_clock(), array("Q"))
+            segment.data_path.write_bytes(b"")
+            self._segments.append(segment)
+            self._open_segment = segment
+        return segment
+
+    def _append_request(self, id_hash: int, request: AnsweredRequest, is_kept: bool) -> None:
+        task_count = len(request.task_indices)
+        row_count = len(request.answers) // task_count
+        data = bytearray(request.inputs if is_kept else b"")
+        self.delete_segments(len(data) + task_count * (8 * row_count + _RECORD_CHARGE_BYTES))
+        segment, records, inputs_checksum = self._get_open_segment(), [], zlib.crc32(data)
+        for position, task_index in enumerate(request.task_indices):
+            record = Record(id_hash, task_index, request.variant, row_count, request.version)
+            if is_kept:
+                values = request.answers[position * row_count : (position + 1) * row_count]
+                answers, start = struct.pack(f"<{row_count}q", *values), segment.data_bytes
+                record = record._replace(inputs_offset=start, answers_offset=start + len(data))
+                record = record._replace(checksum=record.compute_checksum(inputs_checksum, answers))
+                data += answers
+            records.append(record)
+        self._append_records(segment, records, data)
+
+    def _append_records(
+        self, segment: _Segment, records: list[Record], data: bytes | bytearray
+    ) -> None:
+        index = b"".join([_RECORD.pack(*record) for record in records])
+        self._open_segment = None  # after a failed write, the files' ends are unknown
+        for path, content in ((segment.data_path, data), (segment.index_path, index)):
+            if content:
+                with path.open("ab") as file:
+                    file.write(content)
+        self._open_segment = segment
+        segment.data_bytes += len(data)
+        segment.id_hashes.extend(record.id_hash for record in records)
+        self._allowed_bytes -= len(data) + len(index)
+
+    def _find_records(self, sorted_hashes: np.ndarray) -> defaultdict[int, list[StoredAnswer]]:
+        found = defaultdict[int, list[StoredAnswer]](list)
+        for segment in reversed(self._segments):
+            hashes = np.array(segment.id_hashes, np.uint64)
+            nearest = sorted_hashes.take(sorted_hashes.searchsorted(hashes), mode="clip")
+            positions = np.flatnonzero(nearest == hashes)
+            if not len(positions):
+                continue
+            with segment.index_path.open("rb", buffering=0) as file:
+                for id_hash in np.unique(hashes[positions]).tolist():
+                    room = _RECORD_COUNT_MAX_PER_ID - len(found[id_hash])
+                    for position in positions[hashes[positions] == id_hash][:room].tolist():
+                        offset = _HEADER.size + position * _RECORD.size
+                        fields = _RECORD.unpack(os.pread(file.fileno(), _RECORD.size, offset))
+                        found[id_hash].append(StoredAnswer(Record(*fields), segment.data_path))
+        return found

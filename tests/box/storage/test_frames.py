@@ -1,0 +1,150 @@
+import os
+import signal
+import threading
+
+import numpy as np
+import pytest
+
+from mirabel.box.storage import frame_queue
+from mirabel.box.storage.frames import AnsweredRequest, FrameSettings, FrameStore
+from tests.support.serving import (
+    create_images,
+    encode_inference,
+    encode_request,
+    run_server_process,
+)
+
+ROW_BYTES = 1000
+ALL_PATH = "/v2/models/_all/infer"
+
+
+class Clock:
+    wall_s, monotonic_s = 1e9, 0.0
+
+    def advance(self, duration_s):
+        self.wall_s += duration_s
+        self.monotonic_s += duration_s
+
+
+def open_store(directory, clock=None, **settings):
+    clock = clock or Clock()
+    clocks = (lambda: clock.wall_s, lambda: clock.monotonic_s)
+    return FrameStore(directory, FrameSettings(**settings), ROW_BYTES, *clocks)
+
+
+def create_request(number):
+    return AnsweredRequest(str(number), (0,), number.to_bytes(ROW_BYTES), [number], 1, 0)
+
+
+def list_kept_numbers(store, count):
+    """Return the requests whose frames can be read, and check that each is the right frame."""
+    numbers = []
+    for request_id, (answer,) in store.find_answers(list(map(str, range(count)))).items():
+        if answer.record.inputs_offset >= 0 and (rows := store.read_rows(answer)):
+            assert rows == (int(request_id).to_bytes(ROW_BYTES), [int(request_id)])
+            numbers.append(int(request_id))
+    return sorted(numbers)
+
+
+def count_file_bytes(directory):
+    return sum(path.stat().st_size for path in (directory / "frames").iterdir())
+
+
+def post_labels(server, *entries):
+    labels = [dict(zip(("id", "task", "label"), entry, strict=True)) for entry in entries]
+    return server.send_request(encode_request("/v1/labels", {"labels": labels})).document
+
+
+def stop_server(server):
+    os.kill(server.pid, signal.SIGTERM)
+    assert server.wait_for_exit() == 0
+
+
+def test_label_finds_its_frame_after_a_restart_once(tmp_path):
+    images = create_images(2)
+    with run_server_process(tmp_path, version=4, stored_frames={}) as server:
+        for request_id in ("late", "early", "reused"):
+            server.send_request(encode_inference(images, ALL_PATH, id=request_id))
+        assert post_labels(server, ("early", "doors", [0, 0]))["accepted"] == 1
+        stop_server(server)
+    with run_server_process(tmp_path, version=5, stored_frames={}) as server:
+        answers = server.predict_probabilities(4, images, task_index=1).argmax(1).tolist()
+        labels = [answers[0], (answers[1] + 1) % 4]
+        server.send_request(encode_inference(images + 1, "/v2/models/doors/infer", id="reused"))
+        entries = [(request_id, "doors", labels) for request_id in ("late", "early", "reused")]
+
+        reply = post_labels(server, *entries, ("late", None, labels))
+
+        assert reply == {"accepted": 1, "unknown": 1, "ambiguous": 2}
+        examples = server.shared_state.read_examples()
+        np.testing.assert_array_equal(examples.inputs, images)
+        assert (examples.task_indices.tolist(), examples.versions.tolist()) == ([1, 1], [4, 4])
+        assert examples.is_wrong.tolist() == [False, True]
+        assert post_labels(server, entries[0]) == {"accepted": 0, "unknown": 1}
+    with run_server_process(tmp_path) as server:
+        server.send_request(encode_inference(images, id="private"))
+        assert not (tmp_path / "frames").exists()
+
+
+def test_requests_are_answered_while_the_disk_hangs(tmp_path, monkeypatch):
+    monkeypatch.setattr(FrameStore, "add_requests", lambda *_: threading.Event().wait())
+    with run_server_process(tmp_path, stored_frames={}) as server:
+        requests = [encode_inference(create_images(1), id=str(index)) for index in range(20)]
+        assert {server.send_request(request).status for request in requests} == {200}
+
+
+def test_size_limit_keeps_the_newest_frames(tmp_path):
+    store = open_store(tmp_path, bytes_max=200_000)
+    store.add_requests(map(create_request, range(1000)))
+    assert count_file_bytes(tmp_path) <= 200_000
+    numbers = list_kept_numbers(open_store(tmp_path, bytes_max=200_000), 1000)
+    assert len(numbers) > 140
+    assert numbers == list(range(1000 - len(numbers), 1000))
+
+
+def test_sampling_and_the_write_rate_skip_frames_but_no_id(tmp_path):
+    store = open_store(tmp_path, sample_fraction=0.25)
+    store.add_requests(map(create_request, range(1000)))
+    assert 200 < len(list_kept_numbers(store, 1000)) < 300
+    store.delete_all()
+
+    clock = Clock()
+    store = open_store(tmp_path, clock, write_bytes_per_s_max=2000)
+    for number in range(2000):
+        store.add_requests([create_request(number)])
+        clock.advance(0.1)
+    assert 0.95 * 260 * 2000 < count_file_bytes(tmp_path) < 1.01 * 260 * 2000
+    assert len(store.find_answers(list(map(str, range(2000))))) == 2000
+
+
+@pytest.mark.parametrize("wall_step_s", [0, -1e9])
+def test_frames_expire_also_if_the_clock_restarts_at_1970(tmp_path, wall_step_s):
+    clock = Clock()
+    open_store(tmp_path, clock, expiry_s=7200).add_requests([create_request(0)])
+    clock.wall_s += wall_step_s
+    store = open_store(tmp_path, clock, expiry_s=7200)
+    for expected in ([0], []):
+        clock.advance(3600)
+        store.delete_segments()
+        assert list_kept_numbers(store, 1) == expected
+    assert count_file_bytes(tmp_path) == 0
+
+
+def test_torn_and_damaged_files_lose_only_their_frames(tmp_path):
+    open_store(tmp_path).add_requests(map(create_request, range(4)))
+    data, index = sorted((tmp_path / "frames").iterdir())
+    index.write_bytes(index.read_bytes()[:-1])
+    data.write_bytes(b"\1" + data.read_bytes()[1:])
+    store = open_store(tmp_path)
+    store.add_requests([create_request(4)])
+    assert list_kept_numbers(store, 5) == [1, 2, 4]
+
+
+def test_store_is_emptied_after_an_id_could_not_be_recorded(tmp_path, monkeypatch):
+    monkeypatch.setattr(frame_queue, "_QUEUED_COUNT_MAX", 1)
+    queue = frame_queue.FrameQueue(lambda: open_store(tmp_path), lambda: None)
+    queue.add_request(create_request(0))
+    assert queue.submit(lambda store: list_kept_numbers(store, 3)).result() == [0]
+    queue.add_request(create_request(1))
+    queue.add_request(create_request(1))
+    assert queue.submit(lambda store: list_kept_numbers(store, 3)).result() == []
