@@ -4,6 +4,7 @@
 
 Each run has its own cores. Odd seeds use TLS, every other pair of seeds has the second record, and
 every fifth seed has five coordinators. A round must be decided within 15 s of the end of a fault.
+Each result has the CPU time that a hypervisor stole, which excuses nothing but explains lateness.
 Only the directories of failed runs are kept. `runs.jsonl` has one line per seed; to combine several
 machines, concatenate those files and pass the result to `--report`.
 """
@@ -20,6 +21,7 @@ from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
 import msgspec
+import psutil
 
 from mirabel.common.toml_files import encode_toml
 from mirabel.harness.checks.progress import RESUME_TIMEOUT_S, measure_resume_delays
@@ -71,6 +73,12 @@ def read_result(directory):
     }
 
 
+def read_stolen_s(cores):
+    """Return how long a hypervisor has kept `cores` waiting, on average."""
+    times = psutil.cpu_times(percpu=True)
+    return sum(times[core].steal for core in cores) / len(cores)
+
+
 def run_seed(seed, arguments, free_core_sets):
     directory = arguments.output_dir / f"seed-{seed}"
     directory.mkdir(parents=True, exist_ok=True)
@@ -79,11 +87,13 @@ def run_seed(seed, arguments, free_core_sets):
     cores = free_core_sets.get()
     try:
         os.sched_setaffinity(0, cores)  # applies to this thread, and the child inherits it
+        stolen_before_s = read_stolen_s(cores)
         with (directory / "output.log").open("wb") as log:
             subprocess.run(command, stdout=log, stderr=subprocess.STDOUT, check=False)
+        stolen_s = round(read_stolen_s(cores) - stolen_before_s, 1)
     finally:
         free_core_sets.put(cores)
-    result = {"seed": seed} | read_result(directory)
+    result = {"seed": seed, "stolen_s": stolen_s} | read_result(directory)
     if not result["problems"]:
         shutil.rmtree(directory)
     return result
@@ -106,7 +116,9 @@ def run_seeds(arguments):
                 result = future.result()
                 print(json.dumps(result), file=file, flush=True)
                 verdict = "; ".join(result["problems"]) or "passed"
-                print(f"seed {result['seed']}: {verdict}", flush=True)
+                print(
+                    f"seed {result['seed']}: {verdict} ({result['stolen_s']} s stolen)", flush=True
+                )
     finally:
         executor.shutdown(cancel_futures=True)
     return result_file

@@ -1,7 +1,7 @@
 """Upgrade a fleet under traffic, node by node as the runbook says, and check that nothing is lost.
 
-    git worktree add /tmp/released v0.1.0
-    python benchmarks/rolling_upgrade.py --old-source /tmp/released/src --output-dir results/upgrade
+    git clone --quiet . build/released && git -C build/released checkout 9b64863
+    python -m benchmarks.membership.rolling_upgrade --old-source build/released/src
 
 The old version creates and starts three TLS replicas and the boxes. The run fails if a promise is
 broken, if any request is late or lost (even on a box that is stopping), or if some stage of the
@@ -11,7 +11,6 @@ upgrade commits no version. A box refuses connections while it restarts; those a
 import argparse
 import contextlib
 import json
-import os
 import shutil
 import subprocess
 import sys
@@ -20,71 +19,10 @@ from pathlib import Path
 
 import tomli_w
 
-from mirabel.cluster.layout import BoxNode, FleetLayout
-from mirabel.cluster.operator_client import OperatorClient
+from benchmarks.membership.fleet import COMMAND, REPLICA_IDS, ROUND_PERIOD_S, Fleet, wait_until
 from mirabel.cluster.ports import PortReservation
-from mirabel.cluster.readiness import check_node_ready
 
-ROUND_PERIOD_S = 4
 STAGE_DURATION_S = 3 * ROUND_PERIOD_S
-REPLICA_IDS = [f"coordinator-{index}" for index in range(3)]
-COMMAND = [sys.executable, "-m", "mirabel"]
-
-
-def wait_until(condition, timeout_s=60.0):
-    deadline_s = time.monotonic() + timeout_s
-    while not condition():
-        if time.monotonic() > deadline_s:
-            raise TimeoutError(f"{condition.__qualname__} is still false after {timeout_s} s")
-        time.sleep(0.05)
-
-
-class Fleet:
-    def __init__(self, directory, old_source, box_count, ports):
-        self.layout = FleetLayout(directory / "fleet")
-        self.box_urls = {}
-        self._old_environment = os.environ | {"PYTHONPATH": str(old_source)}
-        self._processes = {}
-        # `init` takes three consecutive ports for each replica. Only the first is reserved.
-        port = ports.reserve_port()
-        subprocess.run(
-            [
-                *(*COMMAND, "init", "--output-dir", self.layout.directory, "--device", "metered"),
-                *(f"--coordinator=127.0.0.1:{port + 3 * index}" for index in range(3)),
-                *("--boxes", str(box_count), "--round-period", str(ROUND_PERIOD_S)),
-                *("--node-data-dir", directory / "data"),
-            ],
-            env=self._old_environment,
-            check=True,
-        )
-        for path in self.layout.list_config_files("box"):
-            box_port = ports.reserve_port()
-            path.write_text(f"port = {box_port}\n{path.read_text().replace('port = 9000', '')}")
-            self.box_urls[path.parent.name] = f"http://127.0.0.1:{box_port}"
-        self.layout.get_log_file("any").parent.mkdir()
-        self.client = OperatorClient(self.layout.operator_config_file)
-
-    def start_node(self, node_id, *options, is_old=False):
-        command = [*COMMAND, node_id.partition("-")[0], self.layout.get_config_file(node_id)]
-        with self.layout.get_log_file(node_id).open("ab") as log:
-            self._processes[node_id] = subprocess.Popen(
-                [*command, *options], stderr=log, env=self._old_environment if is_old else None
-            )
-
-    def stop_nodes(self, node_ids=None):
-        for node_id in node_ids or self._processes:
-            self._processes[node_id].terminate()
-            self._processes[node_id].wait()
-
-    def is_ready(self):
-        statuses = self.client.get_statuses().values()
-        return all(getattr(status, "ready", False) for status in statuses) and all(
-            check_node_ready(self.layout, BoxNode(id=box_id, url=url, pids=[], data_dir=""))
-            for box_id, url in self.box_urls.items()
-        )
-
-    def get_version(self):
-        return max(status.fleet.model.version for status in self.client.get_statuses().values())
 
 
 def upgrade_nodes(fleet, stages):
@@ -156,7 +94,7 @@ def main():
     directory = arguments.output_dir.absolute()
     directory.mkdir(parents=True)
     with PortReservation() as ports, contextlib.ExitStack() as stack:
-        fleet = Fleet(directory, arguments.old_source.absolute(), arguments.boxes, ports)
+        fleet = Fleet(directory, arguments.boxes, ports, old_source=arguments.old_source.absolute())
         stack.callback(shutil.rmtree, directory / "data")
         stack.callback(fleet.stop_nodes)
         for node_id in [*REPLICA_IDS, *fleet.box_urls]:
