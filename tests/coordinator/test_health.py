@@ -121,6 +121,13 @@ async def test_rounds_close_around_a_faulty_replica_and_only_one_replica_closes(
         patch.setattr(ModelAggregator, "reduce_terms", lambda *_: None)
         hang_disk(patch, replica.config.data_dir, released, ["read_blocks"])
 
+    def fail_sums(patch):
+        def reduce_or_fail(self, _):
+            if self._config.id == follower.config.id:  # its heartbeats show no fault
+                raise OSError(errno.ENOMEM, "Cannot allocate memory")
+
+        patch.setattr(ModelAggregator, "reduce_terms", reduce_or_fail)
+
     def delay_gate(patch):
         finish_round = ModelAggregator.finish_round
 
@@ -147,4 +154,5 @@ async def test_rounds_close_around_a_faulty_replica_and_only_one_replica_closes(
         assert "intact copy" not in str([vars(record) for record in caplog.records])
         await commit_round(follower, urls, lambda patch: hang_after_fence(patch, follower))
         await commit_round(follower, urls, lambda patch: hang_after_fence(patch, leader))
+        await commit_round(follower, urls, fail_sums)
         await commit_round(follower, urls, block_outbound_calls)

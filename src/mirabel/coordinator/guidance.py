@@ -2,9 +2,10 @@
 
 import asyncio
 import zlib
-from collections import deque
 from collections.abc import Iterable
+from itertools import islice
 
+import msgspec
 from msgspec.structs import replace
 
 from mirabel.coordinator.mismatches import MismatchDetector
@@ -12,14 +13,14 @@ from mirabel.coordinator.monitoring.monitor import FleetMonitor
 from mirabel.coordinator.protocol.records import Head, Tasks
 from mirabel.learning.early_commits import EarlyCommitRule
 from mirabel.learning.policies import Policy
+from mirabel.learning.spec import TASK_COUNT_MAX
 from mirabel.scheduling.controller import TaskWeightController
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
 from mirabel.scheduling.upload_timing import scale_to_period
 from mirabel.wire.boxes import Report
 from mirabel.wire.fleet import FleetSettings
 
-# For each peer. Counters are cumulative, so dropping the oldest reports loses nothing.
-UNSENT_REPORTS_MAX = 8192
+RELAYED_REPORT_COUNT_MAX = 8192  # in one heartbeat
 # Pacing spreads a round's uploads so that they arrive at no more than these rates, which two
 # replicas sustain on one core each. A longer window costs the earliest boxes training time,
 # so each rate gives way at a fraction of the period. Small updates leave more slack.
@@ -50,7 +51,8 @@ class GuidanceService:
         self.tasks = fleet.model.tasks  # of the current stable model
         self._controller: TaskWeightController | None = None
         self._early_commits = EarlyCommitRule(policy.early_commits, fleet.round_period_s)
-        self._unsent = {peer_id: deque[Report](maxlen=UNSENT_REPORTS_MAX) for peer_id in peer_ids}
+        # By peer and sender. Counters are cumulative, so a newer report replaces an unsent one.
+        self._unsent: dict[str, dict[tuple[str, int], Report]] = {key: {} for key in peer_ids}
         self.mismatches = MismatchDetector(fleet)
         self.guidance: TaskGuidance | None = None
 
@@ -89,12 +91,17 @@ class GuidanceService:
         return self._early_commits.limit_round_end(now_s + remaining_s, now_s) - now_s
 
     def accept_report(self, report: Report) -> None:
-        """Take a report from a box."""
-        self.observe_report(report)
-        for queue in self._unsent.values():
-            queue.append(report)
+        """Take a report from a box, or raise `ValueError`."""
+        demand = msgspec.structs.astuple(report.demand)
+        for values in (*demand, report.model_labelled, report.model_wrong):
+            if isinstance(values, tuple) and len(values) > TASK_COUNT_MAX:
+                raise ValueError(f"a counter has {len(values)} tasks, at most {TASK_COUNT_MAX}")
+        index = self.observe_report(report)
+        for reports in self._unsent.values():
+            reports[report.box_id, index] = report
 
-    def observe_report(self, report: Report) -> None:
+    def observe_report(self, report: Report) -> int:
+        """Return the sender's index among the boxes that use its id."""
         now_s = asyncio.get_running_loop().time()
         # Boxes that share an id have separate counters, which must not be subtracted.
         index = self.mismatches.observe_report(report, now_s)
@@ -105,11 +112,11 @@ class GuidanceService:
             )
         if index == 0:
             self._monitor.observe_report(report)
+        return index
 
     def take_unsent_reports(self, peer_id: str) -> tuple[Report, ...]:
-        reports = tuple(self._unsent[peer_id])
-        self._unsent[peer_id].clear()
-        return reports
+        unsent = self._unsent[peer_id]
+        return tuple(map(unsent.pop, list(islice(unsent, RELAYED_REPORT_COUNT_MAX))))
 
     def compute_upload_lead_s(self, box_id: str) -> float:
         """Return how long before the round's end this box's upload should end."""

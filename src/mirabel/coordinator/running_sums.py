@@ -46,6 +46,7 @@ class RunningSums:
         self.round = 0
         self._lock = threading.Lock()
         self._groups: dict[Hashable, _Group] = {}
+        self._term: FloatArray = np.empty(0, np.float32)  # a new one for each update page-faults
 
     def list_box_ids(self) -> tuple[str, ...]:
         groups = list(self._groups.values())
@@ -61,17 +62,15 @@ class RunningSums:
         norm: float,
     ) -> None:
         """An update of a later round empties the sums first. One of an earlier round is ignored."""
-        with np.errstate(over="ignore", invalid="ignore"):
-            term = delta * np.float32(score)
-            with self._lock:
-                if round_number > self.round:
-                    self.round, self._groups = round_number, {}
-                if round_number < self.round:
-                    return
-                if (group := self._groups.get(group_key)) is None:
-                    group = self._groups[group_key] = _Group(term)
-                elif key not in group.members:
-                    group.total += term
+        with self._lock, np.errstate(over="ignore", invalid="ignore"):
+            if round_number > self.round:
+                self.round, self._groups, self._term = round_number, {}, np.empty_like(delta)
+            if round_number < self.round:
+                return
+            if (group := self._groups.get(group_key)) is None:
+                group = self._groups[group_key] = _Group(np.zeros_like(delta))
+            if key not in group.members:
+                group.total += np.multiply(delta, np.float32(score), out=self._term)
                 group.members[key] = (score, norm)
 
     def reduce_terms(

@@ -1,6 +1,7 @@
 """Lossy coding of a parameter vector: uniform quantisation per tensor, then Huffman coding."""
 
 import math
+from typing import Annotated
 
 import msgspec
 import numpy as np
@@ -11,6 +12,7 @@ from mirabel.learning.backbone import FloatArray
 from mirabel.learning.model import Model
 
 _LEVEL_MAX = 127
+_TENSOR_COUNT_MAX = 16_384
 # Tensors this small are a negligible part of the bytes, so they get the finest step.
 _SMALL_TENSOR_SIZE = 8192
 # Quantising a Gaussian with a step of `r` standard deviations takes log2(this / r) bits.
@@ -23,7 +25,8 @@ _COMPRESSION = zstandard.ZstdCompressionParameters(
 
 
 class QuantizedVector(msgspec.Struct, frozen=True, array_like=True):
-    steps: tuple[float, ...]  # one per parameter tensor
+    # One per parameter tensor. Without the limit, each byte of a body could become a Python float.
+    steps: Annotated[tuple[float, ...], msgspec.Meta(max_length=_TENSOR_COUNT_MAX)]
     levels: bytes  # a Zstandard frame of one int8 per parameter
 
 

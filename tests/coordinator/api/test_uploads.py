@@ -4,18 +4,28 @@ import asyncio
 import errno
 import os
 import threading
+import tracemalloc
 from collections import Counter
 from random import Random
 
 import msgspec
 import numpy as np
 import pytest
+import zstandard
 
 from mirabel.coordinator.api import ingest, listener
 from mirabel.coordinator.protocol.archive import Archive
 from mirabel.coordinator.storage import disk, spool
-from mirabel.learning.updates import TrainingRecord, encode_update, scale_update
-from mirabel.wire.boxes import OFFSET_HEADER, Receipt
+from mirabel.learning.updates import (
+    InvalidUpdateError,
+    TrainingRecord,
+    create_random_update,
+    encode_update,
+    inspect_update,
+    scale_update,
+)
+from mirabel.scheduling.demand import DemandReport
+from mirabel.wire.boxes import OFFSET_HEADER, Receipt, Report
 from mirabel.wire.client import RefusedError, UnavailableError
 from tests.support.coordinators import run_embedded_replica
 from tests.support.waiting import wait_until_async
@@ -298,6 +308,28 @@ async def test_connections_beyond_the_limit_are_closed_at_once(tmp_path, monkeyp
         for _, writer in connections:
             writer.close()
         await replica.send_upload(replica.create_upload("box-a"))
+
+
+async def test_a_body_cannot_expand_into_more_memory_than_the_model(replica):
+    header = create_random_update(replica.model, 0, bits=2.0)[:64]
+    size = 4 * replica.model.parameter_count
+    for body in [
+        msgspec.msgpack.encode([[1] * (size - 100), b""]),
+        b"\x92\xdd\x7f\xff\xff\xff",
+        msgspec.msgpack.encode(
+            [[1.0] * len(replica.model.parameter_slices), zstandard.compress(bytes(1 << 27), 1)]
+        ),
+    ]:
+        tracemalloc.start()
+        try:
+            with pytest.raises(InvalidUpdateError):
+                inspect_update(replica.model, header + body)
+            assert tracemalloc.get_traced_memory()[1] < 2 * size
+        finally:
+            tracemalloc.stop()
+    report = Report("box-a", DemandReport(1, 1, 1.0, *[(0,) * 3000] * 5), 1, 0.0, 0.0)
+    body = msgspec.msgpack.encode(report)
+    assert (await replica.send_request("POST", "/v1/reports", "box-a", "box", data=body))[0] == 400
 
 
 async def test_malformed_requests_get_a_client_error(replica):

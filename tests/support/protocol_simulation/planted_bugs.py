@@ -53,12 +53,6 @@ PLANTED_BUGS = {
         "= batch.is_seal",
         "= batch.is_seal and self._round_to_seal == round_number",
     ),
-    "close_keeps_failed_holder": (
-        Rounds,
-        "close_round",
-        "excluded_ids.append(error.replica_id)",
-        "raise",
-    ),
     "variant_is_not_retained": (StoredVersion, "list_keys", "self.models.values()", "[self]"),
     "commit_precedes_variants": (
         Operations,

@@ -89,7 +89,7 @@ class ManifestHistory:
             contents = {key.round: item for key, item in zip(packed, results, strict=True) if item}
             if len(contents) < len(packed) and len(loose) < FORMAT_1_MANIFEST_COUNT:
                 return catalog
-            key = blobs.add_blob("history", await asyncio.to_thread(_encode_history, contents))
+            key = blobs.add_blob("history", await asyncio.to_thread(encode_history, contents))
             last_content = contents.get(packed[-1].round, b"{}")
             decided_at_s = read_decision_time_s(last_content) or now_s
             histories.append(StoredHistory(key, packed[-1].round, len(contents), decided_at_s))
@@ -122,6 +122,6 @@ class ManifestHistory:
         return msgspec.msgpack.decode(content, type=_History).frames
 
 
-def _encode_history(contents: dict[int, bytes]) -> bytes:
+def encode_history(contents: dict[int, bytes]) -> bytes:
     frames = {number: zstandard.compress(content, 1) for number, content in contents.items()}
     return msgspec.msgpack.encode(_History(1, frames))
