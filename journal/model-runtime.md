@@ -1,0 +1,75 @@
+# Serving a user's PyTorch model
+
+**Problem.** `TorchBackbone` served through `functional_call`. ResNet-18 took 44 ms for one 96 px
+row on one core, and a box at 224 px exited as too slow. The model also ran before the supervisor
+forked, so a module that set a thread count left the server waiting on an OpenMP pool for ever.
+
+All figures are for timm/resnet18.a1_in1k on shared AMD EPYC virtual machines, from
+`benchmarks/models/runtimes.py` or a script like it. The machine was noisy: trust the ratios.
+
+## The runtime
+
+The module is exported once per process, with every tensor as an input of the graph. Each version's
+session gets those tensors as external initialisers, so ONNX Runtime folds and repacks them.
+
+| One core, ms per row | 96 px, 1 row | 4 rows | 224 px, 1 row | 4 rows |
+| --- | --- | --- | --- | --- |
+| PyTorch | 44.4 | 19.6 | 51.7 | 31.3 |
+| ONNX Runtime, float32 | 9.8 | 7.7 | 24.0 | 23.9 |
+| ONNX Runtime, INT8 | 5.0 | 2.8 | 11.0 | 10.4 |
+
+The exporter is the TorchScript one (`dynamo=False`), which needs no further package and takes 0.6 s.
+It is deprecated. If it disappears, the export fails and boxes fall back to PyTorch with a log line.
+A trace keeps one branch of a condition, so its warning about that counts as a failure, and the graph
+is compared with PyTorch at two other batch sizes.
+
+## The GIL
+
+A swap must not delay the serving thread. These are the longest waits of a second thread:
+
+| Step | Wait |
+| --- | --- |
+| Building a session, ONNX Runtime 1.20, 1.23, 1.26, 1.28, 1.29, 1.30 | 72 to 668 ms: the whole build |
+| The same, 1.31 and 1.32 | 2 to 4 ms, so 1.31 is the lowest version allowed |
+| Freeing the old session | 4 to 23 ms, while its pages are unmapped |
+| The same, with glibc told to keep freed memory | 1.3 to 2.6 ms, for one more session's memory |
+| The export | 39 ms, once, before the box is ready |
+
+A worker process for the runtime would have worked with any version, but adds a copy and two wake-ups
+to every batch. It was not built. Single waits of 10 to 37 ms appeared while other programs shared
+the cores; a thread that is preempted while it holds the GIL cannot be helped here.
+
+Importing ONNX Runtime 1.32 started a thread. It was the telemetry uploader, which is on by default
+on Linux. `ORT_DISABLE_TELEMETRY` removes it.
+
+## No model before a fork
+
+The supervisor and the launcher only import the factory's module, so the children still share
+PyTorch's pages, and each child calls the factory. The import runs in a thread that then ends, in
+case the module itself computes. The reference perceptron is still built before the fork: it has no
+thread pool, and 1,000 boxes share it.
+
+## INT8
+
+ONNX Runtime's quantiser needs the calibration data and 4 to 5 s of Python for each version. Instead
+the ranges are measured once and kept in the model file as a constant tensor, and `onnx_int8.py`
+writes the graph, in 50 to 220 ms. Nothing else in the system knows about INT8: deltas carry the
+tensor like a buffer, and the gate prepares a model as a box does.
+
+| 96 px | Error of the features | ms, 1 row |
+| --- | --- | --- |
+| All 20 convolutions, ranges from minimum to maximum | 0.28 | 2.5 |
+| Clipping 1e-6, 1e-5, 1e-4, 1e-3 of the values | 0.30, 0.27, 0.30, 0.42 | |
+| The first convolution in float32 | 0.28 | |
+| The last one or two stages in float32 | 0.27 | |
+| The first convolution and the first stage in float32 | 0.07 | |
+| The worst layers in float32 until the error is under 0.12: 17 of 20 stay | 0.12 | |
+| With `session.x64quantprecision` | the same | 5.2 |
+
+The usual advice, to spare the first and last layers, gained nothing: the error came from the first
+stage. So calibration measures each layer alone. The option in the last row prevents overflow on x86
+without VNNI, but it also halved the speed on a CPU that has VNNI, so it is set only if a small
+product overflows. No CPU without VNNI was available, so that branch has not been run on one.
+
+On the worked example's 1,000 frames, INT8 changed the three tasks' accuracy from 100, 75.4 and 98.6%
+to 100, 72.9 and 97.2%. That loss, and ranges that go stale in a drift, are why it is off by default.
