@@ -37,12 +37,17 @@ class UploadPlanner:
     def __init__(self, round_period_s: float) -> None:
         self._round_period_s = round_period_s
         self._uploads: deque[tuple[int, float]] = deque(maxlen=MEASUREMENT_COUNT)
+        self._checkpoint_delays_s: deque[float] = deque(maxlen=MEASUREMENT_COUNT)
 
     def record_upload(self, byte_count: int, duration_s: float, *, completed: bool) -> None:
         """Record the time from the first attempt to the receipt, or to the round's close."""
         # The duration of an incomplete upload is only a lower bound.
         duration_s *= 1 if completed else 2
         self._uploads.append((max(byte_count, TRANSFER_BYTES_MIN), duration_s))
+
+    def record_checkpoint(self, delay_s: float, *, completed: bool) -> None:
+        """Record the time from the stop to the final checkpoint, or to the upload without it."""
+        self._checkpoint_delays_s.append(delay_s * (1 if completed else 2))
 
     def estimate_transfer_s(self, byte_count: int) -> float:
         byte_count = max(byte_count, TRANSFER_BYTES_MIN)
@@ -54,7 +59,10 @@ class UploadPlanner:
         """Schedule `byte_count` bytes to arrive `pacing_lead_s` before the round ends."""
         period_s = self._round_period_s
         failover_s = scale_to_period(period_s, 0.02, 0.3, 5.0)
-        encoding_s = scale_to_period(period_s, 0.01, 0.3, 2.0)
+        # A large model's last step and its encoding take seconds. A longer lead than the limit
+        # would cost more training than falling back to the previous checkpoint.
+        measured_s = TRANSFER_SAFETY_FACTOR * max(self._checkpoint_delays_s, default=0.0)
+        encoding_s = max(scale_to_period(period_s, 0.01, 0.3, 2.0), min(measured_s, period_s / 8))
         transfer_s = TRANSFER_SAFETY_FACTOR * self.estimate_transfer_s(byte_count)
         # At least a third of the round remains for the download and for training.
         start_lead_s = min(max(pacing_lead_s, failover_s) + transfer_s, 2 / 3 * period_s)

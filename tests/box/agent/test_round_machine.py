@@ -52,6 +52,21 @@ def test_early_checkpoint_is_chosen_only_when_the_upload_is_due(machine):
     assert machine.get_job().stop_time_s is None
 
 
+def test_trainer_that_needs_seconds_to_finish_is_stopped_earlier(machine):
+    final_flags = []
+    for round_number in range(6, 10):
+        key, start_s = RoundKey(round_number, 1), 120.0 * round_number
+        machine.accept_directive(create_directive(120.0, round_number), start_s)
+        machine.accept_checkpoint(create_checkpoint(False, key), start_s + 80)
+        final_s = machine.get_job().stop_time_s + 6
+        final_flags.append(final_s < machine.wake_time_s)
+        if final_flags[-1]:
+            machine.accept_checkpoint(create_checkpoint(True, key), final_s)
+        else:
+            machine.handle_timer(machine.wake_time_s)
+    assert final_flags == [False, False, True, True]
+
+
 def test_round_takes_one_update_whatever_the_trainer_sends_later(machine):
     assert machine.accept_checkpoint(create_checkpoint(key=RoundKey(4, 1)), 1.0) == []
     start_upload(machine)

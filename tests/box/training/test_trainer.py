@@ -106,6 +106,15 @@ def test_label_of_an_appended_class_is_trained_on_once_the_model_has_it(
     assert inspect_update(larger, checkpoint.payload).record.example_counts == (0, 0, 0, 30)
 
 
+def test_labels_from_before_the_clock_was_set_back_are_not_recent(
+    trainer, channel, job, monkeypatch
+):
+    monkeypatch.setattr(time, "time", lambda: 5.0)
+    trainer.accept_job(job, 0.0)
+    ((_, checkpoint),) = collect_checkpoints(trainer, channel, [0, 100])
+    assert checkpoint.payload is None
+
+
 def test_later_stop_time_resumes_training(trainer, channel, job):
     trainer.accept_job(job, 0.0)
     collect_checkpoints(trainer, channel, [0, 100])

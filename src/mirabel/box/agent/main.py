@@ -220,7 +220,8 @@ async def serve_agent(
     budget = ByteBudget(
         config.data_dir,
         config.monthly_bytes_max,
-        model.file_bytes,
+        # Reading the size builds a user's model, which delays the first announcement by a second.
+        0 if config.monthly_bytes_max is None else model.file_bytes,
         lambda: time.time() + hooks.get_wall_clock_offset_s(),
     )
     urls = order_replicas(config.id, config.coordinator_urls)

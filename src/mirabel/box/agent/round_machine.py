@@ -113,6 +113,8 @@ class RoundMachine:
     def accept_checkpoint(self, checkpoint: Checkpoint, now_s: float) -> list[Effect]:
         if checkpoint.header.key == self.key and self._phase is _Phase.TRAINING:
             self._checkpoint = checkpoint
+            if checkpoint.header.is_final:
+                self._record_checkpoint_delay(now_s, completed=True)
             if checkpoint.payload is not None:
                 self._update_bytes = len(checkpoint.payload)
         return self.handle_timer(now_s)
@@ -207,6 +209,8 @@ class RoundMachine:
         if checkpoint is not None:
             header, payload = checkpoint
             if payload is not None and (header.is_final or is_due):
+                if not header.is_final:
+                    self._record_checkpoint_delay(now_s, completed=False)
                 self._phase, self._checkpoint = _Phase.STORING, None
                 return [StoreUpdate(self.key, payload)]
             if header.is_final:
@@ -218,6 +222,10 @@ class RoundMachine:
             return []
         code = "trainer_late" if self._has_base() else "model_not_downloaded"
         return self._record_result(self.key.round, "canary" if self._models.is_on_canary else code)
+
+    def _record_checkpoint_delay(self, now_s: float, *, completed: bool) -> None:
+        if (stop_time_s := self._get_stop_time_s()) is not None:
+            self._planner.record_checkpoint(now_s - stop_time_s, completed=completed)
 
     def _start_sending(self, upload: Upload) -> list[Effect]:
         self._phase, self.wake_time_s = _Phase.SENDING, self._end_time_s + UPLOAD_GRACE_TIMEOUT_S

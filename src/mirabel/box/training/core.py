@@ -89,7 +89,8 @@ class TrainerCore:
         if self._learner is None or self.job is None:
             raise RuntimeError("add_labels was called without a job")
         # A label adds weight to one round only, however often the log is read.
-        self._learner.add_examples(examples, time_s, is_counted=round_number >= self.job.key.round)
+        is_counted = round_number - self.job.key.round in (0, 1)
+        self._learner.add_examples(examples, time_s, is_counted=is_counted)
 
     def run_next_step(self, now_s: float) -> Progress:
         """Do at most one unit of work."""

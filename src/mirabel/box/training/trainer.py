@@ -27,6 +27,11 @@ from mirabel.learning.model import Model
 from mirabel.learning.policies import get_policy
 from mirabel.learning.variant_learner import VariantLearner
 
+# A label that is dated this far ahead was written before the clock was set back, as by a boot
+# without a real-time clock. It gets an age at which it is replayed, but is not recent.
+CLOCK_STEP_MIN_S = 10.0
+UNKNOWN_AGE_S = 600.0
+
 
 class Trainer:
     def __init__(
@@ -86,10 +91,11 @@ class Trainer:
         return model, model.deserialize(mapping)
 
     def _read_labels(self, now_s: float) -> None:
-        # Only the wall clock spans a reboot. If it steps, labels seem older or newer than they are.
+        # Only the wall clock spans a reboot.
         wall_time_s = time.time()
         for record in self._label_log.read_records():
-            age_s = max(wall_time_s - record.wall_time_s, 0.0)
+            age_s = wall_time_s - record.wall_time_s
+            age_s = max(age_s, 0.0) if age_s > -CLOCK_STEP_MIN_S else UNKNOWN_AGE_S
             self._label_time_s = max(self._label_time_s, now_s - age_s)
             self._core.add_labels(record.examples, self._label_time_s, record.round)
 
