@@ -109,6 +109,8 @@ def test_failures_are_told_apart(exchange):
     ("status", "body", "expected"),
     [
         (200, b'{"id":"7","model_version":"3","outputs":[{"data":[2]}]}', (200, 3, 2)),
+        (200, b'{"id":"7","model_version":"3","outputs":[{"data":[false,true]}]}', (200, 3, 2)),
+        (200, b'{"id":"7","model_version":"3","outputs":[{"data":[0,1]}]}', (502, 0, None)),
         (200, b'{"id":"8","model_version":"3","outputs":[{"data":[2]}]}', (502, 0, None)),
         (200, b'{"id":"7","outputs":[{"data":[2]}]}', (502, 0, None)),
         (200, b'{"id":"7","model_version":"new","outputs":[{"data":[2]}]}', (502, 0, None)),

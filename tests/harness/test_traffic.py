@@ -143,3 +143,14 @@ def test_budgets_and_flood_times_are_uniform():
     leads_s = [box.get_flood_lead_s(1, 120) for box in boxes]
     assert np.percentile(leads_s, [0, 50, 100]) == pytest.approx([0, 2.5, 5], abs=0.4)
     assert boxes[0].get_flood_lead_s(2, 240) is None
+
+
+def test_counts_and_class_sets_keep_their_values_through_label_noise():
+    tasks = (TaskSpec("people", kind="count"), TaskSpec("objects", 63, kind="multi_label"))
+    values = np.array([0, 1, 40, 1 << 62])
+    pools = SimpleNamespace(spec=ModelSpec(tasks), labels=values[POOLS.labels], get_rows=get_rows)
+    scenario = create_scenario(traffic={"label_fraction": 1, "label_noise": 0.2})
+    arrivals = Traffic(scenario, pools).generate_arrivals(0, 0, 400)
+    np.testing.assert_array_equal(arrivals.labels, pools.labels[arrivals.rows])
+    assert set(arrivals.sent_labels) == set(values)
+    assert np.mean(arrivals.sent_labels != arrivals.labels) == pytest.approx(0.2, abs=0.03)

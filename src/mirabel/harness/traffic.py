@@ -14,10 +14,10 @@ from numpy.typing import NDArray
 
 from mirabel.harness.events import BadUpdate, Drift, Surge, TaskEvent
 from mirabel.harness.scenario import Distribution, RandomStream, Scenario
+from mirabel.learning.spec import NO_LABEL as NO_LABEL
 from mirabel.learning.spec import ModelSpec
 
 WINDOW_S = 10.0
-NO_LABEL = -1
 
 
 class Pools(Protocol):
@@ -83,6 +83,9 @@ class Traffic:
         self._scenario = scenario
         self._pools = pools
         self._labels = np.asarray(pools.labels)
+        self._class_labels = [
+            self._list_class_labels(index) for index in range(len(pools.spec.tasks))
+        ]
         self._task_mix = scenario.get_task_mix(pools.spec.task_names)
         self._class_indices: dict[tuple[int, Distribution | None, bool], _ClassIndex] = {}
         self._profiles: dict[int, list[_TaskProfile]] = {}
@@ -129,7 +132,7 @@ class Traffic:
                     task_index,
                     float(self.base_rates_per_s[box_index]) * self._task_mix[task_index],
                     scenario.traffic.get_label_fraction(task.name),
-                    self._draw_class_mix(task.class_count, generator),
+                    self._draw_class_mix(len(self._class_labels[task_index]), generator),
                     [surge for surge in surges if surge.task == task.name],
                     [drift for drift in drifts if drift.task == task.name],
                     [event for event in bad_updates if event.mode == "mislabel"],
@@ -137,6 +140,22 @@ class Traffic:
                 for task_index, task in enumerate(self._pools.spec.tasks)
             ]
         return self._profiles[box_index]
+
+    def _list_class_labels(self, task_index: int) -> NDArray[np.int64]:
+        """Return the task's labels in order. Each count or set of classes is mixed as a class."""
+        task = self._pools.spec.tasks[task_index]
+        if task.kind == "classification":
+            return np.arange(task.class_count)
+        distributions = [
+            item for name, item in self._scenario.list_distributions() if name == task.name
+        ]
+        pools = [
+            self._pools.get_rows(task_index, distribution, labelled)
+            for distribution in (None, *distributions)
+            for labelled in (False, True)
+        ]
+        # Label noise needs two labels to choose from.
+        return np.unique(np.concatenate([[0, 1], *(self._labels[rows] for rows in pools)]))
 
     def _draw_class_mix(
         self, class_count: int, generator: np.random.Generator
@@ -170,17 +189,18 @@ class Traffic:
         is_labelled = generator.random(len(times_s)) < profile.label_fraction
         rows = self._draw_rows(profile, start_s, times_s, is_labelled, generator)
         labels = self._labels[rows].astype(np.int64)
-        sent_labels = labels
-        class_count = len(profile.class_mix)
+        class_labels = self._class_labels[profile.task_index]
+        class_count = len(class_labels)
+        classes = class_labels.searchsorted(labels)
         if settings.label_noise > 0:
-            wrong_labels = (labels + generator.integers(1, class_count, len(rows))) % class_count
+            wrong_classes = (classes + generator.integers(1, class_count, len(rows))) % class_count
             is_noisy = generator.random(len(rows)) < settings.label_noise
-            sent_labels = np.where(is_noisy, wrong_labels, labels)
+            classes = np.where(is_noisy, wrong_classes, classes)
         if profile.mislabellings:
             masks = [(e.start_s <= times_s) & (times_s < e.end_s) for e in profile.mislabellings]
-            sent_labels = (sent_labels + np.any(masks, axis=0)) % class_count
+            classes = (classes + np.any(masks, axis=0)) % class_count
         task_indices = np.full(len(rows), profile.task_index, np.int64)
-        sent_labels = np.where(is_labelled, sent_labels, NO_LABEL)
+        sent_labels = np.where(is_labelled, class_labels[classes], NO_LABEL)
         return Arrivals(times_s, task_indices, rows, labels, sent_labels)
 
     def _draw_rows(
@@ -216,9 +236,10 @@ class Traffic:
         key = (task_index, distribution, labelled)
         if key not in self._class_indices:
             rows = self._pools.get_rows(*key)
-            labels = self._labels[rows.start : rows.stop]
-            counts = np.bincount(labels, minlength=self._pools.spec.tasks[task_index].class_count)
-            sorted_rows = rows.start + np.argsort(labels, kind="stable")
+            class_labels = self._class_labels[task_index]
+            classes = class_labels.searchsorted(self._labels[rows.start : rows.stop])
+            counts = np.bincount(classes, minlength=len(class_labels))
+            sorted_rows = rows.start + np.argsort(classes, kind="stable")
             self._class_indices[key] = _ClassIndex(sorted_rows, np.cumsum(counts) - counts, counts)
         return self._class_indices[key]
 

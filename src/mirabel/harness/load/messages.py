@@ -16,9 +16,11 @@ _DEVICE_TIME_PATTERN = re.compile(
     rb"^mirabel_box_(serving|training)_seconds_total (\S+)", re.MULTILINE
 )
 
+LabelEntry = tuple[int, int | list[int]]  # a request's id and its label
+
 
 class _Output(msgspec.Struct, gc=False):
-    data: tuple[int]
+    data: tuple[int | bool, ...]  # an index or a count, or a flag for each class
 
 
 class _Answer(msgspec.Struct, gc=False):
@@ -81,7 +83,12 @@ def parse_reply(status: int, body: bytes, request_id: int) -> tuple[int, int, in
             version = int(answer.model_version)
             if answer.id != str(request_id) or not 0 <= version < 2**32:
                 return STATUS_INVALID_REPLY, 0, None
-            return status, version, answer.outputs[0].data[0]
+            first, *others = answer.outputs[0].data
+            if type(first) is int and not others:
+                return status, version, first
+            if not all(type(flag) is bool for flag in (first, *others)):
+                return STATUS_INVALID_REPLY, 0, None
+            return status, version, sum(flag << bit for bit, flag in enumerate((first, *others)))
         if status == STATUS_REFUSED and not _decode_refusal(body).error.startswith("refused: "):
             return STATUS_INVALID_REPLY, 0, None
     except (msgspec.DecodeError, ValueError):
@@ -89,9 +96,10 @@ def parse_reply(status: int, body: bytes, request_id: int) -> tuple[int, int, in
     return status, 0, None
 
 
-def encode_labels(labels: list[tuple[int, int]]) -> bytes:
-    """Encode a request to /v1/labels from pairs of request id and label."""
-    body = b'{"labels":[%b]}' % b",".join(b'{"id":"%d","label":%d}' % pair for pair in labels)
+def encode_labels(labels: list[LabelEntry]) -> bytes:
+    """Encode a request to /v1/labels."""
+    entries = [{"id": str(request_id), "label": label} for request_id, label in labels]
+    body = msgspec.json.encode({"labels": entries})
     head = b"POST /v1/labels HTTP/1.1\r\nHost: box\r\nContent-Length: %d\r\n\r\n" % len(body)
     return head + body
 

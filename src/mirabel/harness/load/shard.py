@@ -67,13 +67,14 @@ class Shard:
         self._tick_ns = tick_ns
         self._schedule = Schedule(workload.traffic, list(endpoints), scenario.duration_s)
         self._encoder = messages.InferenceEncoder(workload.pools)
+        self._tasks = workload.pools.spec.tasks
         self._recorder = Recorder(workload.directory, name, workload.counters, scenario.deadline_ms)
         self._event_writer = EventWriter(workload.directory, name)
         self._request_ids = itertools.count(messages.create_first_request_id())
         self._origin_ns = 0
         # A batch is its opening time, its box and its pairs of request id and label.
-        self._label_batches: deque[tuple[int, int, list[tuple[int, int]]]] = deque()
-        self._last_label_batches: dict[int, tuple[int, int, list[tuple[int, int]]]] = {}
+        self._label_batches: deque[tuple[int, int, list[messages.LabelEntry]]] = deque()
+        self._last_label_batches: dict[int, tuple[int, int, list[messages.LabelEntry]]] = {}
         self._compute_samples: list[ComputeSample] = []
         self._scrape_order = itertools.cycle(endpoints)
         self._scrape_count = 0
@@ -139,7 +140,7 @@ class Shard:
     ) -> None:
         (offset_ns, box_index, task_index, _, label, sent_label), request_id, sent_ns = context
         status, version, predicted_label = messages.parse_reply(status, body, request_id)
-        scheduled_ns = self._origin_ns + offset_ns
+        scheduled_ns, task = self._origin_ns + offset_ns, self._tasks[task_index]
         self._recorder.records.append(
             (
                 offset_ns // 1000,
@@ -149,13 +150,13 @@ class Shard:
                 version,
                 status,
                 task_index,
-                predicted_label == label,
+                predicted_label is not None and not task.is_wrong(predicted_label, label),
             )
         )
         if sent_label != NO_LABEL and predicted_label is not None:
-            self._queue_label(box_index, request_id, sent_label)
+            self._queue_label(box_index, request_id, task.decode_label(sent_label))
 
-    def _queue_label(self, box_index: int, request_id: int, label: int) -> None:
+    def _queue_label(self, box_index: int, request_id: int, label: int | list[int]) -> None:
         now_ns = time.monotonic_ns()
         batch = self._last_label_batches.get(box_index)
         if batch is None or now_ns >= batch[0] + _LABEL_BATCH_NS:
