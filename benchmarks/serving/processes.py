@@ -33,7 +33,7 @@ def run_server(script, core, work_directory, variables, checkout=CHECKOUT):
     """Run `script` on the package in `checkout`, all of it on `core`. Yield its port and pid."""
     paths = (DIRECTORY, checkout.absolute() / "src", CHECKOUT / "examples" / "resnet18")
     environment = os.environ | {
-        "PYTHONPATH": ":".join(map(str, paths)),
+        "PYTHONPATH": ":".join([*map(str, paths), os.environ.get("PYTHONPATH", "")]),
         "OPENBLAS_NUM_THREADS": "1",
         "OMP_NUM_THREADS": "1",
         **{key: str(value) for key, value in variables.items()},

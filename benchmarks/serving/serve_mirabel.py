@@ -1,9 +1,13 @@
-"""serve_mirabel.py PORT: a box's server alone, with default settings. DEVICE is its kind."""
+"""serve_mirabel.py PORT: a box's server alone, with default settings. DEVICE is its kind.
+
+It serves the reference perceptron, or ResNet-18 at SIZE pixels if that is set.
+"""
 
 import os
 import sys
 from pathlib import Path
 
+import resnet_workload
 import workload
 
 from mirabel.box.config import BoxConfig, DeviceSettings
@@ -14,6 +18,9 @@ from mirabel.wire.fleet import FleetSettings
 
 
 def serve_model(port, directory, device_kind, **serving_settings):
+    model, weights = workload.MODEL, workload.WEIGHTS
+    if "SIZE" in os.environ:
+        model, weights = resnet_workload.load_resnet(int(os.environ["SIZE"]))
     config = BoxConfig(
         id="box",
         data_dir=directory,
@@ -23,15 +30,15 @@ def serve_model(port, directory, device_kind, **serving_settings):
         device=DeviceSettings(device_kind),
         fleet=FleetSettings(
             fleet_id="benchmark",
-            model=workload.SPEC,
+            model=model.spec,
             policy_overrides={"serving": serving_settings},
         ),
     )
     model_file = directory / f"{port}.safetensors"
-    model_file.write_bytes(workload.MODEL.serialize(workload.WEIGHTS))
-    shared_state = SharedState(workload.MODEL)
+    model_file.write_bytes(model.serialize(weights))
+    shared_state = SharedState(model)
     shared_state.announce_model(workload.VERSION, model_file)
-    run_server(config, workload.MODEL, shared_state, BoxHooks(), create_listener(config))
+    run_server(config, model, shared_state, BoxHooks(), create_listener(config))
 
 
 if __name__ == "__main__":
