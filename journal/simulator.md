@@ -8,6 +8,9 @@ most of its time on work that does not depend on what is being tuned.
 
 ## What we did
 
+The first and third choices held only until variants made serving depend on training.
+[box-state-machines.md](box-state-machines.md) has what replaced them.
+
 | choice | why it is valid | what it saves |
 | --- | --- | --- |
 | Compute each box's serving trace first, and cache it | P5: no admission decision depends on training or on the model | The scheduler's share of every later run on that workload |

@@ -24,10 +24,11 @@ updates to suffer, since they are large along weak input directions and the roun
 isotropic. They do not.
 
 ## Error feedback
-The residual is added to the next round's starting point, so it needs no third copy of the model. It
-gains nothing measurable here. It stays on because it also carries over the steps taken after the
-last checkpoint, when a starved trainer's checkpoint is what was sent. It is dropped after a skipped
-round: otherwise a part of an update that the gate refused would return in every later round.
+The residual was added to the next round's starting point, so it needed no third copy of the model. It
+gains nothing measurable here. We first kept it, because it also carried over the steps after the
+last checkpoint of a starved trainer. But the learner had to guess from version numbers whether its
+update was counted, and after a rollback it added a discarded update's residual to the restored
+weights. We deleted it, and with it the trainer's read of the agent's outbox.
 
 ## Not done
 Zstandard is inefficient near 2 bits, where it spends bytes on accidental matches: the error at 2 bits
