@@ -13,14 +13,16 @@ from mirabel.learning.backbone import Array, FloatArray
 from mirabel.learning.sketches import SKETCH_BYTES
 
 # Two groups differ if the mean cosine between them is under this share of the mean within them.
-_BETWEEN_RATIO_MAX = 0.5
+_BETWEEN_RATIO_MAX = 0.6
+_COSINE_DIFFERENCE_MIN = 0.04
 # An update is an outlier if its mean cosine with its group is under this share of the median's.
 _OUTLIER_RATIO_MAX = 0.2
 _COSINE_ERROR = 1 / math.sqrt(SKETCH_BYTES)
+_COHERENT_COSINE_MIN = 0.015
 _Z_SCORE_MIN = 3.0
 _GROUP_SIZE_MIN = 2
 # An update is short if it has fewer steps than this, or than this share of the median.
-_STEP_COUNT_MIN = 8
+_STEP_COUNT_MIN = 20
 _STEP_RATIO_MIN = 0.2
 _DEPTH_MAX = 4
 _POWER_ITERATION_COUNT = 12
@@ -52,7 +54,7 @@ def is_coherent(rows: FloatArray) -> bool:
     if len(rows) < 2:
         return False
     error = _COSINE_ERROR / math.sqrt(math.comb(len(rows), 2))
-    return _compute_mean_cosine(rows) >= max(_Z_SCORE_MIN * error, _COSINE_ERROR)
+    return _compute_mean_cosine(rows) >= max(_Z_SCORE_MIN * error, _COHERENT_COSINE_MIN)
 
 
 def _bisect_rows(sketches: FloatArray, indices: Array, depth: int) -> list[Array]:
@@ -70,7 +72,9 @@ def _bisect_rows(sketches: FloatArray, indices: Array, depth: int) -> list[Array
     variance = sum(1 / (4 * count) for count in pair_counts) + 1 / (len(left) * len(right))
     # Choosing the best split of pure noise gains about two standard errors per sqrt(rows).
     margin = _COSINE_ERROR * max(_Z_SCORE_MIN * math.sqrt(variance), 3 / math.sqrt(len(rows)))
-    if between > _BETWEEN_RATIO_MAX * within or within - between < margin:
+    if between > _BETWEEN_RATIO_MAX * within or within - between < max(
+        margin, _COSINE_DIFFERENCE_MIN
+    ):
         return [indices]
     sides = (indices[is_left], indices[~is_left])
     return [group for side in sides for group in _bisect_rows(sketches, side, depth - 1)]

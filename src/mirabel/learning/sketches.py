@@ -11,9 +11,19 @@ from collections.abc import Sequence
 import numpy as np
 
 from mirabel.learning.backbone import Array, FloatArray
+from mirabel.learning.model import Model
 
 SKETCH_BYTES = 1021  # a prime, so that no row or column of a tensor shares its buckets
 _LEVEL_MAX = 127
+
+
+def find_input_layer(model: Model) -> slice:
+    """Return the parameters of the first matrix or kernel that the backbone defines and trains.
+
+    Drifts differ most there. In later layers, updates differ more by the boxes' class mixes.
+    """
+    names = (name for name in model.tensor_types if len(model.parameter_shapes.get(name, ())) >= 2)
+    return model.parameter_slices[next(names)]  # the heads, at least, are a matrix
 
 
 def encode_sketch(delta: FloatArray) -> bytes:

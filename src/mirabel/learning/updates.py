@@ -18,7 +18,7 @@ from mirabel.learning.backbone import FloatArray
 from mirabel.learning.detection import ALARM_SCORE, SCORE_MAX
 from mirabel.learning.model import Model
 from mirabel.learning.quantization import QuantizedVector, dequantize_vector, quantize_vector
-from mirabel.learning.sketches import encode_sketch
+from mirabel.learning.sketches import encode_sketch, find_input_layer
 from mirabel.learning.variants import STABLE, VARIANT_COUNT_MAX
 
 _MAGIC = b"MRU1"  # the digit is the format version
@@ -115,7 +115,7 @@ def inspect_update(model: Model, payload: Bytes) -> UpdateSummary:
         squared_norm = float(delta @ delta)
     if not math.isfinite(squared_norm):
         raise InvalidUpdateError(f"the squared norm is {squared_norm}, expected a finite value")
-    sketch = encode_sketch(delta) if record.is_novel else b""
+    sketch = encode_sketch(delta[find_input_layer(model)]) if record.is_novel else b""
     return UpdateSummary(record, math.sqrt(squared_norm), sketch)
 
 
