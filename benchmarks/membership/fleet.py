@@ -70,5 +70,5 @@ class Fleet:
             for box_id, url in self.box_urls.items()
         )
 
-    def get_version(self):
-        return max(status.fleet.model.version for status in self.client.get_statuses().values())
+    def get_open_round(self):
+        return max(status.fleet.round for status in self.client.get_statuses().values())

@@ -4,8 +4,9 @@
     python -m benchmarks.membership.rolling_upgrade --old-source build/released/src
 
 The old version creates and starts three TLS replicas and the boxes. The run fails if a promise is
-broken, if any request is late or lost (even on a box that is stopping), or if some stage of the
-upgrade commits no version. A box refuses connections while it restarts; those are counted.
+broken, if a request is late or lost (even one that a stopping box had admitted), or if a stage of
+the upgrade closes no round with updates. A box refuses connections while it restarts, and a request
+can cross the close of its connection after the box has stopped admitting. Both are counted.
 """
 
 import argparse
@@ -21,12 +22,16 @@ import tomli_w
 
 from benchmarks.membership.fleet import COMMAND, REPLICA_IDS, ROUND_PERIOD_S, Fleet, wait_until
 from mirabel.cluster.ports import PortReservation
+from mirabel.harness.history.requests import Outcome, classify_outcomes, list_request_files
 
 STAGE_DURATION_S = 3 * ROUND_PERIOD_S
+DEADLINE_MS = 150
+# After SIGTERM a box refuses every request, and closes its idle connections from 0.2 s on.
+DRAIN_START_S, DRAIN_END_S = 0.15, 2.0
 
 
 def upgrade_nodes(fleet, stages):
-    """Return the restarts as faults for `mirabel merge`, and the stages with no commit."""
+    """Return the restarts as faults for `mirabel merge`, and the stages with no progress."""
     faults, problems = [], []
     for node_ids in stages:
         for node_id in node_ids:
@@ -37,10 +42,13 @@ def upgrade_nodes(fleet, stages):
             times = {"start_time": start_time, "end_time": time.time()}
             faults.append({"kind": "crash", "nodes": [node_id], **times})
             print(f"upgraded {node_id} in {time.time() - start_time:.1f} s", flush=True)
-        version = fleet.get_version()
+        open_round = fleet.get_open_round()
         time.sleep(STAGE_DURATION_S)
-        if fleet.get_version() == version:
-            problems.append(f"no commit in the {STAGE_DURATION_S} s after upgrading {node_ids}")
+        # The gate may rightly refuse a step, so a skipped round counts if it lists updates.
+        if not any(
+            item.updates or item.rejected for item in fleet.client.list_manifests(open_round - 1)
+        ):
+            problems.append(f"no round had updates in the stage that upgraded {node_ids}")
     return faults, problems
 
 
@@ -81,7 +89,18 @@ def play_upgrade(fleet, directory, boxes_first):
     if load.returncode:
         sys.exit("the load generator failed")
     (directory / "faults.toml").write_text(tomli_w.dumps({"faults": faults}))
-    return problems
+    return problems, {fault["nodes"][0]: fault["start_time"] - start_time for fault in faults}
+
+
+def count_resets_after_drain(results_directory, box_ids, stop_times_s):
+    """Count the unanswered requests that were sent to a box which no longer admitted any."""
+    count = 0
+    for file in list_request_files(results_directory):
+        for requests in file.read_blocks():
+            for request in requests[classify_outcomes(requests, DEADLINE_MS) == Outcome.LOST]:
+                stop_time_s = stop_times_s[box_ids[request["box_index"]]]
+                count += DRAIN_START_S < request["scheduled_us"] / 1e6 - stop_time_s < DRAIN_END_S
+    return int(count)
 
 
 def main():
@@ -100,7 +119,7 @@ def main():
         for node_id in [*REPLICA_IDS, *fleet.box_urls]:
             fleet.start_node(node_id, *["--bootstrap"] * (node_id in REPLICA_IDS), is_old=True)
         wait_until(fleet.is_ready)
-        problems = play_upgrade(fleet, directory, arguments.boxes_first)
+        problems, stop_times_s = play_upgrade(fleet, directory, arguments.boxes_first)
     log_directory = fleet.layout.get_log_file("any").parent
     merge = subprocess.run(
         [
@@ -109,13 +128,17 @@ def main():
         ]
     )
     summary = json.loads((directory / "results/summary.json").read_text())
+    summary["reset"] = count_resets_after_drain(
+        directory / "results", list(fleet.box_urls), stop_times_s
+    )
+    summary["lost"] -= summary["reset"]
     problems += [f"{summary[key]} requests were {key}" for key in ("late", "lost") if summary[key]]
     problems += [
         f"traceback in {path.name}"
         for path in log_directory.iterdir()
         if b"Traceback (most recent call last)" in path.read_bytes()
     ]
-    print({key: summary[key] for key in ("offered", "unreachable", "rounds_committed")})
+    print({key: summary[key] for key in ("offered", "unreachable", "reset", "rounds_committed")})
     print(*problems or ["nothing was lost"], sep="\n")
     sys.exit(1 if problems or merge.returncode else 0)
 
