@@ -1,81 +1,123 @@
-# Rejoining from an old or empty disk
+# Restarting from an old, empty or damaged disk
 
 ## The problem
 
 Stock etcd lets a member with an old disk vote. With one lagging member it forms a majority that
 lacks acknowledged writes. `test_stock_etcd_loses_an_acknowledged_write` shows a version key going
-from 20 back to 1. A replica cannot tell whether its own disk is old, so every restart is affected.
-The rules and the safety argument are in [docs/replicas.md](../docs/replicas.md).
+from 20 back to 1. A replica cannot always tell whether its own disk is old, so every restart is
+affected. The rules and the safety argument are in [docs/replicas.md](../docs/replicas.md).
+
+## The first design, and what it broke
+
+Release 0.1.0 replaced the member at every restart. Without a quorum, each member copied the longest
+log and rewrote it under its own id. That held under 755 kills and 269 lost disks, but those faults
+never damaged a file or compacted a log, and nothing checked that writes resumed.
+
+| Fault | Cause | Test, which fails on 9b64863 |
+| --- | --- | --- |
+| One damaged database destroyed all three replicas | The longest log was copied unverified, and the intact copies were deleted | `test_damaged_database_with_the_longest_log_harms_no_other_copy` |
+| An empty replica restarted a healthy member 310 times | Each attempt to copy stopped the source | `test_empty_disk_stops_no_peer_while_the_others_lack_a_quorum` |
+| `trust-disk` dropped 300 of 301 receipts | It took an etcd log as proof that the disk was not empty | `test_operator_cannot_trust_an_emptied_disk_before_it_has_recovered` |
+| A death during another's restart stopped both survivors | The restart had removed a voter | `test_restart_changes_no_membership_unless_the_peers_know_the_disk_to_be_old` |
+| A single replica reused versions, even with `progress_dir` | It never read the record | `test_single_replica_with_a_second_record_refuses_an_old_disk` |
 
 ## Options while the others have a quorum
 
 | Option | Outcome |
 | --- | --- |
 | A boot counter that the peers remember | Rejected on paper: a snapshot taken during the last boot has the right count |
-| Always remove, add as learner, promote | Chosen. In the logs it takes 0.2 to 0.7 s, so proving an intact disk current would save little |
+| Always remove, add as learner, promote | The first design. We judged it by its 0.2 to 0.7 s, and missed that the cluster tolerates no fault meanwhile |
+| The others commit one entry, then an ordinary restart | Chosen. It does not prove the disk current. It makes whatever the disk forgot irrelevant |
 
-The first version had two faults, both found by rereading it and not by random faults:
+That entry alone would let an old log run and catch up as a voter. It is safe, but the rule is that an
+old disk catches up before it votes. So each replica also tells its peers the length of its log, and a
+log that is shorter than any such note is replaced. The same note, kept in `data_dir`, catches a log
+whose tail was zeroed, which etcd repairs in silence as a torn write. etcd reports an index before it
+has synced the entry, so a note is published one poll late. A copy that is younger than the last note
+passes, and there the entry carries the safety.
 
-- It removed the old member before adding the learner. Two replicas of five could then be out at
-  once, with commits on only two disks. Adding first uses etcd's one-learner limit as a lock.
-- It required three of four peers to *have a quorum*. After two interrupted rejoins and one restart,
-  two members have a quorum among three voters, so neither path applied and all three waited forever.
-  Now a majority must answer and one must have a quorum. There is a test for this.
+From the first design we kept these details of a replacement:
 
-Promoting before removing would never shrink the cluster, but a crash in between leaves four voters
-with two dead, so one replica's crash would stop a fleet of three.
-
-A new member takes its id from the first peer that answers, matched by URL, and a lagging peer would
-give it the *old* id. A user name in the peer URL makes it unique for each incarnation.
-
-`strict-reconfig-check` is off, because it refuses the learner until every voter has been connected
-for 5 s, and for as long as one of five is dead.
+- It adds the learner before it removes the old member. Otherwise two replicas of five could be out at
+  once, with commits on only two disks. Promoting before removing would never shrink the cluster, but
+  a crash in between leaves four voters with two dead.
+- A majority of the peers must answer and one must have a quorum. Requiring three of four to *have* one
+  left three replicas waiting forever after two interrupted rejoins.
+- A user name in the peer URL makes it unique for each incarnation, or a lagging peer gives the old id.
+- `strict-reconfig-check` is off, because it refuses the learner until every voter has been connected
+  for 5 s, and for as long as one of five is dead.
 
 ## Options without a quorum
 
-Membership changes need a quorum, so a restart of the whole cluster needs something else. The logs
-usually differ by an entry or two, so only one member can be shown to be current.
+The logs usually differ by an entry or two, so only one member can be shown to be current.
 
 | Option | Outcome |
 | --- | --- |
 | `--force-new-cluster` on the best log | Rejected on paper: it drops entries beyond the local commit index, which can be acknowledged ones |
-| Start only the majority with the best logs | Rejected on paper: the others must promise durably to stay stopped, and all must agree on the ranking |
-| Each member copies the best log if its own is behind | Chosen. The rule is local, and a crash needs no clean-up |
+| Copy the best log under the member's own id | The first design. Verifying the copy would have needed a trial run of etcd and more code |
+| Start everyone, with a long election timeout on the shorter logs | Rejected on paper: they could still vote for a lagging member that starts on its second record |
+| Limit a member's peers by certificate | Rejected on paper: etcd 3.4 takes one allowed name, and five replicas need two |
+| Let only a minority of the shorter logs run | Chosen |
 
-The price is about 170 lines that depend on etcd's log format. We checked them with 3.4.23 and
-3.5.16, also with a 70 MB database, a log of two segments, and a log that starts with a snapshot. A
-restart of the whole cluster with a copy took 1.0 to 1.7 s, and 3 to 7 s with that database.
+We had rejected the last option because the others would have to promise durably to stay stopped. They
+do not. The order of stopped logs cannot change, and the only members that ignore it are those with a
+proof, which are counted first. `trust-disk` is the one way to gain a proof later, so it is refused while
+a peer runs unproven, and such a member stops when a replica goes silent.
 
-We first assumed that a majority of the other replicas is always enough to hear from. With five and
-two old disks it is not, if those peers have restarted too. So this path waits for all of them.
+A peer restarts its member once for each *process* of the requester, not for each attempt, and an empty
+or damaged replica never asks. That ends the loop.
 
-## The progress counter
+## Finding damage
+
+etcd walks its whole database at start, so running it finds broken pages. An exit counts as damage only
+the second time, and never for a full or failing disk: otherwise a full disk with the longest log and an
+old disk would together lose a commit.
+
+Values have no checksum, and a restart no longer rebuilds the database from the leader. So a member
+compares a digest of all keys with its peers before it answers. etcd's own
+`--experimental-initial-corrupt-check` was rejected on paper: it fails whichever member starts last, so
+a healthy one would replace itself from a damaged leader. With 18,000 keys, a log of two segments and a
+snapshot, a restart took 1.6 to 1.7 s, and repairing a flipped bit 2.9 s.
+
+## Size
+
+`coordinator/consensus` went from 1,496 lines to 1,491. The rewriter, the protobuf encoder and the
+archive went; the checks for damage, the notes and the single replica's record took their place. The
+log reader went from 173 lines to 85, and reads a full 64 MB segment in 1.8 s instead of 7.7 s.
+
+## The second record
 
 etcd acknowledges entries by itself, so no counter of ours can keep in step with it, and a periodic
 one would accept any copy from its last period. So `progress_dir` holds etcd's log itself, and the
-counter covers only uploads, fences and models. It is off by default because it needs a second
-device. We did not measure the cost of its two fsyncs per group commit.
+counter covers uploads, fences, models and a single replica's metadata. Its two fsyncs took 1.1 ms on a
+virtual disk. It is off unless the operator names the directory, because software cannot check that one
+snapshot does not cover both. `up` sets it, since nobody restores half of a trial cluster.
+
+## Witnesses
+
+If a majority of the disks is rolled back together, only the boxes know. A signature in every directive
+and report would add about 140 bytes to each exchange on a metered link. So a report names the version of the
+signature that the box holds, a directive carries one only if it is newer, and the box presents it only
+after a contradicting directive. Believing an unsigned version number was rejected: one faulty box
+could then stop the fleet. The evidence is stored in the metadata store, so a restart does not clear it.
 
 ## Random faults
 
 The current results are in [docs/replicas.md](../docs/replicas.md#measurements). To check the test
-itself, we made a replica start its member on whatever disk it has, as stock etcd does.
+itself, we once made a replica start its member on whatever disk it has, as stock etcd does.
 
-| Fault schedule | Our procedure | With the procedure disabled |
+| Fault schedule | First design | With the procedure disabled |
 | --- | --- | --- |
 | Independent kills, pauses and disk faults | 48 seeds, none failed | 6 seeds, **none failed** |
 | Also a fault that leaves the last writes on one disk | 30 seeds, none failed | 10 seeds, 4 lost writes |
 
 So the first schedule showed only that replicas come back: the dangerous combination was too rare.
 
-Six seeds (22, and 121 to 125) hit the 30 s limit in a run that shared its two cores with real-time
-processes, where starting Python took up to 20 s. None reported a lost write. All six passed
-unchanged on less busy cores.
-
 ## Left as it is
 
 - A new member asks every peer for its membership and version, with timeouts that no flag sets. With
-  one of five replicas paused, a rejoin took 26 s (3.4.23) and 33 s (3.5.16) on busy cores. Reading
-  etcd's source showed that our 10 s catch-up timeout would have killed such a member every time.
-- A learner that needed a snapshot took 7 s with 3.4.23, and 1.1 s with 3.5.16. That happens only
-  after 6,000 entries; see [coordinator-memory.md](coordinator-memory.md).
+  one of five replicas paused, a replacement took 26 s (3.4.23) and 33 s (3.5.16) on busy cores.
+- A learner that needed a snapshot took 7 s with 3.4.23, and 1.1 s with 3.5.16.
+- No build of etcd 3.6 was to be had from Debian or conda-forge, so it is refused.
+- If one replica dies while another is being replaced, the third has no quorum until one returns. That is
+  two faults of three.

@@ -18,7 +18,7 @@ from mirabel.common.files import compute_digest
 from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
 
 RETRY_DELAY_S = 0.02
-BULK_TIMEOUT_S = 5.0
+BULK_TIMEOUT_S = 30.0  # to read every key of the largest fleet on a busy machine
 CANDIDATE_TTL_S = 2
 CANDIDATES_PREFIX = "candidates/"
 
