@@ -17,7 +17,7 @@ from mirabel.learning.policies import get_policy
 from mirabel.scheduling.costs import ComputeCosts
 
 ROW_COUNT = 2500
-BLOCK_COUNT = 9
+BLOCK_COUNT = 15
 BLOCK_STEP_COUNT = 32
 BATCH_SIZE = get_policy("dpp").training.batch_size
 POLICIES = {

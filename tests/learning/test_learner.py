@@ -7,6 +7,7 @@ import pytest
 
 from mirabel.learning.learner import LocalLearner
 from mirabel.learning.model import load_model
+from mirabel.learning.operations import OperationCounter
 from mirabel.learning.policies import get_policy
 from mirabel.learning.store import ExampleStore
 from mirabel.learning.updates import decode_update
@@ -104,17 +105,24 @@ def test_an_update_after_a_rollback_holds_nothing_of_the_discarded_update():
     assert not decode_update(MODEL, learner.build_update(compress=False))[1].any()
 
 
-def test_tasks_are_sampled_by_labels_times_weight_over_demand():
+@pytest.mark.parametrize(
+    ("demand_per_s", "label_fractions"),
+    [((300.0, 100.0, 0.0), ()), ((300.0, 10.0, 0.0), (0.02, 0.2, 0.0))],
+)
+def test_tasks_are_sampled_by_weight_whatever_their_label_rates(demand_per_s, label_fractions):
     learner = create_learner(overrides={"training.replay_fraction": 0}, example_count=600)
     learner.add_examples(create_examples(200, task_index=1), 0.0)
-    learner.set_guidance(TaskGuidance((0.45, 0.45, 0.1), (300.0, 100.0, 0.0)))
+    learner.set_guidance(TaskGuidance((0.45, 0.45, 0.1), demand_per_s, label_fractions))
     tasks = np.concatenate([step.batch.task_indices for step in run_steps(learner)])
     assert np.mean(tasks == 1) == pytest.approx(0.5, abs=0.04)
 
 
 def test_a_surge_neither_grows_the_store_nor_displaces_what_came_before():
     settings = get_policy("dpp", {"training.store_bytes_max": 48 * 900}).training
-    store, before = ExampleStore(MODEL, settings, seed=0), create_examples(1, task_index=1)
+    store, before = (
+        ExampleStore(MODEL, settings, OperationCounter(), seed=0),
+        create_examples(1, task_index=1),
+    )
     for now_s in range(0, 180, 2):
         store.add_examples(before, now_s)
     surge = create_examples(700)
@@ -129,7 +137,7 @@ def test_a_surge_neither_grows_the_store_nor_displaces_what_came_before():
 
 def test_expired_examples_free_their_memory_and_recent_ones_stay():
     settings = get_policy("dpp", {"training.replay_fraction": 0}).training
-    store, old = ExampleStore(MODEL, settings, seed=0), create_examples(2000)
+    store, old = ExampleStore(MODEL, settings, OperationCounter(), seed=0), create_examples(2000)
     recent = create_examples(1, seed=1)
     tracemalloc.start()
     try:
@@ -145,7 +153,9 @@ def test_expired_examples_free_their_memory_and_recent_ones_stay():
     np.testing.assert_array_equal(batch.inputs, recent.inputs.repeat(2, axis=0))
 
 
-@pytest.mark.parametrize(("value", "outlier_count"), [(-9999, 1), (3e38, 1), (-9999, 60)])
+@pytest.mark.parametrize(
+    ("value", "outlier_count"), [(-9999, 1), (np.nan, 1), (3e38, 60), (-9999, 60)]
+)
 def test_outlying_frames_do_not_stop_later_training(value, outlier_count):
     model = load_model(msgspec.structs.replace(MODEL.spec, input_datatype="FP32"))
     weights = model.initialize_weights(0)
@@ -191,3 +201,24 @@ def test_discarded_examples_are_neither_trained_on_nor_replayed():
     inputs = np.concatenate([batch.inputs[batch.task_indices == 0] for batch in batches])
     assert len(inputs) > 0
     assert (inputs == create_examples(1, seed=1).inputs).all()
+
+
+def test_a_drifted_task_gets_more_epochs_and_its_old_examples_resemble_the_new_ones():
+    learner, old = create_learner(example_count=0), create_examples(16)
+    learner.add_examples(old, 0.0)
+    learner.discard_examples(0, before_s=1.0)
+    new = create_examples(20, seed=1)
+    new = dataclasses.replace(new, inputs=new.inputs // 4)
+    learner.add_examples(new, 2.0)
+    batches = [step.batch for step in run_steps(learner, now_s=3.0)]
+    assert len(batches) > 80
+    inputs = np.concatenate([batch.inputs for batch in batches]).reshape(-1, 48)
+    labels = np.concatenate([batch.labels for batch in batches])
+    is_restyled = ~(inputs[:, None] == new.inputs.reshape(-1, 48)).all(axis=2).any(axis=1)
+    restyled = inputs[is_restyled]
+    assert 0.2 < is_restyled.mean() < 0.4
+    assert restyled.mean(axis=0) == pytest.approx(new.inputs.mean(axis=0).ravel(), abs=2)
+    assert restyled.var(axis=0).sum() == pytest.approx(new.inputs.var(axis=0).sum(), rel=0.2)
+    old_rows = old.inputs.reshape(-1, 48) - old.inputs.mean(axis=0).ravel()
+    distances = np.square(4 * (restyled - restyled.mean(axis=0))[:, None] - old_rows).sum(axis=2)
+    assert labels[is_restyled].tolist() == old.labels[distances.argmin(axis=1)].tolist()

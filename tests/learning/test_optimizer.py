@@ -2,9 +2,11 @@ import numpy as np
 import pytest
 
 from mirabel.learning.backbone import FactoredGradient
+from mirabel.learning.baseline_optimizer import BaselineOptimizer
 from mirabel.learning.gradients import Batch, compute_gradients, expand_gradient
+from mirabel.learning.heads import HEAD_BIAS, HEAD_WEIGHT
 from mirabel.learning.operations import OperationCounter
-from mirabel.learning.optimizer import LocalOptimizer
+from mirabel.learning.optimizer import WhitenedOptimizer
 from mirabel.learning.policies import get_policy
 from mirabel.learning.settings import WhiteningSettings
 from mirabel.learning.spectrum import flatten_spectrum
@@ -23,7 +25,7 @@ def test_gradients_match_finite_differences():
         probabilities = model.predict(changed, batch.inputs, batch.task_indices).probabilities
         return -np.log(probabilities[np.arange(6), batch.labels]).mean(dtype=np.float64)
 
-    gradients = compute_gradients(model, weights, batch)
+    gradients = compute_gradients(model, weights, batch).gradients
     assert gradients.keys() == model.parameter_shapes.keys()
     for name, gradient in gradients.items():
         change = 1e-3 * expand_gradient(gradient) / np.linalg.norm(expand_gradient(gradient))
@@ -38,72 +40,91 @@ def test_plain_sgd_clips_the_norm_of_the_whole_gradient():
         "matrix": FactoredGradient(np.float32([[1], [2]]), np.float32([[1], [1]])),
         "bias": np.float32([4]),
     }
-    LocalOptimizer(get_policy("lazy-fedavg", overrides).training, OperationCounter()).apply_step(
-        weights, gradients
+    BaselineOptimizer(get_policy("lazy-fedavg", overrides).training, OperationCounter()).apply_step(
+        weights, gradients, 0.0
     )
     assert [weights["matrix"].item(), weights["bias"].item()] == pytest.approx([-0.06, -0.08])
 
 
 def create_offset_rows(generator, row_count):
-    """The common offset is an eigenvalue 900 times the others."""
-    return generator.standard_normal((row_count, 100), np.float32) + 3
+    """The common offset and one more direction have 900 times the energy of the others."""
+    rows = generator.standard_normal((row_count, 100), np.float32)
+    rows[:, 0] *= 30
+    return rows + 3
 
 
-def test_whitening_removes_a_dominant_direction():
+@pytest.mark.parametrize("is_centered", [True, False])
+def test_whitening_removes_the_dominant_directions(is_centered):
     generator = np.random.default_rng(0)
-    moment = InputMoment(100, WhiteningSettings(rank=4, damping=1), OperationCounter())
+    settings = WhiteningSettings(rank=4, damping=1, memory_rows=500)
+    moment = InputMoment(100, is_centered, settings, OperationCounter())
     for _ in range(10):
         moment.add_rows(create_offset_rows(generator, 48))
-    rows = create_offset_rows(generator, 5000)
+    rows = create_offset_rows(generator, 5000) - moment.mean
     eigenvalues = np.linalg.eigvals(rows.T @ moment.whiten_rows(rows)).real
-    assert eigenvalues.max() < 3 * np.median(eigenvalues)
+    assert eigenvalues.max() < 5 * np.median(eigenvalues)
 
 
-def fit_regression(policy_name, input_scale=1.0):
-    """Return the relative error after 150 steps on ill-conditioned least squares."""
+def create_optimizer(policy_name):
+    if policy_name == "dpp":
+        return WhitenedOptimizer(WhiteningSettings(), OperationCounter(), 0)
+    settings = get_policy(policy_name, {"training.learning_rate": 0.1}).training
+    return BaselineOptimizer(settings, OperationCounter())
+
+
+def fit_classifier(policy_name, input_scale=1.0):
+    """Return the error rate of a linear classifier on ill-conditioned inputs after 200 steps."""
     generator = np.random.default_rng(0)
-    solution = generator.standard_normal((100, 1), np.float32) / (20 * input_scale)
-    weights = {"matrix": np.zeros_like(solution)}
-    overrides = {"training.learning_rate": 0.002, "training.whitening.learning_rate": 20.0}
-    optimizer = LocalOptimizer(get_policy(policy_name, overrides).training, OperationCounter())
-    for _ in range(150):
-        rows = input_scale * create_offset_rows(generator, 16)
-        residuals = rows @ (weights["matrix"] - solution) / 16
-        optimizer.apply_step(weights, {"matrix": FactoredGradient(rows, residuals)})
-    return np.linalg.norm(weights["matrix"] - solution) / np.linalg.norm(solution)
+    weights = {HEAD_WEIGHT: np.zeros((100, 1), np.float32), HEAD_BIAS: np.zeros(1, np.float32)}
+    optimizer = create_optimizer(policy_name)
+
+    def compute_errors(row_count):
+        rows = create_offset_rows(generator, row_count)
+        labels = rows[:, 1:].mean(axis=1, keepdims=True) > 3
+        rows *= input_scale
+        logits = rows @ weights[HEAD_WEIGHT] + weights[HEAD_BIAS]
+        return rows, (1 + np.tanh(logits / 2)) / 2 - labels
+
+    for _ in range(200):
+        rows, errors = compute_errors(16)
+        gradient = FactoredGradient(rows, errors / 16, HEAD_BIAS)
+        gradients = {HEAD_WEIGHT: gradient, HEAD_BIAS: errors.mean(axis=0)}
+        optimizer.apply_step(weights, gradients, float(abs(errors).mean()) / 2)
+    return np.mean(abs(compute_errors(2000)[1]) > 0.5)
 
 
 @pytest.mark.parametrize("input_scale", [1.0, 1e-3, 1e3])
 def test_whitened_steps_converge_at_any_input_scale(input_scale):
-    assert fit_regression("dpp", input_scale) < 0.05
+    assert fit_classifier("dpp", input_scale) < 0.15
 
 
-def test_plain_sgd_at_its_largest_stable_rate_does_not():
-    assert fit_regression("lazy-fedavg") > 0.5
+def test_plain_sgd_does_not():
+    assert fit_classifier("lazy-fedavg") > 0.3
 
 
 @pytest.mark.parametrize("policy_name", ["dpp", "lazy-fedavg"])
 @pytest.mark.parametrize("value", [np.nan, np.inf, 0.0])
 def test_a_degenerate_first_gradient_changes_nothing_and_later_steps_work(policy_name, value):
-    optimizer = LocalOptimizer(get_policy(policy_name).training, OperationCounter())
-    weights, ones = {"matrix": np.zeros((3, 3), np.float32)}, np.ones((2, 3), np.float32)
+    optimizer = create_optimizer(policy_name)
+    weights, ones = {HEAD_WEIGHT: np.zeros((3, 3), np.float32)}, np.ones((2, 3), np.float32)
     with np.errstate(all="ignore"):
-        optimizer.apply_step(weights, {"matrix": FactoredGradient(value * ones, value * ones)})
-        assert not weights["matrix"].any()
+        gradient = FactoredGradient(value * ones, value * ones)
+        optimizer.apply_step(weights, {HEAD_WEIGHT: gradient}, value)
+        assert not weights[HEAD_WEIGHT].any()
         for _ in range(20):
-            optimizer.apply_step(weights, {"matrix": FactoredGradient(ones, ones)})
-    assert (weights["matrix"] < 0).all()
+            optimizer.apply_step(weights, {HEAD_WEIGHT: FactoredGradient(ones, ones)}, 0.5)
+    assert (weights[HEAD_WEIGHT] < 0).all()
 
 
 def test_only_parameters_that_still_move_are_extrapolated():
     model = load_small_model()
     trajectory = Trajectory(model, model.initialize_weights(0), extrapolation=1.0)
     bias = trajectory.weights["heads.bias"]
-    for step in range(1, 13):
+    for step in range(1, 37):
         bias[:2] = 5, step
         trajectory.record_step()
     delta = model.view_parameters(trajectory.compute_delta())["heads.bias"]
-    assert delta[:3].tolist() == pytest.approx([5, 12 + (12 - 8), 0])
+    assert delta[:3].tolist() == pytest.approx([5, 36 + (36 - 24), 0])
 
 
 @pytest.mark.parametrize("transpose", [False, True])

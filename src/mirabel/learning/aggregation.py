@@ -10,7 +10,7 @@ from mirabel.learning.deltas import add_delta, encode_delta
 from mirabel.learning.model import HEAD_WEIGHT, Model
 from mirabel.learning.policies import Policy
 from mirabel.learning.settings import FLOAT_BITS
-from mirabel.learning.spectrum import SIDE_MAX, flatten_spectrum
+from mirabel.learning.spectrum import flatten_spectrum
 from mirabel.learning.updates import decode_update
 
 # The gate is offered these fractions of the step, in order.
@@ -50,8 +50,9 @@ def propose_steps(
         exponent *= count / (count + settings.half_gain_update_count)
         flattened = step.copy()
         for name, tensor in model.view_parameters(flattened).items():
-            if tensor.ndim == 2 and name != HEAD_WEIGHT and min(tensor.shape) <= SIDE_MAX:
-                tensor[:] = flatten_spectrum(tensor, settings.spectral_gain_max, exponent)
+            if tensor.ndim >= 2 and name != HEAD_WEIGHT:
+                matrix = tensor.reshape(len(tensor), -1)  # a kernel has one row per output
+                matrix[:] = flatten_spectrum(matrix, settings.spectral_gain_max, exponent)
         yield flattened
     for fraction in STEP_FRACTIONS:
         yield step * np.float32(fraction)

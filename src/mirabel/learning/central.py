@@ -40,7 +40,9 @@ def train_centrally(
         batch = Batch(data.inputs[rows[sample]], task_indices[sample], labels[sample])
         rate = settings.learning_rate * min(1.0, (step + 1) / _WARMUP_STEP_COUNT)
         rate *= (1 + math.cos(math.pi * step / settings.step_count)) / 2
-        for name, gradient in compute_gradients(model, trained, batch, update_buffers).items():
+        for name, gradient in compute_gradients(
+            model, trained, batch, update_buffers
+        ).gradients.items():
             optimizers[name].apply_step(expand_gradient(gradient), rate, settings.weight_decay)
         on_step()
     return trained

@@ -107,6 +107,17 @@ class TaskHeads:
         errors[counts, 0] = differences.clip(-1, 1)
         return errors
 
+    def soften_probabilities(
+        self, probabilities: FloatArray, task_indices: Array, temperature: float
+    ) -> FloatArray:
+        """Return `probabilities` as if each softmax's logits had been divided by `temperature`."""
+        softened: FloatArray = probabilities ** (1 / temperature)
+        softened /= np.add.reduce(softened, axis=1, keepdims=True) + np.finfo(np.float32).tiny
+        if not self._has_only_classifiers:
+            others = (self._is_count | self._is_multi_label)[task_indices]
+            softened[others] = probabilities[others]
+        return softened
+
     def scatter_logits(self, values: FloatArray, task_indices: Array) -> FloatArray:
         """Move `values`, laid out as probabilities, to their columns in the head tensors."""
         shape = (len(values), self.head_slices[-1].stop)

@@ -5,11 +5,12 @@ from dataclasses import dataclass
 import numpy as np
 
 from mirabel.learning.backbone import Array, FloatArray, Weights
+from mirabel.learning.baseline_optimizer import BaselineOptimizer
 from mirabel.learning.examples import Examples
 from mirabel.learning.gradients import Batch, compute_gradients
 from mirabel.learning.model import Model
 from mirabel.learning.operations import OperationCounter, compute_step_units
-from mirabel.learning.optimizer import LocalOptimizer
+from mirabel.learning.optimizer import WhitenedOptimizer
 from mirabel.learning.policies import Policy
 from mirabel.learning.settings import FLOAT_BITS
 from mirabel.learning.store import ExampleStore
@@ -18,9 +19,11 @@ from mirabel.learning.updates import TrainingRecord, encode_update
 from mirabel.scheduling.costs import ComputeCosts
 from mirabel.scheduling.demand import TaskGuidance
 
-# Bounds the priority of a task that has almost no demand.
-_DEMAND_SHARE_MIN = 1e-3
+# Bounds the priority of a task that has almost no labels.
+_LABEL_SHARE_MIN = 1e-3
 _PRIORITY_MIN = 1e-6
+# A drifted task's examples are used this many times as often as the others.
+_DRIFT_PRIORITY = 3.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,11 +48,19 @@ class LocalLearner:
         self._policy = policy
         self._settings = policy.training
         self._costs = costs
-        self._store = ExampleStore(model, self._settings, seed)
         self._unpaid_operations = OperationCounter()  # of the previous step
-        self._optimizer = LocalOptimizer(self._settings, self._unpaid_operations)
+        self._store = ExampleStore(model, self._settings, self._unpaid_operations, seed)
+        whitening = self._settings.whitening
+        self._temperature = whitening.temperature if whitening.enabled else 1.0
+        self._optimizer = (
+            WhitenedOptimizer(whitening, self._unpaid_operations, seed)
+            if whitening.enabled
+            else BaselineOptimizer(self._settings, self._unpaid_operations)
+        )
         self._task_weights: Array = np.full(model.task_count, 1 / model.task_count)
         self._task_priorities: Array = np.ones(model.task_count, np.float32)
+        self._epoch_counts = np.full(model.task_count, self._settings.epoch_count_max)
+        self._drift_priorities = np.ones(model.task_count, np.float32)
         self._round: _Round | None = None
         self._sample_credit = 0.0  # new labels earn it and steps spend it
         # An example counts toward the round of the first step after its arrival.
@@ -62,7 +73,8 @@ class LocalLearner:
         if not self._settings.enabled or len(examples) == 0:
             return
         self._store.add_examples(examples, now_s)
-        self._sample_credit += self._settings.epoch_count_max * len(examples)
+        self._update_drifted_tasks(now_s)
+        self._sample_credit += float(self._epoch_counts[examples.task_indices].sum())
         if not is_counted:
             return
         tasks, task_count = examples.task_indices, self._model.task_count
@@ -81,18 +93,24 @@ class LocalLearner:
         self._round = _Round(base_version, trajectory, counts, np.zeros(model.task_count))
 
     def discard_examples(self, task_index: int, before_s: float) -> None:
-        """Stop training on the task's examples that arrived before `before_s`, replay included."""
+        """Declare that the task drifted at `before_s`. Its older examples are only restyled."""
         self._store.discard_examples(task_index, before_s)
 
     def set_guidance(self, guidance: TaskGuidance) -> None:
-        """Train on each task in proportion to its labels times its weight over its demand."""
+        """Train on each task in proportion to its labels times its weight over the fleet's labels.
+
+        The fleet's labels of a task are its demand times the fraction that gets a label.
+        """
         if not self._settings.use_task_weights:
             return
         self._task_weights = np.array(guidance.weights)
-        demand = np.array(guidance.demand_per_s)
-        if demand.any():
-            priorities = self._task_weights / np.maximum(demand / demand.sum(), _DEMAND_SHARE_MIN)
-            self._task_priorities = np.maximum(priorities, _PRIORITY_MIN).astype(np.float32)
+        label_rates = np.array(guidance.demand_per_s)
+        if len(guidance.label_fractions) == len(label_rates):
+            label_rates *= guidance.label_fractions
+        if label_rates.any():
+            label_shares = np.maximum(label_rates / label_rates.sum(), _LABEL_SHARE_MIN)
+            priorities = np.maximum(self._task_weights / label_shares, _PRIORITY_MIN)
+            self._task_priorities = priorities.astype(np.float32)
 
     def plan_step(self, now_s: float) -> Step | None:
         """Return the next step, or `None` if there is nothing to train on until more arrives."""
@@ -100,21 +118,24 @@ class LocalLearner:
         if self._round is None or self._sample_credit < settings.batch_size:
             return None
         slots = self._store.find_recent_slots(now_s)
-        self._sample_credit = min(self._sample_credit, settings.epoch_count_max * len(slots))
+        self._sample_credit = min(self._sample_credit, self._epoch_counts.max() * len(slots))
         if len(slots) == 0 or self._round.trajectory.step_count >= settings.step_count_max:
             return None
-        batch = self._store.draw_batch(slots, self._task_priorities, now_s)
+        priorities = self._task_priorities * self._drift_priorities
+        batch = self._store.draw_batch(slots, priorities, now_s)
         units = compute_step_units(self._model, costs, len(batch.labels), self._unpaid_operations)
+        self._unpaid_operations.total = 0.0
         return Step(units, batch)
 
     def run_step(self, step: Step) -> None:
         if self._round is None:
             raise RuntimeError("run_step was called before start_round")
         trajectory, optimizer = self._round.trajectory, self._optimizer
-        self._unpaid_operations.total = 0.0
         with np.errstate(all="ignore"):
-            gradients = compute_gradients(self._model, trajectory.weights, step.batch)
-            optimizer.apply_step(trajectory.weights, gradients)
+            gradients, error = compute_gradients(
+                self._model, trajectory.weights, step.batch, temperature=self._temperature
+            )
+            optimizer.apply_step(trajectory.weights, gradients, error)
         self._unpaid_operations.add_operations(element_count=trajectory.record_step())
         self._sample_credit -= self._settings.batch_size
         self._round.task_weight_sums += self._task_weights
@@ -144,6 +165,13 @@ class LocalLearner:
         update_bits = self._policy.codec.update_bits
         bits = update_bits if compress and update_bits < FLOAT_BITS else None
         return encode_update(self._model, record, self._compute_delta(self._round), bits)
+
+    def _update_drifted_tasks(self, now_s: float) -> None:
+        settings, task_indices = self._settings, self._store.find_drifted_tasks(now_s)
+        self._epoch_counts[:] = settings.epoch_count_max
+        self._epoch_counts[task_indices] = settings.drift_epoch_count_max
+        self._drift_priorities[:] = 1
+        self._drift_priorities[task_indices] = _DRIFT_PRIORITY
 
     def _compute_delta(self, state: _Round) -> FloatArray:
         # A box with no wrong answer has nothing new to teach. It sends zeros, which compress to a

@@ -1,107 +1,125 @@
-"""The optimiser that boxes use: a whitened step for dense layers, and SGD for the rest."""
+"""The optimiser that boxes use. It has no learning rate: see journal/local-optimizer.md.
+
+Each layer moves along its whitened gradient. The step is Polyak's: it is as long as it takes to
+lower the batch's loss, to first order, by a budget that follows the recent error. The layers share
+that budget by their multiply-adds. Where the gradient is too small for the budget to be within
+reach, a trust region limits the step to a fraction of the layer's norm.
+"""
 
 import math
-from collections.abc import Mapping
 
 import numpy as np
 
-from mirabel.learning import adam
-from mirabel.learning.backbone import FactoredGradient, Gradient, Gradients, Weights
+from mirabel.learning.backbone import FactoredGradient, Gradients, Weights
+from mirabel.learning.directions import DenseDirection, KernelDirection, VectorDirection
 from mirabel.learning.gradients import expand_gradient
-from mirabel.learning.model import HEAD_WEIGHT
+from mirabel.learning.heads import HEAD_WEIGHT
 from mirabel.learning.operations import OperationCounter
-from mirabel.learning.settings import TrainingSettings
-from mirabel.learning.whitening import LayerPreconditioner
+from mirabel.learning.settings import WhiteningSettings
+from mirabel.learning.whitening import TINY
 
-# A dense layer is updated in blocks, so that the temporary product stays in the cache.
-_BLOCK_BYTES = 120_000
+_BUDGET_PER_RATE = 0.13
+_ERROR_EXPONENT = 0.8
+# A batch that would exceed this multiple of the budget is shortened by this power of its excess.
+_BUDGET_RATIO_MAX = 1.0
+_SHORTENING_EXPONENT = 0.7
+_RELATIVE_STEP_MAX = 0.1
+_NORM_INTERVAL_STEPS = 16
+_SHARE_EXPONENT = 1.4
+_HEAD_SHARE_MIN = 0.015
+_VECTOR_SHARE = 0.01
+# Means cover a window and do not decay, so that an outlier is forgotten completely.
+_WINDOW_STEP_COUNT = 16
+
+Direction = DenseDirection | KernelDirection | VectorDirection
 
 
-class LocalOptimizer:
-    def __init__(self, settings: TrainingSettings, counter: OperationCounter) -> None:
-        self._counter = counter
-        self._adam_states: dict[str, adam.AdamW] = {}
+class WhitenedOptimizer:
+    """Keeps its statistics across rounds, since a commit changes them little."""
+
+    def __init__(self, settings: WhiteningSettings, counter: OperationCounter, seed: int) -> None:
         self._settings = settings
-        self._preconditioners: dict[str, LayerPreconditioner] = {}
+        self._counter = counter
+        self._generator = np.random.default_rng([seed, 1])
+        self._dense: list[DenseDirection] = []
+        self._kernels: list[KernelDirection] = []
+        self._directions: list[Direction] = []
+        self._shares = np.zeros(0)
+        self._weight_norms: list[float] = []
+        # By step: the error, then each direction's decrease at rate 1.
+        self._window = np.zeros((_WINDOW_STEP_COUNT, 0))
+        self._step_count = 0
 
     def start_round(self) -> None:
-        self._adam_states.clear()
+        pass
 
-    def apply_step(self, weights: Weights, gradients: Gradients) -> None:
-        """Descend in place. A gradient that is not finite changes nothing."""
-        settings = self._settings
-        gradients = {
-            name: gradient
-            if isinstance(gradient, FactoredGradient) and not gradient.is_transposed
-            else expand_gradient(gradient)
-            for name, gradient in gradients.items()
-        }
-        dense = {
-            name: gradient
-            for name, gradient in gradients.items()
-            if settings.whitening.enabled and isinstance(gradient, FactoredGradient)
-        }
-        others = {name: gradient for name, gradient in gradients.items() if name not in dense}
-        norm = math.sqrt(max(_compute_inner_product(others, others), 0))
-        if settings.optimizer == "adam" and 0 < norm < math.inf:
-            self._apply_adam(weights, others, min(1.0, settings.gradient_norm_max / norm))
-        elif 0 < norm < math.inf:
-            rate = settings.learning_rate * min(1.0, settings.gradient_norm_max / norm)
-            _subtract_directions(weights, others, rate)
+    def apply_step(self, weights: Weights, gradients: Gradients, error: float) -> None:
+        """Descend in place. A gradient that is not finite changes nothing.
 
-        directions = {name: self._precondition(name, gradient) for name, gradient in dense.items()}
-        # This is the first-order estimate of how much the step lowers the batch's loss.
-        decrease = _compute_inner_product(directions, dense)
-        if 0 < decrease < math.inf:
-            scale = min(1.0, math.sqrt(settings.whitening.loss_decrease_max / decrease))
-            _subtract_directions(weights, directions, scale)
+        `error` is as in `BatchGradient`.
+        """
+        if not self._directions:
+            self._create_directions(gradients)
+        sizes = [direction.compute_direction(gradients) for direction in self._directions]
+        decreases, squared_norms = zip(*sizes, strict=True)
+        if any(direction.has_novel_inputs for direction in self._dense):
+            for kernel in self._kernels:
+                kernel.schedule.restart()
+        if not TINY < sum(decreases) < math.inf:
+            return
+        self._measure_weights(weights)
+        self._window[self._step_count % _WINDOW_STEP_COUNT] = (error, *decreases)
+        self._step_count += 1
+        means = self._window.sum(axis=0) / min(self._step_count, _WINDOW_STEP_COUNT)
+        rates = self._shares / (np.maximum(means[1:], 0) + TINY)
+        excess = float(rates @ decreases) / _BUDGET_RATIO_MAX
+        budget = _BUDGET_PER_RATE * self._settings.learning_rate * means[0] ** _ERROR_EXPONENT
+        rates *= budget / max(excess, 1.0) ** _SHORTENING_EXPONENT
+        self._counter.add_operations(call_count=6)
+        for direction, rate, weight_norm, squared_norm in zip(
+            self._directions, rates.tolist(), self._weight_norms, squared_norms, strict=True
+        ):
+            if not squared_norm > TINY:
+                continue
+            if weight_norm > 0:
+                rate = min(rate, _RELATIVE_STEP_MAX * weight_norm / math.sqrt(squared_norm))
+            direction.apply_direction(weights, rate)
 
-    def _apply_adam(self, weights: Weights, gradients: Gradients, scale: float) -> None:
+    def _measure_weights(self, weights: Weights) -> None:
+        """A layer that is all zero has no scale yet. Its first step sets one."""
+        is_due = self._step_count % _NORM_INTERVAL_STEPS == 0
+        for index, direction in enumerate(self._directions):
+            if is_due or self._weight_norms[index] == 0:
+                tensors = [weights[name] for name in direction.names]
+                squared_norm = sum(float(np.vdot(tensor, tensor)) for tensor in tensors)
+                self._weight_norms[index] = math.sqrt(squared_norm)
+                self._counter.add_operations(sum(tensor.size for tensor in tensors), 0, 2)
+
+    def _create_directions(self, gradients: Gradients) -> None:
+        settings, counter = self._settings, self._counter
+        head = gradients[HEAD_WEIGHT]
+        row_count = len(head.inputs) if isinstance(head, FactoredGradient) else 1
+        layers: dict[str, DenseDirection | KernelDirection] = {}
         for name, gradient in gradients.items():
-            tensor = weights[name]
-            if name not in self._adam_states:
-                self._adam_states[name] = adam.AdamW(tensor)
-            values = scale * expand_gradient(gradient)
-            self._adam_states[name].apply_step(values, self._settings.learning_rate, 0.0)
-            self._counter.add_operations(0, adam.PASS_COUNT * tensor.size, adam.PASS_COUNT)
-
-    def _precondition(self, name: str, gradient: FactoredGradient) -> FactoredGradient:
-        settings = self._settings.whitening
-        if name not in self._preconditioners:
-            self._preconditioners[name] = LayerPreconditioner(gradient, settings, self._counter)
-        layer = self._preconditioners[name]
-        if name == HEAD_WEIGHT:
-            outputs = gradient.output_gradients * settings.head_rate_factor
-        else:
-            outputs = layer.equalize_outputs(gradient.output_gradients, settings.output_exponent)
-        outputs *= settings.learning_rate
-        return FactoredGradient(layer.whiten_inputs(gradient.inputs), outputs)
-
-
-def _compute_inner_product(
-    first: Mapping[str, Gradient],
-    second: Mapping[str, Gradient],
-) -> float:
-    total = 0.0
-    for name, left in first.items():
-        right = second[name]
-        if isinstance(left, FactoredGradient) and isinstance(right, FactoredGradient):
-            outputs = left.output_gradients @ right.output_gradients.T
-            total += float(np.vdot(left.inputs @ right.inputs.T, outputs))
-        else:
-            total += float(np.vdot(expand_gradient(left), expand_gradient(right)))
-    return total
-
-
-def _subtract_directions(
-    weights: Weights, directions: Mapping[str, Gradient], scale: float
-) -> None:
-    for name, direction in directions.items():
-        tensor = weights[name]
-        if isinstance(direction, FactoredGradient):
-            inputs, outputs = direction.inputs.T, scale * direction.output_gradients
-            row_count = max(1, _BLOCK_BYTES // outputs[0].nbytes)
-            for start in range(0, len(tensor), row_count):
-                tensor[start : start + row_count] -= inputs[start : start + row_count] @ outputs
-        else:
-            tensor -= scale * expand_gradient(direction)
+            if isinstance(gradient, FactoredGradient):
+                layers[name] = dense = DenseDirection(name, gradient, settings, counter)
+                self._dense.append(dense)
+            elif sum(side > 1 for side in expand_gradient(gradient).shape) > 1:
+                kernel = KernelDirection(
+                    name, gradient, row_count, settings, counter, self._generator
+                )
+                layers[name] = kernel
+                self._kernels.append(kernel)
+        shares = np.array([layer.multiply_add_count for layer in layers.values()], float)
+        shares **= _SHARE_EXPONENT
+        shares /= shares.sum()
+        head_index = list(layers).index(HEAD_WEIGHT)
+        shares[head_index] = max(shares[head_index], _HEAD_SHARE_MIN)
+        self._directions = list(layers.values())
+        covered = layers.keys() | {layer.bias_name for layer in layers.values()}
+        if vector_names := [name for name in gradients if name not in covered]:
+            self._directions.append(VectorDirection(vector_names))
+            shares = np.append(shares, _VECTOR_SHARE)
+        self._shares = shares
+        self._weight_norms = [0.0] * len(shares)
+        self._window = np.zeros((_WINDOW_STEP_COUNT, 1 + len(shares)))

@@ -14,24 +14,22 @@ Bits = Annotated[float, msgspec.Meta(ge=1.5, le=FLOAT_BITS)]
 
 
 class WhiteningSettings(Settings, frozen=True):
-    """The preconditioned step of dense layers. It does not depend on the scale of their inputs."""
+    """The default optimiser. Its steps do not depend on the scale of any layer or input."""
 
-    enabled: bool = True
+    enabled: bool = True  # false: `training.optimizer`
     rank: Annotated[int, msgspec.Meta(ge=1, le=256)] = 16
-    learning_rate: PositiveFloat = 28.0
-    damping: PositiveFloat = 3.0  # the top eigenvalues shrink to this multiple of the others' mean
-    head_rate_factor: NonNegativeFloat = 0.1
-    loss_decrease_max: PositiveFloat = 0.7  # longer steps are shortened
-    output_exponent: Fraction = 0.3  # how far the step is equalised over a layer's output units
-    memory_rows: PositiveInt = 300  # the inputs' second moment covers about this many rows
+    learning_rate: PositiveFloat = 28.0  # scales every step; one value suits all models
+    damping: PositiveFloat = 2.0  # the top eigenvalues shrink to this multiple of the others' mean
+    memory_rows: PositiveInt = 160  # the inputs' covariance covers about this many rows
+    temperature: PositiveFloat = 2.0  # of the softmax in the training loss
 
 
 class TrainingSettings(Settings, frozen=True):
     """How a box trains."""
 
     enabled: bool = True
-    batch_size: Annotated[int, msgspec.Meta(ge=1, le=1024)] = 12
-    # For every parameter that is not whitened. Adam's state restarts with each round.
+    batch_size: Annotated[int, msgspec.Meta(ge=1, le=1024)] = 8
+    # These three apply only without whitening. Adam's state restarts with each round.
     optimizer: Literal["sgd", "adam"] = "sgd"
     learning_rate: PositiveFloat = 0.03
     gradient_norm_max: PositiveFloat = 2.0
@@ -40,9 +38,13 @@ class TrainingSettings(Settings, frozen=True):
     extrapolation: NonNegativeFloat = 1.0
     step_count_max: PositiveInt = 1000  # per round
     epoch_count_max: PositiveFloat = 1.6  # samples trained on per label received
+    # The same for a task that has drifted on this box. It is what a quiet box's idle compute buys.
+    drift_epoch_count_max: PositiveFloat = 40.0
+    # Of a batch, at most: examples from before a drift, changed to resemble the inputs after it.
+    restyled_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.8)] = 0.5
     use_task_weights: bool = True  # false: each box trains on its own label mix
     window_s: PositiveFloat = 120.0  # an example is recent for this long
-    replay_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = 0.2
+    replay_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = 0.15
     replay_window_s: PositiveFloat = 1200.0
     store_bytes_max: PositiveInt | None = None  # the default follows the input's size
 

@@ -12,15 +12,17 @@ from mirabel.learning.backbone import FloatArray
 
 # Most singular values are noise, so their median estimates it. Values up to this multiple of the
 # median get no gain, which makes the step shorter in a small fleet.
-_NOISE_RATIO = 1.25
+_NOISE_RATIO = 1.5
 # The eigendecomposition is cubic in the shorter side, and it delays the commit.
-SIDE_MAX = 1024
+_SIDE_MAX = 1024
 
 
 def flatten_spectrum(matrix: FloatArray, gain_max: float, exponent: float) -> FloatArray:
     """Multiply each singular value `s` by up to `min(largest / s, gain_max) ** exponent`."""
     if matrix.shape[0] < matrix.shape[1]:
         return flatten_spectrum(matrix.T, gain_max, exponent).T
+    if matrix.shape[1] > _SIDE_MAX:
+        return matrix
     gram = matrix.T @ matrix
     if not (gram.any() and np.isfinite(gram).all()):
         return matrix

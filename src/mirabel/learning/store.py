@@ -8,20 +8,35 @@ from mirabel.learning.backbone import Array
 from mirabel.learning.examples import Examples
 from mirabel.learning.gradients import Batch
 from mirabel.learning.model import Model
+from mirabel.learning.operations import OperationCounter
+from mirabel.learning.restyling import Restyler
 from mirabel.learning.settings import TrainingSettings
 
 _RING_CAPACITY_MIN = 64
 _CAPACITY_MAX = 1 << 14
 _ADMISSION_BURST = 16
 
+# A row whose largest value is this multiple of the recent rows' median is a sensor fault.
+_OUTLIER_RATIO = 100.0
+_MAGNITUDE_ROW_COUNT = 63
+
+# Restyled rows have half of their fraction of a batch once a task has this many recent examples.
+_RESTYLING_HALF_ROW_COUNT = 30
+_RESTYLING_ROW_COUNT_MIN = 4
+_RESTYLING_ROW_COUNT_MAX = 64  # the statistics cover this many old and new rows
+
 
 class ExampleStore:
     """Keeps the newest examples in a ring, and for replay a history that is uniform in time.
 
     Each task enters the history at a bounded rate, so a surge cannot displace what came before it.
+    The history's rows from before a task's drift are outdated: they are used only once restyled.
     """
 
-    def __init__(self, model: Model, settings: TrainingSettings, seed: int) -> None:
+    def __init__(
+        self, model: Model, settings: TrainingSettings, counter: OperationCounter, seed: int
+    ) -> None:
+        self._counter = counter
         self._settings = settings
         self._input_dtype, self._input_shape = model.input_dtype, model.spec.input_shape
         self._generator = np.random.default_rng(seed)
@@ -37,8 +52,13 @@ class ExampleStore:
         self._task_indices = np.zeros(capacity, np.int16)
         self._use_counts = np.zeros(capacity, np.float32)
         self._times_s = np.full(capacity, -np.inf)
+        self._is_outdated = np.zeros(capacity, np.bool)
+        self._restylers: dict[int, Restyler] = {}  # by task, until it gets new examples
+        self._magnitudes = np.zeros(capacity)  # of float inputs
 
     def add_examples(self, examples: Examples, now_s: float) -> None:
+        for task_index in set(examples.task_indices.tolist()):
+            self._restylers.pop(task_index, None)
         self._drop_rows(self._times_s[: self._ring_capacity] <= now_s - self._settings.window_s)
         newest = examples.select_rows(slice(-self._ring_capacity, None))
         slots = (self._ring_count + np.arange(len(newest))) % self._ring_capacity
@@ -48,9 +68,18 @@ class ExampleStore:
             slots = (self._history_count + np.arange(len(rows))) % self._history_capacity
             self._history_count += len(rows)
             self._write_rows(self._ring_capacity + slots, newest.select_rows(np.array(rows)), now_s)
+        if self._input_dtype.kind == "f":
+            self._drop_outliers()
 
     def discard_examples(self, task_index: int, before_s: float) -> None:
-        self._drop_rows((self._task_indices == task_index) & (self._times_s < before_s))
+        mask = (self._task_indices == task_index) & (self._times_s < before_s)
+        self._drop_rows(mask[: self._ring_capacity])
+        mask[: self._ring_capacity] = False
+        self._is_outdated |= mask & (self._times_s > -np.inf)
+
+    def find_drifted_tasks(self, now_s: float) -> Array:
+        """Return the tasks that have outdated examples within the replay window."""
+        return np.unique(self._task_indices[self._find_outdated_slots(now_s)])
 
     def find_recent_slots(self, now_s: float) -> Array:
         times_s = self._times_s[: min(self._ring_count, self._ring_capacity)]
@@ -58,12 +87,54 @@ class ExampleStore:
 
     def draw_batch(self, recent_slots: Array, task_priorities: Array, now_s: float) -> Batch:
         replay_slots = self._draw_replay_slots(now_s)
-        count = self._settings.batch_size - len(replay_slots)
+        old_slots = self._draw_outdated_slots(recent_slots, now_s)
+        count = max(self._settings.batch_size - len(replay_slots) - len(old_slots), 1)
         slots = self._draw_recent_slots(recent_slots, task_priorities, count)
-        slots = np.concatenate([slots, replay_slots])
+        slots = np.concatenate([old_slots, slots, replay_slots])
+        inputs, task_indices = self._read_inputs(slots), self._task_indices[slots]
+        if count := len(old_slots):
+            inputs[:count] = self._restylers[task_indices[0]].restyle_inputs(inputs[:count])
+            self._counter.add_operations(0, 5 * inputs[:count].size, 15)
+        return Batch(inputs, task_indices, self._labels[slots])
+
+    def _read_inputs(self, slots: Array) -> Array:
         content = bytearray().join([self._inputs[slot] for slot in slots.tolist()])
-        inputs = np.frombuffer(content, self._input_dtype).reshape(-1, *self._input_shape)
-        return Batch(inputs, self._task_indices[slots], self._labels[slots])
+        return np.frombuffer(content, self._input_dtype).reshape(-1, *self._input_shape)
+
+    def _drop_outliers(self) -> None:
+        """Dropped rows stay in the median, so that a lasting change of scale is accepted."""
+        indices = np.arange(max(self._ring_count - _MAGNITUDE_ROW_COUNT, 0), self._ring_count)
+        newest = self._magnitudes[indices % self._ring_capacity]
+        if newest.any():
+            self._drop_rows(self._magnitudes >= _OUTLIER_RATIO * np.median(newest[newest > 0]))
+
+    def _find_outdated_slots(self, now_s: float) -> Array:
+        slots = np.flatnonzero(self._is_outdated)
+        is_live = self._times_s[slots] > now_s - self._settings.replay_window_s
+        live_slots: Array = slots[is_live]
+        return live_slots
+
+    def _draw_outdated_slots(self, recent_slots: Array, now_s: float) -> Array:
+        """Return rows of one task that has a restyler. The fewer its recent rows, the more."""
+        settings, generator = self._settings, self._generator
+        slots: Array = self._find_outdated_slots(now_s)
+        if len(slots) == 0:
+            return slots
+        task_index = int(self._task_indices[slots[generator.integers(len(slots))]])
+        slots = slots[self._task_indices[slots] == task_index]
+        new_slots = recent_slots[self._task_indices[recent_slots] == task_index]
+        fraction = settings.restyled_fraction / (1 + len(new_slots) / _RESTYLING_HALF_ROW_COUNT)
+        count = int(settings.batch_size * fraction + generator.random())
+        if count == 0 or min(len(slots), len(new_slots)) < _RESTYLING_ROW_COUNT_MIN:
+            count = 0
+        elif task_index not in self._restylers:
+            old, new = (
+                self._read_inputs(generator.permutation(candidates)[:_RESTYLING_ROW_COUNT_MAX])
+                for candidates in (slots, new_slots)
+            )
+            self._restylers[task_index] = Restyler(old, new)
+            self._counter.add_operations(0, 5 * (old.size + new.size), 30)
+        return generator.choice(slots, count)
 
     def _drop_rows(self, mask: Array) -> None:
         slots = np.flatnonzero(mask & (self._times_s[: len(mask)] > -np.inf))
@@ -87,6 +158,7 @@ class ExampleStore:
         times_s = self._times_s[start : start + min(self._history_count, self._history_capacity)]
         ages_s = np.clip(now_s - times_s, 0, settings.replay_window_s) + 1
         weights = np.square(ages_s) * (ages_s < settings.replay_window_s)
+        weights[self._is_outdated[start : start + len(weights)]] = 0
         cumulative = weights.cumsum()
         if len(cumulative) == 0 or cumulative[-1] == 0:
             return np.zeros(0, np.intp)
@@ -112,4 +184,8 @@ class ExampleStore:
         self._labels[slots] = examples.labels
         self._task_indices[slots] = examples.task_indices
         self._use_counts[slots] = 0
+        if self._input_dtype.kind == "f":
+            magnitudes = np.abs(rows).reshape(len(rows), -1).max(axis=1)
+            self._magnitudes[slots] = np.where(np.isnan(magnitudes), np.inf, magnitudes)
+        self._is_outdated[slots] = False
         self._times_s[slots] = now_s

@@ -3,7 +3,7 @@
 from mirabel.learning.backbone import FloatArray, Weights
 from mirabel.learning.model import Model
 
-_MEAN_INTERVAL_STEPS = 4
+_MEAN_INTERVAL_STEPS = 12
 
 
 class Trajectory:
