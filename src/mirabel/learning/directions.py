@@ -34,6 +34,7 @@ _LEVERAGE_SMOOTHING = 0.2
 _REFRESH_ROW_COUNT = 32
 _REFRESH_STEP_COUNT_MAX = 64
 _REFRESH_AGE_FRACTION = 0.5
+_RESTART_AGE = 6
 
 
 class DirectionSize(NamedTuple):
@@ -42,13 +43,13 @@ class DirectionSize(NamedTuple):
 
 
 class RefreshSchedule:
-    """A moment is refreshed at every step after its inputs changed, and then ever more rarely."""
+    """A moment is refreshed often after its inputs changed, and then ever more rarely."""
 
     def __init__(self) -> None:
         self._age = self._due_age = 0  # in steps
 
     def restart(self) -> None:
-        self._age = self._due_age = 0
+        self._age = self._due_age = min(self._age, _RESTART_AGE)
 
     def advance_step(self) -> bool:
         """Return whether this step refreshes the moment."""

@@ -23,7 +23,7 @@ _ERROR_EXPONENT = 0.8
 # A batch that would exceed this multiple of the budget is shortened by this power of its excess.
 _BUDGET_RATIO_MAX = 1.0
 _SHORTENING_EXPONENT = 0.7
-_RELATIVE_STEP_MAX = 0.1
+_RELATIVE_STEP_MAX = 0.15
 _NORM_INTERVAL_STEPS = 16
 _SHARE_EXPONENT = 1.4
 _HEAD_SHARE_MIN = 0.015

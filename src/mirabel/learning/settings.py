@@ -44,7 +44,7 @@ class TrainingSettings(Settings, frozen=True):
     restyled_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.8)] = 0.5
     use_task_weights: bool = True  # false: each box trains on its own label mix
     window_s: PositiveFloat = 120.0  # an example is recent for this long
-    replay_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = 0.15
+    replay_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = 0.06
     replay_window_s: PositiveFloat = 1200.0
     store_bytes_max: PositiveInt | None = None  # the default follows the input's size
 

@@ -64,7 +64,8 @@ class ExampleStore:
         slots = (self._ring_count + np.arange(len(newest))) % self._ring_capacity
         self._ring_count += len(newest)
         self._write_rows(slots, newest, now_s)
-        if self._settings.replay_fraction and (rows := self._admit_rows(newest, now_s)):
+        has_history = self._settings.replay_fraction or self._settings.restyled_fraction
+        if has_history and (rows := self._admit_rows(newest, now_s)):
             slots = (self._history_count + np.arange(len(rows))) % self._history_capacity
             self._history_count += len(rows)
             self._write_rows(self._ring_capacity + slots, newest.select_rows(np.array(rows)), now_s)

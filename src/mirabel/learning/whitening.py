@@ -20,6 +20,8 @@ _RELATIVE_VARIANCE_MIN = 1e-6  # of the mean square; below it, the variance is r
 # The old estimate keeps at most this multiple of the new rows' mean square. Otherwise inputs that
 # were far larger than today's would shorten every step for hours.
 _ENERGY_RATIO_MAX = 16.0
+# In a narrow layer, more directions would include those that tell the classes apart.
+_RANK_FRACTION_MAX = 0.125
 _EIGH_MULTIPLY_ADDS = 80  # times the cube of the side
 
 
@@ -35,6 +37,7 @@ class InputMoment:
         self._is_centered = is_centered
         self._settings = settings
         self._counter = counter
+        self._rank = min(settings.rank, math.ceil(_RANK_FRACTION_MAX * width))
         self._variance = 0.0  # summed over the inputs
         # Orthogonal rows, such that `basis.T @ basis` approximates the covariance.
         self._basis = np.zeros((0, width), np.float32)
@@ -74,7 +77,7 @@ class InputMoment:
 
     def _find_top_directions(self, rows: FloatArray) -> tuple[FloatArray, FloatArray]:
         """Return the top eigenvalues of `rows.T @ rows`, and its eigenvectors times their roots."""
-        rank, side = self._settings.rank, min(rows.shape)
+        rank, side = self._rank, min(rows.shape)
         count = (side + rank) * rows.size + _EIGH_MULTIPLY_ADDS * side**3
         self._counter.add_operations(count, 4 * rows.size, 25)
         is_wide = side == len(rows)
