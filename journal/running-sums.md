@@ -41,6 +41,12 @@ benchmark; reusing them cut that to 10-40 MB over the three rounds measured.
 
 The cost is 28 MB per replica. Of what remains of the close, 0.14 s is the server step and the gate.
 
+**The fit is gone.** With variants an update has one coefficient, not one per head, and within a
+variant it is proportional to one score. A replica keeps one sum per group of updates, and the factor
+is the median of coefficient over score. That needs no least squares, no batch of 8 and no limit of 8
+tasks, and a mismatch is still a residual that is read from disk. The flood's figures before and after
+are in [receipt-register.md](receipt-register.md).
+
 **Limits.** The benchmark's updates have equal norms, so none is clipped; a real round reads its
 clipped updates. The sums of a replica that crashes are lost, and its share is read from its peers'
 disks.

@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import threading
+import time
 from pathlib import Path
 from unittest import mock
 
@@ -26,6 +27,12 @@ def create_parser(description):
     parser.add_argument("--directory", type=Path, default=Path(), help="on the disk to measure")
     parser.add_argument("--checkout", type=Path, help="run the replicas from another checkout")
     return parser
+
+
+def time_call(function, *arguments):
+    started_s = time.monotonic()
+    function(*arguments)
+    return time.monotonic() - started_s
 
 
 def print_result(**fields):

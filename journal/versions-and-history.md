@@ -1,0 +1,36 @@
+# Variants in the head, and 90 days of manifests
+
+## Variants and the rolling upgrade
+
+**Problem.** A version now has up to five models, a table of variants and its own tasks. Release 0.1.0
+decodes the head and the catalog, drops the fields that it does not know, writes them back, and
+deletes the blobs that they no longer name. It also fails on a blob kind that it does not know.
+
+So new fields are not enough. The head has a format number, and stays at 1, with nothing new in it,
+until every replica supports 2.
+
+| How to know that every replica supports it | Verdict |
+| --- | --- |
+| From heartbeats | Rejected. It is forgotten at a restart, and unknown for a replica that is down |
+| An operator's command | Rejected. One more step to forget, and a new fleet would need it too |
+| Each boot stores its incarnation number under a second key | Chosen. 0.1.0 raises the incarnation without that key, which also exposes a downgrade |
+
+The table lists the boxes that a round moved, up to thousands of ids, and heartbeats carry the head
+four times a second. So the table is a blob, and the head has only each variant's digests.
+
+Version 1 has no gate reference, because measuring it would delay the bootstrap by a pass over the
+gate's data. Each replica measures it in the background. Boxes need those error rates to recognise a
+drift in the first round, so waiting for the first close was not enough.
+
+A rollback or a publish fences the open round, which makes the closer start on it at once. With the
+model replicated after the fence, a large one could lose that race every time. It is now replicated
+first.
+
+## Manifests
+
+**Problem.** 90 days are 64,800 rounds. With one file each, a replica hashed every file at boot, listed
+them to each recovering peer, and rewrote a catalog of about 5 MB in every round.
+
+The close now packs the oldest 32 manifests into one compressed blob, and packs are verified in the
+background. Expiry needs both the clock and the count of later rounds: by the clock alone, one replica
+with a wrong date would delete the whole history in one commit.
