@@ -132,8 +132,17 @@ def print_manifests(manifests: list[Manifest]) -> None:
             f"  {len(manifest.updates):7}  {len(manifest.rejected):8}"
             f"  {manifest.commit_delay_s:7.2f}  {manifest.model_digest[:8]}"
             f"  {len(manifest.variants):8}  {decided_at:20}"
-            f"  {manifest.reason or _format_weights(manifest.task_weights)}"
+            f"  {_describe_round(manifest)}"
         )
+
+
+def _describe_round(manifest: Manifest) -> str:
+    parts = [manifest.reason or f"task weights: {_format_weights(manifest.task_weights)}"]
+    if accuracies := manifest.gate_accuracies:
+        parts.append(
+            "gate: " + ", ".join(f"{task} {value:.1%}" for task, value in accuracies.items())
+        )
+    return "; ".join(parts)
 
 
 def print_explanation(explanation: BoxExplanation) -> None:

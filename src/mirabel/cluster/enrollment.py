@@ -3,6 +3,7 @@
 import os
 import re
 import zlib
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -51,7 +52,11 @@ def check_record_directory(record_root: Path, data_directory: Path) -> None:
 
 
 def enroll_and_write_files(
-    client: OperatorClient, box_id: str, directory: Path | None, record_root: Path | None = None
+    client: OperatorClient,
+    box_id: str,
+    directory: Path | None,
+    record_root: Path | None = None,
+    tags: Sequence[str] = (),
 ) -> Path:
     """Issue a credential for `box_id`, and return the path of its configuration file.
 
@@ -74,7 +79,7 @@ def enroll_and_write_files(
     if record_root is not None:
         check_record_directory(record_root, config.data_dir)
         _set_floor_file(config_file, locate_floor_file(record_root.absolute(), box_id))
-    credential = client.enroll_box(box_id).credential
+    credential = client.enroll_box(box_id, tags).credential
     write_atomically(config.credential_file, f"{credential}\n".encode(), mode=PRIVATE_MODE)
     return config_file
 

@@ -10,10 +10,11 @@ import threading
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Annotated, TypeVar
+from urllib.parse import urlencode
 
 import msgspec
 
@@ -26,7 +27,7 @@ from mirabel.security.credentials import read_credential
 from mirabel.security.tls import check_url, create_client_context
 from mirabel.wire.boxes import ErrorReply, ModelPointer
 from mirabel.wire.manifest import Manifest
-from mirabel.wire.operator import BoxExplanation, Enrollment, FleetState, ReplicaStatus
+from mirabel.wire.operator import BoxExplanation, Enrollment, FleetState, ReplicaStatus, parse_tags
 
 logger = logging.getLogger(__name__)
 
@@ -134,10 +135,17 @@ class OperatorClient:
     def roll_back(self, version: int) -> FleetState:
         return self._call("POST", f"/v1/admin/rollback/{version}", FleetState)
 
-    def enroll_box(self, box_id: str) -> Enrollment:
-        enrollment = self._call("POST", f"/v1/admin/enroll/{validate_box_id(box_id)}", Enrollment)
+    def enroll_box(self, box_id: str, tags: Sequence[str] = ()) -> Enrollment:
+        """Each tag is `KEY=VALUE`. The box keeps its other tags."""
+        path = f"/v1/admin/enroll/{validate_box_id(box_id)}{_encode_tags(tags)}"
+        enrollment = self._call("POST", path, Enrollment)
         self._record_generation(box_id)
         return enrollment
+
+    def tag_box(self, box_id: str, tags: Sequence[str]) -> dict[str, str]:
+        """Like `enroll_box`, but the credential stays. Return all of the box's tags."""
+        path = f"/v1/admin/tag/{validate_box_id(box_id)}{_encode_tags(tags)}"
+        return self._call("POST", path, dict[str, str])
 
     def read_box_revision(self, box_id: str) -> int:
         """Return 0 unless `box_id` was ever enrolled or revoked."""
@@ -270,6 +278,11 @@ def _convert_errors(url: str) -> Iterator[None]:
         raise ReplicaUnavailableError(f"{url}: {error.reason}", request_sent=False) from None
     except (OSError, http.client.HTTPException) as error:
         raise ReplicaUnavailableError(f"{url}: {error}", request_sent=True) from None
+
+
+def _encode_tags(tags: Sequence[str]) -> str:
+    parse_tags(tags)
+    return f"?{urlencode({'tag': tags}, doseq=True)}" if tags else ""
 
 
 def validate_box_id(box_id: str) -> str:

@@ -22,6 +22,7 @@ from mirabel.coordinator.metadata import MetadataStore, MetadataUnavailableError
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import Catalog, Head
 from mirabel.coordinator.protocol.replica import Replica
+from mirabel.coordinator.registry import REGISTRY_PREFIX, BoxEntry
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.learning.spec import ModelSpec
 from mirabel.wire.manifest import Manifest
@@ -41,6 +42,7 @@ class BackupIndex(Message, frozen=True, kw_only=True):
     catalog: Catalog
     generations: dict[str, int]  # by metadata key
     created_at_s: float = 0.0  # Unix time, by the replica's clock
+    boxes: dict[str, BoxEntry] = {}  # noqa: RUF012 (msgspec copies empty defaults)
 
     @property
     def highest_number(self) -> int:
@@ -121,7 +123,11 @@ async def seed_from_backup(
                 content = await asyncio.to_thread(backup.read_blob, key)
                 await replica.archive.replicate_blobs({key: content})
     await replica.archive.replicate_blobs(new_blobs)
-    await _write_generations(store, backup.index.generations)
+    values = {key: b"%d" % generation for key, generation in backup.index.generations.items()}
+    values |= {
+        REGISTRY_PREFIX + key: msgspec.json.encode(item) for key, item in backup.index.boxes.items()
+    }
+    await _write_values(store, values)
     if await replica.head_store.swap_head(0, head):
         logger.info("backup_restored", extra={"version": first_version})
 
@@ -165,12 +171,10 @@ def _plan_restore(
     return head, {manifest_key: manifest_bytes, catalog_key: catalog_bytes}, catalog
 
 
-async def _write_generations(store: MetadataStore, generations: dict[str, int]) -> None:
-    items = iter(generations.items())
+async def _write_values(store: MetadataStore, values: dict[str, bytes]) -> None:
+    items = iter(values.items())
     try:
         while batch := list(itertools.islice(items, WRITE_CONCURRENCY)):
-            await asyncio.gather(
-                *(store.compare_and_swap(key, 0, b"%d" % value) for key, value in batch)
-            )
+            await asyncio.gather(*(store.compare_and_swap(key, 0, value) for key, value in batch))
     except MetadataUnavailableError as error:
-        raise UnavailableError(f"cannot restore the credential generations: {error}") from None
+        raise UnavailableError(f"cannot restore the credentials and tags: {error}") from None

@@ -23,6 +23,7 @@ from mirabel.coordinator.api.listener import Listener
 from mirabel.coordinator.api.maintenance_routes import MaintenanceRoutes
 from mirabel.coordinator.api.operator_routes import OperatorRoutes
 from mirabel.coordinator.api.peer_routes import PeerRoutes
+from mirabel.coordinator.api.publishing_routes import PublishingRoutes
 from mirabel.coordinator.api.replies import convert_errors
 from mirabel.coordinator.backup import seed_from_backup
 from mirabel.coordinator.config import CoordinatorConfig
@@ -117,6 +118,7 @@ async def _run_tasks(node: Node) -> None:
         logger.info("replica_ready", extra={"round": replica.view.get_head().round})
         tasks.create_task(replica.follow_head())
         tasks.create_task(replica.prepare_gates())
+        tasks.create_task(node.registry.refresh_periodically())
         for disk in node.disks.values():
             tasks.create_task(disk.probe_periodically())
         tasks.create_task(node.follow_leader())
@@ -136,6 +138,7 @@ def _create_application(node: Node) -> web.Application:
         BoxRoutes(node),
         PeerRoutes(node),
         OperatorRoutes(node),
+        PublishingRoutes(node),
         MaintenanceRoutes(node),
     ):
         application.add_routes(routes.list_routes())

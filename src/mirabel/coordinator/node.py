@@ -20,6 +20,7 @@ from mirabel.coordinator.monitoring.monitor import ROUND_COUNT_MAX, FleetMonitor
 from mirabel.coordinator.protocol.failures import FailureTracker
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.replica import Environment, Replica, ReplicaSettings
+from mirabel.coordinator.registry import BoxRegistry
 from mirabel.coordinator.storage.disk import DirectoryDisk
 from mirabel.coordinator.storage.monitored_disk import MonitoredDisk
 from mirabel.coordinator.storage.spool import UploadSpool
@@ -41,6 +42,7 @@ class Node:
         self.aggregator = ModelAggregator(config)
         self.membership = Membership(config)
         self.access = AccessControl(self.secret, self.membership.store)
+        self.registry = BoxRegistry(self.membership.store)
         self.disks = {
             name: MonitoredDisk(
                 DirectoryDisk(config.data_dir / name, self.membership.progress.advance)
@@ -94,6 +96,12 @@ class Node:
     def check_ready(self, *, allows_halt: bool = False) -> None:
         if reason := self._find_unavailable_reason() if allows_halt else self.waiting_reason:
             raise UnavailableError(f"{self.config.id} is not ready: {reason}")
+
+    async def authorize_change(self, header: str | None, path: str) -> None:
+        identity = await self.access.authenticate(header, "operator")
+        self.check_ready()
+        await self.access.confirm(identity)
+        logger.info("operator_request", extra={"operator": identity.name, "path": path})
 
     def get_disk_fault(self) -> str | None:
         return next(filter(None, (disk.get_fault() for disk in self.disks.values())), None)

@@ -9,6 +9,7 @@ POST /v1/admin/freeze                FleetState; no round closes until the fleet
 POST /v1/admin/resume                FleetState; the open round gets a full period
 POST /v1/admin/rollback/{version}    FleetState
 POST /v1/admin/enroll/{box_id}       Enrollment; replaces any earlier credential
+POST /v1/admin/tag/{box_id}          the box's tags; this and enroll take `tag=KEY=VALUE` repeatedly
 POST /v1/admin/revoke/{box_id}       204
 GET  /v1/admin/generation/{box_id}   the generation of the box's valid credential
 
@@ -17,8 +18,28 @@ another command has since changed the fleet, or for enroll and revoke, that box'
 `&command=ID`, a random number of 40 bits, a repeat of the last command succeeds without effect.
 """
 
+import re
+from collections.abc import Iterable
+
+from mirabel.common.errors import InputError
 from mirabel.common.structs import Message
 from mirabel.wire.boxes import ModelPointer
+
+TAG_COUNT_MAX = 16  # of one box
+_TAG_PATTERN = re.compile(r"([\w.-]{1,64})=([\w .:/-]{0,64})")
+
+
+def parse_tags(texts: Iterable[str]) -> dict[str, str | None]:
+    """Parse `KEY=VALUE` items. `KEY=` gives `None`, which removes the tag."""
+    tags: dict[str, str | None] = {}
+    for text in texts:
+        if (match := _TAG_PATTERN.fullmatch(text.strip())) is None:
+            raise InputError(
+                f"tag {text[:140]!r}: expected KEY=VALUE, each of up to 64 letters, digits, '_', "
+                "'.' or '-'; a value may also have spaces, ':' and '/'"
+            )
+        tags[match[1]] = match[2].strip() or None
+    return tags
 
 
 class FleetState(Message, frozen=True):

@@ -208,6 +208,7 @@ async def test_explain_says_why_a_box_missed_a_round(replica):
 
 async def test_only_the_operator_changes_anything_and_only_replicas_call_replicas(replica):
     admin_paths = ["resume", "freeze", "rollback/1", "enroll/box-a", "revoke/box-a"]
+    admin_paths += ["tag/box-a", "publish", "promote", "gate-data"]
     cases = [(f"/v1/admin/{path}", ("box", "replica")) for path in admin_paths]
     cases += [
         (f"/v1/replica/{path}", ("box", "operator")) for path in ("calls", "appends", "heartbeats")

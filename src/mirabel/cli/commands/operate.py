@@ -130,6 +130,10 @@ def enroll_box(
         Path | None,
         typer.Option(help="The box's directory. Default: inside the fleet's directory."),
     ] = None,
+    tags: Annotated[
+        list[str] | None,
+        typer.Option("--tag", metavar="KEY=VALUE", help="Such as depot=north. Repeatable."),
+    ] = None,
     second_record_dir: SecondRecordOption = None,
     data_dir: FleetDirectoryOption = None,
     config: OperatorConfigOption = None,
@@ -139,12 +143,30 @@ def enroll_box(
     from mirabel.cluster.enrollment import enroll_and_write_files
 
     config_file = enroll_and_write_files(
-        create_operator_client(data_dir, config), box_id, output_dir, second_record_dir
+        create_operator_client(data_dir, config), box_id, output_dir, second_record_dir, tags or ()
     )
     if json:
         print_json({"box_id": box_id, "config_file": str(config_file)})
     else:
         print(f"Enrolled {box_id}. Copy {config_file.parent} to the box.")
+
+
+@application.command("tag", rich_help_panel=_PANEL)
+def tag_box(
+    box_id: BoxIdArgument,
+    tags: Annotated[list[str], typer.Argument(metavar="KEY=VALUE...", help="KEY= removes one.")],
+    data_dir: FleetDirectoryOption = None,
+    config: OperatorConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Set tags of a box, which keeps its credential and its other tags."""
+    result = create_operator_client(data_dir, config).tag_box(box_id, tags)
+    if json:
+        print_json({"box_id": box_id, "tags": result})
+    else:
+        print(
+            f"{box_id}:", ", ".join(f"{key}={value}" for key, value in result.items()) or "no tags"
+        )
 
 
 @application.command("revoke", rich_help_panel=_PANEL)

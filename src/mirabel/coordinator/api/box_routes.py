@@ -56,6 +56,7 @@ class BoxRoutes:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._replica = node.replica
+        self._tags_read_for_version = 0
 
     def list_routes(self) -> list[web.RouteDef]:
         upload_path = "/v1/rounds/{round}/updates/{box_id}"
@@ -126,7 +127,13 @@ class BoxRoutes:
         if identity.role == "operator":
             return version.pointer
         table = (await self._replica.versions.read_details(version)).table
-        return create_box_pointer(version, table, identity.name, {})
+        registry = self._node.registry
+        canary = next((item for item in version.variants if item.canary_tag), None)
+        # After a boot or just after a tag was set, the cache would take a box off its canary.
+        if canary is not None and canary.created_version > self._tags_read_for_version:
+            await registry.refresh_cache()
+            self._tags_read_for_version = max(self._tags_read_for_version, canary.created_version)
+        return create_box_pointer(version, table, identity.name, registry.get_tags(identity.name))
 
     async def _get_model(self, request: web.Request) -> web.StreamResponse:
         return await self._send_blob(request, lambda stored: stored.model)

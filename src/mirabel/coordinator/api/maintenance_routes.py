@@ -39,12 +39,14 @@ class MaintenanceRoutes:
         await node.access.confirm(await self._authenticate(request, "operator"))
         head, _ = await node.replica.head_store.read_existing_head()
         entries = await node.membership.store.read_prefix(GENERATIONS_PREFIX)
+        await node.registry.refresh_cache()
         index = BackupIndex(
             fleet_id=node.config.fleet.fleet_id,
             model=node.config.fleet.model,
             head=head,
             catalog=await node.replica.archive.read_catalog(head),
             generations={key: int(entry.value) for key, entry in entries.items()},
+            boxes=node.registry.entries,
             created_at_s=time.time(),
         )
         return create_json_reply(index)

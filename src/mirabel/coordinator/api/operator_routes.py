@@ -1,7 +1,6 @@
 """The endpoints of `mirabel.wire.operator`, and the health check."""
 
 import contextlib
-import logging
 
 import msgspec
 from aiohttp import hdrs, web
@@ -18,9 +17,7 @@ from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.mismatches import LISTED_ID_COUNT_MAX
 from mirabel.coordinator.node import Node
 from mirabel.security.credentials import Identity
-from mirabel.wire.operator import BoxExplanation, Enrollment
-
-logger = logging.getLogger(__name__)
+from mirabel.wire.operator import BoxExplanation, Enrollment, parse_tags
 
 MANIFEST_PAGE_BYTES = 4 << 20  # a page ends with the manifest that reaches this size
 
@@ -36,14 +33,18 @@ class OperatorRoutes:
             web.get("/v1/status", self._get_status),
             web.get("/v1/manifests", self._get_manifests),
             web.get("/v1/boxes/{box_id}", self._get_explanation),
-            web.get("/v1/admin/{action:freeze|resume}", self._get_fleet_revision),
+            web.get(
+                "/v1/admin/{action:freeze|resume|publish|promote|gate-data}",
+                self._get_fleet_revision,
+            ),
             web.get("/v1/admin/rollback/{version}", self._get_fleet_revision),
-            web.get("/v1/admin/{action:enroll|revoke}/{box_id}", self._get_box_revision),
+            web.get("/v1/admin/{action:enroll|revoke|tag}/{box_id}", self._get_box_revision),
             web.get("/v1/admin/generation/{box_id}", self._get_generation),
             web.post("/v1/admin/{action:freeze|resume}", self._post_freeze_or_resume),
             web.post("/v1/admin/rollback/{version}", self._post_rollback),
             web.post("/v1/admin/enroll/{box_id}", self._post_enrollment),
             web.post("/v1/admin/revoke/{box_id}", self._post_revocation),
+            web.post("/v1/admin/tag/{box_id}", self._post_tags),
         ]
 
     async def _get_health(self, _: web.Request) -> web.Response:
@@ -150,23 +151,33 @@ class OperatorRoutes:
     async def _post_enrollment(self, request: web.Request) -> web.Response:
         await self._authorize_change(request)
         box_id = _parse_box_id(request)
+        registry = self._node.registry
+        # Too many tags must fail before the box's current credential stops working.
+        entry = await registry.update_entry(box_id, parse_tags(request.query.getall("tag", [])))
         credential = await self._node.access.enroll(box_id, "box", parse_precondition(request))
+        if entry.revoked:
+            await registry.update_entry(box_id, {}, revoked=False)
         return create_json_reply(Enrollment(box_id, credential))
 
     async def _post_revocation(self, request: web.Request) -> web.Response:
         await self._authorize_change(request)
-        await self._node.access.revoke(_parse_box_id(request), "box", parse_precondition(request))
+        box_id = _parse_box_id(request)
+        await self._node.access.revoke(box_id, "box", parse_precondition(request))
+        await self._node.registry.update_entry(box_id, {}, revoked=True)
         return web.Response(status=204)
+
+    async def _post_tags(self, request: web.Request) -> web.Response:
+        await self._authorize_change(request)
+        tags = parse_tags(request.query.getall("tag", []))
+        entry = await self._node.registry.update_entry(_parse_box_id(request), tags)
+        return create_json_reply(entry.tags)
 
     async def _authenticate(self, request: web.Request) -> Identity:
         header = request.headers.get(hdrs.AUTHORIZATION)
         return await self._node.access.authenticate(header, "operator")
 
     async def _authorize_change(self, request: web.Request) -> None:
-        identity = await self._authenticate(request)
-        self._node.check_ready()
-        await self._node.access.confirm(identity)
-        logger.info("operator_request", extra={"operator": identity.name, "path": request.path})
+        await self._node.authorize_change(request.headers.get(hdrs.AUTHORIZATION), request.path)
 
 
 def _parse_box_id(request: web.Request) -> str:

@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
+from mirabel.common.errors import InputError
 from mirabel.common.structs import NonNegativeInt
 from mirabel.coordinator.commands import (
     CommandConflictError,
@@ -36,6 +37,7 @@ class RequestError(Exception):
 _ERROR_STATUSES: dict[type[Exception], tuple[int, str]] = {
     RequestError: (400, "bad_request"),
     msgspec.DecodeError: (400, "bad_request"),
+    InputError: (400, "invalid_input"),
     InvalidUpdateError: (400, "invalid_update"),
     AuthenticationError: (401, "unauthenticated"),
     AuthorizationError: (403, "forbidden"),

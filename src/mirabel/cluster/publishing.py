@@ -1,0 +1,71 @@
+"""The client of `mirabel.wire.publishing`."""
+
+from collections.abc import Mapping
+from pathlib import Path
+from urllib.parse import urlencode
+
+import msgspec
+
+from mirabel.cluster.operator_client import OperatorClient
+from mirabel.common.errors import InputError
+from mirabel.common.progress import print_step
+from mirabel.learning.array_datasets import encode_dataset
+from mirabel.learning.datasets import DatasetOptions, read_dataset
+from mirabel.learning.model_files import InvalidModelError, decode_tensors
+from mirabel.learning.spec import ModelSpec, TaskKind
+from mirabel.wire.operator import parse_tags
+from mirabel.wire.publishing import BODY_BYTES_MAX, GateData, Publication
+
+# A replica answers once it has run the gate on the model and stored it on a majority.
+REPLY_TIMEOUT_S = 600.0
+
+
+def publish_model(
+    client: OperatorClient, path: Path, canary_tag: str | None = None, force: bool = False
+) -> Publication:
+    try:
+        _check_size(path, path.stat().st_size)
+        content = path.read_bytes()
+        decode_tensors(content)
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from None
+    except InvalidModelError as error:
+        raise InputError(f"{path}: {error}") from None
+    parse_tags([] if canary_tag is None else [canary_tag])
+    print_step(f"Sending {len(content) / 1e6:.1f} MB, and measuring the model on the gate's data")
+    query = {"force": str(force).lower()} | ({} if canary_tag is None else {"canary": canary_tag})
+    reply = client.send_with_failover(
+        "POST", f"/v1/admin/publish?{urlencode(query)}", content, REPLY_TIMEOUT_S
+    )
+    return msgspec.json.decode(reply, type=Publication)
+
+
+def promote_canary(client: OperatorClient, force: bool = False) -> Publication:
+    print_step("Measuring the canary on the gate's data")
+    path = f"/v1/admin/promote?force={str(force).lower()}"
+    return msgspec.json.decode(
+        client.send_with_failover("POST", path, None, REPLY_TIMEOUT_S), type=Publication
+    )
+
+
+def replace_gate_data(
+    client: OperatorClient, path: Path, task_kinds: Mapping[str, TaskKind] | None = None
+) -> GateData:
+    """`task_kinds` adds columns of a CSV file, for a model that is published later."""
+    spec = msgspec.json.decode(client.send_with_failover("GET", "/v1/architecture"), type=ModelSpec)
+    options = DatasetOptions(
+        image_shape=spec.input_shape,
+        task_kinds=task_kinds or {},
+        known_tasks=spec.tasks,
+        reads_only_known_tasks=True,
+    )
+    content = bytes(encode_dataset(*read_dataset(path, options)))
+    _check_size(path, len(content))
+    print_step(f"Sending {len(content) / 1e6:.1f} MB")
+    reply = client.send_with_failover("POST", "/v1/admin/gate-data", content, REPLY_TIMEOUT_S)
+    return msgspec.json.decode(reply, type=GateData)
+
+
+def _check_size(path: Path, byte_count: int) -> None:
+    if byte_count > BODY_BYTES_MAX:
+        raise InputError(f"{path} needs {byte_count:,} bytes; the limit is {BODY_BYTES_MAX:,}")

@@ -1,0 +1,220 @@
+"""Variants, published models and the gate's data on one real replica."""
+
+import asyncio
+import json
+import re
+from datetime import UTC, datetime
+
+import numpy as np
+import pytest
+import safetensors.numpy
+from msgspec.structs import replace
+
+from mirabel.cluster import publishing
+from mirabel.cluster.backups import write_backup
+from mirabel.common.errors import InputError, OperationError
+from mirabel.coordinator.protocol import formats, history
+from mirabel.learning.datasets import write_dataset
+from mirabel.learning.deltas import apply_delta
+from mirabel.learning.examples import LabelledData
+from mirabel.learning.spec import TaskSpec
+from mirabel.learning.updates import TrainingRecord, create_random_update, encode_update
+from mirabel.scheduling.demand import DemandReport
+from mirabel.wire.boxes import Report
+from tests.support.commands import invoke_command
+from tests.support.coordinators import restore_replica
+
+
+def write_model(replica, name, *added_tasks):
+    model = replica.model.replace_tasks((*replica.model.spec.tasks, *added_tasks))
+    path = replica.layout.directory / name
+    path.write_bytes(model.serialize(model.initialize_weights(7)))
+    return model, path
+
+
+async def run_command(replica, *arguments):
+    arguments += ("--data-dir", replica.layout.directory, "--json")
+    output = await asyncio.to_thread(invoke_command, *arguments)
+    return json.loads(re.search(r"^[\[{].*", output, re.MULTILINE | re.DOTALL)[0])  # after progress
+
+
+async def read_directive(replica, box_id, software_version="0.2.0"):
+    demand = DemandReport(1, 1, 1.0, *[(0, 0)] * 5)
+    report = Report(box_id, demand, 1, 0.0, 0.0, software_version=software_version)
+    return await replica.create_client(box_id).send_report(report)
+
+
+async def commit_updates(replica, payloads):
+    round_number, version = await replica.get_open_round()
+    for box_id, payload in payloads.items():
+        await replica.send_upload(replica.create_upload(box_id, round_number, version, payload))
+    return await replica.decide_round(round_number)
+
+
+def create_novel_update(model):
+    record = TrainingRecord((100, 100), (60, 10), (0.5, 0.5), 10, drift_scores=(20, 0))
+    delta = np.random.default_rng(1).standard_normal(model.parameter_count, np.float32)
+    return encode_update(model, record, 1e-3 * delta)
+
+
+async def test_a_variant_with_one_contributor_goes_only_to_that_box(replica, tmp_path):
+    ordinary = {"quiet": create_random_update(replica.model, 0)}
+    manifest = await commit_updates(
+        replica, ordinary | {"drifted": create_novel_update(replica.model)}
+    )
+
+    assert {item.box_id: item.variant for item in manifest.updates} == {"drifted": 1, "quiet": 0}
+    assert (
+        abs((datetime.now(UTC) - datetime.fromisoformat(manifest.decided_at)).total_seconds()) < 600
+    )
+    digest = manifest.variants[0].model_digest
+    pointer = (await read_directive(replica, "drifted")).model
+    assert (pointer.assigned_variant, pointer.variants[0].digest) == (1, digest)
+    assert (await read_directive(replica, "quiet")).model.variants == ()
+    assert (await replica.create_client("quiet").read_version(2)).variants == ()
+    for kind in ("models", "deltas"):
+        assert (await replica.send_request("GET", f"/v1/{kind}/{digest}", "quiet", "box"))[0] == 404
+    _, delta = await replica.send_request("GET", f"/v1/deltas/{digest}", "drifted", "box")
+    await run_command(replica, "export", 2, "--variant", 1, "-o", tmp_path / "variant")
+    base = replica.config.initial_model_file.read_bytes()
+    assert apply_delta(replica.model, base, delta) == (tmp_path / "variant").read_bytes()
+    with pytest.raises(OperationError, match="version 2 has no variant 3"):
+        await run_command(replica, "export", 2, "--variant", 3)
+
+    # It outlives a round that does not train it, a rollback in each direction and a restore.
+    assert (await commit_updates(replica, ordinary)).variants == manifest.variants
+    assert (await asyncio.to_thread(replica.operator.roll_back, 1)).model.variants == ()
+    await asyncio.to_thread(replica.operator.roll_back, 2)
+    await asyncio.to_thread(write_backup, replica.operator, tmp_path / "backup.zip")
+    await restore_replica(replica, tmp_path / "backup.zip")
+    [variant] = (await read_directive(replica, "drifted")).model.variants
+    assert (variant.digest, variant.created_version) == (digest, 5)
+    assert (await replica.send_request("GET", f"/v1/models/{digest}", "drifted", "box"))[0] == 200
+
+
+async def test_a_model_with_a_new_task_goes_to_a_canary_then_to_all_and_back(replica, tmp_path):
+    model, path = write_model(replica, "wider", TaskSpec("doors", 2000))
+    await run_command(replica, "tag", "north-1", "depot=north", "route=7")
+    await run_command(replica, "enroll", "north-2", "--tag", "depot=north")
+    await read_directive(replica, "old-box", software_version=None)
+
+    result = await run_command(replica, "publish", path, "--canary", "depot=north")
+    assert (result["version"], result["variant"], result["tagged_box_count"]) == (2, 1, 2)
+    await asyncio.to_thread(write_backup, replica.operator, tmp_path / "backup.zip")
+    pointer = (await read_directive(replica, "north-1")).model
+    assert (pointer.assigned_variant, pointer.variants[0].canary) == (1, True)
+    assert (await read_directive(replica, "south-1")).model.variants == ()
+    route = f"/v1/models/{result['digest']}"
+    assert (await replica.send_request("GET", route, "south-1", "box"))[0] == 404
+    manifest = await commit_updates(replica, {"south-1": create_random_update(replica.model, 0)})
+    assert manifest.variants[0].model_digest == result["digest"]
+
+    with pytest.raises(OperationError, match=r"0\.1\.0 cannot load: old-box"):
+        await run_command(replica, "promote")
+    assert (await run_command(replica, "promote", "--force"))["version"] == 4
+    assert await replica.send_request("GET", route, "south-1", "box") == (200, path.read_bytes())
+    manifest = await commit_updates(replica, {"south-1": create_random_update(model, 0)})
+    assert (manifest.version, manifest.variants, len(manifest.task_weights)) == (5, (), 3)
+    assert len((await read_directive(replica, "south-1")).guidance.weights) == 3
+    with pytest.raises(OperationError, match="has no canary"):
+        await run_command(replica, "promote")
+
+    await asyncio.to_thread(replica.operator.roll_back, 1)
+    manifest = await commit_updates(replica, {"south-1": create_random_update(replica.model, 0)})
+    assert (manifest.version, len(manifest.task_weights)) == (7, 2)
+    _, other_path = write_model(replica, "other", TaskSpec("seats", 2))
+    with pytest.raises(OperationError, match="task 2 conflicts"):
+        await run_command(replica, "publish", other_path, "--force")
+
+    await restore_replica(replica, tmp_path / "backup.zip")
+    assert (await read_directive(replica, "north-1")).model.assigned_variant == 1
+
+
+async def test_publish_takes_plain_tensors_and_refuses_a_model_that_cannot_serve(replica, tmp_path):
+    _, path = write_model(replica, "model")
+    tensors = safetensors.numpy.load(path.read_bytes())
+    name = min(tensors)
+    for content, message in [
+        (b"text", "no safetensors header"),
+        (path.read_bytes()[:-1], "truncated"),
+        (safetensors.numpy.save(tensors | {name: tensors[name] * np.nan}), "not finite"),
+        (safetensors.numpy.save(tensors | {name: tensors[name][:1]}), name),
+    ]:
+        (tmp_path / "bad").write_bytes(content)
+        with pytest.raises((InputError, OperationError), match=message):
+            await run_command(replica, "publish", tmp_path / "bad")
+    with pytest.raises(InputError, match="KEY=VALUE"):
+        await run_command(replica, "publish", path, "--canary", "north")
+    (tmp_path / "plain").write_bytes(safetensors.numpy.save(tensors))
+    assert (await run_command(replica, "publish", tmp_path / "plain"))["version"] == 2
+    assert await asyncio.to_thread(replica.operator.download_model, 2) == path.read_bytes()
+
+
+async def test_new_gate_data_applies_to_the_next_round_and_outlives_a_restart(replica, tmp_path):
+    random, spec = np.random.default_rng(0), replica.model.spec
+    inputs = random.integers(256, size=(40, *spec.input_shape), dtype=np.uint8)
+    data = LabelledData(inputs, (np.arange(40) % 4,))
+    write_dataset(tmp_path / "gate.npz", replace(spec, tasks=spec.tasks[:1]), data)
+    write_dataset(tmp_path / "other.npz", replace(spec, tasks=(TaskSpec("seats", 4),)), data)
+    with pytest.raises(OperationError, match="no label for any"):
+        await run_command(replica, "gate-data", tmp_path / "other.npz")
+
+    result = await run_command(replica, "gate-data", tmp_path / "gate.npz")
+    await replica.stop()
+    await replica.start()
+
+    assert result["label_counts"] == {"crowding": 40, "hazards": 0}
+    manifest = await commit_updates(replica, {"box-a": create_random_update(replica.model, 0)})
+    assert list(manifest.gate_accuracies) == ["crowding"]
+    publication = await asyncio.to_thread(
+        publishing.publish_model, replica.operator, write_model(replica, "m")[1]
+    )
+    assert publication.previous_gate_accuracies == manifest.gate_accuracies
+    assert list(publication.gate_accuracies) == ["crowding"]
+
+
+async def test_variants_and_publish_stay_off_while_a_replica_is_not_upgraded(replica, monkeypatch):
+    await replica.stop()
+    with monkeypatch.context() as patch:  # release 0.1.0 announces nothing
+        patch.setattr(formats.FormatRegister, "announce_support", lambda *_: asyncio.sleep(0))
+        await replica.start()
+    novel = {"drifted": create_novel_update(replica.model)}
+    manifest = await commit_updates(replica, novel)
+    assert (manifest.status, manifest.variants) == ("committed", ())
+    assert not list(replica.config.data_dir.glob("blobs/*.details"))
+    with pytest.raises(
+        OperationError, match="upgrade and start every replica first: coordinator-0"
+    ):
+        await run_command(replica, "publish", write_model(replica, "model")[1])
+    await replica.stop()
+    await replica.start()
+    assert (await commit_updates(replica, novel)).variants
+
+
+async def test_manifests_are_packed_and_expire_only_if_clock_and_count_agree(replica, monkeypatch):
+    async def list_rounds(*options):
+        return [item["round"] for item in await run_command(replica, "versions", *options)]
+
+    async def restart_and_roll_back(retention_rounds):
+        await replica.stop()
+        days = retention_rounds * replica.config.fleet.round_period_s / 86_400
+        replica.config = replace(replica.config, manifest_retention_days=days)
+        await replica.start()
+        await asyncio.to_thread(replica.operator.roll_back, 1)
+
+    monkeypatch.setattr(history, "PACKED_MANIFEST_COUNT", 2)
+    await commit_updates(replica, {"box-a": create_random_update(replica.model, 0)})
+    for _ in range(4):
+        await asyncio.to_thread(replica.operator.roll_back, 1)
+    await restart_and_roll_back(retention_rounds=5)  # by the clock, no time has passed
+    assert list(replica.config.data_dir.glob("blobs/*.history"))
+    assert await list_rounds() == list(range(1, 12))
+    assert await list_rounds("--after-round", 2, "--limit", 3) == [3, 4, 5]
+    assert await list_rounds("--limit", 3) == [9, 10, 11]
+    since = (await asyncio.to_thread(replica.operator.list_manifests))[3].decided_at
+    assert await list_rounds("--since", since, "--limit", 2) == [4, 5]
+    assert (await asyncio.to_thread(replica.operator.explain_box, "box-a", 1)).counted
+
+    monkeypatch.setattr("mirabel.coordinator.node.time.time", lambda: 4e9)
+    await restart_and_roll_back(retention_rounds=5)
+    assert await list_rounds() == list(range(5, 14))
