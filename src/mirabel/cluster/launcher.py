@@ -39,7 +39,8 @@ _POLL_INTERVAL_S = 0.1
 _START_TIMEOUT_S = 180.0
 _EXIT_TIMEOUT_S = 3.0
 _STOP_TIMEOUT_S = 10.0
-_COORDINATOR_NICENESS = -15
+# Below the priority of a native server, which a gate that fills every core would make late.
+_COORDINATOR_NICENESS = -2
 # A box's supervisor, server, agent and trainer. A pipe write of this size is atomic.
 _BOX_PIDS = struct.Struct("4i")
 
