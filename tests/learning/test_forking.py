@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from mirabel.learning.closing import BaseVersion, RoundCloser
 from mirabel.learning.clustering import cluster_sketches
@@ -131,3 +132,39 @@ def test_a_refused_stable_step_does_not_hold_back_a_variant():
     result = close_round(CLOSER, create_base({}), payloads)
     assert result.models.keys() == {1}
     assert set(result.rejected.values()) == {"validation_failed"}
+
+
+def test_short_updates_are_pooled_and_not_split():
+    rows = np.concatenate([draw_vectors(seed, 6, 0.3, SKETCH_BYTES) for seed in (1, 2)])
+    rows /= np.linalg.norm(rows, axis=1, keepdims=True)
+    assert len(cluster_sketches(rows, np.full(12, 10))) == 1
+    clusters = cluster_sketches(rows, np.tile([80, 80, 80, 80, 3, 3], 2))
+    assert sorted(map(list, clusters)) == [list(range(6)), list(range(6, 12))]
+
+
+@pytest.mark.parametrize(("score", "variant_count"), [(8, 0), (20, 1)])
+def test_unrelated_updates_found_one_variant_and_only_if_certain(score, variant_count):
+    payloads = {}
+    for index in range(12):
+        payloads |= create_updates(f"box{index}-", 1, score=score)
+    assert len(close_round(CLOSER, create_base(), payloads).table.variants) == variant_count
+
+
+def test_an_unused_private_variant_frees_its_number():
+    unused = {"trained_version": 3}
+    base = create_base(unused | {"private_box_ids": frozenset({"gone"})}, unused)
+    result = close_round(CLOSER, base, create_updates("quiet", 3))
+    assert [item.variant for item in result.table.variants] == [2]
+
+
+@pytest.mark.parametrize(("wrong_count", "is_refitted"), [(1, True), (20, False)])
+def test_a_variant_keeps_a_task_unless_its_boxes_show_a_drift_there(wrong_count, is_refitted):
+    base = create_base({"task_indices": (1,)})
+    base = base._replace(table=replace(CLOSER.create_table(WEIGHTS), variants=base.table.variants))
+    damaged = WEIGHTS | {"heads.weight": -WEIGHTS["heads.weight"]}
+    record = TrainingRecord((50,) * 3, (wrong_count, 9, 1), (0.6, 0.2, 0.2), 50, 1, 1)
+    payload = encode_update(MODEL, record, np.zeros(MODEL.parameter_count, np.float32))
+    result = close_round(CLOSER, base._replace(weights={0: WEIGHTS, 1: damaged}), {"box": payload})
+    accuracies = CLOSER.gate.measure_accuracies(MODEL.deserialize(result.models[1].model_bytes))
+    assert [accuracy > 0.95 for accuracy in accuracies] == [is_refitted, False, True]
+    assert result.table.variants[0].error_rates == (wrong_count / 50, 0.18, 0.02)
