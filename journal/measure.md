@@ -1,0 +1,59 @@
+# Making the learning measure sound
+
+## The problem
+
+A policy is judged by its excess of bad answers over `oracle`, relative to the best baseline's. An
+audit of 0.1.0 found four ways in which that ratio misled:
+
+- Version 1 was undertrained, so much of every excess was ordinary training and not recovery from a
+  drift.
+- The oracle dropped version 1's data, and was worse than `frozen` when labels were few.
+- There was no FedAvg with local Adam, the strongest baseline on a convolutional model.
+- Every figure came from one perceptron.
+
+We fixed these, froze the measure, and only then tuned.
+
+## Version 1
+
+Error in per cent on 2,000 held-out rows of each task, seed 1, batches of 128. Times are on one core.
+
+| model | steps | rate, weight decay | synthetic | Fashion-MNIST | time |
+| --- | --- | --- | --- | --- | --- |
+| perceptron | 1,200 (0.1.0) | 0.002, 0.1 | 16.9, 11.2, 5.5 | 12.6, 7.8, 6.0 | 8 s |
+| perceptron | **4,000** | 0.003, 0.2 | 10.6, 5.2, 5.8 | 11.2, 7.9, 5.9 | 27 s |
+| perceptron | 8,000 | 0.003, 0.2 | 10.2, 5.6, 6.2 | 10.8, 7.8, 5.9 | 52 s |
+| convnet | 1,200 | 0.002, 0.1 | 9.4, 6.6, 5.6 | 11.0, 8.0, 6.2 | 18 s |
+| convnet | **4,000** | 0.003, 0.2 | 8.0, 5.2, 5.4 | 9.7, 7.3, 5.5 | 66 s |
+
+The audit used 8,000 steps. Half as many are as good. `demo`, `chaos` and `up` without a dataset keep
+1,200, so that they start within seconds; no published figure uses them.
+
+## The oracle
+
+Half of its sample is the round's labels, and half is version 1's data and all labels so far. The
+first half shrinks so that no label is seen over 40 times. Its serving side refuses nothing in order
+to train, since it does not train on the box. Bad answers in per cent, with 40 boxes:
+
+| model | rate | `stadium_exit`, synthetic, seed 1 | Fashion-MNIST, seed 2 | `storm`, synthetic, seed 3 |
+| --- | --- | --- | --- | --- |
+| perceptron | **0.003** | 11.4 | 15.2 | 13.7 |
+| perceptron | 0.001 | 12.8 | 15.0 | 14.1 |
+| convnet | **0.003** | 12.5 | 16.9 | 13.6 |
+| convnet | 0.001 | 12.5 | 16.8 | 13.3 |
+| residual net | **0.003** | 12.1 | | |
+| residual net | 0.001 | 12.5 | | |
+
+It is a reference and not a floor: it is one model for the whole fleet, and the first minute of a
+drift is answered by a model that has not seen it, whose error is partly luck.
+
+## The second architecture
+
+benchmarks/policies/residual_net.py has group and layer normalisation, GELU, a residual block,
+pooling and layers without a bias. The baselines were tuned on it. `dpp` first ran on it in the final
+evaluation.
+
+## The gate
+
+The baselines had no accuracy gate, so `init --policy lazy-fedavg` deployed a fleet without one. Every
+policy has it now. The comparison turns it off for the baselines, because they do better without: by
+0.8 point on the perceptron and 2.3 on the convnet.
