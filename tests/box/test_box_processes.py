@@ -196,6 +196,38 @@ async def test_box_switches_to_the_variant_that_fits_its_labels_and_trains_it(bo
     assert periods[-1].end_time == pytest.approx(time.time(), abs=10)
 
 
+async def test_adapted_answers_say_so_and_never_wait_for_the_trainer(box, fleet):
+    overrides = {"adaptation.enabled": True}
+    settings = msgspec.structs.replace(box.config.fleet, policy_overrides=overrides)
+    box.config = msgspec.structs.replace(box.config, fleet=settings)
+    await box.start()
+    images = create_images(32)
+
+    async def request_labels():
+        _, reply = await box.infer(images, id="frames")
+        labels = next(output["data"] for output in reply["outputs"] if output["name"] == "label")
+        return int(reply["model_version"]), reply["parameters"].get("adapted"), labels
+
+    _, is_adapted, first_labels = await request_labels()
+    assert is_adapted is None
+    rare_label = int(np.bincount(first_labels, minlength=5).argmin())
+    expected = (1, True, [rare_label] * 32)
+    async with asyncio.timeout(20):
+        while await request_labels() != expected:
+            body = {"labels": [{"id": "frames", "label": expected[2]}]}
+            await box.session.post("/v1/labels", json=body)
+            await asyncio.sleep(0.1)
+
+    os.kill(box.pids["trainer"], signal.SIGSTOP)
+    assert await request_labels() == expected
+    fleet.add_version(fleet.pointers[0].digest)
+    async with asyncio.timeout(20):
+        while (answer := await request_labels())[0] == 1:
+            await asyncio.sleep(0.05)
+    assert answer == (2, None, first_labels)
+    os.kill(box.pids["trainer"], signal.SIGCONT)
+
+
 async def test_published_task_is_served_and_trained_until_a_rollback(box, fleet):
     await box.start()
     larger = MODEL.replace_tasks((*SPEC.tasks, TaskSpec("passengers", 1, kind="count")))

@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from mirabel.learning.adaptation import HEAD_BYTES_MAX, AdaptedHeads
 from mirabel.learning.backbone import Array
 from mirabel.learning.examples import Examples
 from mirabel.learning.model import Model
@@ -33,6 +34,7 @@ _PATH_BYTES_MAX = 4096
 _RECORD_HEADER = struct.Struct("II")  # checksum and length
 _DEVICE_FORMAT = struct.Struct("dddd")
 _VERSION_FORMAT = struct.Struct("qq")  # version and variant
+_HEADS_FORMAT = struct.Struct("qqq")  # version, variant and column count; the values follow
 _SWAP_FORMAT = struct.Struct("dqq")
 _READ_ATTEMPT_COUNT = 100
 
@@ -67,8 +69,8 @@ class _Record:
         record = _RECORD_HEADER.pack(zlib.crc32(content), len(content)) + content
         self._memory[: len(record)] = record
 
-    def read(self) -> bytes:
-        for _ in range(_READ_ATTEMPT_COUNT):
+    def read(self, attempt_count: int = _READ_ATTEMPT_COUNT) -> bytes:
+        for _ in range(attempt_count):
             checksum, length = _RECORD_HEADER.unpack_from(self._memory)
             content = self._memory[_RECORD_HEADER.size : _RECORD_HEADER.size + length]
             if zlib.crc32(content) == checksum:
@@ -155,7 +157,11 @@ class SharedState:
         self._announcement = _Record(
             _VERSION_FORMAT.pack(0, 0), _VERSION_FORMAT.size + _PATH_BYTES_MAX
         )
-        self._training_us = _allocate_counters(1)  # the trainer writes this
+
+        # The trainer writes these.
+        self._training_us = _allocate_counters(1)
+        self._heads = _Record(b"", _HEADS_FORMAT.size + HEAD_BYTES_MAX)
+        self.heads_write_count = _allocate_counters(1)
 
         # The server writes everything below.
         self.offered = _allocate_counters(TASK_COUNT_MAX)
@@ -218,6 +224,11 @@ class SharedState:
     def add_training_s(self, duration_s: float) -> None:
         self._training_us[0] += round(duration_s * 1e6)
 
+    def publish_heads(self, heads: AdaptedHeads) -> None:
+        header = _HEADS_FORMAT.pack(heads.version, heads.variant, len(heads.bias))
+        self._heads.write(header + heads.weight.tobytes() + heads.bias.tobytes())
+        self.heads_write_count[0] += 1
+
     def get_idle_account(self) -> IdleAccount:
         """Return the metered device's idle units, as a function of time until its next batch."""
         return IdleAccount(*_DEVICE_FORMAT.unpack(self._device.read())[1:])
@@ -260,6 +271,15 @@ class SharedState:
         with contextlib.suppress(BlockingIOError):
             os.eventfd_read(self.announcement_descriptor)
         self._wake_count[0] += 1
+
+    def read_heads(self) -> AdaptedHeads | None:
+        """Return the last heads that were read whole. It never waits for the trainer."""
+        if not (content := self._heads.read(attempt_count=1)):
+            return None
+        version, variant, column_count = _HEADS_FORMAT.unpack_from(content)
+        rows = np.frombuffer(content, np.float32, offset=_HEADS_FORMAT.size)
+        rows = rows.reshape(-1, column_count)
+        return AdaptedHeads(version, variant, rows[:-1], rows[-1])
 
     def set_serving_version(self, version: int, variant: int = 0, task_count: int = 0) -> None:
         """Record a swap to a model that has `task_count` tasks."""

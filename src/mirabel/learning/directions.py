@@ -6,6 +6,7 @@ output alone. `compute_direction` keeps the direction and returns its `Direction
 """
 
 import math
+import statistics
 from collections import deque
 from typing import NamedTuple
 
@@ -26,7 +27,7 @@ from mirabel.learning.whitening import TINY, InputMoment
 
 # A row's leverage is its product with its whitened self, over the residual variance: about 1.
 # Every row pulls the bias the same way, so its curvature is large and it gets far less.
-_BIAS_LEVERAGE = 0.004
+_BIAS_LEVERAGE = 0.002
 _LEVERAGE_OFFSET = 0.5
 _NOVEL_LEVERAGE_RATIO = 2.0
 _LEVERAGE_SMOOTHING = 0.2
@@ -94,7 +95,7 @@ class DenseDirection:
         if self._schedule.advance_step():
             self._refresh_moment()
         leverages = self._whiten_inputs(inputs)
-        leverage = float(leverages.sum()) / len(leverages)
+        leverage = statistics.median_low(leverages.tolist())  # one replayed row is no change
         is_novel = leverage > _NOVEL_LEVERAGE_RATIO * self._mean_leverage
         self.has_novel_inputs = is_novel and bool(self._batches)
         if self.has_novel_inputs:

@@ -198,6 +198,10 @@ class PreparedModel:
             features = features[rows]
         return self.model.classify_features(self.weights, features, task_indices)
 
+    def replace_heads(self, heads: Weights) -> "PreparedModel":
+        backbone = PreparedBackbone(self.compute_features, self.runtime, self.precision)
+        return PreparedModel(self.model, {**self.weights, **heads}, backbone)
+
     def predict_all(self, inputs: Array) -> FloatArray:
         """Return probabilities as `[rows, task_count, class_count_max]`."""
         shape = (len(inputs), self.model.task_count)

@@ -18,11 +18,11 @@ from mirabel.learning.operations import OperationCounter
 from mirabel.learning.settings import WhiteningSettings
 from mirabel.learning.whitening import TINY
 
-_BUDGET_PER_RATE = 0.13
-_ERROR_EXPONENT = 0.8
+_BUDGET_PER_RATE = 0.2
+_ERROR_EXPONENT = 0.9
 # A batch that would exceed this multiple of the budget is shortened by this power of its excess.
-_BUDGET_RATIO_MAX = 1.0
-_SHORTENING_EXPONENT = 0.7
+_BUDGET_RATIO_MAX = 1.2
+_SHORTENING_EXPONENT = 0.8
 _RELATIVE_STEP_MAX = 0.15
 _NORM_INTERVAL_STEPS = 16
 _SHARE_EXPONENT = 1.4

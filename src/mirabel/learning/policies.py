@@ -9,6 +9,7 @@ from mirabel.common.structs import Settings
 from mirabel.common.toml_files import convert_settings
 from mirabel.learning.early_commits import EarlyCommitSettings
 from mirabel.learning.settings import (
+    AdaptationSettings,
     AggregationSettings,
     CentralSettings,
     CodecSettings,
@@ -26,10 +27,15 @@ class Policy(Settings, frozen=True):
     training: TrainingSettings = TrainingSettings()
     aggregation: AggregationSettings = AggregationSettings()
     variants: VariantSettings = VariantSettings()
+    adaptation: AdaptationSettings = AdaptationSettings()
     codec: CodecSettings = CodecSettings()
     early_commits: EarlyCommitSettings = EarlyCommitSettings()
     # If set, every label is trained on centrally at no cost, which only the simulator can do.
     central: CentralSettings | None = None
+
+    def __post_init__(self) -> None:
+        if self.adaptation.enabled and not self.training.enabled:
+            raise ValueError("adaptation.enabled = true needs training.enabled = true")
 
 
 # Every value that dpp's tuning touches is given here, so that it cannot leak into a baseline.

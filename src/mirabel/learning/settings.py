@@ -17,10 +17,10 @@ class WhiteningSettings(Settings, frozen=True):
     """The default optimiser. Its steps do not depend on the scale of any layer or input."""
 
     enabled: bool = True  # false: `training.optimizer`
-    rank: Annotated[int, msgspec.Meta(ge=1, le=256)] = 16
+    rank: Annotated[int, msgspec.Meta(ge=1, le=256)] = 20
     learning_rate: PositiveFloat = 28.0  # scales every step; one value suits all models
-    damping: PositiveFloat = 2.0  # the top eigenvalues shrink to this multiple of the others' mean
-    memory_rows: PositiveInt = 160  # the inputs' covariance covers about this many rows
+    damping: PositiveFloat = 1.5  # the top eigenvalues shrink to this multiple of the others' mean
+    memory_rows: PositiveInt = 130  # the inputs' covariance covers about this many rows
     temperature: PositiveFloat = 2.0  # of the softmax in the training loss
 
 
@@ -76,6 +76,15 @@ class VariantSettings(Settings, frozen=True):
     # Boxes that see a drift do not depend on the stable model, so it can move slowly and safely.
     stable_step_fraction: Fraction = 0.4
     stable_gate_tolerance: Fraction = 0.005
+
+
+class AdaptationSettings(Settings, frozen=True):
+    """A correction of the served heads from the box's own labels; see docs/learning.md."""
+
+    # It cuts the error within seconds of a drift, and wherever a box has its own class mix. It is
+    # off because the version and variant then no longer reproduce an answer. Turn it on if accuracy
+    # matters more than that. See journal/adaptation.md.
+    enabled: bool = False
 
 
 class CodecSettings(Settings, frozen=True):

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from mirabel.learning.adaptation import AdaptationStep, AdaptedHeads, HeadAdapter, can_adapt_heads
 from mirabel.learning.backbone import Weights
 from mirabel.learning.detection import ALARM_SCORE, SUSPECTED_SCORE
 from mirabel.learning.examples import Examples
@@ -26,6 +27,9 @@ class TrialStep:
     trial: Trial
 
 
+AnyStep = Step | TrialStep | AdaptationStep
+
+
 class VariantLearner:
     """Has the interface of `LocalLearner`. A trial of another variant is a step like any other."""
 
@@ -34,6 +38,8 @@ class VariantLearner:
         self._costs = costs
         self._is_enabled = policy.training.enabled and policy.variants.enabled
         self._learner = LocalLearner(model, policy, costs, seed)
+        is_adapting = policy.adaptation.enabled and can_adapt_heads(model)
+        self._adapter = HeadAdapter(model, costs) if is_adapting else None
         row_count = policy.training.count_store_rows(model.spec.input_bytes) // model.task_count
         row_count = min(max(row_count, _KEPT_ROW_COUNT_MIN), TRIAL_ROW_COUNT)
         self._selector = VariantSelector(model.task_count, row_count)
@@ -55,10 +61,14 @@ class VariantLearner:
             self._discard_outdated_examples(SUSPECTED_SCORE)
         selector.start_model(base_weights, offer, variant)
         self._learner.start_round(base_weights, offer.version)
+        if self._adapter is not None:
+            self._adapter.start_model(base_weights, offer.version, variant)
 
     def add_examples(self, examples: Examples, now_s: float, *, is_counted: bool = True) -> None:
         """Without `is_counted`, the examples are only trained on, as in `LocalLearner`."""
         self._learner.add_examples(examples, now_s, is_counted=is_counted)
+        if self._adapter is not None and is_counted:
+            self._adapter.add_examples(examples)
         if not (self._is_enabled and is_counted):
             return
         model = self._model
@@ -85,16 +95,23 @@ class VariantLearner:
         """Answer a request to try `variant`. `weights` must stay valid while it is referenced."""
         self._selector.add_candidate(variant, weights)
 
-    def plan_step(self, now_s: float, trials_only: bool = False) -> Step | TrialStep | None:
+    def plan_step(self, now_s: float, trials_only: bool = False) -> AnyStep | None:
+        """With `trials_only`, return only steps that do not change the update."""
         if self._is_enabled and (trial := self._selector.plan_trial(now_s)):
             costs = self._costs
             units = costs.batch_overhead_units + costs.inference_units * len(trial.rows)
             return TrialStep(units, trial)
+        if self._adapter is not None and (step := self._adapter.plan_step(now_s)):
+            return step
         return None if trials_only else self._learner.plan_step(now_s)
 
-    def run_step(self, step: Step | TrialStep) -> None:
+    def run_step(self, step: AnyStep) -> None:
         if isinstance(step, Step):
             self._learner.run_step(step)
+            return
+        if isinstance(step, AdaptationStep):
+            if self._adapter is not None:
+                self._adapter.run_step(step)
             return
         model, trial = self._model, step.trial
         _, tasks, inputs, labels, _ = map(np.array, zip(*trial.rows, strict=True))
@@ -102,6 +119,10 @@ class VariantLearner:
             probabilities = model.predict(trial.weights, inputs, tasks).probabilities
         is_wrong = model.find_wrong(model.decide_labels(probabilities, tasks), labels, tasks)
         self._selector.record_trial(trial, is_wrong.tolist())
+
+    def take_adapted_heads(self) -> AdaptedHeads | None:
+        """Return the heads that the server should answer with, if they have changed."""
+        return None if self._adapter is None else self._adapter.take_heads()
 
     def build_update(self, compress: bool) -> bytes | None:
         """Return `LocalLearner.build_update`, with the variant and its drift in the record."""

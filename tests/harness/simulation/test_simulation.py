@@ -173,3 +173,13 @@ def test_early_commits_add_rounds_only_after_an_onset(write_scenario, tmp_path):
     assert 12 < summary.rounds[1].time_s < 18
     assert len(metrics.groups["hot"].round_rates) == 4
     assert metrics.bad_answer_rate == pytest.approx(summary.bad_answer_rate)
+
+
+def test_adaptation_lowers_the_error_before_the_first_commit(write_scenario):
+    tilt = DRIFT | {"name": "tilt_left"}
+    path = write_scenario(SURGE | {"rate_per_s": 100}, tilt, box_count=4, duration_s=10)
+    plain, adapted = (
+        simulate(path, f"dpp,adaptation.enabled={value}").error_rates["drifted"][0]
+        for value in ("false", "true")
+    )
+    assert adapted < 0.75 * plain

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from mirabel.box.serving.adaptation import AdaptedModelReader
 from mirabel.learning.backbone import Array, FloatArray
 from mirabel.learning.model import Model, PreparedModel
 
@@ -19,6 +20,7 @@ class LoadedModel(NamedTuple):
     variant: int
     model: Model
     prepared: PreparedModel
+    adaptation: AdaptedModelReader
 
 
 class Inference(msgspec.Struct, gc=False):
@@ -40,6 +42,7 @@ class BatchResult(msgspec.Struct, frozen=True, gc=False):
     probabilities: FloatArray  # by pair
     labels: list[int]  # by pair
     is_finite: bool
+    is_adapted: bool
 
 
 # One request's answer for one task: the batch, the first row, the first pair and the row count.
@@ -48,7 +51,8 @@ Answer = tuple[BatchResult, int, int, int]
 
 def compute_batch(loaded: LoadedModel, requests: Sequence[Inference]) -> BatchResult | None:
     """Return None if the model raises an exception."""
-    model, prepared = loaded.model, loaded.prepared
+    adapted = loaded.adaptation.read_model()
+    model, prepared = loaded.model, adapted or loaded.prepared
     content = b"".join([request.inputs for request in requests])
     inputs = np.frombuffer(content, model.input_dtype).reshape(-1, *model.spec.input_shape)
     pair_tasks, pair_rows = [task for request in requests for task in request.task_indices], None
@@ -64,7 +68,14 @@ def compute_batch(loaded: LoadedModel, requests: Sequence[Inference]) -> BatchRe
         logger.exception("inference_failed", extra={"version": loaded.version})
         return None
     return BatchResult(
-        loaded.version, loaded.variant, prepared.precision, inputs, probabilities, labels, is_finite
+        loaded.version,
+        loaded.variant,
+        prepared.precision,
+        inputs,
+        probabilities,
+        labels,
+        is_finite,
+        adapted is not None,
     )
 
 

@@ -7,6 +7,7 @@ import os
 import time
 from concurrent.futures import Future
 
+from mirabel.box.serving.adaptation import AdaptedModelReader
 from mirabel.box.serving.background import BackgroundWorker
 from mirabel.box.serving.batches import LoadedModel
 from mirabel.box.serving.priority import lock_buffer
@@ -73,4 +74,6 @@ class ModelLoader:
         model = self._model.read_architecture(buffer)
         prepared = model.prepare(model.deserialize(buffer))
         self.load_cpu_s = time.thread_time() - started_at_s
-        return LoadedModel(announcement.version, announcement.variant, model, prepared)
+        version, _, variant = announcement
+        adaptation = AdaptedModelReader(self._shared_state, version, variant, prepared)
+        return LoadedModel(version, variant, model, prepared, adaptation)

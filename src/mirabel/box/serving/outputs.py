@@ -58,6 +58,8 @@ def encode_provenance(result: BatchResult) -> bytes:
     parameters: dict[str, object] = {"model_variant": result.variant}
     if result.precision != "fp32":
         parameters["precision"] = result.precision
+    if result.is_adapted:
+        parameters["adapted"] = True
     return b'"%d","parameters":%b' % (result.version, _encode_json(parameters))
 
 

@@ -17,11 +17,12 @@ from mirabel.box.training.messages import (
     TrainerMessage,
     TrainingJob,
 )
+from mirabel.learning.adaptation import AdaptedHeads
 from mirabel.learning.backbone import Weights
 from mirabel.learning.examples import Examples
 from mirabel.learning.learner import Step
 from mirabel.learning.model import Model
-from mirabel.learning.variant_learner import TrialStep, VariantLearner
+from mirabel.learning.variant_learner import AnyStep, VariantLearner
 from mirabel.learning.variants import VariantRequest
 from mirabel.scheduling.demand import TaskGuidance
 
@@ -57,7 +58,7 @@ class TrainerCore:
         self._learner: VariantLearner | None = None
         self._started: tuple[int, ModelFile] | None = None  # the learner's round and base
         self._start_time_s = 0.0
-        self._step: Step | TrialStep | None = None
+        self._step: AnyStep | None = None
         self._checkpoint_count = 0  # how many of the fractions have passed
         self._is_final_sent = False
         self._sent_request: VariantRequest | None = None
@@ -115,6 +116,10 @@ class TrainerCore:
             self._checkpoint_count = passed_count
             return Progress(now_s, self._build_checkpoint(job, learner, False))
         return self._advance_step(learner, now_s, [*times_s, job.stop_time_s][passed_count])
+
+    def take_adapted_heads(self) -> AdaptedHeads | None:
+        """Return new heads for the server, if any. Call this after `run_next_step`."""
+        return None if self._learner is None else self._learner.take_adapted_heads()
 
     def _review_request(
         self, job: TrainingJob, learner: VariantLearner, now_s: float

@@ -76,6 +76,8 @@ class Trainer:
         if has_run_step:
             cpu_s = time.process_time() - cpu_start_s
             self._shared_state.add_training_s(self._device.get_step_duration_s(cpu_s))
+        if (heads := self._core.take_adapted_heads()) is not None:
+            self._shared_state.publish_heads(heads)
         if message is not None:
             self._channel.send_message(message)
             del message

@@ -244,6 +244,8 @@ class SimulatedBox:
 
     def _run_trainer(self, now_s: float) -> None:
         message = self._trainer.run_next_step(now_s)
+        if (heads := self._trainer.take_adapted_heads()) is not None:
+            self._server.replace_heads(heads, now_s)
         if isinstance(message, RequestChange):
             self._models.request = message.request
             self._start_fetch(now_s)

@@ -17,6 +17,7 @@ from mirabel.harness.simulation.context import SimulationContext
 from mirabel.harness.simulation.serving import ServingTrace
 from mirabel.harness.simulation.versions import VersionCache
 from mirabel.harness.traffic import NO_LABEL, WINDOW_S
+from mirabel.learning.adaptation import AdaptedHeads
 from mirabel.learning.backbone import Array
 from mirabel.learning.examples import Examples
 from mirabel.scheduling.demand import DemandReport
@@ -57,6 +58,7 @@ class SimulatedServer:
         self._offered, self._refused = np.zeros((2, task_count), np.int64)
         self._labelled, self._wrong = [0] * task_count, [0] * task_count
         self._answers: Array | None = None  # to the window's requests, by the present model
+        self._heads: AdaptedHeads | None = None
         self._load_window(0)
 
     def serve_until(self, end_s: float) -> None:
@@ -79,6 +81,10 @@ class SimulatedServer:
         self.serve_until(now_s)
         self.model_file, self._answers = file, None
         self._trace.record_swap()
+
+    def replace_heads(self, heads: AdaptedHeads, now_s: float) -> None:
+        self.serve_until(now_s)
+        self._heads, self._answers = heads, None
 
     def get_idle_units(self, time_s: float) -> float:
         """Return the cumulative units that serving has left unused, up to the next tick."""
@@ -125,6 +131,11 @@ class SimulatedServer:
         arrivals, digest = self._arrivals, self.model_file.digest
         answers = np.zeros(len(arrivals.rows), np.int64)
         is_open = np.arange(len(answers)) >= self._answered_count
+        heads, file = self._heads, self.model_file
+        if heads is not None and (heads.version, heads.variant) == (file.version, file.variant):
+            rows, tensors = arrivals.rows[is_open], heads.get_tensors()
+            answers[is_open] = self._versions.compute_adapted_answers(digest, rows, tensors)
+            return answers
         is_labelled = arrivals.sent_labels != NO_LABEL
         for mask, find_answers in (
             (is_open & is_labelled, self._versions.compute_answers),

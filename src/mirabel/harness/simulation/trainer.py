@@ -14,6 +14,7 @@ from mirabel.harness.simulation.context import SimulationContext
 from mirabel.harness.simulation.faults import select_outages
 from mirabel.harness.simulation.server import Label, build_examples
 from mirabel.harness.simulation.versions import VersionCache
+from mirabel.learning.adaptation import AdaptedHeads
 from mirabel.learning.variant_learner import VariantLearner
 from mirabel.scheduling.meter import IdleAccount
 
@@ -77,6 +78,9 @@ class SimulatedTrainer:
         if has_run_step:
             self.training_s += self._device.get_step_duration_s(0.0)
         return message
+
+    def take_adapted_heads(self) -> AdaptedHeads | None:
+        return self._core.take_adapted_heads()
 
     def _get_budget(self) -> float:
         conditions = self._conditions

@@ -10,7 +10,7 @@ from mirabel.coordinator.offers import create_box_pointer
 from mirabel.coordinator.protocol.records import StoredVersion
 from mirabel.harness.data.pools import ScenePools
 from mirabel.harness.simulation.messages import CommittedVersion
-from mirabel.learning.backbone import Array, Weights
+from mirabel.learning.backbone import Array, FloatArray, Weights
 from mirabel.learning.model import Model
 from mirabel.learning.variants import STABLE, VariantTable
 from mirabel.wire.boxes import ModelPointer
@@ -30,6 +30,7 @@ class VersionCache:
             self._task_indices[rows.start : rows.stop] = key.task_index
         self._versions: dict[int, tuple[StoredVersion, VariantTable]] = {}
         self._predictions: dict[str, NDArray[np.int64]] = {}
+        self._features: dict[str, tuple[FloatArray, NDArray[np.bool]]] = {}  # by row; by block
         self.weights: dict[str, Weights] = {}
         self.delta_byte_counts: dict[str, int] = {}  # by the model that the delta rebuilds
 
@@ -47,6 +48,7 @@ class VersionCache:
         keys = [key for version in versions for key in self._versions[version][0].list_keys()]
         for digest in self.weights.keys() - {key.digest for key in keys}:
             del self.weights[digest], self._predictions[digest]
+            self._features.pop(digest, None)
 
     def get_stable_file(self, version: int) -> ModelFile:
         return ModelFile(version, STABLE, self._versions[version][0].model.digest)
@@ -59,6 +61,28 @@ class VersionCache:
         model, task_indices = self._model, self._task_indices[rows]
         prediction = model.predict(self.weights[digest], self._inputs[rows], task_indices)
         return model.decide_labels(prediction.probabilities, task_indices)
+
+    def compute_adapted_answers(
+        self, digest: str, rows: Array, heads: Weights
+    ) -> NDArray[np.int64]:
+        """Answer with one box's `heads`, from features that all boxes share."""
+        model, row_count = self._model, len(self._inputs)
+        if digest not in self._features:
+            self._features[digest] = (
+                np.empty((row_count, model.feature_count), np.float32),
+                np.zeros(row_count // _BLOCK_ROW_COUNT + 1, np.bool),
+            )
+        features, is_known = self._features[digest]
+        blocks = np.unique(rows // _BLOCK_ROW_COUNT)
+        for block in blocks[~is_known[blocks]]:
+            part = slice(block * _BLOCK_ROW_COUNT, (block + 1) * _BLOCK_ROW_COUNT)
+            features[part] = model.backbone.compute_features(
+                self.weights[digest], self._inputs[part]
+            )
+        is_known[blocks] = True
+        task_indices = self._task_indices[rows]
+        probabilities = model.classify_features(heads, features[rows], task_indices)
+        return model.decide_labels(probabilities, task_indices)
 
     def look_up_answers(self, digest: str, rows: Array) -> NDArray[np.int64]:
         """Like `compute_answers`, for rows that many requests share.
