@@ -1,0 +1,84 @@
+"""The decision to start a member, for logs whose age nothing reveals."""
+
+import contextlib
+import itertools
+from types import SimpleNamespace
+
+import pytest
+
+from mirabel.cluster.ports import PortReservation
+from mirabel.coordinator.consensus.etcd_wal import LogPosition
+from mirabel.coordinator.consensus.peers import PeerError, PeerStatus
+from mirabel.coordinator.consensus.rejoin import CannotJoinError, JoinProcedure
+from tests.support.replicas import create_configs
+
+
+def create_procedure(config, position, statuses, send_command=None):
+    async def poll_statuses(**_):
+        return {peer: statuses[peer.id] for peer in config.peers}
+
+    async def read_position():
+        return position
+
+    peers = SimpleNamespace(poll_statuses=poll_statuses, send_command=send_command)
+    progress = SimpleNamespace(is_current=False, is_rolled_back=False)
+    procedure = JoinProcedure(config, peers, SimpleNamespace(read_log_indices=dict), progress)
+    procedure.read_position = read_position
+    return procedure
+
+
+def create_status(position, is_running=False, is_log_current=False, has_quorum=False):
+    return PeerStatus(
+        replica_id="peer",
+        cluster_suffix="",
+        attempt_id="attempt",
+        is_running=is_running,
+        has_quorum=has_quorum,
+        is_reset=True,
+        may_bootstrap=False,
+        position=position,
+        is_log_current=is_log_current,
+        supports_barrier=True,
+    )
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+async def test_members_that_start_form_a_quorum_but_none_without_a_longest_log(
+    tmp_path, replica_count
+):
+    with PortReservation() as ports:
+        configs = create_configs(tmp_path, ports, replica_count)
+    ids, minority_count = [config.id for config in configs], replica_count // 2
+    for indices, proven_count in itertools.product(
+        itertools.product([7, 8, 9], repeat=replica_count), range(minority_count + 1)
+    ):
+        positions = {key: LogPosition(2, index) for key, index in zip(ids, indices, strict=True)}
+        proven_ids = set(ids[:proven_count])
+        # Every replica decides at once, before it sees any other member run.
+        statuses = {key: create_status(positions[key], False, key in proven_ids) for key in ids}
+        started_ids = set(proven_ids)
+        for config in configs[proven_count:]:
+            with contextlib.suppress(CannotJoinError):
+                await create_procedure(config, positions[config.id], statuses).prepare_member()
+                started_ids.add(config.id)
+        lagging_ids = {key for key in started_ids if positions[key].last_index < max(indices)}
+        assert len(lagging_ids) <= minority_count < len(started_ids), (indices, proven_ids)
+
+
+async def test_unproven_member_starts_only_after_the_others_commit_an_entry(tmp_path):
+    with PortReservation() as ports:
+        config = create_configs(tmp_path, ports, 3)[0]
+    outcomes = [PeerError("no quorum"), None]
+
+    async def send_command(peer, name):
+        assert name == "barrier"
+        if error := outcomes.pop(0):
+            raise error
+
+    statuses = {peer.id: create_status(None, True, True, True) for peer in config.peers}
+    procedure = create_procedure(config, LogPosition(2, 7), statuses, send_command)
+    with pytest.raises(PeerError):
+        await procedure.prepare_member()
+    assert not procedure.is_log_current
+    await procedure.prepare_member()
+    assert procedure.is_log_current and not outcomes
