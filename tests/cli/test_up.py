@@ -1,8 +1,6 @@
-import contextlib
 import os
 import signal
 import socket
-import subprocess
 from urllib.parse import urlsplit
 
 import numpy as np
@@ -11,7 +9,12 @@ import pytest
 
 from mirabel.cluster.layout import FleetLayout
 from tests.support.clusters import kill_node
-from tests.support.commands import COMMAND, is_running, run_command, run_json_command
+from tests.support.commands import (
+    is_running,
+    run_command,
+    run_json_command,
+    start_up_command,
+)
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.cluster
@@ -29,17 +32,6 @@ def model_options(tmp_path_factory):
         "--model",
         "mirabel.learning.reference:create_small_backbone",
     ]
-
-
-@contextlib.contextmanager
-def start_up_command(directory, *options):
-    command = [*COMMAND, "up", "--data-dir", directory, *options]
-    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True) as process:
-        try:
-            assert process.stdout.readline().startswith("Ready")
-            yield process
-        finally:
-            process.terminate()
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])

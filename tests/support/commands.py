@@ -35,6 +35,17 @@ def invoke_command(*arguments):
     return result.output
 
 
+@contextlib.contextmanager
+def start_up_command(directory, *options):
+    command = [*COMMAND, "up", "--data-dir", directory, *options]
+    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout.readline().startswith("Ready")
+            yield process
+        finally:
+            process.terminate()
+
+
 def is_running(process):
     with contextlib.suppress(psutil.NoSuchProcess):
         return process.is_running() and process.status() != psutil.STATUS_ZOMBIE

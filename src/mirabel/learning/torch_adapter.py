@@ -43,6 +43,7 @@ logger = logging.getLogger(__name__)
 # writes to no tensor.
 warnings.filterwarnings("ignore", "The given NumPy array is not writable", module=__name__)
 
+_SCRIPT_MODULE_TYPE = getattr(torch.jit, "ScriptModule", ())  # PyTorch is removing TorchScript
 _ONNX_OPSET = 17
 _PASS_VALUE_COUNT_MAX = 1 << 20  # input values; a larger pass is no faster per row
 _CALIBRATION_BATCH_SIZE = 8
@@ -68,7 +69,7 @@ class TorchBackbone:
                 f"model {spec.factory!r}: create_module returned "
                 f"{type(self._template).__name__}, expected a torch.nn.Module"
             )
-        self._is_script = isinstance(self._template, torch.jit.ScriptModule)
+        self._is_script = isinstance(self._template, _SCRIPT_MODULE_TYPE)
         self._thread_state = threading.local()
         self._export_lock = threading.Lock()
         self._export: OnnxGraph | str | None = None  # a string says why there is no graph
@@ -217,7 +218,7 @@ def _run_in_passes(compute_features: Callable[[Array], FloatArray], inputs: Arra
 def _trace_module(template: Any, inputs: FloatArray) -> bytes:
     """Return an ONNX graph in which every parameter and buffer is an input."""
     module = _copy_structure(template).eval()
-    if not isinstance(module, torch.jit.ScriptModule):
+    if not isinstance(module, _SCRIPT_MODULE_TYPE):
         # A buffer that is not persistent would become a constant of the graph.
         for child in module.modules():
             for name, buffer in list(child.named_buffers(recurse=False)):
