@@ -13,18 +13,24 @@ UNWEIGHTED_POLICY = "dpp,training.use_task_weights=false"
 SINGLE_MODEL_POLICY = "dpp,variants.enabled=false"
 
 # Each baseline's best settings for each model; journal/baseline-tuning.md has the search. `dpp` has
-# one setting for all. `serve-first` is 10 points worse than the others and is left out.
-_ADAM = "training.optimizer=adam,training.batch_size=8,training.learning_rate="
+# one setting for all. A baseline that tuning showed to be clearly worse than another is left out.
+_EPOCHS = "training.epoch_count_max=3"
+_ADAM = f"{_EPOCHS},training.optimizer=adam,training.batch_size=8,training.learning_rate="
 TUNED_OVERRIDES = {
-    "perceptron": dict.fromkeys(("fedavg-adam", "lazy-fedavg", "static"), ""),
-    # SGD is 6 points worse than Adam on this model.
-    "convnet": {"fedavg-adam": f"{_ADAM}0.0003", "static": f"{_ADAM}0.0004"},
+    "perceptron": {"fedavg-adam": "", "lazy-fedavg": ""},
+    "convnet": {"fedavg-adam": f"{_ADAM}0.0003"},
+    "residual_net": {"fedavg-adam": f"{_ADAM}0.0008"},
+}
+# These compete only where surging boxes are short of compute.
+TIGHT_BUDGET_OVERRIDES = {
+    "perceptron": {"static": ""},
+    "convnet": {"static": f"{_ADAM}0.0004"},
     "residual_net": {
-        "fedavg-adam": f"{_ADAM}0.0008",
-        "lazy-fedavg": "training.learning_rate=0.045",
         "static": f"{_ADAM}0.0006",
+        "lazy-fedavg": f"{_EPOCHS},training.learning_rate=0.045",
     },
 }
+_TIGHT_BUDGET_SCENARIOS = ("storm", "budget_245", "budget_280", "budget_315")
 # FedAvg forgets so much that the gate would skip its rounds, so it does better without.
 _NO_GATE = "aggregation.gate_tolerance=1"
 # With greedy batching it refuses the least, so it is also the reference for extra refusals.
@@ -42,13 +48,20 @@ class Workload(NamedTuple):
         policies = ["dpp", *self.extra_policies, FROZEN_POLICY]
         if self.ratio_min is None:
             return policies
-        tuned = TUNED_OVERRIDES[self.model].items()
-        baselines = [f"{name},{_NO_GATE},{overrides}".rstrip(",") for name, overrides in tuned]
+        tuned = TUNED_OVERRIDES[self.model]
+        if self.scenario in _TIGHT_BUDGET_SCENARIOS:
+            tuned = tuned | TIGHT_BUDGET_OVERRIDES[self.model]
+        baselines = [
+            f"{name},{_NO_GATE},{overrides}".rstrip(",") for name, overrides in tuned.items()
+        ]
         return ["oracle", *baselines, *policies]
 
 
+# The longest come first, so that the cores finish together.
 WORKLOADS = (
     *(Workload("stadium_exit", 2.5, model, 200) for model in MODELS),
+    Workload("long_drift", 2.0),
+    Workload("uneven_labels", 2.0, extra_policies=(UNWEIGHTED_POLICY,)),
     *(Workload("storm", 2.5, model) for model in MODELS),
     Workload("two_drifts", 2.5, extra_policies=(SINGLE_MODEL_POLICY,)),
     Workload("two_drifts", 2.5, "convnet"),
@@ -58,8 +71,6 @@ WORKLOADS = (
     Workload("minority", 2.0),
     Workload("two_surges", 2.0),
     Workload("scarce_labels", 2.0),
-    Workload("uneven_labels", 2.0, extra_policies=(UNWEIGHTED_POLICY,)),
-    Workload("long_drift", 2.0),
     Workload("budget_420", 1.7),
     Workload("budget_315", 1.7),
     Workload("budget_280", 1.7),

@@ -168,3 +168,12 @@ def test_a_variant_keeps_a_task_unless_its_boxes_show_a_drift_there(wrong_count,
     accuracies = CLOSER.gate.measure_accuracies(MODEL.deserialize(result.models[1].model_bytes))
     assert [accuracy > 0.95 for accuracy in accuracies] == [is_refitted, False, True]
     assert result.table.variants[0].error_rates == (wrong_count / 50, 0.18, 0.02)
+
+
+@pytest.mark.parametrize(("error_rate", "expected"), [(0.4, 1), (0.9, 2)])
+def test_one_box_leaves_a_variant_only_if_it_is_far_worse_there(error_rate, expected):
+    record = TrainingRecord((100,) * 3, (5, int(100 * error_rate), 5), (1 / 3,) * 3, 50, 1, 1)
+    record = replace(record, drift_scores=(0, 20, 0))
+    payloads = {"box": encode_update(MODEL, record, 1e-3 * draw_vectors(0, 1)[0])}
+    result = close_round(CLOSER, create_base({"error_rates": (0.05, 0.2, 0.05)}), payloads)
+    assert result.counted["box"].variant == expected

@@ -21,6 +21,9 @@ from mirabel.learning.variants import (
 # A cluster founds a variant if its scores exceed an alarm's by this much in all: one box that is
 # certain, or a few whose updates agree.
 _FOUNDING_EXCESS_SCORE = 6
+# One or two boxes leave a variant only if their error is this far above its other boxes'. A hard
+# class mix also alarms, and such a box learns faster in company.
+_LEAVING_EXCESS_MIN = 0.3
 # A task counts as drifted for a variant if this share of its founders suspect it.
 _DRIFTED_SHARE_MIN = 0.25
 # A cluster may evict a public variant that it outnumbers by this factor.
@@ -63,7 +66,9 @@ def route_updates(
     forks = []
     for parent, box_ids in novel.items():
         inherited = () if parent == STABLE else variants[parent].task_indices
-        founding_groups = list(_find_founders([summaries[box_id] for box_id in box_ids]))
+        parent_error_rates = () if parent == STABLE else variants[parent].error_rates
+        group = [summaries[box_id] for box_id in box_ids]
+        founding_groups = list(_find_founders(group, parent_error_rates))
         for indices in founding_groups:
             founder_ids = [box_ids[index] for index in indices]
             records = [summaries[box_id].record for box_id in founder_ids]
@@ -76,7 +81,9 @@ def route_updates(
     return routing
 
 
-def _find_founders(summaries: Sequence[UpdateSummary]) -> Iterator[list[int]]:
+def _find_founders(
+    summaries: Sequence[UpdateSummary], parent_error_rates: Sequence[float | None]
+) -> Iterator[list[int]]:
     """Yield the indices of each group of novel updates that should found a variant."""
     sketches = decode_sketches([summary.sketch for summary in summaries])
     step_counts = np.array([summary.record.step_count for summary in summaries])
@@ -84,8 +91,20 @@ def _find_founders(summaries: Sequence[UpdateSummary]) -> Iterator[list[int]]:
     for cluster in cluster_sketches(sketches, step_counts):
         if not is_coherent(sketches[cluster]):
             cluster = cluster[excesses[cluster] >= _FOUNDING_EXCESS_SCORE]
+        if parent_error_rates and len(cluster) < PUBLIC_CONTRIBUTOR_COUNT_MIN:
+            records = [summaries[index].record for index in cluster]
+            if not any(_is_far_worse(record, parent_error_rates) for record in records):
+                continue
         if excesses[cluster].sum() >= _FOUNDING_EXCESS_SCORE:
             yield cluster.tolist()
+
+
+def _is_far_worse(record: TrainingRecord, error_rates: Sequence[float | None]) -> bool:
+    columns = (record.drift_scores, record.wrong_counts, record.example_counts, error_rates)
+    return any(
+        score >= ALARM_SCORE and wrong_count >= count * ((rate or 0) + _LEAVING_EXCESS_MIN)
+        for score, wrong_count, count, rate in zip(*columns, strict=False)
+    )
 
 
 def _list_drifted_tasks(

@@ -171,7 +171,8 @@ class LocalLearner:
         self._epoch_counts[:] = settings.epoch_count_max
         self._epoch_counts[task_indices] = settings.drift_epoch_count_max
         self._drift_priorities[:] = 1
-        self._drift_priorities[task_indices] = _DRIFT_PRIORITY
+        if settings.use_task_weights:
+            self._drift_priorities[task_indices] = _DRIFT_PRIORITY
 
     def _compute_delta(self, state: _Round) -> FloatArray:
         # A box with no wrong answer has nothing new to teach. It sends zeros, which compress to a

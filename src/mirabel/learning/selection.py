@@ -14,6 +14,7 @@ import numpy as np
 
 from mirabel.learning.backbone import Array, Weights
 from mirabel.learning.detection import (
+    ALARM_SCORE,
     SUSPECTED_SCORE,
     ErrorDetector,
     compute_evidence,
@@ -29,7 +30,8 @@ _UNKNOWN_PRIOR = (0.5, 6.0)
 _DOWNLOAD_SCORE = 5.0
 # Two models differ if their wrong counts on the same rows are this many standard errors apart.
 _DIFFERENCE_Z_SCORE = 1.7
-_SURPRISE_Z_SCORE = 2.2  # for a switch when no drift is suspected
+# A switch without an alarm needs more, since the rows were chosen for the served model's errors.
+_SURPRISE_Z_SCORE = 2.2
 # A box whose serving leaves no compute for a trial moves without one, at this score and delay.
 _UNTESTED_SWITCH_SCORE = 10.0
 _TRIAL_TIMEOUT_S = 6.0
@@ -188,8 +190,8 @@ class VariantSelector:
         is_complete = len(trial.rows) >= self._row_count_max
         # Of two equal variants, the one with more contributors learns faster.
         is_merge = is_complete and z_score >= 0 and self._is_larger_sibling(candidate.offer)
-        is_suspected = self._list_tasks(SUSPECTED_SCORE)
-        if is_merge or z_score >= (_DIFFERENCE_Z_SCORE if is_suspected else _SURPRISE_Z_SCORE):
+        is_alarmed = self._list_tasks(ALARM_SCORE)
+        if is_merge or z_score >= (_DIFFERENCE_Z_SCORE if is_alarmed else _SURPRISE_Z_SCORE):
             self._switch_variant = trial.variant
         candidate.is_promising = z_score > 0
         if is_complete or z_score <= -_DIFFERENCE_Z_SCORE:
