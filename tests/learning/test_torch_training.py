@@ -9,6 +9,7 @@ from torch import nn
 
 from mirabel.learning.backbone import FactoredGradient, KernelGradient
 from mirabel.learning.gradients import expand_gradient
+from mirabel.learning.initial_training import train_initial_model
 from mirabel.learning.learner import LocalLearner
 from mirabel.learning.model import Model
 from mirabel.learning.policies import get_policy
@@ -16,7 +17,7 @@ from mirabel.learning.torch_adapter import TorchBackbone
 from mirabel.learning.torch_training import run_traced_forward
 from mirabel.learning.updates import decode_update
 from mirabel.scheduling.costs import ComputeCosts
-from tests.support.learning import SMALL_SPEC, create_data, serve_examples
+from tests.support.learning import SMALL_SPEC, create_data, load_small_model, serve_examples
 
 
 class SharedWeights(nn.Module):
@@ -138,3 +139,11 @@ def test_one_round_with_the_default_settings_trains_any_module(create_module, mo
     _, delta = decode_update(model, learner.build_update(compress=True))
     trained = model.replace_parameters(weights, model.flatten_parameters(weights) + delta)
     assert serve_examples(model, trained, create_data(300, 1), 0).is_wrong.mean() < 0.1
+
+
+def test_version_1_without_steps_keeps_the_backbone_and_fits_the_heads():
+    model, data = load_small_model(), create_data(600, 0)
+    weights, initial = train_initial_model(model, data, 0, 0), model.initialize_weights(0)
+    np.testing.assert_array_equal(weights["layers.0.weight"], initial["layers.0.weight"])
+    for task_index in range(model.task_count):
+        assert serve_examples(model, weights, data, task_index).is_wrong.mean() < 0.15

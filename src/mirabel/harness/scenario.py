@@ -91,7 +91,8 @@ class NetworkSettings(Settings, frozen=True):
 class DataSettings(Settings, frozen=True):
     source: str = SYNTHETIC_SOURCE
     model: str | None = None  # MODULE:FACTORY; the reference model by default
-    initial_step_count: Annotated[int, msgspec.Meta(ge=1, le=1_000_000)] = INITIAL_STEP_COUNT
+    # 0 keeps the factory's weights, such as pretrained ones, and only fits the heads.
+    initial_step_count: Annotated[int, msgspec.Meta(ge=0, le=1_000_000)] = INITIAL_STEP_COUNT
 
 
 class Distribution(msgspec.Struct, frozen=True, order=True):

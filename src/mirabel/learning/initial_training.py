@@ -7,6 +7,8 @@ from mirabel.common.progress import report_progress
 from mirabel.learning.backbone import Weights
 from mirabel.learning.central import train_centrally
 from mirabel.learning.examples import LabelledData
+from mirabel.learning.head_fitting import compute_all_features, fit_head
+from mirabel.learning.heads import HEAD_BIAS, HEAD_WEIGHT
 from mirabel.learning.model import Model
 from mirabel.learning.settings import CentralSettings
 
@@ -20,7 +22,9 @@ _EPOCH_COUNT_MAX = 20
 def train_initial_model(
     model: Model, data: LabelledData, seed: int, step_count_max: int = INITIAL_STEP_COUNT
 ) -> Weights:
-    """Return version 1. A small dataset gets fewer steps."""
+    """Return version 1. A small dataset gets fewer steps. With 0, only heads are fitted."""
+    if step_count_max == 0:
+        return _fit_heads(model, data, seed)
     label_count = sum(int(np.count_nonzero(labels >= 0)) for labels in data.labels)
     step_count = 100 + _EPOCH_COUNT_MAX * label_count // INITIAL_TRAINING.batch_size
     settings = msgspec.structs.replace(INITIAL_TRAINING, step_count=min(step_count, step_count_max))
@@ -29,3 +33,13 @@ def train_initial_model(
         return train_centrally(
             model, weights, data, settings, seed, update_buffers=True, on_step=lambda: advance(1)
         )
+
+
+def _fit_heads(model: Model, data: LabelledData, seed: int) -> Weights:
+    weights = dict(model.initialize_weights(seed))
+    features = compute_all_features(model.prepare(weights), data.inputs)
+    tasks = zip(model.spec.tasks, data.labels, strict=True)
+    heads = [fit_head(task, features, labels, seed) for task, labels in tasks]
+    for name in (HEAD_WEIGHT, HEAD_BIAS):
+        weights[name] = np.concatenate([head[name] for head in heads], axis=-1)
+    return weights
