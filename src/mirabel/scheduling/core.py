@@ -78,7 +78,7 @@ class ServingCore(Generic[R]):
         self._backlogs = defaultdict[tuple[int, ...], int](int)
         self._offered_counts = defaultdict[tuple[int, ...], int](int)
         self._rates_per_s = defaultdict[tuple[int, ...], float](float)
-        self._rows_per_s = self._reserved_row_count = 0.0
+        self._rows_per_s = 0.0
         # How far greedy batching could be ahead. Refusals count as extra until it is used up.
         self._lead_s = 0.0
         self._needs_probe = self._is_overloaded = False
@@ -106,7 +106,7 @@ class ServingCore(Generic[R]):
         if now_s - self._updated_at_s >= _UPDATE_INTERVAL_S:
             self._update_estimates(now_s)
         self._offered_counts[task_indices] += row_count
-        if self.budget.reserved_fraction and self._reserve_rows(task_indices, row_count):
+        if self.budget.reserved_fraction and self.budget.reserve_rows(task_indices, row_count):
             return "training"
         timeout_s = deadline_s - arrival_s
         if timeout_s < self._timeout_min_s:
@@ -293,17 +293,6 @@ class ServingCore(Generic[R]):
                 missed_s = max(missed_s, now_s - entry.deadline_s + entry.margin_s)
         self.record_delay(missed_s, now_s)
         return row_count
-
-    def _reserve_rows(self, task_indices: tuple[int, ...], row_count: int) -> bool:
-        """Return whether these rows are among the evenly spaced ones that training displaces."""
-        if task_indices != (self.budget.reserved_task_index,):
-            return False
-        self._reserved_row_count += self.budget.reserved_fraction * row_count
-        if self._reserved_row_count < row_count:
-            return False
-        self._reserved_row_count -= row_count
-        self.budget.extra_row_count += row_count
-        return True
 
     def _refuse_rows(self, reason: Refusal, row_count: int, now_s: float) -> Refusal:
         if not self._plan and not self._running:

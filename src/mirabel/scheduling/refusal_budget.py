@@ -18,8 +18,8 @@ from mirabel.scheduling.drift import DriftDetector
 from mirabel.scheduling.settings import ServingSettings
 
 # With nothing to learn, this fraction applies, and the queue holds its refusals of this long.
-_BASE_FRACTION = 0.0008
-_BASE_QUEUE_S = 30.0
+_BASE_FRACTION = 0.0007
+_BASE_QUEUE_S = 20.0
 _LEARNING_QUEUE_S = 600.0
 _QUEUE_PRICE_MAX = 8.0  # `queue / V` when the queue is full
 _HORIZON_S = 360.0
@@ -41,7 +41,8 @@ class RefusalBudget:
         self.extra_row_count = self.idle_row_count = 0.0
         self.may_wait = True
         # The fraction of this task's rows to refuse on purpose.
-        self.reserved_fraction, self.reserved_task_index = 0.0, -1
+        self.reserved_fraction, self._reserved_task_index = 0.0, -1
+        self._reservation_tokens = self._reserved_row_count = 0.0
         self._settings = settings
         self._important_task_indices: set[int] = set()
         self._queue_row_count = 0.0
@@ -60,6 +61,17 @@ class RefusalBudget:
         self.extra_row_count = 0.0
         queue_max = max(self._learning_queue_max, _BASE_FRACTION * _BASE_QUEUE_S * rows_per_s)
         self.may_wait = self._queue_row_count <= queue_max
+
+    def reserve_rows(self, task_indices: tuple[int, ...], row_count: int) -> bool:
+        """Return whether these rows are among the evenly spaced ones that training displaces."""
+        if task_indices != (self._reserved_task_index,):
+            return False
+        self._reservation_tokens += self.reserved_fraction * row_count
+        if self._reservation_tokens < row_count:
+            return False
+        self._reservation_tokens -= row_count
+        self._reserved_row_count += row_count
+        return True
 
     def record_swap(self, importances: Sequence[float]) -> None:
         """Record a new model. Tasks above its least importance are never refused on purpose."""
@@ -90,7 +102,9 @@ class RefusalBudget:
         gain = -math.expm1(-elapsed_s / _LABEL_TIME_CONSTANT_S)
         self._labels_per_s += gain * (label_count / elapsed_s - self._labels_per_s)
         self._choose_spending(rates_per_s, self.idle_row_count / elapsed_s)
-        self.idle_row_count = 0.0
+        # A reserved row that left no idle time took the place of another refusal.
+        self.extra_row_count += min(self._reserved_row_count, self.idle_row_count)
+        self.idle_row_count = self._reserved_row_count = 0.0
 
     def _choose_spending(self, rates_per_s: Mapping[int, float], idle_rows_per_s: float) -> None:
         detectors, settings = self._detectors, self._settings
@@ -123,4 +137,4 @@ class RefusalBudget:
             if needed_rows_per_s > 0:
                 step = _RESERVATION_GAIN * (needed_rows_per_s - idle_rows_per_s) / rate
                 fraction = min(max(0.0, previous_fraction + step), _RESERVED_FRACTION_MAX)
-                self.reserved_fraction, self.reserved_task_index = fraction, index
+                self.reserved_fraction, self._reserved_task_index = fraction, index

@@ -21,7 +21,7 @@ class ServingSettings(Settings, frozen=True):
     target_latency_ms: PositiveFloat | None = None
     # While a task's error is above its long-run level, lazy batching may refuse this fraction of
     # the offered rows more than greedy batching would. 0 makes admission independent of labels.
-    learning_refusal_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = 0.02
+    learning_refusal_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = 0.015
     # Also refuse requests of that task on purpose, within the same bound, to leave time for
     # training. It gains 2-3 points on a device that a surge overloads, and nothing on a faster one.
     # It is off because the box could answer those requests. See journal/refusal-budget.md.
