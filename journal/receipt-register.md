@@ -33,3 +33,7 @@ register. The planted bug `receipt_ignores_seal` shows that at seed 312.
 Uploads already needed a linearizable read of etcd for the revocation check, so availability is the
 same. A receipt waits for one write and one read, and under load for up to 50 ms more, outside the
 memory budget.
+
+The register is a second defence behind the fence, so the simulation finds fence bugs later: one took
+4,942 seeds, and a recovery that forgets the fence was not found in 5,000. That bug and one other rare
+recovery schedule now have scripted tests instead. 10,000 seeds with every fault had no violation.

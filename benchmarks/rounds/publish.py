@@ -17,25 +17,38 @@ from mirabel.cluster import publishing
 from mirabel.cluster.local import LocalCluster
 from mirabel.cluster.ports import PortReservation
 from mirabel.learning.datasets import write_dataset
+from mirabel.learning.detection import SCORE_MAX
 from mirabel.learning.examples import LabelledData
 from mirabel.learning.spec import ModelSpec, TaskSpec
-from mirabel.learning.updates import create_random_update
+from mirabel.learning.updates import TrainingRecord, encode_update
+from mirabel.learning.variants import VARIANT_COUNT_MAX
 from tests.support.clusters import create_plan
 from tests.support.coordinators import FleetAccess
 
 TASKS = (TaskSpec("crowding", 4), TaskSpec("hazards", 3), TaskSpec("doors", 2))
 
 
-async def time_close(directory, seed):
+async def time_close(directory, variants, founder_index=None):
+    """Train `variants`, and found one more if `founder_index` is given."""
     fleet = FleetAccess(directory)
+    updates = [(index, index, 0) for index in variants]
+    updates += [(founder_index, 0, int(SCORE_MAX))] if founder_index else []
     async with fleet.session:
         round_number, version = await fleet.get_open_round()
-        payload = create_random_update(fleet.model, seed, bits=2.0, deviation=1e-6)
-        await fleet.send_upload(fleet.create_upload("box-0", round_number, version, payload))
+        for index, variant, score in updates:
+            record = TrainingRecord(
+                (100,) * 3, (10,) * 3, (1 / 3,) * 3, 10, version, variant, (score, 0, 0)
+            )
+            random = np.random.default_rng([round_number, index])
+            delta = 1e-6 * random.standard_normal(fleet.model.parameter_count, np.float32)
+            payload = encode_update(fleet.model, record, delta, 2.0)
+            await fleet.send_upload(
+                fleet.create_upload(f"box-{index}", round_number, version, payload)
+            )
         started_s = time.monotonic()
-        manifest = await fleet.decide_round(round_number)
-    if manifest.status != "committed":
-        raise ValueError(f"round {round_number} was skipped: {manifest.reason}")
+        manifest = await fleet.decide_round(round_number, timeout_s=600)
+    if len({update.variant for update in manifest.updates}) < len(updates):
+        raise ValueError(f"round {round_number} did not train {len(updates)} models: {manifest}")
     return time.monotonic() - started_s
 
 
@@ -58,8 +71,11 @@ def measure_commands(directory, spec, frame_count):
             client, model_file = cluster.create_operator_client(), plan.initial_model_file
             with ResourceMeter(cluster.read_nodes().coordinators[0].pids) as meter:
                 publishing.publish_model(client, model_file)  # it waits for version 1's measurement
-                for seed in range(2):
-                    figures[f"close_{seed}_s"] = asyncio.run(time_close(directory, seed))
+                figures["close_stable_s"] = asyncio.run(time_close(directory, [0]))
+                for index in range(1, VARIANT_COUNT_MAX + 1):
+                    asyncio.run(time_close(directory, [], index))
+                variants = range(VARIANT_COUNT_MAX + 1)
+                figures["close_five_models_s"] = asyncio.run(time_close(directory, variants))
                 figures["gate_data_s"] = time_call(publishing.replace_gate_data, client, data_file)
                 figures["canary_s"] = time_call(publishing.publish_model, client, model_file, "a=b")
                 figures["promote_s"] = time_call(publishing.promote_canary, client)

@@ -66,7 +66,7 @@ class FleetAccess:
         async with self.session.request(method, url + path, headers=headers, **options) as response:
             return response.status, await response.read()
 
-    async def decide_round(self, round_number, waits_for_deadline=False):
+    async def decide_round(self, round_number, waits_for_deadline=False, timeout_s=20.0):
         """Resume the fleet until `round_number` is decided, and return its manifest.
 
         A fenced round is due at once. So the period can be long, and the next round stays open
@@ -80,7 +80,7 @@ class FleetAccess:
         if not waits_for_deadline:
             frame = encode_frame_header(Fence(round_number))
             await self.send_request("POST", CALL_PATH, "peer", "replica", data=frame)
-        manifest = (await wait_until_async(read_manifests))[0]
+        manifest = (await wait_until_async(read_manifests, timeout_s))[0]
         await asyncio.to_thread(self.operator.freeze_fleet)
         return manifest
 

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from mirabel.common.errors import InputError
-from mirabel.common.files import Bytes, compute_digest
+from mirabel.common.files import Bytes, compute_digest, write_atomically
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.protocol.aggregator import RoundBase
 from mirabel.coordinator.protocol.messages import Sum, SumTerm
@@ -59,7 +59,7 @@ class ModelAggregator:
         self._scorer = RoundCloser(self._model, self.policy, None)
         # A close that was cancelled leaves its thread running, and one gate takes every core.
         self._gate_lock = threading.Lock()
-        self._gate_data: bytes | None = None
+        self._gate_file = config.validation_file
         self.gate_data_digest: str | None = None
         self._closer: tuple[Model, RoundCloser] | None = None
 
@@ -89,7 +89,10 @@ class ModelAggregator:
 
     def load_gate_data(self, content: bytes) -> None:
         with self._gate_lock:
-            self._gate_data, self._closer = content, None
+            # A file keeps it out of memory. The next start removes every `.*.tmp`.
+            path = self._config.data_dir / ".gate-data.tmp"
+            write_atomically(path, content, durable=False)
+            self._gate_file, self._closer = path, None
             self.gate_data_digest = compute_digest(content)
 
     def add_task_metadata(self, tasks: Tasks, content: bytes) -> bytes:
@@ -167,13 +170,12 @@ class ModelAggregator:
         return BaseVersion(base.version, base.details.table, weights)
 
     def _load_closer(self, tasks: Tasks) -> RoundCloser:
-        model, path = self.get_model(tasks), self._config.validation_file
+        model, path = self.get_model(tasks), self._gate_file
         if self._closer is None or self._closer[0] is not model:
             self._closer = validation = None  # it holds a copy of the inputs
-            if self._gate_data is not None:
-                validation = self.read_gate_data(tasks, self._gate_data)
-            elif path is not None:
-                validation = read_dataset_for_model(path, model.spec, exact=tasks is None)
+            if path is not None:
+                is_exact = tasks is None and self.gate_data_digest is None
+                validation = read_dataset_for_model(path, model.spec, exact=is_exact)
             self._closer = (model, RoundCloser(model, self.policy, validation))
         return self._closer[1]
 

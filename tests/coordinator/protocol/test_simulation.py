@@ -30,11 +30,6 @@ def test_single_faults_across_the_steps_break_no_promise(replica_count):
         create_sweep_world(*case).run()
 
 
-def test_recovery_does_not_skip_an_update_whose_holder_is_wiped_after_it_answered():
-    """This seed produced that schedule when it was found. The planted bug repeats the search."""
-    assert create_seeded_world(1523).run().checker.receipts
-
-
 def test_a_seed_replays_exactly():
     first, second = (create_seeded_world(7).run() for _ in range(2))
     assert (first.steps, first.checker.manifests) == (second.steps, second.checker.manifests)

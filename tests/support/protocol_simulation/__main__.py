@@ -35,7 +35,7 @@ def run_sweep_case(case):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seeds", type=int, default=2000, help="how many; odd ones use 5 replicas")
+    parser.add_argument("--seeds", type=int, default=5000, help="how many; odd ones use 5 replicas")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--sweep", action="store_true", help="inject each fault at each step")
     parser.add_argument("--planted-bugs", action="store_true", help="expect each bug to be caught")

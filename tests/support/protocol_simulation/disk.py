@@ -44,7 +44,7 @@ class SimulatedDisk:
         self.durable[name] = new
         self._check_step("synced")
 
-    def sync_files(self):
+    def sync_files(self, names):
         self.durable = dict(self.cached)
 
     def lose_power(self):

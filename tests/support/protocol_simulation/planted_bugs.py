@@ -34,7 +34,12 @@ PLANTED_BUGS = {
     ),
     "append_ignores_fence": (UploadLog, "append_upload", "<= self.fenced_round", "< 0"),
     "fence_ignores_queued_appends": (UploadLog, "fence_round", "self._pending.values()", "()"),
-    "boot_trusts_page_cache": (UploadLog, "load_files", "self._disk.sync_files()", "pass"),
+    "boot_trusts_page_cache": (
+        UploadLog,
+        "load_files",
+        "self._disk.sync_files(self._disk.list_files())",
+        "pass",
+    ),
     "close_ignores_registered_digest": (
         inventory,
         "_merge_replies",
@@ -85,14 +90,7 @@ PLANTED_BUGS = {
         "value = msgspec.json.encode(head); _, expected_revision = await self.read_head()",
     ),
     "recovery_skips_uploads": (Recovery, "_find_missing", "reply.entries", "()"),
-    "recovery_skips_unreadable_item": (Recovery, "_copy_item", "not may_skip", "False"),
     "recovery_skips_blobs": (Recovery, "_find_missing", "reply.blobs", "()"),
-    "recovery_skips_fence": (
-        Recovery,
-        "recover_data",
-        "fence_round(fenced_round)",
-        "fence_round(0)",
-    ),
     "recovery_trusts_recovering_peers": (Recovery, "recover_data", "reply.ready", "True"),
     "superseded_acknowledgement_counts": (
         quorum,
@@ -113,7 +111,6 @@ FOCUSED_SEARCHES = {
     "commit_omits_lost_update": (3, ["damaged_trusted_disk"]),
     "receipt_ignores_seal": (3, ["damaged_trusted_disk", "pause"]),
     "commit_omits_unreadable_update": (3, ["corrupt_file", "kill"]),
-    "recovery_skips_fence": (3, ["empty_disk", "lost_message_or_full_disk"]),
     "superseded_acknowledgement_counts": (3, ["empty_disk"]),
     "incarnation_repeats": (3, ["empty_disk"]),
     "recovery_trusts_recovering_peers": (5, ["empty_disk", "partition"]),

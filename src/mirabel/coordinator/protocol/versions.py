@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from mirabel.coordinator.protocol.aggregator import Aggregator, RoundBase
 from mirabel.coordinator.protocol.archive import Archive
+from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import Head, StoredVersion, Tasks, VersionDetails
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.learning.variants import GateReference
@@ -63,4 +64,7 @@ class VersionReader:
         key = (await self._archive.read_catalog(head)).gate_data
         if key is not None and key.digest != self._aggregator.gate_data_digest:
             content = await self._archive.read_uncached_blob(key)
-            await asyncio.to_thread(self._aggregator.load_gate_data, content)
+            try:
+                await asyncio.to_thread(self._aggregator.load_gate_data, content)
+            except OSError as error:
+                raise UnavailableError(f"cannot load the gate's data: {error}") from None

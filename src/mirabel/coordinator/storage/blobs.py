@@ -50,10 +50,12 @@ class BlobStore:
     def load_files(self) -> None:
         """Index the blobs that match their digests. It blocks.
 
-        Histories can fill many gigabytes, so they are left to `verify_next_blob`.
+        Histories are many and large, so they are left to `verify_next_blob`. Like every blob, each
+        was synced before it got its name.
         """
-        self._disk.sync_files()
-        for name in self._disk.list_files():
+        names = self._disk.list_files()
+        self._disk.sync_files(name for name in names if not name.endswith(".history"))
+        for name in names:
             if match := _NAME_PATTERN.fullmatch(name):
                 key = msgspec.convert((int(match[1]), match[2], match[3]), BlobKey)
                 self._files[key] = key.kind == "history" or self._read_verified(key) is not None

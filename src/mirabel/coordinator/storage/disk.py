@@ -3,7 +3,7 @@
 import errno
 import os
 import shutil
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Protocol
 
@@ -53,8 +53,8 @@ class Disk(Protocol):
         An offset of 0 creates the file. After a failure any subset of the blocks may be present.
         """
 
-    def sync_files(self) -> None:
-        """Make durable whatever a killed process left in the page cache."""
+    def sync_files(self, names: Iterable[str]) -> None:
+        """Make the directory and these files durable; a killed process may have left them dirty."""
 
 
 class DirectoryDisk:
@@ -105,9 +105,9 @@ class DirectoryDisk:
             sync_directory(self._directory)
         self._on_synced()
 
-    def sync_files(self) -> None:
-        for path in self._directory.iterdir():
-            with path.open("rb") as file:
+    def sync_files(self, names: Iterable[str]) -> None:
+        for name in names:
+            with (self._directory / name).open("rb") as file:
                 os.fdatasync(file)
         sync_directory(self._directory)
         self._on_synced()

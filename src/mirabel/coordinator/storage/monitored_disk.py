@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from mirabel.common.files import Bytes
 from mirabel.coordinator.storage.disk import Disk
@@ -38,8 +38,8 @@ class MonitoredDisk:
     def list_files(self) -> dict[str, int]:
         return self._disk.list_files()
 
-    def sync_files(self) -> None:
-        self._disk.sync_files()
+    def sync_files(self, names: Iterable[str]) -> None:
+        self._disk.sync_files(names)
 
     def read_file(self, name: str) -> bytes:
         with self._time_operation():

@@ -71,7 +71,7 @@ class UploadLog:
 
     def load_files(self) -> None:
         """Index the intact records. It blocks. Segments of earlier boots are never appended to."""
-        self._disk.sync_files()
+        self._disk.sync_files(self._disk.list_files())
         for name, size in self._disk.list_files().items():
             if match := _FENCE_PATTERN.fullmatch(name):
                 self.fenced_round = max(self.fenced_round, int(match[1]))
