@@ -143,3 +143,9 @@ def test_a_truncated_image_or_another_format_is_an_input_error():
     for content in (encode_image(image, "JPEG")[:900], encode_image(image, "BMP"), b""):
         with pytest.raises(InputError):
             decode_image(content, (8, 8))
+
+
+@pytest.mark.parametrize(("filler", "message"), [("\n", "lines"), ("," * 16, "cells")])
+def test_a_table_past_a_limit_is_refused_before_it_is_parsed(directory, filler, message):
+    with pytest.raises(InputError, match=f"exceeds the limit of [0-9]+ {message}"):
+        read_table(directory, CLEAN_TABLE + filler * 1_000_001)

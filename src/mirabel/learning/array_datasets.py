@@ -9,6 +9,7 @@ import tokenize
 import zipfile
 import zlib
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 import numpy as np
@@ -55,7 +56,13 @@ def read_array_dataset(path: Path) -> tuple[ModelSpec, LabelledData]:
 
 
 def encode_dataset(spec: ModelSpec, data: LabelledData) -> memoryview:
-    """Return an archive in the lowest format that can hold `spec.tasks`."""
+    buffer = io.BytesIO()
+    write_archive(buffer, spec, data)
+    return buffer.getbuffer()
+
+
+def write_archive(file: BinaryIO, spec: ModelSpec, data: LabelledData) -> None:
+    """Write an archive in the lowest format that can hold `spec.tasks`."""
     is_plain = all(task.kind == "classification" and not task.class_names for task in spec.tasks)
     arrays = {
         "format_version": np.array(1 if is_plain else 2),
@@ -68,9 +75,7 @@ def encode_dataset(spec: ModelSpec, data: LabelledData) -> memoryview:
         arrays[f"{_PREFIXES_BY_KIND[task.kind]}_{task.name}"] = labels
         if task.class_names:
             arrays[f"{_NAMES_PREFIX}_{task.name}"] = np.array(task.class_names)
-    buffer = io.BytesIO()
-    np.savez(buffer, allow_pickle=False, **arrays)
-    return buffer.getbuffer()
+    np.savez(file, allow_pickle=False, **arrays)
 
 
 def _read_arrays(path: Path) -> dict[str, Array]:

@@ -11,8 +11,8 @@ import msgspec
 import numpy as np
 
 from mirabel.common.errors import InputError
-from mirabel.common.files import write_atomically
-from mirabel.learning.array_datasets import encode_dataset, read_array_dataset
+from mirabel.common.files import open_replacement
+from mirabel.learning.array_datasets import read_array_dataset, write_archive
 from mirabel.learning.backbone import Array
 from mirabel.learning.examples import LabelledData
 from mirabel.learning.image_datasets import TABLE_SUFFIXES, read_image_dataset
@@ -91,7 +91,8 @@ def read_dataset_for_model(path: Path, spec: ModelSpec, *, exact: bool = True) -
 
 
 def write_dataset(path: Path, spec: ModelSpec, data: LabelledData) -> None:
-    write_atomically(path, encode_dataset(spec, data))
+    with open_replacement(path) as file:
+        write_archive(file, spec, data)
 
 
 def append_tasks(known: Sequence[TaskSpec], found: Sequence[TaskSpec]) -> tuple[TaskSpec, ...]:

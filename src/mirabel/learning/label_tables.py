@@ -15,11 +15,14 @@ from mirabel.common.errors import InputError
 from mirabel.learning.backbone import Array
 from mirabel.learning.spec import NO_LABEL, TASK_COUNT_MAX, TaskKind, TaskSpec
 
-TABLE_BYTES_MAX = 256 << 20
+TABLE_BYTES_MAX = 64 << 20
+TABLE_LINE_COUNT_MAX = 1_000_000
+TABLE_CELL_COUNT_MAX = 16_000_000
 IMAGE_SUFFIXES = (".jpg", ".jpeg", ".png")
 
 _DELIMITERS = ",;\t|"
 _HEADER_SEARCH_ROW_COUNT = 100
+_HEADER_SEARCH_LENGTH = 1 << 18
 _MISSING_VALUES = frozenset(["na", "n/a", "#n/a", "nan", "null", "-", "-1", "-1.0"])
 _EMPTY_SET_VALUES = frozenset(["", "none"])
 # pandas writes the integers of a column with gaps as 3.0, and NumPy writes 3.000e+00. "1.000" could
@@ -56,6 +59,8 @@ def read_label_table(path: Path) -> LabelTable:
         text = content.decode("utf-8-sig")
     except UnicodeDecodeError as error:
         raise InputError(f"byte {error.start} is not UTF-8; save the file as UTF-8 CSV") from None
+    if max(text.count("\n"), text.count("\r")) > TABLE_LINE_COUNT_MAX:
+        raise InputError(f"the file exceeds the limit of {TABLE_LINE_COUNT_MAX} lines")
     header, image_column, rows = _split_header(text)
     names = [normalize_task_name(title) for title in header]
     indices: dict[str, int] = {}
@@ -78,10 +83,10 @@ def read_label_table(path: Path) -> LabelTable:
 
 def _split_header(text: str) -> tuple[list[str], int, list[tuple[int, list[str]]]]:
     """Return the header, the index of the image column, and each later row with its line."""
-    candidates = []
+    candidates, start = [], text[:_HEADER_SEARCH_LENGTH]
     for delimiter in _DELIMITERS:
         header: list[str] = []
-        for line_number, cells in _read_rows(text, delimiter, _HEADER_SEARCH_ROW_COUNT):
+        for line_number, cells in _read_rows(start, delimiter, _HEADER_SEARCH_ROW_COUNT):
             is_image = [cell.lower().endswith(IMAGE_SUFFIXES) for cell in cells]
             if any(is_image) and header:
                 candidates.append(
@@ -96,6 +101,8 @@ def _split_header(text: str) -> tuple[list[str], int, list[tuple[int, list[str]]
             f"an image file that ends in {', '.join(IMAGE_SUFFIXES)}"
         )
     _, first_line_number, delimiter, header, image_column = max(candidates)
+    if text.count(delimiter) > TABLE_CELL_COUNT_MAX:
+        raise InputError(f"the file exceeds the limit of {TABLE_CELL_COUNT_MAX} cells")
     rows = _read_rows(text, delimiter)
     header_index = max(
         index for index, row in enumerate(rows) if row[0] < first_line_number and row[1] == header
