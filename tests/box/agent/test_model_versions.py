@@ -85,6 +85,8 @@ async def test_unwritable_floor_permits_its_own_version(
     fleet.set_mode("unavailable")
     await box.boot(version_floor_file=floor_file)
     await box.wait_for_version(1)
+    await box.wait_for_requests("/v1/reports", 1)
+    assert ("model_install_failed" in caplog.messages) == has_newer_model
 
 
 async def test_new_cause_of_a_failure_is_logged_whichever_replica_has_it(box, fleet, caplog):
