@@ -222,3 +222,12 @@ def test_a_drifted_task_gets_more_epochs_and_its_old_examples_resemble_the_new_o
     old_rows = old.inputs.reshape(-1, 48) - old.inputs.mean(axis=0).ravel()
     distances = np.square(4 * (restyled - restyled.mean(axis=0))[:, None] - old_rows).sum(axis=2)
     assert labels[is_restyled].tolist() == old.labels[distances.argmin(axis=1)].tolist()
+
+
+def test_a_new_example_does_not_fill_every_batch_until_it_has_caught_up():
+    learner = create_learner("lazy-fedavg", {"training.epoch_count_max": 30}, example_count=80)
+    run_steps(learner)
+    learner.add_examples(create_examples(8, task_index=1), 2.0)
+    tasks = np.array([step.batch.task_indices for step in run_steps(learner, now_s=3.0)])
+    assert tasks[0].mean() > 0.7
+    assert tasks[10:].mean() < 0.2

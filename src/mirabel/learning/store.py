@@ -15,6 +15,10 @@ from mirabel.learning.settings import TrainingSettings
 _RING_CAPACITY_MIN = 64
 _CAPACITY_MAX = 1 << 14
 _ADMISSION_BURST = 16
+# After this many uses an example is drawn at random. Otherwise a box with many epochs would train
+# on its newest few examples alone, until they had caught up with the others.
+_ORDERED_USE_COUNT = 3
+_UNORDERED_SPREAD = 100
 
 # A row whose largest value is this multiple of the recent rows' median is a sensor fault.
 _OUTLIER_RATIO = 100.0
@@ -146,7 +150,10 @@ class ExampleStore:
     def _draw_recent_slots(self, slots: Array, task_priorities: Array, count: int) -> Array:
         """Take the examples that have been used least, in proportion to their task's priority."""
         if len(slots) > count:
-            keys = self._use_counts[slots] + self._generator.random(len(slots), np.float32)
+            use_counts = self._use_counts[slots]
+            spreads = np.where(use_counts < _ORDERED_USE_COUNT, 1, _UNORDERED_SPREAD)
+            keys = np.minimum(use_counts, _ORDERED_USE_COUNT)
+            keys += spreads * self._generator.random(len(slots), np.float32)
             keys /= task_priorities.take(self._task_indices[slots])
             slots = slots[keys.argpartition(count)[:count]]
         self._use_counts[slots] += 1
