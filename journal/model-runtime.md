@@ -20,8 +20,10 @@ session gets those tensors as external initialisers, so ONNX Runtime folds and r
 
 The exporter is the TorchScript one (`dynamo=False`), which needs no further package and takes 0.6 s.
 It is deprecated. If it disappears, the export fails and boxes fall back to PyTorch with a log line.
-A trace keeps one branch of a condition, so its warning about that counts as a failure, and the graph
-is compared with PyTorch at two other batch sizes.
+A trace keeps one branch of a condition. Treating its warning about that as a failure sent an LSTM, a
+transformer layer and any module with an `assert` on a shape back to PyTorch. So after a warning the
+module is run on meta tensors, which have no values, and only if that fails is the export refused.
+The graph is also compared with PyTorch at two other batch sizes.
 
 ## The GIL
 

@@ -72,6 +72,8 @@ class OffsetModule(nn.Module):
         self.register_buffer("offset", torch.zeros(28), persistent=False)
 
     def forward(self, images):
+        if images.shape[1] != 28:
+            raise ValueError("expected 28 rows of pixels")
         return images.mean(1) + self.offset
 
 
@@ -89,9 +91,14 @@ MODULE_FACTORIES = {
     "frozen": lambda: create_dense_module().requires_grad_(False),
     "script": lambda: torch.jit.script(create_dense_module(nn.BatchNorm1d(8))),
     "offset": OffsetModule,
+    "attention": lambda: nn.Sequential(
+        nn.TransformerEncoderLayer(28, 2, 16, batch_first=True), nn.Flatten()
+    ),
+    "tied": lambda: nn.Sequential(*[nn.Linear(28, 28)] * 2, nn.Flatten()),
     "branching": BranchingModule,
     "batch_statistics": lambda: create_dense_module(nn.BatchNorm1d(8, track_running_stats=False)),
     "centering": CenteringModule,
+    "lazy": lambda: nn.LazyLinear(5),
     "wrong_shape": lambda: nn.Linear(5, 5),
 }
 
@@ -114,6 +121,8 @@ def test_a_backbone_whose_rows_depend_on_the_batch_is_refused(name):
 def test_a_module_for_another_input_shape_is_an_input_error():
     with pytest.raises(InputError, match=r"must map float32 \[2, 28, 28\]"):
         load_named_model("wrong_shape")
+    with pytest.raises(InputError, match="'weight' is uninitialised"):
+        load_named_model("lazy")
 
 
 @pytest.mark.parametrize("name", ["frozen", "script"])
@@ -133,6 +142,8 @@ def test_frozen_and_torchscript_backbones_train(name, data):
         ("batch_norm", "onnxruntime"),
         ("script", "onnxruntime"),
         ("offset", "onnxruntime"),
+        ("tied", "onnxruntime"),
+        ("attention", "onnxruntime"),
         ("branching", "pytorch"),
     ],
 )

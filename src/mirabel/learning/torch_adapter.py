@@ -63,17 +63,29 @@ class TorchBackbone:
         self._create_module = create_module
         self._spec = spec
         self._input_scale = 1 / 255 if spec.input_datatype == "UINT8" else 1.0
-        self._template = self._create_seeded_module(0)
-        if not isinstance(self._template, torch.nn.Module):
+        module = self._create_seeded_module(0)
+        if not isinstance(module, torch.nn.Module):
             raise InputError(
                 f"model {spec.factory!r}: create_module returned "
-                f"{type(self._template).__name__}, expected a torch.nn.Module"
+                f"{type(module).__name__}, expected a torch.nn.Module"
             )
-        self._is_script = isinstance(self._template, _SCRIPT_MODULE_TYPE)
+        for name, tensor in _get_tensors(module).items():
+            if (
+                torch.nn.parameter.is_lazy(tensor)
+                or tensor.dtype == torch.bfloat16
+                or not tensor.is_cpu
+            ):
+                raise InputError(
+                    f"model {spec.factory!r}: tensor {name!r} is uninitialised, bfloat16 or not on "
+                    "the CPU; run a lazy module once, and return module.float().cpu()"
+                )
+        self._template = _copy_structure(module)
+        self._is_script = isinstance(module, _SCRIPT_MODULE_TYPE)
         self._thread_state = threading.local()
         self._export_lock = threading.Lock()
         self._export: OnnxGraph | str | None = None  # a string says why there is no graph
-        weights = _get_arrays(self._template)
+        weights = _get_arrays(module)
+        self._weights_by_seed = {0: weights}  # saves the first caller a second module
         self._parameter_names = [
             name for name, tensor in self._template.named_parameters() if tensor.requires_grad
         ]
@@ -92,9 +104,9 @@ class TorchBackbone:
         self.feature_count = features.shape[-1]
 
     def initialize_weights(self, seed: int) -> Weights:
-        if seed == 0:
-            return {name: array.copy() for name, array in _get_arrays(self._template).items()}
-        return _get_arrays(self._create_seeded_module(seed))
+        return self._weights_by_seed.pop(seed, None) or _get_arrays(
+            self._create_seeded_module(seed)
+        )
 
     def compute_features(self, weights: Weights, inputs: Array) -> FloatArray:
         module, tensors = self._bind_weights(weights, training=False)
@@ -224,10 +236,9 @@ def _trace_module(template: Any, inputs: FloatArray) -> bytes:
             for name, buffer in list(child.named_buffers(recurse=False)):
                 child.register_buffer(name, buffer, persistent=True)
     output = io.BytesIO()
-    with warnings.catch_warnings():
+    with warnings.catch_warnings(record=True) as conversions:
         warnings.simplefilter("ignore")
-        # The trace would keep one branch of a condition on the data.
-        warnings.filterwarnings("error", "Converting a tensor to")
+        warnings.filterwarnings("always", "Converting a tensor to")
         torch.onnx.export(
             module,
             (torch.from_numpy(inputs),),
@@ -240,12 +251,31 @@ def _trace_module(template: Any, inputs: FloatArray) -> bytes:
             do_constant_folding=False,
             dynamo=False,
         )
+    # A trace keeps one branch of each condition. That is right for a check of a shape.
+    if conversions and not _can_run_without_values(module, inputs.shape):
+        raise ValueError("the module's control flow depends on the values of a tensor")
     return output.getvalue()
 
 
+def _can_run_without_values(module: Any, input_shape: tuple[int, ...]) -> bool:
+    tensors = {name: tensor.to("meta") for name, tensor in _get_tensors(module).items()}
+    try:
+        with torch.device("meta"), torch.no_grad():
+            torch.func.functional_call(module, tensors, (torch.empty(input_shape),))
+    except (RuntimeError, TypeError):
+        return False
+    return True
+
+
 def _copy_structure(module: Any) -> Any:
-    """Copy `module` but share its tensors, except in TorchScript, which copies them regardless."""
-    return copy.deepcopy(module, {id(tensor): tensor for tensor in _get_tensors(module).values()})
+    """Copy `module` with parameters that take no memory, since every call brings its own."""
+    placeholders = {
+        id(tensor): torch.nn.Parameter(
+            tensor.new_zeros(()).expand(tensor.shape), tensor.requires_grad
+        )
+        for tensor in module.parameters()
+    }
+    return copy.deepcopy(module, placeholders)
 
 
 def _get_tensors(module: Any) -> dict[str, Any]:
