@@ -115,6 +115,8 @@ async def _run_tasks(node: Node) -> None:
             membership.progress.mark_recovered,
             restore_fleet if node.config.restore else None,
         )
+        # A ready replica must answer reports. `follow_manifests` then adds any published tasks.
+        node.guidance.follow_tasks(replica.view.get_head(), None)
         logger.info("replica_ready", extra={"round": replica.view.get_head().round})
         tasks.create_task(replica.follow_head())
         tasks.create_task(replica.prepare_gates())
