@@ -62,3 +62,20 @@ Fourteen seeds broke none of P2 to P5. They found:
 Other seeds showed an update counted in two rounds. An update did not name its base version, so two
 forced uploads without new training could have the same bytes. The format changed, and the check did
 not.
+
+## Damaged files, hung disks and progress
+
+The first chaos runs passed a cluster that was stuck for most of a run, as long as it was ready 60 s after
+the end. Now a round must be decided after every period of faults.
+
+| Fault | Options | Chosen |
+| --- | --- | --- |
+| A hung disk | FUSE or a frozen loop device need privileges, and `LD_PRELOAD` misses etcd's raw system calls | Python's sync and block calls wait, and the member is stopped or left running. Neither is a process in uninterruptible sleep |
+| A compacted log | Writing 6,000 entries takes CPU from the boxes | etcd snapshots every 10 entries. A restarted member then has only the log since its snapshot |
+| A damaged file | A uniform choice among files would nearly always hit a blob | A directory first, then a file, then an offset in its written part |
+
+The first 84 runs with these faults had late requests in 28. Those that we looked at all fell inside a
+`cpu_shortage` with stops of 2 to 6 ms, yet were up to 85 ms late: the runner's event loop sent both
+signals, and was sometimes busy in between. With the signals sent by a process of their own, two machines
+went from 7 failures in 32 seeds to none. A third still failed 16 of 16, all on P1, while its hypervisor
+stole a fifth of its time. We stopped using it for chaos runs, and the benchmark now prints stolen time.
