@@ -124,12 +124,12 @@ def test_the_plan_ignores_arrival_order():
 
 def test_the_gate_shortens_a_harmful_step_before_it_skips_the_round():
     validation, head = create_data(300, 1), WEIGHTS["heads.weight"]
-    # Adding -1.5 times the heads negates them. Half of that only lowers the confidence.
+    # Adding -1.5 times the heads negates them. A fraction only lowers the confidence.
     result = close_payloads(
         PLAIN, [encode_head_change("heads.weight", -1.5 * head)] * 2, validation
     )
     actual = MODEL.deserialize(result.models[0].model_bytes)["heads.weight"]
-    np.testing.assert_allclose(actual, 0.25 * head, atol=1e-6)
+    np.testing.assert_allclose(actual, 0.4 * head, atol=1e-6)
     payloads = [encode_head_change("heads.weight", factor * head) for factor in (-250, -100, -100)]
     result = close_payloads(PLAIN, payloads, validation)
     assert result.skip_reason.startswith("validation_failed: the accuracy of first")

@@ -13,8 +13,8 @@ from mirabel.learning.settings import FLOAT_BITS
 from mirabel.learning.spectrum import flatten_spectrum
 from mirabel.learning.updates import decode_update
 
-# The gate is offered these fractions of the step, in order.
-STEP_FRACTIONS = (1.0, 0.5, 0.25, 0.06)
+# After the full step, the gate is offered these fractions of it. Each costs a pass over its data.
+STEP_FRACTIONS = (0.4, 0.1)
 
 
 def sum_updates(model: Model, items: Iterable[tuple[Bytes, float]]) -> FloatArray:
@@ -54,5 +54,7 @@ def propose_steps(
                 matrix = tensor.reshape(len(tensor), -1)  # a kernel has one row per output
                 matrix[:] = flatten_spectrum(matrix, settings.spectral_gain_max, exponent)
         yield flattened
+    else:
+        yield step
     for fraction in STEP_FRACTIONS:
         yield step * np.float32(fraction)

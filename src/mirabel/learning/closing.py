@@ -4,8 +4,9 @@
 target variant, and `RoundCloser.finish_round` turns the totals into the next version.
 """
 
+import functools
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -17,7 +18,7 @@ from mirabel.learning.backbone import FloatArray, Weights
 from mirabel.learning.examples import LabelledData
 from mirabel.learning.forking import route_updates
 from mirabel.learning.gate import ValidationGate, Verdict, advance_reference
-from mirabel.learning.head_refitting import compute_head_corrections
+from mirabel.learning.head_refitting import HeadRefitter
 from mirabel.learning.model import Model
 from mirabel.learning.policies import Policy
 from mirabel.learning.updates import TrainingRecord, UpdateSummary
@@ -145,18 +146,24 @@ class RoundCloser:
         """`totals` has the sum of each of `plan.targets`."""
         models: dict[int, NewModel] = {}
         refusals: dict[int, str] = {}
-        reference, gate_accuracies = base.table.gate_reference, None
+        reference = self.gate.create_reference(base.weights[STABLE], base.table.gate_reference)
+        refitter = HeadRefitter(self._model, self.gate, base.weights[STABLE])
+        gate_accuracies = None
         for variant, target in plan.targets.items():
             if not any(target.coefficients.values()):
                 refusals[variant] = "no_examples"
                 continue
+            weights, total = base.weights[target.parent], totals[variant]
             if variant == STABLE:
-                reference = self.gate.create_reference(base.weights[STABLE], reference)
-            new_model, verdict = self._find_model(base, plan, variant, totals[variant], reference)
-            if variant == STABLE and reference is not None and verdict.accuracies is not None:
-                gate_accuracies = self._name_accuracies(verdict.accuracies)
-                if new_model is not None:
-                    reference = advance_reference(reference, verdict.accuracies)
+                new_model, verdict = self._find_stable_model(weights, plan, total, reference)
+                if verdict.accuracies is not None:
+                    gate_accuracies = self._name_accuracies(verdict.accuracies)
+                    if new_model is not None:
+                        reference = advance_reference(reference, verdict.accuracies)
+            else:
+                tasks = _list_undrifted_tasks(base.table, variant, target, reference)
+                refit_heads = functools.partial(refitter.compute_corrections, task_indices=tasks)
+                new_model, verdict = self._find_variant_model(weights, target, total, refit_heads)
             if new_model is None:
                 refusals[variant] = f"validation_failed: {verdict.defect}"
             else:
@@ -205,60 +212,62 @@ class RoundCloser:
                 variant, weight, "isolated" if is_isolated else note
             )
 
-    def _find_model(
-        self,
-        base: BaseVersion,
-        plan: RoundPlan,
-        variant: int,
-        total: FloatArray,
-        reference: GateReference | None,
+    def _find_stable_model(
+        self, weights: Weights, plan: RoundPlan, total: FloatArray, reference: GateReference
     ) -> tuple[NewModel | None, Verdict]:
         """Return the longest step along `total` that the gate accepts, and its last verdict."""
-        model, policy, target = self._model, self._policy, plan.targets[variant]
+        policy = self._policy
         tolerance = policy.aggregation.gate_tolerance
-        if variant == STABLE and plan.has_variants:
+        if plan.has_variants:
             total = total * policy.variants.stable_step_fraction
             tolerance = min(tolerance, policy.variants.stable_gate_tolerance)
-        for step in propose_steps(model, policy, total, target.effective_count, target.error_rate):
-            if variant != STABLE and reference is not None:
-                step = step + self._refit_heads(base, variant, target, step, reference)
-            weights, delta_bytes = apply_step(model, policy, base.weights[target.parent], step)
-            if variant == STABLE and reference is not None:
-                verdict = self.gate.check_accuracy(weights, reference.best_accuracies, tolerance)
-            else:
-                verdict = self.gate.check_finite(weights)  # no data describes a variant's inputs
+        for step in self._propose_steps(plan.targets[STABLE], total):
+            candidate, delta_bytes = apply_step(self._model, policy, weights, step)
+            verdict = self.gate.check_accuracy(candidate, reference.best_accuracies, tolerance)
             if verdict.defect is None:
-                return NewModel(model.serialize(weights), delta_bytes, target.parent), verdict
+                return NewModel(self._model.serialize(candidate), delta_bytes, STABLE), verdict
         return None, verdict
 
-    def _refit_heads(
+    def _find_variant_model(
         self,
-        base: BaseVersion,
-        variant: int,
+        parent_weights: Weights,
         target: TargetPlan,
-        step: FloatArray,
-        reference: GateReference,
-    ) -> FloatArray:
-        """Correct the heads of the tasks on which the variant's boxes show no sign of a drift."""
-        drifted = target.founded_task_indices
-        if drifted is None:
-            drifted = next(v.task_indices for v in base.table.variants if v.variant == variant)
-        pairs = zip(target.task_error_rates, reference.accuracies, strict=False)
-        task_indices = [
-            task
-            for task, (error_rate, accuracy) in enumerate(pairs)
-            if task not in drifted
-            and accuracy is not None
-            and (error_rate or 0) <= 1 - accuracy + _UNDRIFTED_EXCESS_MAX
-        ]
-        model, parent = self._model, base.weights[target.parent]
-        weights = model.replace_parameters(parent, model.flatten_parameters(parent) + step)
-        stable_weights = base.weights[STABLE]
-        return compute_head_corrections(model, self.gate, weights, stable_weights, task_indices)
+        total: FloatArray,
+        refit_heads: Callable[[Weights], FloatArray],
+    ) -> tuple[NewModel | None, Verdict]:
+        """Return the longest step whose outputs are finite: no gate data describes the drift."""
+        model = self._model
+        vector = model.flatten_parameters(parent_weights)
+        for step in self._propose_steps(target, total):
+            step = step + refit_heads(model.replace_parameters(parent_weights, vector + step))
+            candidate, delta_bytes = apply_step(model, self._policy, parent_weights, step)
+            if (verdict := self.gate.check_finite(candidate)).defect is None:
+                return NewModel(model.serialize(candidate), delta_bytes, target.parent), verdict
+        return None, verdict
+
+    def _propose_steps(self, target: TargetPlan, total: FloatArray) -> Iterator[FloatArray]:
+        count = target.effective_count
+        return propose_steps(self._model, self._policy, total, count, target.error_rate)
 
     def _name_accuracies(self, accuracies: Sequence[float | None]) -> dict[str, float] | None:
         pairs = zip(self._model.spec.task_names, accuracies, strict=True)
         return {name: value for name, value in pairs if value is not None} or None
+
+
+def _list_undrifted_tasks(
+    table: VariantTable, variant: int, target: TargetPlan, reference: GateReference
+) -> list[int]:
+    drifted = target.founded_task_indices
+    if drifted is None:
+        drifted = next(item.task_indices for item in table.variants if item.variant == variant)
+    pairs = zip(target.task_error_rates, reference.accuracies, strict=False)
+    return [
+        task
+        for task, (error_rate, accuracy) in enumerate(pairs)
+        if task not in drifted
+        and accuracy is not None
+        and (error_rate or 0) <= 1 - accuracy + _UNDRIFTED_EXCESS_MAX
+    ]
 
 
 def _divide_updates(

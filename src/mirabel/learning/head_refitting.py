@@ -5,46 +5,67 @@ The gate's inputs still describe them. Ridge regression on the variant's feature
 head reproduce the stable model's logits, which works for every kind of task.
 """
 
+import math
 from collections.abc import Iterable
 
 import numpy as np
 
-from mirabel.learning.backbone import FloatArray, Weights
+from mirabel.learning.backbone import Array, FloatArray, Weights
 from mirabel.learning.gate import ValidationGate
 from mirabel.learning.heads import HEAD_BIAS, HEAD_WEIGHT
 from mirabel.learning.model import Model
 
 # Shrinks the change toward zero. It is relative to the mean square of a feature, in rows.
 _PENALTY_ROW_COUNT = 20.0
+# Bounds the time that a variant adds to a commit: 330 images of 224 x 224 x 3.
+_VALUE_COUNT_MAX = 50_000_000
 
 
-def compute_head_corrections(
-    model: Model,
-    gate: ValidationGate,
-    weights: Weights,
-    stable_weights: Weights,
-    task_indices: Iterable[int],
-) -> FloatArray:
-    """Return the step to add to `weights`. It is zero outside the heads of `task_indices`."""
-    step = np.zeros(model.parameter_count, np.float32)
-    corrections = model.view_parameters(step)
-    rows_by_task = {task: rows for task in task_indices if len(rows := gate.get_rows(task))}
-    if not rows_by_task:
+class HeadRefitter:
+    """Serves one close, in which it runs the stable model once for each set of tasks."""
+
+    def __init__(self, model: Model, gate: ValidationGate, stable_weights: Weights) -> None:
+        self._model = model
+        self._gate = gate
+        self._stable_weights = stable_weights
+        self._stable_logits: dict[tuple[int, ...], FloatArray] = {}
+
+    def compute_corrections(self, weights: Weights, task_indices: Iterable[int]) -> FloatArray:
+        """Return the step to add to `weights`. It is zero outside the heads of `task_indices`."""
+        model, gate = self._model, self._gate
+        step = np.zeros(model.parameter_count, np.float32)
+        corrections = model.view_parameters(step)
+        rows_by_task = {task: rows for task in task_indices if len(rows := gate.get_rows(task))}
+        if not rows_by_task:
+            return step
+        rows = np.unique(np.concatenate(list(rows_by_task.values())))
+        rows = rows[:: math.ceil(len(rows) * math.prod(model.spec.input_shape) / _VALUE_COUNT_MAX)]
+        if (key := tuple(rows_by_task)) not in self._stable_logits:
+            stable_features = gate.compute_features(self._stable_weights, rows)
+            self._stable_logits[key] = _compute_logits(self._stable_weights, stable_features)
+        features = gate.compute_features(weights, rows)
+        residuals = self._stable_logits[key] - _compute_logits(weights, features)
+        if not np.isfinite(residuals).all():
+            return step
+        for task, task_rows in rows_by_task.items():
+            if (selected := np.isin(rows, task_rows)).any():
+                columns = model.head_slices[task]
+                change, offset = _solve_ridge(features[selected], residuals[selected, columns])
+                corrections[HEAD_WEIGHT][:, columns] = change
+                corrections[HEAD_BIAS][columns] = offset
         return step
-    rows = np.unique(np.concatenate(list(rows_by_task.values())))
-    features, stable_features = (gate.compute_features(w, rows) for w in (weights, stable_weights))
-    residuals = stable_features @ stable_weights[HEAD_WEIGHT] + stable_weights[HEAD_BIAS]
-    residuals -= features @ weights[HEAD_WEIGHT] + weights[HEAD_BIAS]
-    if not np.isfinite(residuals).all():
-        return step
-    for task, task_rows in rows_by_task.items():
-        selected, columns = rows.searchsorted(task_rows), model.head_slices[task]
-        inputs, targets = features[selected].astype(np.float64), residuals[selected, columns]
-        mean = inputs.mean(axis=0)
-        inputs -= mean
-        gram = inputs.T @ inputs
-        gram[np.diag_indices_from(gram)] += _PENALTY_ROW_COUNT * (np.square(inputs).mean() or 1)
-        change = np.linalg.solve(gram, inputs.T @ targets)
-        corrections[HEAD_WEIGHT][:, columns] = change
-        corrections[HEAD_BIAS][columns] = targets.mean(axis=0) - mean @ change
-    return step
+
+
+def _compute_logits(weights: Weights, features: FloatArray) -> FloatArray:
+    with np.errstate(all="ignore"):
+        logits: FloatArray = features @ weights[HEAD_WEIGHT] + weights[HEAD_BIAS]
+    return logits
+
+
+def _solve_ridge(features: FloatArray, targets: FloatArray) -> tuple[Array, Array]:
+    mean = features.mean(axis=0, dtype=np.float64)
+    centered = features - mean
+    gram = centered.T @ centered
+    gram[np.diag_indices_from(gram)] += _PENALTY_ROW_COUNT * (np.square(centered).mean() or 1)
+    matrix = np.linalg.solve(gram, centered.T @ targets)
+    return matrix, targets.mean(axis=0) - mean @ matrix

@@ -29,9 +29,11 @@ _UNKNOWN_PRIOR = (0.5, 6.0)
 # A download may be a whole model, so it takes more evidence than a trial of weights that are held.
 _DOWNLOAD_SCORE = 5.0
 # Two models differ if their wrong counts on the same rows are this many standard errors apart.
-_DIFFERENCE_Z_SCORE = 1.7
-# A switch without an alarm needs more, since the rows were chosen for the served model's errors.
-_SURPRISE_Z_SCORE = 2.2
+_DIFFERENCE_Z_SCORE = 2.2
+# After an alarm, a variant for that task is likely to fit. It need only avoid this many wrong
+# answers, and this share of them.
+_AVOIDED_COUNT_MIN = 3
+_AVOIDED_SHARE_MIN = 0.3
 # A box whose serving leaves no compute for a trial moves without one, at this score and delay.
 _UNTESTED_SWITCH_SCORE = 10.0
 _TRIAL_TIMEOUT_S = 6.0
@@ -190,8 +192,10 @@ class VariantSelector:
         is_complete = len(trial.rows) >= self._row_count_max
         # Of two equal variants, the one with more contributors learns faster.
         is_merge = is_complete and z_score >= 0 and self._is_larger_sibling(candidate.offer)
-        is_alarmed = self._list_tasks(ALARM_SCORE)
-        if is_merge or z_score >= (_DIFFERENCE_Z_SCORE if is_alarmed else _SURPRISE_Z_SCORE):
+        wrong_count = sum(row.is_wrong for row in trial.rows)
+        gain_min = max(_AVOIDED_COUNT_MIN, _AVOIDED_SHARE_MIN * wrong_count)
+        is_remedy = gains.sum() >= gain_min and self._list_tasks(ALARM_SCORE)
+        if is_merge or is_remedy or z_score >= _DIFFERENCE_Z_SCORE:
             self._switch_variant = trial.variant
         candidate.is_promising = z_score > 0
         if is_complete or z_score <= -_DIFFERENCE_Z_SCORE:

@@ -57,8 +57,6 @@ class AggregationSettings(Settings, frozen=True):
     """How the coordinators combine the updates of a round."""
 
     weighting: Literal["errors", "examples"] = "errors"
-    # An update's weight is discounted by this power of the share of its labels that it trained on.
-    coverage_exponent: Fraction = 0.5
     server_learning_rate: PositiveFloat = 1.05
     # Bounds the ratio of singular values that the spectral step corrects. 1 turns the step off.
     spectral_gain_max: Annotated[float, msgspec.Meta(ge=1, le=1000)] = 10.0

@@ -49,9 +49,7 @@ def compute_score(policy: Policy, record: TrainingRecord) -> float:
         # One model for all: favour the boxes that see a drift over those that cannot improve.
         error_rates = np.minimum(record.wrong_counts / np.maximum(counts, 1), 1)
         scores *= error_rates**2 + _LABEL_SCORE_MIN
-    # A saturated box may have a thousand labels and compute for a dozen, so its update is short.
-    coverage = min(record.step_count * policy.training.batch_size / max(counts.sum(), 1), 1)
-    return float(scores.sum() * coverage**policy.aggregation.coverage_exponent)
+    return float(scores.sum())
 
 
 def weight_updates(
