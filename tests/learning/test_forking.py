@@ -8,7 +8,7 @@ from mirabel.learning.closing import BaseVersion, RoundCloser
 from mirabel.learning.clustering import cluster_sketches
 from mirabel.learning.policies import get_policy
 from mirabel.learning.sketches import SKETCH_BYTES, decode_sketches, encode_sketch
-from mirabel.learning.updates import TrainingRecord, encode_update, inspect_update
+from mirabel.learning.updates import TrainingRecord, encode_update, inspect_update, replace_record
 from mirabel.learning.variants import Variant, VariantTable
 from tests.support.learning import (
     advance_version,
@@ -59,7 +59,9 @@ def test_clusters_are_the_drifts(sizes):
     parts = [draw_vectors(seed, size, 0.15, SKETCH_BYTES) for seed, size in enumerate(sizes)]
     rows = np.concatenate(parts)
     clusters = cluster_sketches(
-        rows / np.linalg.norm(rows, axis=1, keepdims=True), np.full(len(rows), 50)
+        rows / np.linalg.norm(rows, axis=1, keepdims=True),
+        np.full(len(rows), 50),
+        np.ones(len(rows), bool),
     )
     expected = np.split(np.arange(len(rows)), np.cumsum(sizes)[:-1])
     assert sorted(map(list, clusters)) == list(map(list, expected))
@@ -137,8 +139,8 @@ def test_a_refused_stable_step_does_not_hold_back_a_variant():
 def test_short_updates_are_pooled_and_not_split():
     rows = np.concatenate([draw_vectors(seed, 6, 0.3, SKETCH_BYTES) for seed in (1, 2)])
     rows /= np.linalg.norm(rows, axis=1, keepdims=True)
-    assert len(cluster_sketches(rows, np.full(12, 10))) == 1
-    clusters = cluster_sketches(rows, np.tile([80, 80, 80, 80, 3, 3], 2))
+    assert len(cluster_sketches(rows, np.full(12, 10), np.ones(12, bool))) == 1
+    clusters = cluster_sketches(rows, np.tile([80, 80, 80, 80, 3, 3], 2), np.ones(12, bool))
     assert sorted(map(list, clusters)) == [list(range(6)), list(range(6, 12))]
 
 
@@ -177,3 +179,14 @@ def test_one_box_leaves_a_variant_only_if_it_is_far_worse_there(error_rate, expe
     payloads = {"box": encode_update(MODEL, record, 1e-3 * draw_vectors(0, 1)[0])}
     result = close_round(CLOSER, create_base({"error_rates": (0.05, 0.2, 0.05)}), payloads)
     assert result.counted["box"].variant == expected
+
+
+@pytest.mark.parametrize(
+    ("scores", "expected"),
+    [((0, 20, 0), 1), ((0, 7, 0), 0), ((20, 20, 20), 2)],
+    ids=["same_alarm", "weak_alarm", "wrong_labels"],
+)
+def test_an_unrelated_update_is_set_apart_only_if_its_alarm_is_unusual_too(scores, expected):
+    payloads = create_updates("rain", 10, score=20) | create_updates("other", 1)
+    payloads["other0"] = replace_record(payloads["other0"], drift_scores=scores)
+    assert close_round(CLOSER, create_base(), payloads).counted["other0"].variant == expected

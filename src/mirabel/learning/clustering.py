@@ -28,11 +28,12 @@ _DEPTH_MAX = 4
 _POWER_ITERATION_COUNT = 12
 
 
-def cluster_sketches(sketches: FloatArray, step_counts: Array) -> list[Array]:
+def cluster_sketches(sketches: FloatArray, step_counts: Array, is_doubtful: Array) -> list[Array]:
     """Partition the row indices of the unit rows `sketches`, in time linear in their number.
 
     Rows are separated only on evidence. An update of a few steps is mostly noise and class mix, so
-    it joins the nearest group and has no say in the split.
+    it joins the nearest group and has no say in the split. A class mix can also make one row look
+    unrelated, so only a row that `is_doubtful` for another reason is set apart alone.
     """
     step_count_min = max(_STEP_COUNT_MIN, _STEP_RATIO_MIN * np.median(step_counts))
     is_long = step_counts >= step_count_min
@@ -40,7 +41,7 @@ def cluster_sketches(sketches: FloatArray, step_counts: Array) -> list[Array]:
         return [np.arange(len(sketches))]
     groups, outliers = [], []
     for group in _bisect_rows(sketches, np.flatnonzero(is_long), _DEPTH_MAX):
-        is_outlier = _find_outliers(sketches[group])
+        is_outlier = _find_outliers(sketches[group]) & is_doubtful[group]
         groups.append(group[~is_outlier])
         outliers += list(group[is_outlier, None])
     short = np.flatnonzero(~is_long)

@@ -88,7 +88,10 @@ def _find_founders(
     sketches = decode_sketches([summary.sketch for summary in summaries])
     step_counts = np.array([summary.record.step_count for summary in summaries])
     excesses = np.array([max(item.record.drift_scores) - ALARM_SCORE for item in summaries])
-    for cluster in cluster_sketches(sketches, step_counts):
+    alarms = [tuple(score >= ALARM_SCORE for score in s.record.drift_scores) for s in summaries]
+    [(usual_alarms, _)] = Counter(alarms).most_common(1)
+    is_doubtful = (excesses < _FOUNDING_EXCESS_SCORE) | [item != usual_alarms for item in alarms]
+    for cluster in cluster_sketches(sketches, step_counts, is_doubtful):
         if not is_coherent(sketches[cluster]):
             cluster = cluster[excesses[cluster] >= _FOUNDING_EXCESS_SCORE]
         if parent_error_rates and len(cluster) < PUBLIC_CONTRIBUTOR_COUNT_MIN:
