@@ -28,13 +28,16 @@ from tests.support.waiting import wait_until
 ARCHIVE_FILE = Path(__file__).with_name("release-0.1.0.tar.xz")
 
 
-@pytest.fixture
-def root(tmp_path):
+@pytest.fixture(scope="module")
+def root(tmp_path_factory):
+    tmp_path = tmp_path_factory.mktemp("release")
     # etcd's files name their ports, so simultaneous test runs take turns.
     with Path("/dev/shm/mirabel-release-fixture.lock").open("a") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         with tarfile.open(ARCHIVE_FILE) as archive:
             archive.extractall(tmp_path, filter="data")
+        for name in ("restored", "unstarted"):  # a fleet that runs changes its files
+            shutil.copytree(tmp_path / "single/fleet", tmp_path / name)
         yield tmp_path
     shutil.rmtree(tmp_path)
 
@@ -87,7 +90,7 @@ def test_fleet_resumes_with_its_versions_credentials_and_receipts(root, name):
 
 @pytest.mark.cluster
 def test_backup_restores(root):
-    fleet, expected = root / "single/fleet", read_expected(root / "single")
+    fleet, expected = root / "restored", read_expected(root / "single")
     shutil.rmtree(fleet / "data")
     invoke_command("restore", root / "single/backup.zip", "--data-dir", fleet)
     with LocalCluster(fleet) as cluster:
@@ -97,7 +100,7 @@ def test_backup_restores(root):
 
 
 def test_box_keeps_its_labels_and_its_update(root):
-    data_dir, expected = root / "single/fleet/data/box-0000", read_expected(root / "single")
+    data_dir, expected = root / "unstarted/data/box-0000", read_expected(root / "single")
     records = LabelLogReader(data_dir).read_records()
     assert [label for item in records for label in item.examples.labels] == expected["labels"]
     assert Outbox(data_dir).read_upload().digest == expected["outbox_digest"]
