@@ -231,3 +231,23 @@ def test_a_new_example_does_not_fill_every_batch_until_it_has_caught_up():
     tasks = np.array([step.batch.task_indices for step in run_steps(learner, now_s=3.0)])
     assert tasks[0].mean() > 0.7
     assert tasks[10:].mean() < 0.2
+
+
+def test_old_examples_are_not_used_when_only_the_labels_have_changed():
+    learner = create_learner(example_count=0)
+    learner.add_examples(create_examples(16), 0.0)
+    learner.discard_examples(0, before_s=1.0)
+    new = create_examples(20, seed=1)
+    learner.add_examples(dataclasses.replace(new, labels=(new.labels + 1) % 4), 2.0)
+    inputs = np.concatenate([step.batch.inputs for step in run_steps(learner, now_s=3.0)])
+    assert {row.tobytes() for row in inputs} == {row.tobytes() for row in new.inputs}
+
+
+def test_a_drifted_task_keeps_its_examples_past_the_window_and_a_surge_gets_few_extra_epochs():
+    learner, first = create_learner(example_count=10), create_examples(10, seed=1)
+    learner.discard_examples(0, before_s=1.0)
+    learner.add_examples(first, 100.0)
+    learner.add_examples(create_examples(800, seed=2), 300.0)
+    batches = [step.batch for step in run_steps(learner, now_s=301.0)]
+    assert 300 < len(batches) < 450
+    assert sum(first.inputs[0].tobytes() in batch.inputs.tobytes() for batch in batches) >= 2

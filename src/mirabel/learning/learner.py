@@ -24,6 +24,8 @@ _LABEL_SHARE_MIN = 1e-3
 _PRIORITY_MIN = 1e-6
 # A drifted task's examples are used this many times as often as the others.
 _DRIFT_PRIORITY = 3.0
+# More new examples than this share the extra epochs, so that a round's steps last until its end.
+_DRIFT_EXAMPLE_COUNT = 40
 
 
 @dataclass(frozen=True, slots=True)
@@ -167,12 +169,12 @@ class LocalLearner:
         return encode_update(self._model, record, self._compute_delta(self._round), bits)
 
     def _update_drifted_tasks(self, now_s: float) -> None:
-        settings, task_indices = self._settings, self._store.find_drifted_tasks(now_s)
-        self._epoch_counts[:] = settings.epoch_count_max
-        self._epoch_counts[task_indices] = settings.drift_epoch_count_max
-        self._drift_priorities[:] = 1
+        settings, is_drifted = self._settings, self._store.find_drifted_tasks(now_s)
+        example_counts = np.maximum(self._store.count_new_examples(), _DRIFT_EXAMPLE_COUNT)
+        extra_epoch_counts = settings.drift_epoch_count * _DRIFT_EXAMPLE_COUNT / example_counts
+        self._epoch_counts = settings.epoch_count_max + is_drifted * extra_epoch_counts
         if settings.use_task_weights:
-            self._drift_priorities[task_indices] = _DRIFT_PRIORITY
+            self._drift_priorities[:] = np.where(is_drifted, _DRIFT_PRIORITY, 1)
 
     def _compute_delta(self, state: _Round) -> FloatArray:
         # A box with no wrong answer has nothing new to teach. It sends zeros, which compress to a

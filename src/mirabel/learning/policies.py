@@ -46,6 +46,7 @@ _FEDAVG: dict[str, Any] = {
     "training.gradient_norm_max": 2.0,
     "training.batch_size": 8,
     "training.epoch_count_max": 20.0,
+    "training.step_count_max": 1000,
     "training.use_task_weights": False,
     "training.replay_fraction": 0.0,
     "variants.enabled": False,

@@ -36,10 +36,10 @@ class TrainingSettings(Settings, frozen=True):
     whitening: WhiteningSettings = WhiteningSettings()
     # The update overshoots the last iterate by this multiple of its distance from the mean iterate.
     extrapolation: NonNegativeFloat = 1.0
-    step_count_max: PositiveInt = 1000  # per round
+    step_count_max: PositiveInt = 2000  # per round
     epoch_count_max: PositiveFloat = 1.6  # samples trained on per label received
-    # The same for a task that has drifted on this box. It is what a quiet box's idle compute buys.
-    drift_epoch_count_max: PositiveFloat = 40.0
+    # Further epochs for a task that has drifted on this box, if it has few labels and idle compute.
+    drift_epoch_count: NonNegativeFloat = 36.0
     # Of a batch, at most: examples from before a drift, changed to resemble the inputs after it.
     restyled_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.8)] = 0.5
     use_task_weights: bool = True  # false: each box trains on its own label mix

@@ -41,6 +41,7 @@ class ExampleStore:
         self, model: Model, settings: TrainingSettings, counter: OperationCounter, seed: int
     ) -> None:
         self._counter = counter
+        self._task_count = model.task_count
         self._settings = settings
         self._input_dtype, self._input_shape = model.input_dtype, model.spec.input_shape
         self._generator = np.random.default_rng(seed)
@@ -83,12 +84,28 @@ class ExampleStore:
         self._is_outdated |= mask & (self._times_s > -np.inf)
 
     def find_drifted_tasks(self, now_s: float) -> Array:
-        """Return the tasks that have outdated examples within the replay window."""
-        return np.unique(self._task_indices[self._find_outdated_slots(now_s)])
+        """Return, by task, whether it has outdated examples within the replay window."""
+        is_drifted = np.zeros(self._task_count, np.bool)
+        is_drifted[self._task_indices[self._find_outdated_slots(now_s)]] = True
+        return is_drifted
+
+    def count_new_examples(self) -> Array:
+        """Return, by task, how many examples arrived within the window of the last addition."""
+        ring = slice(self._ring_capacity)
+        task_indices = self._task_indices[ring][self._times_s[ring] > -np.inf]
+        return np.bincount(task_indices, minlength=self._task_count)
 
     def find_recent_slots(self, now_s: float) -> Array:
-        times_s = self._times_s[: min(self._ring_count, self._ring_capacity)]
-        return np.flatnonzero(times_s > now_s - self._settings.window_s)
+        """A drifted task's examples stay recent for as long as the history keeps them."""
+        settings, start = self._settings, self._ring_capacity
+        start_s = now_s - settings.window_s
+        slots = np.flatnonzero(self._times_s[: min(self._ring_count, start)] > start_s)
+        if not self._is_outdated.any():
+            return slots
+        is_kept = self.find_drifted_tasks(now_s)[self._task_indices[start:]]
+        is_kept &= ~self._is_outdated[start:]
+        is_kept &= (self._times_s[start:] <= start_s) & (self._times_s[start:] > -np.inf)
+        return np.concatenate([slots, start + np.flatnonzero(is_kept)])
 
     def draw_batch(self, recent_slots: Array, task_priorities: Array, now_s: float) -> Batch:
         replay_slots = self._draw_replay_slots(now_s)
@@ -131,15 +148,15 @@ class ExampleStore:
         fraction = settings.restyled_fraction / (1 + len(new_slots) / _RESTYLING_HALF_ROW_COUNT)
         count = int(settings.batch_size * fraction + generator.random())
         if count == 0 or min(len(slots), len(new_slots)) < _RESTYLING_ROW_COUNT_MIN:
-            count = 0
-        elif task_index not in self._restylers:
+            return np.zeros(0, np.intp)
+        if task_index not in self._restylers:
             old, new = (
                 self._read_inputs(generator.permutation(candidates)[:_RESTYLING_ROW_COUNT_MAX])
                 for candidates in (slots, new_slots)
             )
             self._restylers[task_index] = Restyler(old, new)
             self._counter.add_operations(0, 5 * (old.size + new.size), 30)
-        return generator.choice(slots, count)
+        return generator.choice(slots, count if self._restylers[task_index].has_shift else 0)
 
     def _drop_rows(self, mask: Array) -> None:
         slots = np.flatnonzero(mask & (self._times_s[: len(mask)] > -np.inf))
