@@ -54,6 +54,7 @@ _FEDAVG: dict[str, Any] = {
     "aggregation.server_learning_rate": 1.5,
     "aggregation.spectral_gain_max": 1.0,
     "aggregation.half_rate_update_count": 0.0,
+    "codec.delta_bits": 3.4,  # a single model can spend the bytes that variants need
 }
 
 # The baselines are tuned for the reference model. journal/baseline-tuning.md has the search, and

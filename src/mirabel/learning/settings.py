@@ -89,7 +89,7 @@ class CodecSettings(Settings, frozen=True):
     """The size of transfers in bits per parameter. `FLOAT_BITS` turns quantisation off."""
 
     update_bits: Bits = 2.5
-    delta_bits: Bits = 3.4
+    delta_bits: Bits = 2.7  # leaves room for trials of variants: journal/variant-downloads.md
 
 
 class CentralSettings(Settings, frozen=True):
