@@ -34,6 +34,22 @@ Uploads already needed a linearizable read of etcd for the revocation check, so 
 same. A receipt waits for one write and one read, and under load for up to 50 ms more, outside the
 memory budget.
 
+**Cost.** `benchmarks.rounds.flood --boxes 1000 --rounds 2` on one 8-vCPU EPYC guest, alternating, six
+rounds each. The figure is the time for 1,000 uploads of 2 MB, as median (range).
+
+| Build | First series | Second series, on a noisier host |
+| --- | --- | --- |
+| 0.1.0 | 2.65 s (2.43-2.81) | 2.98 s (2.72-4.76) |
+| Register, with a new buffer for each running sum's term | 3.14 s (2.85-3.31) | |
+| Register, with one buffer (chosen) | | 3.14 s (2.82-4.42) |
+| The same, writing every 150 ms | | 3.01 s (2.55-3.23) |
+| The same, without registering | | 2.76 s (2.42-4.20) |
+
+So the register costs about 0.4 s of such a flood, and the whole change 5-18% against 0.1.0. The
+longer interval's gain is within the noise and would delay every receipt under load, so it stays at
+50 ms. In the second series one round of 0.1.0 and one without registering overran the grace period.
+
 The register is a second defence behind the fence, so the simulation finds fence bugs later: one took
 4,942 seeds, and a recovery that forgets the fence was not found in 5,000. That bug and one other rare
-recovery schedule now have scripted tests instead. 10,000 seeds with every fault had no violation.
+recovery schedule now have scripted tests instead. 10,000 seeds with every fault had no violation, and
+nor had the 12,375 runs of the sweep.

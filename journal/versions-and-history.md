@@ -34,3 +34,12 @@ them to each recovering peer, and rewrote a catalog of about 5 MB in every round
 The close now packs the oldest 32 manifests into one compressed blob, and packs are verified in the
 background. Expiry needs both the clock and the count of later rounds: by the clock alone, one replica
 with a wrong date would delete the whole history in one commit.
+
+`benchmarks.rounds.history`, one replica with 1,000 boxes in each manifest, one run each:
+
+| | Start with no history | Start with 90 days (3.0 GB) |
+| --- | --- | --- |
+| Packs not hashed at boot | 1.06 s | 1.71 s |
+| And not fsynced at boot, since each was synced before its rename | 1.01 s | 0.74 s |
+
+The start is timed by polling, so 0.3 s is noise.

@@ -141,6 +141,9 @@ class ModelAggregator:
         sums = self._running_sums
         return sums.list_box_ids() if sums.round == round_number else ()
 
+    def release_presummed(self, round_number: int) -> None:
+        self._running_sums.release_sums(round_number)
+
     def reduce_terms(self, request: Sum) -> tuple[Bytes, list[SumTerm]] | None:
         if any(len(set(term.coefficients)) > 1 for term in request.terms):
             return None

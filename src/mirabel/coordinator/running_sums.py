@@ -64,14 +64,22 @@ class RunningSums:
         """An update of a later round empties the sums first. One of an earlier round is ignored."""
         with self._lock, np.errstate(over="ignore", invalid="ignore"):
             if round_number > self.round:
-                self.round, self._groups, self._term = round_number, {}, np.empty_like(delta)
+                self.round, self._groups = round_number, {}
             if round_number < self.round:
                 return
+            if self._term.shape != delta.shape:
+                self._term = np.empty_like(delta)
             if (group := self._groups.get(group_key)) is None:
                 group = self._groups[group_key] = _Group(np.zeros_like(delta))
             if key not in group.members:
                 group.total += np.multiply(delta, np.float32(score), out=self._term)
                 group.members[key] = (score, norm)
+
+    def release_sums(self, round_number: int) -> None:
+        """Free the round's memory. Another attempt to close it reads the updates from disk."""
+        with self._lock:
+            if round_number == self.round:
+                self._groups, self._term = {}, np.empty(0, np.float32)
 
     def reduce_terms(
         self, round_number: int, coefficients: Mapping[UpdateKey, float]

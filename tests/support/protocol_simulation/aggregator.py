@@ -46,6 +46,9 @@ class ListingAggregator:
     def list_presummed(self, round_number):
         return tuple(box_id for box_id, _ in self._presummed[round_number])
 
+    def release_presummed(self, round_number):
+        self._presummed.pop(round_number, None)
+
     def reduce_terms(self, request):
         """Count every presummed update once or twice, and return the terms that correct that."""
         presummed = {

@@ -42,6 +42,9 @@ class Aggregator(Protocol):
     def list_presummed(self, round_number: int) -> tuple[str, ...]:
         """Return the boxes whose updates this replica can sum cheaply. It does not block."""
 
+    def release_presummed(self, round_number: int) -> None:
+        """Free what `presum_update` has built, so that the gate has the memory."""
+
     def reduce_terms(self, request: Sum) -> tuple[Bytes, list[SumTerm]] | None:
         """Return a partial sum and the fewer terms that complete it, if presumming helped."""
 

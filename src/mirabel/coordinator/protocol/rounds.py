@@ -98,7 +98,9 @@ class Rounds:
                         del readable[box_id]
                     break
                 totals[variant] = await asyncio.to_thread(aggregator.add_sums, tasks, partial.sums)
+                del partial
             else:
+                await asyncio.to_thread(aggregator.release_presummed, head.round)
                 return plan, await asyncio.to_thread(aggregator.finish_round, base, plan, totals)
 
     async def _commit_result(
