@@ -58,7 +58,9 @@ async def play_rounds(layout, model, round_count):
             )
             for box_id in (f"box-{index}" for index in range(BOX_COUNT))
         }
-        for _ in range(round_count):
+        for index in range(2 * round_count):
+            if index == round_count:
+                replace_gate_data_and_publish(layout)
             operator.freeze_fleet()
             state = operator.resume_fleet()  # the round gets a full period
             for (box_id, client), payload in zip(clients.items(), payloads, strict=True):
@@ -76,12 +78,24 @@ async def play_rounds(layout, model, round_count):
             )
 
 
+def replace_gate_data_and_publish(layout):
+    for name, *options in (
+        ("gate-data", "gate.npz"),
+        ("publish", "canary.safetensors", "--canary", "depot=north"),
+    ):
+        started_at_s = time.monotonic()
+        command = [sys.executable, "-m", "mirabel", name, *options, "--data-dir", layout.directory]
+        subprocess.run(command, cwd=layout.directory.parent, check=True, capture_output=True)
+        print(f"{name}: {time.monotonic() - started_at_s:.1f} s")
+
+
 def read_peak_memory(pid):
     return 1024 * int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
 
 
 def measure_replica(model, weights, data, directory, round_count):
     (directory / "model.safetensors").write_bytes(model.serialize(weights))
+    (directory / "canary.safetensors").write_bytes(model.serialize(model.initialize_weights(1)))
     write_dataset(directory / "gate.npz", SPEC, data)
     command = [
         *(sys.executable, "-m", "mirabel", "up", "--data-dir", directory / "fleet"),
