@@ -74,7 +74,7 @@ class Fleet:
                     variant = request.variant
                     learner.start_round(weights[variant], offer, variant)
         self._served[index] = (variant, version)
-        return learner.build_update(compress=True)
+        return learner.build_update()
 
 
 @pytest.mark.parametrize("has_variants", [True, False])

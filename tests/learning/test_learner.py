@@ -41,10 +41,10 @@ def run_steps(learner, now_s=1.0, count_max=1000):
 def test_an_update_is_deterministic_and_building_it_has_no_side_effect():
     first, second = create_learner(), create_learner()
     run_steps(first, count_max=5)
-    checkpoint = first.build_update(compress=True)
+    checkpoint = first.build_update()
     for learner in (first, second):
         run_steps(learner)
-    assert first.build_update(compress=True) == second.build_update(compress=True) != checkpoint
+    assert first.build_update() == second.build_update() != checkpoint
 
 
 def test_plain_steps_cost_the_list_price_and_whitened_steps_more():
@@ -64,14 +64,10 @@ def test_training_stops_after_its_epochs_and_resumes_with_new_labels():
 @pytest.mark.parametrize(
     ("policy_name", "example_count", "now_s"), [("dpp", 0, 1), ("dpp", 99, 500), ("frozen", 99, 1)]
 )
-def test_without_training_only_a_forced_upload_is_built(policy_name, example_count, now_s):
+def test_without_training_no_update_is_built(policy_name, example_count, now_s):
     learner = create_learner(policy_name, example_count=example_count)
     assert run_steps(learner, now_s) == []
-    assert learner.build_update(compress=True) is None
-    first = learner.build_update(compress=False)
-    assert len(first) > 4 * MODEL.parameter_count
-    learner.start_round(WEIGHTS, 2)
-    assert learner.build_update(compress=False) != first
+    assert learner.build_update() is None
 
 
 def test_a_box_with_no_wrong_answer_sends_its_counts_and_no_change():
@@ -80,7 +76,7 @@ def test_a_box_with_no_wrong_answer_sends_its_counts_and_no_change():
     learner = create_learner(example_count=0)
     learner.add_examples(correct, 0.0)
     assert run_steps(learner)
-    payload = learner.build_update(compress=True)
+    payload = learner.build_update()
     record, delta = decode_update(MODEL, payload)
     assert record.example_counts == (len(correct), 0, 0)
     assert not delta.any()
@@ -91,18 +87,23 @@ def test_labels_after_the_last_step_count_in_the_next_round():
     learner = create_learner()
     run_steps(learner)
     learner.add_examples(create_examples(30, task_index=1), 110.0)
-    assert decode_update(MODEL, learner.build_update(True))[0].example_counts == (100, 0, 0)
+    assert decode_update(MODEL, learner.build_update())[0].example_counts == (100, 0, 0)
     learner.start_round(WEIGHTS, 2)
     run_steps(learner, now_s=121.0)
-    assert decode_update(MODEL, learner.build_update(True))[0].example_counts == (0, 30, 0)
+    assert decode_update(MODEL, learner.build_update())[0].example_counts == (0, 30, 0)
 
 
 def test_an_update_after_a_rollback_holds_nothing_of_the_discarded_update():
-    learner = create_learner()
+    learner = create_learner("lazy-fedavg", {"training.replay_fraction": 0})
     run_steps(learner)
-    assert decode_update(MODEL, learner.build_update(compress=True))[1].any()
+    assert decode_update(MODEL, learner.build_update())[1].any()
     learner.start_round(WEIGHTS, 3)
-    assert not decode_update(MODEL, learner.build_update(compress=False))[1].any()
+    learner.add_examples(create_examples(30, task_index=1, seed=1), 500.0)
+    assert run_steps(learner, now_s=501.0)
+    # Only the discarded update trained the first task's head.
+    heads = MODEL.view_parameters(decode_update(MODEL, learner.build_update())[1])["heads.weight"]
+    assert heads[:, MODEL.head_slices[1]].any()
+    assert not heads[:, MODEL.head_slices[0]].any()
 
 
 @pytest.mark.parametrize(
@@ -174,7 +175,7 @@ def test_outlying_frames_do_not_stop_later_training(value, outlier_count):
     learner.start_round(weights, 2)
     learner.add_examples(create_unit_examples(600, 1), 200.0)
     run_steps(learner, now_s=201.0)
-    _, delta = decode_update(model, learner.build_update(compress=False))
+    _, delta = decode_update(model, learner.build_update())
     trained = model.replace_parameters(weights, model.flatten_parameters(weights) + delta)
     test = create_unit_examples(500, 2)
     probabilities = model.predict(trained, test.inputs, test.task_indices).probabilities
@@ -182,12 +183,17 @@ def test_outlying_frames_do_not_stop_later_training(value, outlier_count):
 
 
 def test_the_first_adam_step_of_each_round_moves_a_parameter_by_the_learning_rate():
-    overrides = {"training.optimizer": "adam", "training.learning_rate": 0.001}
+    overrides = {
+        "training.optimizer": "adam",
+        "training.learning_rate": 0.001,
+        "codec.update_bits": 32,
+    }
     learner = create_learner("lazy-fedavg", overrides)
     for version in (1, 2):
         learner.start_round(WEIGHTS, version)
+        learner.add_examples(create_examples(1), 0.0)
         run_steps(learner, count_max=1)
-        _, delta = decode_update(MODEL, learner.build_update(compress=False))
+        _, delta = decode_update(MODEL, learner.build_update())
         assert np.quantile(abs(delta[abs(delta) > 1e-5]), [0.05, 1]) == pytest.approx(1e-3, 0.01)
         assert run_steps(learner, count_max=5)[0].units > 2 + 3 * 8
 

@@ -136,7 +136,7 @@ def test_one_round_with_the_default_settings_trains_any_module(create_module, mo
     learner.add_examples(serve_examples(model, weights, create_data(400, 0), 0), 0.0)
     while step := learner.plan_step(1.0):
         learner.run_step(step)
-    _, delta = decode_update(model, learner.build_update(compress=True))
+    _, delta = decode_update(model, learner.build_update())
     trained = model.replace_parameters(weights, model.flatten_parameters(weights) + delta)
     assert serve_examples(model, trained, create_data(300, 1), 0).is_wrong.mean() < 0.1
 

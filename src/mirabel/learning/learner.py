@@ -144,17 +144,13 @@ class LocalLearner:
         self._round.counts += self._pending_counts
         self._pending_counts[:] = 0
 
-    def build_update(self, compress: bool) -> bytes | None:
-        """Encode the progress so far, with no side effect.
-
-        With `compress`, return `None` if the box trained on no new label. Without it, return the
-        full float32 update whenever a round has started.
-        """
+    def build_update(self) -> bytes | None:
+        """Encode the progress so far, with no side effect. `None` if no new label was used."""
         if self._round is None:
             return None
         trajectory = self._round.trajectory
         example_counts, wrong_counts = map(tuple, self._round.counts.tolist())
-        if compress and not any(example_counts):
+        if not any(example_counts):
             return None
         mean_weights = np.minimum(self._round.task_weight_sums / max(trajectory.step_count, 1), 1)
         record = TrainingRecord(
@@ -165,7 +161,7 @@ class LocalLearner:
             self._round.base_version,
         )
         update_bits = self._policy.codec.update_bits
-        bits = update_bits if compress and update_bits < FLOAT_BITS else None
+        bits = update_bits if update_bits < FLOAT_BITS else None
         return encode_update(self._model, record, self._compute_delta(self._round), bits)
 
     def _update_drifted_tasks(self, now_s: float) -> None:

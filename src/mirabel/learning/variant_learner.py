@@ -124,9 +124,9 @@ class VariantLearner:
         """Return the heads that the server should answer with, if they have changed."""
         return None if self._adapter is None else self._adapter.take_heads()
 
-    def build_update(self, compress: bool) -> bytes | None:
+    def build_update(self) -> bytes | None:
         """Return `LocalLearner.build_update`, with the variant and its drift in the record."""
-        payload = self._learner.build_update(compress)
+        payload = self._learner.build_update()
         if payload is None:
             return None
         detectors = self._selector.detectors if self._is_enabled else []

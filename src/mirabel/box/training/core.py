@@ -168,7 +168,7 @@ class TrainerCore:
         self, job: TrainingJob, learner: VariantLearner, is_final: bool
     ) -> Checkpoint:
         header = CheckpointHeader(job.key, is_final, self._step is not None)
-        return Checkpoint(header, learner.build_update(compress=True))
+        return Checkpoint(header, learner.build_update())
 
 
 def _resize_guidance(guidance: TaskGuidance, task_count: int) -> TaskGuidance:
