@@ -43,3 +43,10 @@ with a wrong date would delete the whole history in one commit.
 | And not fsynced at boot, since each was synced before its rename | 1.01 s | 0.74 s |
 
 The start is timed by polling, so 0.3 s is noise.
+
+## Memory with five models
+
+With ResNet-18 and four variants a replica peaked at 1.97 GB. Freeing the running sums before the gate,
+together with fewer gate passes for the variants, gave 1.66 GB. The close still holds each model's
+base, sum and result at once, 135 MB for each. Finishing one variant at a time would remove most of
+that, and is not built.
