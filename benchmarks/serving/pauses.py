@@ -185,7 +185,7 @@ def main():
         directory, server_pids, urls = Path(name), [], {}
         for index in range(arguments.boxes):
             variant = variants[index % len(variants)]
-            _, settings = split_policy(f"dpp,target_latency_ms=75,{variant}".rstrip(","))
+            _, settings = split_policy(f"dpp,target_latency_ms=90,{variant}".rstrip(","))
             port = ports.reserve_port()
             serve = functools.partial(serve_model, port, directory, "metered", **settings)
             server_pids.append(fork_process(serve))

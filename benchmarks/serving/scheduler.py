@@ -13,7 +13,7 @@ LOADS = ((8, 1), (250, 1), (280, 1), (250, 3), (450, 3))
 VARIANTS = {
     "lazy": {},
     "greedy": {"batching": "greedy"},
-    "75 ms target": {"target_latency_ms": 75},
+    "90 ms target": {"target_latency_ms": 90},
 }
 
 

@@ -129,7 +129,7 @@ def test_late_start_splits_the_batch_and_expires_only_what_cannot_finish():
     assert 0.11 + (2 + first.row_count) / 350 < DEADLINE_S
     core.finish_batch((2 + first.row_count) / 350, 0.3)
     assert first.requests + core.start_batch(0.3).expired == list(range(16))
-    assert core.plan_wait(0.3, math.inf).until_s == math.inf
+    assert core.start_batch(0.3) is None
 
 
 def draw_onset(warm_up_rates_per_s, warm_up_s, overload_rates_per_s, seed, clump_size=1):
@@ -173,7 +173,7 @@ def test_box_that_is_stopped_periodically_is_on_time_after_a_second(rates_per_s,
     assert np.all(outcomes.list_late_arrivals() < 6)
     is_short = (outcomes.arrivals_s > 6) & (outcomes.arrivals_s < 60)
     possible_fraction = min(1, (1 - stop_s / period_s) * 300 / sum(rates_per_s))
-    assert 1 - outcomes.get_refused_fraction(is_short) > 0.6 * possible_fraction
+    assert 1 - outcomes.get_refused_fraction(is_short) > 0.8 * possible_fraction
     assert outcomes.get_refused_fraction(outcomes.arrivals_s > 70) < 0.005
 
 
@@ -190,6 +190,26 @@ def test_target_latency_makes_a_quiet_box_batch():
     assert outcomes.batch_count < 0.5 * len(arrivals[0])
     assert outcomes.get_refused_fraction() == 0
     assert np.percentile(outcomes.latencies_s, 99) < 0.095
+
+
+def test_box_with_a_target_starts_fewer_batches_while_its_timers_are_late():
+    arrivals = draw_arrivals(SURGE, 30)
+    idle = simulate_box(*arrivals, target_latency_ms=90)
+    loaded = simulate_box(*arrivals, target_latency_ms=90, get_resume_time=lambda s: s + 0.001)
+    assert loaded.batch_count < 0.8 * idle.batch_count
+    assert loaded.get_refused_fraction() < 0.45
+    assert len(loaded.list_late_arrivals()) == 0
+
+
+@pytest.mark.parametrize("queued_s", [0.0, 0.06])
+def test_stall_in_the_run_queue_makes_a_box_sleep_and_a_stop_makes_it_watch_the_clock(queued_s):
+    core = create_server().core
+    assert core.submit("request", (0,), 10, 0.0, DEADLINE_S, 0.0) is None
+    core.record_delay(0.06, 0.0)
+    core.host.record_run_queue(queued_s)
+    core.host.update_margin(0.01, 0.0)
+    core.start_batch(0.0)
+    assert core.plan_wait(0.0, 0.03) == ((0.03, True) if queued_s else (0.003, False))
 
 
 def test_lazy_box_replies_within_short_timeouts():

@@ -75,7 +75,7 @@ def simulate_box(
         server.run_until(now_s, requests[first:stop])
         on_tick(server, now_s)
         first = stop
-    server.run_until(math.inf, requests[first:])
+    server.run_until(end_s + 10, requests[first:])
     delays_s, latencies_s = np.full(count, math.nan), np.zeros(count)
     for replies, offset_s in (
         (server.answered, 0.0),

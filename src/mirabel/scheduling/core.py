@@ -3,7 +3,7 @@
 The core has no socket, clock or device: time is passed in, and effects are returned. The server,
 the simulator and the tests all run this loop around it:
 
-    wait = plan_wait(now_s), and sleep as it says
+    wait = plan_wait(now_s, ...), sleep as it says, and record_wake(now_s)
     finish_batch(duration_s, now_s), if the running batch has completed and been answered
     submit(...), for each request that has arrived
     batch = start_batch(now_s): fail batch.expired, and run the batch if it has rows
@@ -14,13 +14,13 @@ from collections import defaultdict, deque
 from collections.abc import Sequence
 from typing import Generic, Literal, NamedTuple
 
+from mirabel.scheduling.host import HostModel
 from mirabel.scheduling.latency import LatencyModel
-from mirabel.scheduling.margin import MarginEstimator
 from mirabel.scheduling.plan import Entry, PlannedBatch, R, repair_plan
 from mirabel.scheduling.refusal_budget import RefusalBudget
 from mirabel.scheduling.settings import ServingSettings
 
-Refusal = Literal["deadline", "overload", "training"]
+Refusal = Literal["stale", "deadline", "overload", "training"]
 
 _UPDATE_INTERVAL_S = 0.25
 _RATE_TIME_CONSTANT_S = 1.0
@@ -39,7 +39,11 @@ _WAITING_OVERHEAD_MIN_S = 0.0005
 _HEADROOM_FRACTION = 0.1
 # A wait costs the rows of its own duration, and as many again through the small batches after it.
 _LEAD_FACTOR = 2.0
-_READ_INTERVAL_FRACTION = 0.5  # of the shortest recent timeout
+_BATCH_INTERVAL_FACTOR_MAX = 3.0  # of the target latency
+# Input is refused undecoded at the second fraction of the deadline. A saturated loop uses the
+# first, which keeps the backlog in its sockets short.
+_STALE_FRACTION_MIN, _STALE_FRACTION_MAX = 0.3, 0.75
+_READ_INTERVAL_FRACTION = 0.6  # of the shortest recent timeout
 
 
 class Wait(NamedTuple):
@@ -61,12 +65,16 @@ class ServingCore(Generic[R]):
     def __init__(self, settings: ServingSettings, deadline_s: float, latency: LatencyModel) -> None:
         self.latency = latency
         self.budget = RefusalBudget(settings)
-        self.margins = MarginEstimator(settings.safety_margin_ms / 1000, deadline_s)
+        self._target_s = (settings.target_latency_ms or 0.0) / 1000
+        # Half of the time after the target is margin, so a lower target shortens the tail too.
+        margin_s = (deadline_s - self._target_s) / 2 if self._target_s else 0.0
+        margin_s = max(margin_s, settings.safety_margin_ms / 1000)
+        self.host = HostModel(margin_s, deadline_s, bool(self._target_s))
         self.is_lazy = False
-        self._may_wait = (
-            settings.batching == "lazy" and latency.calibrated_overhead_s >= _WAITING_OVERHEAD_MIN_S
+        self.is_saturated = False  # the caller sets this while its loop never sleeps
+        self._may_wait = settings.batching == "lazy" and (
+            bool(self._target_s) or latency.calibrated_overhead_s >= _WAITING_OVERHEAD_MIN_S
         )
-        self._target_s = settings.target_latency_ms and settings.target_latency_ms / 1000
         self._deadline_s = self._timeout_min_s = deadline_s
         self._batch_rows_max = settings.batch_rows_max
 
@@ -81,14 +89,16 @@ class ServingCore(Generic[R]):
         self._rows_per_s = 0.0
         # How far greedy batching could be ahead. Refusals count as extra until it is used up.
         self._lead_s = 0.0
-        self._needs_probe = self._is_overloaded = False
-        self._started_at_s = self._free_at_s = self._overlapped_at_s = (
-            self._updated_at_s
-        ) = -math.inf
-        self._ready_at_s = -math.inf  # when greedy batching would have started the first batch
-        self._read_at_s = math.inf  # when input was planned to be read
-        self._start_at_s = math.inf  # when the first batch was planned to start
-        self._labelled_at_s = -math.inf
+        self._needs_probe = self._is_overloaded = self._is_deferring = False
+        self._overlapped_at_s = self._updated_at_s = self._labelled_at_s = -math.inf
+        # The last batch: its start, its predicted or actual end, and the stalls that it has met.
+        self._started_at_s = self._free_at_s = -math.inf
+        self._stalled_s = 0.0
+        self._is_computing = False  # the batch needs the CPU, so a stall delays it
+        self._ready_at_s = -math.inf  # when the oldest waiting batch was opened
+        self._resume_at_s = -math.inf  # no batch starts before this, to spare a contended CPU
+        # As planned by the last wait: when the loop runs again, and when it reads input.
+        self._wake_at_s = self._read_at_s = math.inf
 
     def submit(
         self,
@@ -100,23 +110,22 @@ class ServingCore(Generic[R]):
         now_s: float,
     ) -> Refusal | None:
         """Add `request` to the plan, or return why not. Its tasks share one backbone pass."""
-        margins = self.margins
-        if now_s - self._read_at_s > margins.delay_min_s:
-            self.record_delay(now_s - max(arrival_s, self._read_at_s), now_s)
-        if now_s - self._updated_at_s >= _UPDATE_INTERVAL_S:
-            self._update_estimates(now_s)
+        host = self.host
+        if (
+            now_s - self._read_at_s > host.delay_min_s
+            or now_s - self._updated_at_s >= _UPDATE_INTERVAL_S
+        ):
+            self._observe_arrival(arrival_s, now_s)
         self._offered_counts[task_indices] += row_count
         if self.budget.reserved_fraction and self.budget.reserve_rows(task_indices, row_count):
             return "training"
         timeout_s = deadline_s - arrival_s
         if timeout_s < self._timeout_min_s:
             self._timeout_min_s = timeout_s
-        due_s = limit_s = deadline_s - margins.margin_s * timeout_s / self._deadline_s
-        if margins.period_s < deadline_s - now_s:
-            due_s = now_s + margins.compute_supply(deadline_s - now_s)
+        due_s = host.compute_due_time(deadline_s, timeout_s, now_s)
 
         plan, overhead_s, row_s = self._plan, self.latency.overhead_s, self.latency.row_s
-        finish_s = self._free_at_s if self._free_at_s > now_s else now_s
+        finish_s = max(self._free_at_s, self._resume_at_s, now_s)
         finish_s += len(plan) * overhead_s + (self._queued_row_count + row_count) * row_s
         last = plan[-1] if plan else None
         if last or self._running:
@@ -125,17 +134,19 @@ class ServingCore(Generic[R]):
             last = None
         if last is None:
             finish_s += overhead_s
+            if self._lacks_room(arrival_s, due_s, now_s):
+                return self._refuse_rows("overload", row_count, now_s)
         if finish_s > due_s or row_count > self._batch_rows_max:
             return self._refuse_rows("deadline", row_count, now_s)
         backlogs = self._backlogs
         if backlog := backlogs[task_indices]:
             slack_s = _BACKLOG_SLACK_FRACTION * sum(backlogs.values()) * row_s
             if self._is_overloaded or (last is None and len(plan) >= _BURST_BATCH_COUNT):
-                slack_s = _OVERLOAD_SLACK_FRACTION * (limit_s - arrival_s)
-            if finish_s + slack_s * backlog / max(backlogs.values()) > limit_s:
+                slack_s = _OVERLOAD_SLACK_FRACTION * (due_s - arrival_s)
+            if finish_s + slack_s * backlog / max(backlogs.values()) > due_s:
                 return self._refuse_rows("overload", row_count, now_s)
 
-        entry = Entry(request, task_indices, row_count, deadline_s, deadline_s - due_s)
+        entry = Entry(request, task_indices, row_count, deadline_s, timeout_s)
         if last is None:
             if not plan:
                 self._ready_at_s = now_s
@@ -149,12 +160,24 @@ class ServingCore(Generic[R]):
         backlogs[task_indices] = backlog + row_count
         return None
 
-    def is_stale(self, arrival_s: float, now_s: float) -> bool:
-        """Return whether `submit` would refuse any request that arrived at `arrival_s`."""
-        self.record_delay(now_s - max(arrival_s, self._read_at_s), now_s)
-        if now_s - self._updated_at_s >= _UPDATE_INTERVAL_S:
-            self._update_estimates(now_s)
-        return now_s - arrival_s > self._deadline_s - self.margins.margin_s
+    def check_arrival(
+        self, task_indices: tuple[int, ...], arrival_s: float, now_s: float
+    ) -> Refusal | None:
+        """Refuse one row before it is decoded, if its arrival time alone rules it out."""
+        age_s, timeout_s = now_s - arrival_s, self._deadline_s
+        if age_s < _STALE_FRACTION_MIN * timeout_s and self._resume_at_s <= self._free_at_s:
+            return None
+        self._observe_arrival(arrival_s, now_s)
+        due_s = self.host.compute_due_time(arrival_s + timeout_s, timeout_s, now_s)
+        reason: Refusal | None = None
+        if now_s > due_s or age_s > timeout_s * (
+            _STALE_FRACTION_MIN if self.is_saturated else _STALE_FRACTION_MAX
+        ):
+            reason = "stale"
+        elif not self._plan and self._lacks_room(arrival_s, due_s, now_s):
+            reason = "overload"
+        self._offered_counts[task_indices] += reason is not None
+        return reason
 
     def reserve_time(
         self, row_count: int, arrival_s: float, deadline_s: float, duration_s: float, now_s: float
@@ -163,10 +186,10 @@ class ServingCore(Generic[R]):
         free_at_s = max(self._free_at_s, now_s) + duration_s
         finish_s = free_at_s + max(1, len(self._plan)) * self.latency.overhead_s
         finish_s += (self._queued_row_count + row_count) * self.latency.row_s
-        margin_s = self.margins.margin_s * (deadline_s - arrival_s) / self._deadline_s
+        due_s = self.host.compute_due_time(deadline_s, deadline_s - arrival_s, now_s)
         # An idle box leaves the decision to `submit`, which keeps its estimates current.
         if (self._plan or self._running) and (
-            finish_s > deadline_s - margin_s or (duration_s and self.get_slack(free_at_s) < 0)
+            finish_s > due_s or (duration_s and self.get_slack(free_at_s) < 0)
         ):
             return False
         if self._running:
@@ -175,30 +198,51 @@ class ServingCore(Generic[R]):
 
     def plan_wait(self, now_s: float, completion_s: float, may_defer_input: bool = True) -> Wait:
         """`completion_s` is when the running batch completes, or infinity if that is unknown."""
+        host = self.host
+        if now_s - self._wake_at_s > host.delay_min_s:
+            self.record_wake(now_s)  # the loop was stalled while it ran
+        self._is_computing = self._running is not None and completion_s == math.inf
         until_s = completion_s if self._running else self._get_start_time(now_s)
-        self._start_at_s = math.inf if self._running else max(now_s, until_s)
-        defers_input = may_defer_input and self.is_lazy and now_s < until_s < math.inf
+        if until_s == math.inf and not self._running and now_s < self._resume_at_s:
+            until_s = self._resume_at_s
+        is_saving_cpu = (self.is_lazy or host.is_contended) and not host.is_stopping
+        defers_input = may_defer_input and is_saving_cpu and now_s < until_s < math.inf
         if defers_input:
             until_s = min(until_s, now_s + _READ_INTERVAL_FRACTION * self._timeout_min_s)
-        self._read_at_s = until_s if defers_input else now_s
+        elif host.is_stopping:
+            # Only a pending timer shows when a stall began.
+            until_s = min(until_s, now_s + host.guard_s / 2)
+            if now_s - self._updated_at_s >= _UPDATE_INTERVAL_S:
+                self._update_estimates(now_s)
+        self._wake_at_s = until_s if until_s > now_s else now_s
+        self._read_at_s, self._is_deferring = until_s if defers_input else now_s, defers_input
         return Wait(until_s, defers_input)
+
+    def record_wake(self, now_s: float) -> None:
+        delay_s, self._wake_at_s = now_s - self._wake_at_s, now_s
+        if self._is_deferring and delay_s > 0:
+            self.host.record_lateness(delay_s)
+        if delay_s > self.host.delay_min_s:
+            self.record_delay(delay_s, now_s)
+            if self._is_computing:
+                self._stalled_s += delay_s
+                self._free_at_s += delay_s
 
     def start_batch(self, now_s: float) -> Batch[R] | None:
         """Remove the next batch from the plan if it is due. Finish it only if it has rows."""
-        latency, start_at_s = self.latency, self._start_at_s
+        latency = self.latency
         # Waiting for less than the overhead of a batch is not worth a wake-up.
         if self._running or self._get_start_time(now_s) > now_s + latency.overhead_s:
             return None
-        self._start_at_s = math.inf
         expired: list[Entry[R]] = []
-        if self._plan:
-            if start_at_s < math.inf:
-                self.record_delay(now_s - start_at_s, now_s)
-                waited_s = min(start_at_s, now_s) - max(self._ready_at_s, self._free_at_s)
-                self._lead_s = _LEAD_FACTOR * waited_s if waited_s > 0 else self._lead_s
-            if self.get_slack(now_s) < -self.margins.guard_s:
-                self._plan, expired = repair_plan(self._plan, latency, self._batch_rows_max, now_s)
-                self._queued_row_count -= self._remove_entries(expired, now_s)
+        waited_s = now_s - max(self._ready_at_s, self._free_at_s)
+        if self.is_lazy and waited_s > latency.overhead_s:
+            self._lead_s = _LEAD_FACTOR * waited_s
+        if self.get_slack(now_s) < -self.host.guard_s:
+            self._plan, expired = repair_plan(
+                self._plan, latency, self.host, self._batch_rows_max, now_s
+            )
+            self._queued_row_count -= self._remove_entries(expired, now_s)
         requests, row_count = [], int(self._needs_probe)
         if self._plan:
             self._running = first = self._plan.popleft()
@@ -210,7 +254,12 @@ class ServingCore(Generic[R]):
         if row_count:
             idle_s = min(now_s - self._free_at_s, self._deadline_s)
             self.budget.idle_row_count += idle_s / latency.row_s
-            self._started_at_s = now_s
+            self._started_at_s, self._stalled_s = now_s, 0.0
+            if self._target_s and not self._plan:
+                interval_s = self.host.get_batch_interval()
+                self._resume_at_s = now_s + min(
+                    interval_s, _BATCH_INTERVAL_FACTOR_MAX * self._target_s
+                )
             self._free_at_s = now_s + latency.overhead_s + latency.row_s * row_count
         return Batch(requests, row_count, [entry.request for entry in expired])
 
@@ -223,16 +272,18 @@ class ServingCore(Generic[R]):
         self._remove_entries(batch.entries, now_s)
         # The usual wake-up latency is part of the service time. Anything longer is a stall.
         wake_s = now_s - self._started_at_s - duration_s
-        wake_s = wake_s if 0 < wake_s < self.margins.delay_min_s / 2 else 0.0
+        wake_s = wake_s if 0 < wake_s < self.host.delay_min_s / 2 else 0.0
+        if self._stalled_s < duration_s:
+            duration_s -= self._stalled_s
         self.latency.record_batch(batch.row_count, duration_s, wake_s, self._deadline_s)
+        self._is_computing = False
         self._free_at_s = now_s
 
     def record_delay(self, delay_s: float, now_s: float) -> None:
         """Widen the margin for a delay of `delay_s`, which has occurred or is expected."""
-        if delay_s > self.margins.delay_min_s:
-            self.margins.record_delay(delay_s, now_s)
-            self.margins.update_margin(self.latency.predict_duration(1), now_s)
-            self.is_lazy &= not self.margins.is_starved
+        if delay_s > self.host.delay_min_s:
+            self.host.record_delay(delay_s, now_s)
+            self.host.update_margin(self.latency.predict_duration(1), now_s)
 
     def record_labels(
         self, label_counts: Sequence[int], wrong_counts: Sequence[int], now_s: float
@@ -266,14 +317,29 @@ class ServingCore(Generic[R]):
                 counts[index] += row_count
         return counts
 
+    def _observe_arrival(self, arrival_s: float, now_s: float) -> None:
+        self.record_delay(now_s - max(arrival_s, self._read_at_s), now_s)
+        if now_s - self._updated_at_s >= _UPDATE_INTERVAL_S:
+            self._update_estimates(now_s)
+
+    def _lacks_room(self, arrival_s: float, due_s: float, now_s: float) -> bool:
+        """Return whether a paced batch that opens now could not hold the later arrivals."""
+        if self._resume_at_s <= self._free_at_s:
+            return False
+        start_s = max(self._resume_at_s, now_s)
+        row_count = 1 + (start_s - arrival_s) * self._rows_per_s
+        return start_s + self.latency.predict_duration(row_count) > due_s
+
     def _get_start_time(self, now_s: float) -> float:
         """Return when to start the first batch, which the expected arrivals will enlarge."""
         plan = self._plan
         if not plan:
             return now_s if self._needs_probe else math.inf
         first = plan[0]
-        if not self.is_lazy or len(plan) > 1 or first.row_count == self._batch_rows_max:
-            return now_s
+        earliest_s = max(now_s, self._resume_at_s)
+        is_waiting = self.is_lazy and not self.host.is_stopping
+        if not is_waiting or len(plan) > 1 or first.row_count == self._batch_rows_max:
+            return earliest_s
         headroom_s = _HEADROOM_FRACTION * self._deadline_s
         finish_s = first.due_s - headroom_s
         if self._target_s:
@@ -281,17 +347,19 @@ class ServingCore(Generic[R]):
                 finish_s, first.entries[0].deadline_s - self._deadline_s + self._target_s
             )
         slack_s = finish_s - now_s - self.latency.predict_duration(first.row_count)
-        return now_s + slack_s / (1.0 + self._rows_per_s * self.latency.row_s)
+        return max(earliest_s, now_s + slack_s / (1.0 + self._rows_per_s * self.latency.row_s))
 
     def _remove_entries(self, entries: list[Entry[R]], now_s: float) -> int:
         """Return their row count. A miss shows that the delays added up to more than the margin."""
-        row_count, missed_s = 0, 0.0
+        row_count, deadline_s = 0, math.inf
         for entry in entries:
             self._backlogs[entry.task_indices] -= entry.row_count
             row_count += entry.row_count
-            if now_s > entry.deadline_s:
-                missed_s = max(missed_s, now_s - entry.deadline_s + entry.margin_s)
-        self.record_delay(missed_s, now_s)
+            if entry.deadline_s < deadline_s:
+                deadline_s = entry.deadline_s
+        if now_s > deadline_s:
+            host = self.host
+            self.record_delay(min(now_s - deadline_s, host.guard_s) + host.margin_s, now_s)
         return row_count
 
     def _refuse_rows(self, reason: Refusal, row_count: int, now_s: float) -> Refusal:
@@ -315,7 +383,7 @@ class ServingCore(Generic[R]):
         self._rows_per_s = sum(rates.values())
         self.budget.update_queue(row_count, self._rows_per_s)
         row_duration_s = self.latency.predict_duration(1)
-        self.margins.update_margin(row_duration_s, now_s)
+        self.host.update_margin(row_duration_s, now_s)
         self._is_overloaded = self._rows_per_s * self.latency.row_s > _OVERLOAD_UTILIZATION
         self._timeout_min_s += gain * (self._deadline_s - self._timeout_min_s)
         # A client that waits for each reply never overlaps requests, and gains nothing by a delay.
@@ -323,6 +391,5 @@ class ServingCore(Generic[R]):
             self._rows_per_s * row_duration_s >= _BUSY_UTILIZATION
             and now_s - self._overlapped_at_s < self._deadline_s
         )
-        is_starved = self.margins.is_starved
         is_useful = bool(self._target_s) or (is_busy and self.budget.may_wait)
-        self.is_lazy = self._may_wait and is_useful and not is_starved
+        self.is_lazy = self._may_wait and is_useful

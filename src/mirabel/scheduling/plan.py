@@ -6,12 +6,13 @@ from typing import Generic, TypeVar
 
 import msgspec
 
+from mirabel.scheduling.host import HostModel
 from mirabel.scheduling.latency import LatencyModel
 
 R = TypeVar("R")
 
 # A delayed plan is divided again with the first of these fractions of the margin that suffices.
-_MARGIN_FRACTIONS = (0.6, 0.3, 0.05)
+_MARGIN_FRACTIONS = (1.0, 0.6, 0.3, 0.05)
 
 
 class Entry(msgspec.Struct, Generic[R], gc=False):
@@ -19,7 +20,7 @@ class Entry(msgspec.Struct, Generic[R], gc=False):
     task_indices: tuple[int, ...]
     row_count: int
     deadline_s: float
-    margin_s: float
+    timeout_s: float
 
 
 class PlannedBatch(msgspec.Struct, Generic[R], gc=False):
@@ -29,7 +30,11 @@ class PlannedBatch(msgspec.Struct, Generic[R], gc=False):
 
 
 def repair_plan(
-    plan: deque[PlannedBatch[R]], latency: LatencyModel, batch_rows_max: int, now_s: float
+    plan: deque[PlannedBatch[R]],
+    latency: LatencyModel,
+    host: HostModel,
+    batch_rows_max: int,
+    now_s: float,
 ) -> tuple[deque[PlannedBatch[R]], list[Entry[R]]]:
     """Divide the queue again after a stall or a slowdown. Return it and the expired entries.
 
@@ -41,7 +46,8 @@ def repair_plan(
         plan, expired = deque(), []
         finish_s, batch_limit_s = now_s, -math.inf
         for entry in entries:
-            limit_s = entry.deadline_s - margin_fraction * entry.margin_s
+            deadline_s, timeout_s = entry.deadline_s, entry.timeout_s
+            limit_s = host.compute_due_time(deadline_s, margin_fraction * timeout_s, now_s)
             rows_s = entry.row_count * latency.row_s
             if (
                 finish_s + rows_s > min(limit_s, batch_limit_s)
@@ -56,7 +62,7 @@ def repair_plan(
             batch = plan[-1]
             batch.entries.append(entry)
             batch.row_count += entry.row_count
-            batch.due_s = min(batch.due_s, entry.deadline_s - entry.margin_s)
+            batch.due_s = min(batch.due_s, host.compute_due_time(deadline_s, timeout_s, now_s))
         if not expired:
             break
     return plan, expired

@@ -15,9 +15,10 @@ class ServingSettings(Settings, frozen=True):
     serving_share: Annotated[float, msgspec.Meta(gt=0, le=1)] | None = None
     # Every admitted request is planned to finish at least this long before its deadline.
     safety_margin_ms: NonNegativeFloat = 20.0
-    # If set, every lazy batch, on a quiet box too, is planned to finish this long after its oldest
-    # request arrived. That saves a third of a quiet box's CPU time and adds to its latency, so it
-    # is unset on a bus. Set it for many boxes on one machine. See journal/serving-core.md.
+    # If set, the box spends latency to save CPU time: every batch, on a quiet box too, is planned
+    # to finish this long after its oldest request arrived, and a contended CPU makes batches rarer.
+    # A quiet box saves 40%. It is unset because a bus has its own CPU. Set it for many boxes on
+    # one machine. See journal/serving-core.md.
     target_latency_ms: PositiveFloat | None = None
     # While a task's error is above its long-run level, lazy batching may refuse this fraction of
     # the offered rows more than greedy batching would. 0 makes admission independent of labels.

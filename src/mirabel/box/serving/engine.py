@@ -9,13 +9,13 @@ from typing import Protocol
 from mirabel.box.serving.batches import BatchResult, Inference, LoadedModel, create_probe
 from mirabel.box.serving.device import Device
 from mirabel.box.serving.metrics import ServingCounters
+from mirabel.box.serving.priority import RunQueueMeter, get_lateness_floor
 from mirabel.box.shared_state import SharedState
 from mirabel.scheduling.core import ServingCore, Wait
 
 logger = logging.getLogger(__name__)
 
-# A loop that has not slept for this fraction of the deadline refuses input of that age undecoded,
-# which keeps the backlog in the sockets short.
+# A loop that has not slept for this fraction of the deadline is saturated.
 _SATURATED_FRACTION = 0.3
 _LABEL_INTERVAL_S = 2.5
 _LOG_INTERVAL_S = 1.0
@@ -44,15 +44,16 @@ class InferenceEngine:
         self._shared_state = shared_state
         self._deadline_s = deadline_s
         self._saturated_s = _SATURATED_FRACTION * deadline_s
-        self._is_saturated = False
         self._pinned_count = 0
         self._running: list[Inference] | None = None
         self._predicted_s = 0.0
+        self._run_queue = RunQueueMeter()
         self._slowed_at_s = self._labelled_at_s = -math.inf
         self._stall_logged_at_s = self._late_logged_at_s = -math.inf
 
     def start_serving(self, core: ServingCore[Inference]) -> None:
         self.core = core
+        core.host.lateness_floor_s = get_lateness_floor()
         self.swap_model()
         if self.closed_reason == "no_model":
             self.closed_reason = None
@@ -82,10 +83,8 @@ class InferenceEngine:
         self, task_indices: tuple[int, ...], arrival_s: float, now_s: float
     ) -> str | None:
         """Refuse a request that has waited too long to be worth decoding."""
-        if now_s - arrival_s < self._saturated_s or not self.core:
-            return None
-        if self.core.is_stale(arrival_s, now_s) or self._is_saturated:
-            return self.count_refusal("stale", task_indices, 1)
+        if self.core and (reason := self.core.check_arrival(task_indices, arrival_s, now_s)):
+            return self.count_refusal(reason, task_indices, 1)
         return None
 
     def reserve_decoding(self, request: Inference, decode_s: float, now_s: float) -> str | None:
@@ -125,20 +124,29 @@ class InferenceEngine:
         """Return for how long the caller may block without making an admitted request late."""
         if not self.core or not self.pending_count:
             return math.inf
-        return min(self._saturated_s, self.core.get_slack(now_s) + self.core.margins.guard_s)
+        return min(self._saturated_s, self.core.get_slack(now_s) + self.core.host.guard_s)
 
     def plan_wait(self, may_defer_input: bool, busy_since_s: float, now_s: float) -> Wait:
         """`busy_since_s` is when the event loop last slept."""
-        self._is_saturated = now_s - busy_since_s > self._saturated_s
         if not (core := self.core):
             return Wait(math.inf, False)
+        core.is_saturated = now_s - busy_since_s > self._saturated_s
+        if core.host.unexplained_s or now_s - self._labelled_at_s >= _LABEL_INTERVAL_S:
+            core.host.record_run_queue(self._run_queue.measure_wait())
+            core.host.update_margin(core.latency.predict_duration(1), now_s)
         if now_s - self._labelled_at_s >= _LABEL_INTERVAL_S:
             self._labelled_at_s = now_s
             core.record_labels(self._shared_state.labelled, self._shared_state.wrong, now_s)
         completion_s = self._device.get_completion_time()
-        return core.plan_wait(now_s, completion_s, may_defer_input and not self._is_saturated)
+        return core.plan_wait(now_s, completion_s, may_defer_input and not core.is_saturated)
 
-    def finish_batch(self, now_s: float) -> None:
+    def record_wake(self, now_s: float) -> None:
+        """Call this after each wait, before any input is handled."""
+        if self.core:
+            self.core.record_wake(now_s)
+            self._finish_batch(now_s)
+
+    def _finish_batch(self, now_s: float) -> None:
         """Answer the running batch if it has completed."""
         requests, core = self._running, self.core
         if requests is None or not core or not (completion := self._device.take_completion(now_s)):
@@ -150,7 +158,7 @@ class InferenceEngine:
         self._remove_requests(requests)
         now_s = time.monotonic()
         delay_s = now_s - completion.completed_at_s
-        if delay_s > core.margins.margin_s and now_s - self._stall_logged_at_s > _LOG_INTERVAL_S:
+        if delay_s > core.host.margin_s and now_s - self._stall_logged_at_s > _LOG_INTERVAL_S:
             self._stall_logged_at_s = now_s
             logger.warning("server_stalled", extra={"lateness_ms": round(1000 * delay_s)})
         # On the native device, the CPU time of the replies is part of the service time.
@@ -169,7 +177,7 @@ class InferenceEngine:
             self._predicted_s = core.latency.predict_duration(row_count)
             self.counters.batch_count += 1
             self._device.start_batch(loaded, requests or [create_probe(loaded.model, 1)], now_s)
-            self.finish_batch(time.monotonic())
+            self._finish_batch(time.monotonic())
         if expired:
             self.responder.send_late(expired)
             self._remove_requests(expired)
@@ -181,7 +189,7 @@ class InferenceEngine:
         self._shared_state.late_count[0] += 1
         if now_s - self._late_logged_at_s > _LOG_INTERVAL_S and self.core:
             self._late_logged_at_s = now_s
-            details = {"cause": cause, "margin_ms": round(1000 * self.core.margins.margin_s)}
+            details = {"cause": cause, "margin_ms": round(1000 * self.core.host.margin_s)}
             logger.warning("deadline_missed", extra=details)
         return cause
 

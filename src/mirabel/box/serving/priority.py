@@ -4,6 +4,8 @@ import contextlib
 import ctypes
 import mmap
 import os
+import platform
+import struct
 from pathlib import Path
 
 import numpy as np
@@ -12,6 +14,10 @@ SERVER_REAL_TIME_PRIORITY = 2
 
 # Larger mappings are numerical kernels, mostly for other CPUs. Calibration runs the ones in use.
 _PRELOADED_BYTES_MAX = 16 << 20
+_SCHED_SETATTR_NUMBERS = {"x86_64": 314, "aarch64": 274}  # glibc has no wrapper before 2.41
+_SCHED_ATTR = struct.Struct("IIQiIQQQ")
+_TIME_SLICE_NS = 100_000
+_NORMAL_WAIT_S = 0.002
 _MCL_CURRENT = 1
 _MCL_ONFAULT = 4
 _libc = ctypes.CDLL(None)
@@ -28,6 +34,39 @@ def raise_priority(niceness: int, real_time_priority: int | None) -> None:
     if real_time_priority is not None:
         with contextlib.suppress(PermissionError):
             os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(real_time_priority))
+
+
+def shorten_time_slice() -> None:
+    """From Linux 6.12 on, a thread with a short slice preempts others when it wakes up.
+
+    That needs no privilege, and leaves the thread's share of the CPU as it is.
+    """
+    if number := _SCHED_SETATTR_NUMBERS.get(platform.machine()):
+        attributes = (os.SCHED_OTHER, 0, os.nice(0), 0, _TIME_SLICE_NS, 0, 0)
+        _libc.syscall(number, 0, _SCHED_ATTR.pack(_SCHED_ATTR.size, *attributes), 0)
+
+
+def get_lateness_floor() -> float:
+    """Return the mean wait for a CPU that shows no overload: a normal thread waits for a slice."""
+    return 0.0 if os.sched_getscheduler(0) == os.SCHED_RR else _NORMAL_WAIT_S
+
+
+class RunQueueMeter:
+    """Reads the kernel's account of how long the calling thread has waited for a CPU."""
+
+    def __init__(self) -> None:
+        self._descriptor: int | None = None
+        with contextlib.suppress(OSError):  # a kernel without CONFIG_SCHED_INFO
+            self._descriptor = os.open("/proc/thread-self/schedstat", os.O_RDONLY)
+        self._wait_ns = 0
+
+    def measure_wait(self) -> float:
+        """Return the total wait since the last call."""
+        if self._descriptor is None:
+            return 0.0
+        wait_ns = int(os.pread(self._descriptor, 80, 0).split()[1])
+        wait_s, self._wait_ns = (wait_ns - self._wait_ns) / 1e9, wait_ns
+        return wait_s
 
 
 def lock_mapped_memory() -> None:

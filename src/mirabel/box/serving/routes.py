@@ -162,7 +162,7 @@ class Router:
             latency = core.latency
             yield "batch_overhead_seconds", "Estimated time per batch.", latency.overhead_s
             yield "batch_row_seconds", "Estimated time per row of a batch.", latency.row_s
-            yield "safety_margin_seconds", "Planned slack before a deadline.", core.margins.margin_s
+            yield "safety_margin_seconds", "Planned slack before a deadline.", core.host.margin_s
             yield "lazy_batching", "1 while batches start as late as is safe.", core.is_lazy
 
 

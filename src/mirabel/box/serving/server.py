@@ -25,6 +25,7 @@ from mirabel.box.serving.priority import (
     SERVER_REAL_TIME_PRIORITY,
     lock_mapped_memory,
     raise_priority,
+    shorten_time_slice,
 )
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.shared_state import SharedState
@@ -35,6 +36,7 @@ from mirabel.learning.model import Model
 from mirabel.learning.policies import get_policy
 from mirabel.scheduling.core import ServingCore
 from mirabel.scheduling.latency import LatencyModel, calibrate_latency
+from mirabel.scheduling.settings import ServingSettings
 from mirabel.security.tls import create_server_context, is_loopback
 
 logger = logging.getLogger(__name__)
@@ -88,11 +90,14 @@ def run_server(
     """Serve on `listener`, from `create_listener`, until SIGTERM and the drain that follows."""
     keep_freed_memory()
     raise_open_file_limit()
+    serving = get_policy(config.fleet.policy, config.fleet.policy_overrides).serving
+    if not serving.target_latency_ms:  # among many boxes, each would only preempt the others
+        shorten_time_slice()
     # The native device can keep a core busy, and at real-time priority would starve the agent.
     raise_priority(
         _NICENESS, SERVER_REAL_TIME_PRIORITY if config.device.kind == "metered" else None
     )
-    server = _Server(config, model, shared_state, hooks, listener)
+    server = _Server(config, serving, model, shared_state, hooks, listener)
     gc.freeze()
     gc.set_threshold(*_GC_THRESHOLDS)
     gc.enable()
@@ -111,6 +116,7 @@ class _Server:
     def __init__(
         self,
         config: BoxConfig,
+        serving: ServingSettings,
         model: Model,
         shared_state: SharedState,
         hooks: BoxHooks,
@@ -118,7 +124,7 @@ class _Server:
     ) -> None:
         settings = config.server
         self._shared_state = shared_state
-        self._serving = get_policy(config.fleet.policy, config.fleet.policy_overrides).serving
+        self._serving = serving
         self._deadline_s = config.fleet.deadline_ms / 1000
         # Announcements, background threads and signals all wake the loop through this eventfd.
         self._wake_descriptor = shared_state.announcement_descriptor
@@ -167,7 +173,7 @@ class _Server:
                 now_s > prompt_until_s and not self._jobs.job_count, loop.busy_since_s, now_s
             )
             loop.wait(min(wake_at_s, jobs_at_s, self._check_at_s), defers_input)
-            engine.finish_batch(time.monotonic())
+            engine.record_wake(time.monotonic())
             loop.handle_events()
             now_s = time.monotonic()
             if engine.next_loaded is not None:
@@ -251,6 +257,6 @@ class _Server:
         elapsed_s = now_s - self._drain_started_at_s
         if self._engine.pending_count:
             return True
-        if self._pool.blocked_connections or self._jobs.job_count:
+        if self._frontend.has_unfinished_work():
             return elapsed_s < _DRAIN_MAX_S
         return bool(self._pool.connections) and elapsed_s < _DRAIN_MIN_S

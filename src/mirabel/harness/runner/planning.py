@@ -25,7 +25,7 @@ from mirabel.learning.policies import split_deployable_policy
 from mirabel.wire.fleet import FleetSettings
 
 TARGET_LATENCY_KEY = "serving.target_latency_ms"
-_DENSE_TARGET_LATENCY_MS = 75.0
+_DENSE_TARGET_LATENCY_MS = 90.0
 _DENSE_BOXES_PER_CORE = 10
 _BOX_MEMORY_BYTES_MIN = 25 << 20
 _BOXES_PER_PROXY = 250

@@ -66,7 +66,7 @@ class ServingTrace:
         self._times_s, self._task_indices = np.zeros(0), np.zeros(0, np.int64)
         # The replies from request `_taken_count` on. NaN marks one that is still to come.
         self._reply_times_s, self._statuses = np.zeros(0), np.zeros(0, np.uint16)
-        self._taken_count = 0
+        self._taken_count, self._overtime_s = 0, 0.0
 
     def take_window(self) -> Arrivals:
         """Return the arrivals of the next `WINDOW_S`."""
@@ -115,7 +115,8 @@ class ServingTrace:
     def _run_tick(self) -> None:
         server, conditions = self._server, self._conditions
         if len(self.busy_s) == len(self.tick_times_s):
-            self._run_server(math.inf)
+            self._overtime_s += WINDOW_S  # for the requests that a very slow device still holds
+            self._run_server(self.tick_times_s[-1] + self._overtime_s)
             return
         tick_s = self.tick_times_s[len(self.busy_s)]
         while self._window_count * WINDOW_S < tick_s:

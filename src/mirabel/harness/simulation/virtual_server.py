@@ -54,6 +54,7 @@ class VirtualServer:
             if now_s >= end_s:
                 break
             self._now_s = now_s
+            core.record_wake(now_s)
             if self._completion_s <= now_s:
                 self.answered.append((self._running, now_s))
                 self._completion_s = math.inf
