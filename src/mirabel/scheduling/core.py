@@ -30,10 +30,12 @@ _BACKLOG_SLACK_FRACTION = 0.25
 # In an overload it must leave this part of its time, so that batches stay large.
 _OVERLOAD_SLACK_FRACTION = 0.4
 _OVERLOAD_UTILIZATION = 0.9  # of the device, by the offered rows without any overhead
+# A longer batch gains little, and in an overload would leave its first request no slack.
+_BATCH_OVERHEADS_MAX = 15
 _BURST_BATCH_COUNT = 3  # so many planned batches show an overload before the rate does
 # A box is busy once batches of one row would occupy this fraction of the device.
 _BUSY_UTILIZATION = 0.5
-# With less overhead per batch, waiting saves too little to justify the added latency.
+# With less overhead per batch than this or than a row takes, waiting saves too little.
 _WAITING_OVERHEAD_MIN_S = 0.0005
 # A batch that waits leaves this fraction of the deadline free for a burst of arrivals.
 _HEADROOM_FRACTION = 0.1
@@ -72,9 +74,8 @@ class ServingCore(Generic[R]):
         self.host = HostModel(margin_s, deadline_s, bool(self._target_s))
         self.is_lazy = False
         self.is_saturated = False  # the caller sets this while its loop never sleeps
-        self._may_wait = settings.batching == "lazy" and (
-            bool(self._target_s) or latency.calibrated_overhead_s >= _WAITING_OVERHEAD_MIN_S
-        )
+        has_overhead = latency.calibrated_overhead_s >= max(_WAITING_OVERHEAD_MIN_S, latency.row_s)
+        self._may_wait = settings.batching == "lazy" and (bool(self._target_s) or has_overhead)
         self._deadline_s = self._timeout_min_s = deadline_s
         self._batch_rows_max = settings.batch_rows_max
 
@@ -130,7 +131,11 @@ class ServingCore(Generic[R]):
         last = plan[-1] if plan else None
         if last or self._running:
             self._overlapped_at_s = now_s
-        if last and (finish_s > last.due_s or last.row_count + row_count > self._batch_rows_max):
+        if last and (
+            finish_s > last.due_s
+            or last.row_count + row_count > self._batch_rows_max
+            or (self._is_overloaded and last.row_count * row_s > _BATCH_OVERHEADS_MAX * overhead_s)
+        ):
             last = None
         if last is None:
             finish_s += overhead_s

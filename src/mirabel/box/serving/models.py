@@ -16,6 +16,10 @@ from mirabel.learning.model import InvalidModelError, Model
 
 logger = logging.getLogger(__name__)
 
+# A load that needs more CPU time than this first waits, while the server widens its margin.
+_LONG_LOAD_S = 0.02
+_LONG_LOAD_DELAY_S = 0.2
+
 
 class ModelLoader:
     """Never yields an older version after a newer one, whatever is announced."""
@@ -66,6 +70,8 @@ class ModelLoader:
         Mapping the file would not do: `mmap` updates the access time, which can wait for the file
         system's journal, and it holds the GIL and the address space's lock meanwhile.
         """
+        if self.load_cpu_s > _LONG_LOAD_S:
+            time.sleep(_LONG_LOAD_DELAY_S)
         started_at_s = time.thread_time()
         with announcement.path.open("rb") as file:
             buffer = mmap.mmap(-1, os.fstat(file.fileno()).st_size, mmap.MAP_PRIVATE)

@@ -37,6 +37,7 @@ from mirabel.learning.policies import get_policy
 from mirabel.scheduling.core import ServingCore
 from mirabel.scheduling.latency import LatencyModel, calibrate_latency
 from mirabel.scheduling.settings import ServingSettings
+from mirabel.security.label_credentials import read_label_credential
 from mirabel.security.tls import create_server_context, is_loopback
 
 logger = logging.getLogger(__name__)
@@ -73,6 +74,8 @@ def create_listener(config: BoxConfig) -> socket.socket:
             f"host = {config.host!r} is not loopback: set server.certificate_file and "
             "server.key_file, or server.allow_plaintext = true"
         )
+    if config.server.label_credential_file and not is_loopback(str(address[0])):
+        read_label_credential(config.server.label_credential_file)  # fails before the box starts
     listener = socket.create_server(address, family=family, backlog=_LISTEN_BACKLOG)
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     listener.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
