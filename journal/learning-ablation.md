@@ -1,5 +1,8 @@
 # What each part of `dpp` gains by itself
 
+This is the first optimiser, on a weaker version 1. [local-optimizer.md](local-optimizer.md) has the
+present one.
+
 Bad-answer rates in percent, from the simulator with 100 boxes on tuning seeds, one run each; under
 0.3 is noise. `dpp` here precedes one last change, the cap on the spectral exponent
 ([server-step.md](server-step.md)). "Quiet" is the most that undrifted boxes lost on the surging task

@@ -1,76 +1,125 @@
 # The optimiser on the box
 
 ## The problem
-A surging box has about 55 units a second, which is some 130 steps of 16 samples in a round. With
-tuned SGD and FedAvg, the error on drifted traffic after one, two and five commits was 40%, 34% and
-25%, where the oracle had 12%, 8% and 8%. More boxes did not help (`stadium_exit` seed 2: 25.7% bad
-answers with 100 boxes, 25.9% with 300). So the limit is progress per sequential step, not noise.
+A surging box has about 55 units a second, which is under 200 steps a round, so the limit is progress
+per sequential step. The first optimiser whitened dense layers' inputs at a fixed rate. It won on the
+reference perceptron, and lost to FedAvg on any PyTorch model, whose layers got plain SGD. A
+prototype with a loss budget fixed the convnet, but lost on a well-trained perceptron. We wanted one
+code path with nothing to tune.
 
-Figures are from the simulator on the tuning seeds, 1 to 3, unless they say "prototype". That was a
-NumPy script with 10 to 24 surging boxes and no serving, whose figure is the mean error on drifted
-data over the first commits. Differences under 0.3 point are within the noise of one run.
-[learning-ablation.md](learning-ablation.md) has each final ingredient by itself.
+Figures are the mean error on drifted inputs over the first three commits, in a loop with 12 or 16
+surging boxes, no serving and priced steps. Each is the mean of 12 runs: the perceptron and the
+example convnet, synthetic data and Fashion-MNIST, and seeds 1 to 3, each with another drift.
+Differences under 0.3 are noise. "Side" is the worst loss of another task on those boxes, before the
+coordinators refit its head. About 600 settings were run, half of them in random searches that moved
+15 to 28 constants at once and were read by regression.
 
-## Whitening the inputs of each layer
-A drift adds a large mean and a few high-variance patterns to the input. Those few eigenvalues set
-the stable learning rate for all directions. Prototype, on the scenes as they were before the freeze:
+## Each ingredient by itself
+The final optimiser with one ingredient removed and nothing retuned; 16 boxes, two draws of labels.
 
-| Optimiser, each at its best rate | Error |
-| --- | --- |
-| SGD | 24.8 |
-| Top 32 input directions whitened | 16.6 |
-| Also the top 16 directions of the output gradients | 20.2 |
+| Removed | Error | Change | Side |
+| --- | --- | --- | --- |
+| Nothing | 17.4 | | 3.5 |
+| Everything: `fedavg-adam` at 0.0005 | 27.9 | +10.5 | 7.7 |
+| Everything: SGD at 0.05 | 32.8 | +15.4 | 18.5 |
+| Shrinking the top input directions | 21.8 | +4.4 | 8.8 |
+| Shares by multiply-adds to the power 1.4 (equal shares) | 19.7 | +2.4 | 2.2 |
+| A budget that follows the error (a constant one) | 18.1 | +0.8 | 3.8 |
+| Extrapolation of the trajectory | 18.1 | +0.7 | 2.5 |
+| Shortening the step of a batch with a large gradient | 17.8 | +0.5 | 4.7 |
+| Centring | 17.8 | +0.4 | 3.8 |
+| Refreshing the covariance when the inputs change | 17.7 | +0.3 | 3.5 |
+| The temperature of 2 | 17.6 | +0.3 | 4.3 |
+| Bounding each row's step by its leverage | 17.6 | +0.2 | 3.6 |
+| The server's spectral step | 17.6 | +0.2 | 3.0 |
+| The trust region | 17.4 | 0.0 | 3.4 |
+| Replay | 17.3 | -0.1 | 4.6 |
+| Half the budget / twice the budget | 18.4 / 17.8 | +1.0 / +0.5 | 2.6 / 6.8 |
 
-A full inverse was never run: applying it takes 1.8 forward passes per sample, on top of the 3 that
-training costs. Higher ranks gained nothing. Rank 48 was 1 point worse than 24 on `stadium_exit`,
-partly through its price, and 10 to 24 were equal. Rank 16 costs about 3 units on a 38-unit step.
+The last five ingredients are at the noise here, and each stays for a reason. The temperature gains
+0.65 on the perceptron with synthetic data and lowers the side loss. The spectral step gains 0.45 on
+the perceptron and nothing on the convnet. Replay lowers the side loss. The leverage and the trust
+region bound a step in cases that this loop does not contain.
 
-What it took to make it work in the product:
+## The step's length
+The prototype's budget was `1.2 * sqrt(loss)`, with shares proportional to multiply-adds. On a
+well-trained perceptron its steps were too short: 25.3 at a factor of 1 and 21.5 at 4, while the
+convnet's side loss went from 3 to 13. Three changes gave one setting for both.
 
-- **Scale by the residual energy, not the total.** With the total, steps on Fashion-MNIST's faint
-  drifted images were far too short: 23.4% on `stadium_exit`, against 23.6% for FedAvg. With the
-  residual, and no other retuning per data set, one rate suits both (19.1% with the server step).
-- **Bound each row's step by its leverage.** A rare task's rows lie outside the estimate, so they
-  took huge steps and cost that task 14 points in the prototype. Giving replayed rows three times the
-  weight in the estimate cut that to 3.5. With the bound, that weight no longer mattered and was removed.
-- **Weight refreshes by rows.** The first version decayed the estimate by a constant per refresh and
-  compared leverage with its in-sample value. With small batches it skipped seven rounds in a row at
-  the gate. The likely cause is a loop of ever more refreshes on ever fewer rows; it did not recur
-  after both were changed.
-- **Clip the predicted loss decrease**, 0.7 nats. At 4, with a higher rate, cold tasks lost up to 4 points.
+- **The budget is nearly proportional to the error** (power 0.9), which makes this Polyak's step. The
+  perceptron recovers slowly and keeps long steps; the convnet recovers at once and gets short ones.
+  In the searches a higher power left the drifted error alone and lowered the side loss by 1 to 2.
+  The error is half the absolute gradient of the logits. It is bounded and exists for every task kind.
+- **Shares favour the largest layer.** Going from power 1 to 2 gained 2.2 on the perceptron with
+  synthetic data, and cost the convnet 0.7.
+- **The bias gets almost no rate of its own.** A leverage of 1, 0.3, 0.05 and 0.01 gave 23.5, 19.8, 18.4
+  and 18.1.
 
-## Extrapolating the trajectory
-A server learning rate above 1 overshoots the directions that have converged, above all the mean
-shift in the first round. Adding the second half of the box's own trajectory once more, at server
-rate 1, took the prototype from 17.7 (rate 1.5) and 15.2 (rate 1) to 12.6. The product uses the
-distance from the mean iterate instead, because a box does not know how many steps it will get and
-must be able to checkpoint at any time. It matters most when steps are few: on `drift_only`, the error
-after the first commit is 52% with it and 71% without.
+Measuring the curvature was the other candidate. It was not built: half and twice the budget are now
+within a point on both models, and a probe costs a forward pass.
 
-## Sampling and replay
-Taking the least used examples, in place of drawing with replacement, was worth 1.4 in the prototype.
-The baselines have it too. Without replay the undrifted boxes lose 8.4 points, and the gate skips
-rounds. Fractions from 0.1 to 0.4 moved the fleet's rate by under 0.7 point.
+**Polyak's step diverges when the gradient is small and the loss is not.** The tuning loop never showed
+it. A test that trains five small modules from random weights did: single steps changed a layer by
+up to 33 times its norm, and a convnet ended 40% wrong. Useful steps change a layer by 1% to 5%. A
+limit of 3.5% made a partly frozen convnet too slow (42% to 69% wrong), 10% fixed all five, and 15%
+also suited an 8x8 problem. On that problem rank 16 removed the class signal from a 32-wide layer
+(47% wrong after a commit, against 11% for SGD), so the rank is at most an eighth of the width.
+
+## Layers without inputs
+A matrix that no hook describes is whitened by the rows of its own gradient. With the hooks switched
+off, the convnet scores 20.9, against 16.9 with them, 34.1 with a normalised gradient alone and 29.3
+with Adam.
+
+A pretrained ResNet-18 at 56x56 was not tuned on. Error after one and two commits, 4 boxes, one run:
+
+| Trained | Defaults | A quarter of the budget | Adam |
+| --- | --- | --- | --- |
+| Everything | 45, 27 | 58, 34 | 54, 36 (the best of five settings) |
+| All but the last stage | 40, 26 | 57, 34 | 57, 38 (one setting) |
+| The last two stages | 45, 28 | 55, 36 | 63, 45 (one setting) |
+| The heads | 47, 39 | 51, 40 | 75, 55 (one setting) |
+
+## The price of a step
+The first optimiser took 61% more time than SGD and was charged 9%. Its multiply-adds were counted
+correctly, but the time is in about 100 NumPy calls and an eigendecomposition. A step now reports
+multiply-adds, element-wise results (8 each) and calls (130,000 each), and costs the list price times
+its total over SGD's. Free steps would gain the perceptron 1.3, so the step was made cheaper:
+
+- The covariance is refreshed at intervals that grow with the time since the inputs changed.
+- A change is detected by the batch's median leverage. By the mean, one replayed row set it off, and
+  a step cost 46 units in place of 39.
+- The products of two different rows are left out of the predicted decrease, at no loss.
+- Updating layers with small shares at every fourth step saved 4 more units and gained 0.1. Dropped.
+
+## Outlying inputs
+One frame of -9999 among unit-scale inputs kept accuracy at 25% to 52% for 26 versions: the covariance
+decayed by a constant factor, and an energy of 1e8 took thousands of steps to leave. Now the old
+estimate keeps at most 16 times the new rows' energy, and means over steps use a window. That was
+not enough for a minute of such frames, because replay favours old examples. So the store also drops
+rows that are 100 times the median of the newest.
 
 ## Tried and dropped
-| Idea | Result |
-| --- | --- |
-| Prefer examples that serving got wrong | 20.7 to 21.0 over five scenarios; the first commit was 3 points worse |
-| Distil replayed examples from the served probabilities | 16.32 without, 16.30 with |
-| Remove the drift's mean in closed form, with no gradient | 72 to 71, 66 to 39 and 72 to 61 on three drifts; too uneven, so it was not combined with training |
-| Align the new covariance with the old (CORAL) | mostly worse than no training, and 1 to 67 points lost on old data |
-| Slow the units that old tasks use (diagonal Fisher) | prototype: cold tasks 14 to 5 for 0.8 more error; not needed after the leverage bound |
-| Local momentum, 0.6 or 0.85 | equal, or 0.4 worse, for 2 MB more |
-| Adjust logits by the box's class mix | no change |
-| Label smoothing | prototype: 17.7 to 26.5 |
-| A higher rate for the first layer | up to 0.5 worse |
-| Weight decay of 5% to 30% a round | 0.1 to 2.3 worse |
+| Idea | Change | Note |
+| --- | --- | --- |
+| Equalising the output units, which the first optimiser did | 0.0 | removed |
+| Whitening the output gradients, rank 8 / 16 | +0.3 / +1.6 | |
+| Amplifying the directions that the weights already read | +2.9 to +5.4 | |
+| Rank 8 / 32 / 64 uncharged | +1.0 / +0.4 / 0.0 | 64 is against 16 uncharged |
+| Adding the log of the box's class counts to the logits | -0.7 | the fleet would unlearn a real imbalance, and never learn a new one |
+| A fitted offset per box, uploaded with the update | -0.1 | safe, and no gain |
+| Distilling replayed rows' logits / features | +0.5 / +1.2 | side -0.5 / -1.6; refitting the heads does more |
+| Normalising each row by its own gradient | +0.3 | |
+| A budget that falls / rises within the round | +0.1 / +0.5 | |
+| Correcting the bias after the spectral step | 0.0 | |
+| Restarting the statistics at the drift | +0.3 | |
+| Batches of 4 / 6 / 24 | +0.2 / +0.1 / +2.5 | |
 
-Closed-form heads were not built. New heads on version 1's features leave 50-60% error on two of the
-three tasks ([docs/datasets.md](../docs/datasets.md)), and refitting the logits of each committed model
-gained at most 3 points even with the test labels. Serving therefore keeps no features.
+The first optimiser's search also rejected local momentum (0 to +0.4), label smoothing (+9), weight
+decay (+0.1 to +2.3), preferring wrongly answered examples (+0.3), removing the drift's mean in closed
+form (uneven) and aligning the covariances (mostly worse than no training). Taking the least used
+examples gained 1.4 over drawing with replacement.
 
 ## What is left
-After five commits the drifted error is 15%, against the oracle's 8%. The oracle takes 3,000
-sequential Adam steps a round. Nothing here substitutes for those, and every variant above ended
-within about a point of the same figure.
+The first commit comes after 50 s of drift, in which a box with the perceptron completes 70 steps.
+Its error is then about 24% against the oracle's 12% on synthetic data. Four times as many boxes gain
+1.3 over the three commits, and every variation above ended within a point of the same figure.
