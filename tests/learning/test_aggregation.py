@@ -134,6 +134,8 @@ def test_the_gate_shortens_a_harmful_step_before_it_skips_the_round():
     result = close_payloads(PLAIN, payloads, validation)
     assert result.skip_reason.startswith("validation_failed: the accuracy of first")
     assert list(result.rejected.values()) == ["dominated_refused_step", *["round_skipped"] * 2]
+    result = close_payloads(PLAIN, payloads[1:], validation)
+    assert set(result.rejected.values()) == {"round_skipped"}
 
 
 def test_small_losses_do_not_add_up_since_the_gate_follows_the_best_version():

@@ -112,3 +112,13 @@ def test_a_box_with_no_compute_for_a_trial_still_moves():
 def test_of_two_equal_variants_the_smaller_joins_the_larger():
     offers = (create_offer(1, 3), create_offer(2, 30))
     assert [Box(*offers, start_variant=v).run(60, [0.7, 0.2, 0.2]) for v in (1, 2)] == [2, 2]
+
+
+def test_a_box_that_does_badly_on_its_variant_tries_a_matured_one_again():
+    own = VariantOffer(1, 3, (0,), 30, error_rates=(0.2, 0.1))
+    box = Box(own, VariantOffer(2, 5, (0,), 10), start_variant=1)
+    assert box.run(200, [0.7, 0.35, 0.5]) == 1
+    for version in (6, 7):
+        box.offer = VersionOffer(version, box.offer.variants)
+        box.selector.start_model({"variant": 1}, box.offer, 1)
+        assert box.run(100, [0.7, 0.35, 0.05]) == version - 5

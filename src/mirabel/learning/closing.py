@@ -36,8 +36,10 @@ from mirabel.learning.weighting import (
     weight_updates,
 )
 
-# A refused step is attributed to an update that makes up at least this share of it.
+# A refused step is attributed to an update that makes up this share of it, and this multiple of
+# the next.
 _DOMINANT_SHARE_MIN = 0.3
+_DOMINANT_RATIO_MIN = 2.0
 # A task counts as undrifted while its error on a variant's boxes is within this of the gate's.
 _UNDRIFTED_EXCESS_MAX = 0.12
 # A variant that no box trained for this many versions is dropped. A private one can evict no other,
@@ -191,7 +193,10 @@ class RoundCloser:
         coefficients = dict(zip(summaries, weighting.coefficients.tolist(), strict=True))
         lengths = {key: coefficients[key] * summary.norm for key, summary in summaries.items()}
         longest = max(lengths, key=lengths.__getitem__)
-        is_dominant = lengths[longest] >= _DOMINANT_SHARE_MIN * sum(lengths.values())
+        runner_up = max((lengths[key] for key in lengths if key != longest), default=0.0)
+        is_dominant = lengths[longest] >= max(
+            _DOMINANT_SHARE_MIN * sum(lengths.values()), _DOMINANT_RATIO_MIN * runner_up
+        )
         plan.targets[variant] = TargetPlan(
             parent,
             coefficients,

@@ -34,6 +34,9 @@ _DIFFERENCE_Z_SCORE = 2.2
 # answers, and this share of them.
 _AVOIDED_COUNT_MIN = 3
 _AVOIDED_SHARE_MIN = 0.3
+# A new variant may be too young to win a trial. A box that does worse than the others on its own
+# variant tries it again this many versions later.
+_RETRY_VERSION_COUNT = 2
 # A box whose serving leaves no compute for a trial moves without one, at this score and delay.
 _UNTESTED_SWITCH_SCORE = 10.0
 _TRIAL_TIMEOUT_S = 6.0
@@ -264,8 +267,9 @@ class VariantSelector:
 
     def _update_candidates(self, is_switch: bool) -> None:
         previous, self._candidates = self._candidates, {}
-        relevant_tasks = {task for task, item in enumerate(self.detectors) if item.is_elevated}
-        relevant_tasks.update(self.drifted_tasks)
+        elevated_tasks = {task for task, item in enumerate(self.detectors) if item.is_elevated}
+        relevant_tasks = elevated_tasks.union(self.drifted_tasks)
+        misfit_tasks = elevated_tasks.intersection(self.drifted_tasks)
         for offer in self._offer.variants:
             if offer.variant == self.variant:
                 continue
@@ -276,6 +280,8 @@ class VariantSelector:
                 is_new = offer.created_version == self._offer.version
                 is_promising = old.is_promising and not is_switch
                 candidate.is_due = is_new or is_promising or self._is_larger_sibling(offer)
+            if self._offer.version == offer.created_version + _RETRY_VERSION_COUNT:
+                candidate.is_due |= not misfit_tasks.isdisjoint(offer.task_indices)
             if not candidate.is_due and self._list_tasks(SUSPECTED_SCORE):
                 candidate.weights = old.weights
             self._candidates[_get_identity(offer)] = candidate
