@@ -40,7 +40,8 @@ from mirabel.learning.weighting import (
 # the next.
 _DOMINANT_SHARE_MIN = 0.3
 _DOMINANT_RATIO_MIN = 2.0
-# A task counts as undrifted while its error on a variant's boxes is within this of the gate's.
+# A task counts as undrifted while its error on a variant's boxes is within this of the gate's, or
+# of the stable model's boxes'.
 _UNDRIFTED_EXCESS_MAX = 0.12
 # A variant that no box trained for this many versions is dropped. A private one can evict no other,
 # so it must find a number free.
@@ -163,7 +164,7 @@ class RoundCloser:
                     if new_model is not None:
                         reference = advance_reference(reference, verdict.accuracies)
             else:
-                tasks = _list_undrifted_tasks(base.table, variant, target, reference)
+                tasks = _list_undrifted_tasks(base.table, plan, variant, reference)
                 refit_heads = functools.partial(refitter.compute_corrections, task_indices=tasks)
                 new_model, verdict = self._find_variant_model(weights, target, total, refit_heads)
             if new_model is None:
@@ -260,18 +261,24 @@ class RoundCloser:
 
 
 def _list_undrifted_tasks(
-    table: VariantTable, variant: int, target: TargetPlan, reference: GateReference
+    table: VariantTable, plan: RoundPlan, variant: int, reference: GateReference
 ) -> list[int]:
+    target = plan.targets[variant]
     drifted = target.founded_task_indices
     if drifted is None:
         drifted = next(item.task_indices for item in table.variants if item.variant == variant)
+    # With noisy labels, every box reports more errors than the gate's data shows.
+    stable_rates = dict(
+        enumerate(plan.targets[STABLE].task_error_rates if STABLE in plan.targets else ())
+    )
     pairs = zip(target.task_error_rates, reference.accuracies, strict=False)
     return [
         task
         for task, (error_rate, accuracy) in enumerate(pairs)
         if task not in drifted
         and accuracy is not None
-        and (error_rate or 0) <= 1 - accuracy + _UNDRIFTED_EXCESS_MAX
+        and (error_rate or 0)
+        <= max(1 - accuracy, stable_rates.get(task) or 0) + _UNDRIFTED_EXCESS_MAX
     ]
 
 

@@ -12,9 +12,10 @@ import numpy as np
 from mirabel.learning.backbone import Array, FloatArray
 from mirabel.learning.sketches import SKETCH_BYTES
 
-# Two groups differ if the mean cosine between them is under this share of the mean within them.
+# Two groups differ if the mean cosine between them is under a share of the mean within them. The
+# share is this plus the difference of the two: alike drifts have a high cosine, but differ clearly.
 _BETWEEN_RATIO_MAX = 0.6
-_COSINE_DIFFERENCE_MIN = 0.04
+_COSINE_DIFFERENCE_MIN = 0.03
 # An update is an outlier if its mean cosine with its group is under this share of the median's.
 _OUTLIER_RATIO_MAX = 0.2
 _COSINE_ERROR = 1 / math.sqrt(SKETCH_BYTES)
@@ -73,9 +74,9 @@ def _bisect_rows(sketches: FloatArray, indices: Array, depth: int) -> list[Array
     variance = sum(1 / (4 * count) for count in pair_counts) + 1 / (len(left) * len(right))
     # Choosing the best split of pure noise gains about two standard errors per sqrt(rows).
     margin = _COSINE_ERROR * max(_Z_SCORE_MIN * math.sqrt(variance), 3 / math.sqrt(len(rows)))
-    if between > _BETWEEN_RATIO_MAX * within or within - between < max(
-        margin, _COSINE_DIFFERENCE_MIN
-    ):
+    difference = within - between
+    is_distinct = between <= (_BETWEEN_RATIO_MAX + difference) * within
+    if not is_distinct or difference < max(margin, _COSINE_DIFFERENCE_MIN):
         return [indices]
     sides = (indices[is_left], indices[~is_left])
     return [group for side in sides for group in _bisect_rows(sketches, side, depth - 1)]

@@ -21,8 +21,8 @@ from mirabel.learning.variants import (
 # A cluster founds a variant if its scores exceed an alarm's by this much in all: one box that is
 # certain, or a few whose updates agree.
 _FOUNDING_EXCESS_SCORE = 6
-# One or two boxes leave a variant only if their error is this far above its other boxes'. A hard
-# class mix also alarms, and such a box learns faster in company.
+# Unless three or more agree, a box leaves a variant only if its error is this far above the other
+# boxes'. A hard class mix also alarms, and such a box learns faster with the others.
 _LEAVING_EXCESS_MIN = 0.3
 # A task counts as drifted for a variant if this share of its founders suspect it.
 _DRIFTED_SHARE_MIN = 0.25
@@ -92,12 +92,13 @@ def _find_founders(
     [(usual_alarms, _)] = Counter(alarms).most_common(1)
     is_doubtful = (excesses < _FOUNDING_EXCESS_SCORE) | [item != usual_alarms for item in alarms]
     for cluster in cluster_sketches(sketches, step_counts, is_doubtful):
-        if not is_coherent(sketches[cluster]):
+        is_group = is_coherent(sketches[cluster])
+        if not is_group:
             cluster = cluster[excesses[cluster] >= _FOUNDING_EXCESS_SCORE]
-        if parent_error_rates and len(cluster) < PUBLIC_CONTRIBUTOR_COUNT_MIN:
-            records = [summaries[index].record for index in cluster]
-            if not any(_is_far_worse(record, parent_error_rates) for record in records):
-                continue
+        if parent_error_rates and not (is_group and len(cluster) >= PUBLIC_CONTRIBUTOR_COUNT_MIN):
+            cluster = cluster[
+                [_is_far_worse(summaries[i].record, parent_error_rates) for i in cluster]
+            ]
         if excesses[cluster].sum() >= _FOUNDING_EXCESS_SCORE:
             yield cluster.tolist()
 

@@ -13,7 +13,7 @@ import numpy as np
 from mirabel.learning.backbone import Array, FloatArray
 from mirabel.learning.model import Model
 
-SKETCH_BYTES = 1021  # a prime, so that no row or column of a tensor shares its buckets
+SKETCH_BYTES = 4093  # a prime, so that no row or column of a tensor shares its buckets
 _LEVEL_MAX = 127
 
 
@@ -27,7 +27,7 @@ def find_input_layer(model: Model) -> slice:
 
 
 def encode_sketch(delta: FloatArray) -> bytes:
-    """Return one int8 per bucket. A cosine from two sketches has a standard error of 0.03."""
+    """Return one int8 per bucket. A cosine from two sketches has a standard error of 0.016."""
     values = np.zeros(len(delta) + -len(delta) % SKETCH_BYTES, np.float32)
     np.multiply(delta, _create_signs(len(delta)), out=values[: len(delta)])
     sums = values.reshape(-1, SKETCH_BYTES).sum(axis=0, dtype=np.float64)
