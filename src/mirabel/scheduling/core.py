@@ -95,7 +95,6 @@ class ServingCore(Generic[R]):
         # The last batch: its start, its predicted or actual end, and the stalls that it has met.
         self._started_at_s = self._free_at_s = -math.inf
         self._stalled_s = 0.0
-        self._is_computing = False  # the batch needs the CPU, so a stall delays it
         self._ready_at_s = -math.inf  # when the oldest waiting batch was opened
         self._resume_at_s = -math.inf  # no batch starts before this, to spare a contended CPU
         # As planned by the last wait: when the loop runs again, and when it reads input.
@@ -141,6 +140,9 @@ class ServingCore(Generic[R]):
             finish_s += overhead_s
             if self._lacks_room(arrival_s, due_s, now_s):
                 return self._refuse_rows("overload", row_count, now_s)
+        if host.is_stopping:
+            batch_s = self.latency.predict_duration(row_count + (last.row_count if last else 0))
+            due_s = host.compute_due_time(deadline_s, timeout_s, now_s, finish_s - batch_s)
         if finish_s > due_s or row_count > self._batch_rows_max:
             return self._refuse_rows("deadline", row_count, now_s)
         backlogs = self._backlogs
@@ -206,7 +208,8 @@ class ServingCore(Generic[R]):
         host = self.host
         if now_s - self._wake_at_s > host.delay_min_s:
             self.record_wake(now_s)  # the loop was stalled while it ran
-        self._is_computing = self._running is not None and completion_s == math.inf
+        if self._running:
+            host.is_asynchronous = completion_s < math.inf
         until_s = completion_s if self._running else self._get_start_time(now_s)
         if until_s == math.inf and not self._running and now_s < self._resume_at_s:
             until_s = self._resume_at_s
@@ -229,7 +232,7 @@ class ServingCore(Generic[R]):
             self.host.record_lateness(delay_s)
         if delay_s > self.host.delay_min_s:
             self.record_delay(delay_s, now_s)
-            if self._is_computing:
+            if self._running and not self.host.is_asynchronous:
                 self._stalled_s += delay_s
                 self._free_at_s += delay_s
 
@@ -281,7 +284,6 @@ class ServingCore(Generic[R]):
         if self._stalled_s < duration_s:
             duration_s -= self._stalled_s
         self.latency.record_batch(batch.row_count, duration_s, wake_s, self._deadline_s)
-        self._is_computing = False
         self._free_at_s = now_s
 
     def record_delay(self, delay_s: float, now_s: float) -> None:

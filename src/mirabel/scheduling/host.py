@@ -20,10 +20,11 @@ _HALF_LIFE_S = 2.0
 _SIMILAR_FRACTION = 0.5
 _DELAY_COUNT = 16  # the peak is the longest of so many similar delays
 _INTERVAL_COUNT = 5
+_QUEUE_TAIL_FACTOR = 1.3  # the next wait in a run queue may well be longer than the last ones
 # The mean lateness of a timer measures the load on the CPU. One stall barely moves it.
 _LATENESS_MAX_S = 0.004
 _LATENESS_GAIN = 0.05
-_PACING_FACTOR = 100.0  # from that mean to the interval between batches
+_PACING_FACTOR = 130.0  # from that mean to the interval between batches
 _STALL_PACING_FACTOR = 1.2  # from the margin, after a stall in the run queue
 
 
@@ -35,6 +36,7 @@ class HostModel:
         self.delay_min_s = max(self.guard_s, self.margin_s - self.guard_s)
         # After a long stall, one of these holds: it was spent in the run queue, or it was not.
         self.is_contended = self.is_stopping = False
+        self.is_asynchronous = False  # a running batch needs no CPU time
         self.unexplained_s = 0.0  # the stalls since the last `record_run_queue`
         self._was_queued = False
         # Watching for stops costs CPU time, so a box that shares its host waits for a second one.
@@ -91,10 +93,11 @@ class HostModel:
         deadline_s, intervals_s = self._deadline_s, self._intervals_s
         is_recent = now_s - self._stalled_at_s < _HOLD_MIN_S and not self._was_queued
         is_periodic = is_recent and len(intervals_s) > 1
-        is_regular = is_periodic and max(intervals_s) - min(intervals_s) < 2 * self.guard_s
-        peak_s = (
-            max(self._delays_s[-1], self._delays_s[-2]) if is_regular else self._get_peak(now_s)
-        )
+        jitter_s = max(intervals_s) - min(intervals_s) if is_periodic else math.inf
+        is_regular = jitter_s < 2 * self.guard_s
+        peak_s = self._get_peak(now_s) * (_QUEUE_TAIL_FACTOR if self._was_queued else 1.0)
+        if is_regular:
+            peak_s = max(self._delays_s[-1], self._delays_s[-2]) + jitter_s / 2
         margin_s = peak_s + self.guard_s
         margin_max_s = deadline_s - row_duration_s - self.guard_s
         self.margin_s = max(
@@ -104,29 +107,37 @@ class HostModel:
         self._period_s = max(period_s, self.margin_s + row_duration_s)
         self._running_until_s = -math.inf
         if is_regular:
-            self._running_until_s = self._stalled_at_s + period_s - peak_s - self.guard_s / 2
+            self._running_until_s = self._stalled_at_s + period_s - margin_s
         is_severe = margin_s > _SEVERE_FRACTION * deadline_s or self._period_s < deadline_s
         self.is_stopping = is_severe and is_recent and len(intervals_s) >= self._interval_count_min
         self.is_contended = self._was_queued and margin_s > self._margin_min_s
 
-    def compute_due_time(self, deadline_s: float, timeout_s: float, now_s: float) -> float:
+    def compute_due_time(
+        self, deadline_s: float, timeout_s: float, now_s: float, batch_start_s: float = math.inf
+    ) -> float:
         """Return by when a plan without stalls must finish a request to meet `deadline_s`.
 
-        The margin is in proportion to `timeout_s`.
+        The margin is in proportion to `timeout_s`. On an asynchronous device, a batch that
+        starts before a stall, at `batch_start_s`, continues during it.
         """
         scale = timeout_s / self._deadline_s
         if not self.is_stopping:
             return deadline_s - scale * self.margin_s
         # The supply bound of a periodic resource, from the earliest start of the next stall.
-        stall_s = self.margin_s - self.guard_s / 2
+        stall_s = self.margin_s
         if self._running_until_s == -math.inf:
             stall_s *= scale  # a stall that may not come
         start_s = max(now_s, self._running_until_s)
         period_s = min(self._period_s, self._deadline_s)
-        period_count, remainder_s = divmod(
-            max(0.0, deadline_s - self.guard_s / 2 - start_s), period_s
-        )
-        supply_s = period_count * (period_s - stall_s) + max(0.0, remainder_s - stall_s)
+        period_count, remainder_s = divmod(max(0.0, deadline_s - start_s), period_s)
+        supply_s = period_count * max(0.0, period_s - stall_s) + max(0.0, remainder_s - stall_s)
+        resume_s = self._running_until_s + stall_s
+        if (
+            self.is_asynchronous
+            and batch_start_s <= self._running_until_s
+            and resume_s + self.guard_s < deadline_s
+        ):
+            supply_s = max(supply_s, resume_s - start_s)
         return min(start_s + supply_s, deadline_s - scale * self._margin_min_s)
 
     def _get_peak(self, now_s: float) -> float:

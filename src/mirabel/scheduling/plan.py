@@ -1,5 +1,6 @@
 """The queue of admitted requests, already divided into batches."""
 
+import functools
 import math
 from collections import deque
 from typing import Generic, TypeVar
@@ -44,25 +45,24 @@ def repair_plan(
     entries = [entry for batch in plan for entry in batch.entries]
     for margin_fraction in _MARGIN_FRACTIONS:
         plan, expired = deque(), []
-        finish_s, batch_limit_s = now_s, -math.inf
+        start_s = finish_s = now_s
+        batch_limit_s = -math.inf
         for entry in entries:
-            deadline_s, timeout_s = entry.deadline_s, entry.timeout_s
-            limit_s = host.compute_due_time(deadline_s, margin_fraction * timeout_s, now_s)
-            rows_s = entry.row_count * latency.row_s
-            if (
-                finish_s + rows_s > min(limit_s, batch_limit_s)
-                or plan[-1].row_count + entry.row_count > batch_rows_max
-            ):
+            compute_due_time = functools.partial(host.compute_due_time, entry.deadline_s)
+            timeout_s, rows_s = margin_fraction * entry.timeout_s, entry.row_count * latency.row_s
+            limit_s = min(batch_limit_s, compute_due_time(timeout_s, now_s, start_s))
+            if finish_s + rows_s > limit_s or plan[-1].row_count + entry.row_count > batch_rows_max:
+                limit_s = compute_due_time(timeout_s, now_s, finish_s)
                 if finish_s + latency.overhead_s + rows_s > limit_s:
                     expired.append(entry)
                     continue
                 plan.append(PlannedBatch([], 0, math.inf))
-                finish_s, batch_limit_s = finish_s + latency.overhead_s, limit_s
-            finish_s, batch_limit_s = finish_s + rows_s, min(limit_s, batch_limit_s)
+                start_s, finish_s = finish_s, finish_s + latency.overhead_s
+            finish_s, batch_limit_s = finish_s + rows_s, limit_s
             batch = plan[-1]
             batch.entries.append(entry)
             batch.row_count += entry.row_count
-            batch.due_s = min(batch.due_s, host.compute_due_time(deadline_s, timeout_s, now_s))
+            batch.due_s = min(batch.due_s, compute_due_time(entry.timeout_s, now_s, start_s))
         if not expired:
             break
     return plan, expired

@@ -17,7 +17,7 @@ _PRELOADED_BYTES_MAX = 16 << 20
 _SCHED_SETATTR_NUMBERS = {"x86_64": 314, "aarch64": 274}  # glibc has no wrapper before 2.41
 _SCHED_ATTR = struct.Struct("IIQiIQQQ")
 _TIME_SLICE_NS = 100_000
-_NORMAL_WAIT_S = 0.002
+_REAL_TIME_WAIT_S, _NORMAL_WAIT_S = 0.0003, 0.002
 _MCL_CURRENT = 1
 _MCL_ONFAULT = 4
 _libc = ctypes.CDLL(None)
@@ -48,7 +48,7 @@ def shorten_time_slice() -> None:
 
 def get_lateness_floor() -> float:
     """Return the mean wait for a CPU that shows no overload: a normal thread waits for a slice."""
-    return 0.0 if os.sched_getscheduler(0) == os.SCHED_RR else _NORMAL_WAIT_S
+    return _REAL_TIME_WAIT_S if os.sched_getscheduler(0) == os.SCHED_RR else _NORMAL_WAIT_S
 
 
 class RunQueueMeter:
