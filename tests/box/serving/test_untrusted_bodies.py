@@ -18,6 +18,7 @@ from mirabel.box.serving import inference, labels
 from mirabel.box.serving.http import HeadCache, HttpError, RequestReader
 from mirabel.box.serving.inputs import JSON_STEP_BYTES, predict_scan_duration
 from mirabel.box.serving.jobs import Job, JobRunner
+from mirabel.box.serving.protocol import RequestDecoder
 from mirabel.box.storage.recent_answers import RecentAnswers
 from mirabel.learning.model import load_model
 from mirabel.learning.spec import ModelSpec
@@ -175,12 +176,12 @@ def test_long_step_waits_for_slack_and_a_job_with_a_deadline_does_not_wait_for_i
 
 @pytest.mark.parametrize("row_count", [1, 100])
 def test_exception_in_a_handler_fails_only_its_request(tmp_path, monkeypatch, row_count):
-    def check_inputs(inputs, shape, dtype):
-        if inputs[0] == 255:
+    def get_binary_inputs(decoder, request, binary):
+        if binary[0] == 255:
             raise MemoryError
-        return inputs
+        return binary
 
-    monkeypatch.setattr("mirabel.box.serving.protocol.check_inputs", check_inputs)
+    monkeypatch.setattr(RequestDecoder, "get_binary_inputs", get_binary_inputs)
     images = np.zeros((row_count, 28, 28), np.uint8)
     with run_server_process(tmp_path) as server:
         client = server.connect()

@@ -60,10 +60,9 @@ def compute_batch(loaded: LoadedModel, requests: Sequence[Inference]) -> BatchRe
         pair_tasks, pair_rows = _list_pairs(requests)
     task_indices = np.array(pair_tasks)
     try:
-        with np.errstate(all="ignore"):
-            probabilities = prepared.predict(inputs, task_indices, pair_rows)
-            labels = model.decide_labels(probabilities, task_indices).tolist()
-            is_finite = math.isfinite(np.add.reduce(probabilities, axis=None))
+        probabilities = prepared.predict(inputs, task_indices, pair_rows)
+        labels = model.decide_labels(probabilities, task_indices).tolist()
+        is_finite = math.isfinite(np.add.reduce(probabilities, axis=None))
     except Exception:
         logger.exception("inference_failed", extra={"version": loaded.version})
         return None

@@ -135,7 +135,8 @@ class InferenceEndpoint:
         if result is None or not exchanges:
             _send_replies(exchanges, _FAILURE_REPLY)
             return 0
-        counters, provenance = self._engine.counters, encode_provenance(result)
+        counters, version, variant = self._engine.counters, result.version, result.variant
+        provenance = encode_provenance(version, variant, result.precision, result.is_adapted)
         late_count = first_row = first_pair = id_bytes = stored_count = 0
         tables = self._answers.get_newest_tables(time.monotonic())
         connection, frames = exchanges[0].connection, self._frames
@@ -160,8 +161,8 @@ class InferenceEndpoint:
                             request_id,
                             exchange.task_indices,
                             *answered,
-                            result.version,
-                            result.variant,
+                            version,
+                            variant,
                         )
                     )
                 for task_index in exchange.task_indices if request_id else ():

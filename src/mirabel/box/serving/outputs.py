@@ -1,5 +1,6 @@
 """The outputs of a model name, and the encoding of answers in JSON and binary tensors."""
 
+import functools
 import struct
 from typing import Any, NamedTuple
 
@@ -53,14 +54,15 @@ def list_outputs(spec: ModelSpec, model_name: str) -> list[Output]:
     return outputs
 
 
-def encode_provenance(result: BatchResult) -> bytes:
+@functools.lru_cache(maxsize=4)
+def encode_provenance(version: int, variant: int, precision: str, is_adapted: bool) -> bytes:
     """Return the fields of an answer that name the weights."""
-    parameters: dict[str, object] = {"model_variant": result.variant}
-    if result.precision != "fp32":
-        parameters["precision"] = result.precision
-    if result.is_adapted:
+    parameters: dict[str, object] = {"model_variant": variant}
+    if precision != "fp32":
+        parameters["precision"] = precision
+    if is_adapted:
         parameters["adapted"] = True
-    return b'"%d","parameters":%b' % (result.version, _encode_json(parameters))
+    return b'"%d","parameters":%b' % (version, _encode_json(parameters))
 
 
 class Layout:

@@ -111,6 +111,7 @@ class RequestDecoder:
         self._outputs = {output.name: output for output in list_outputs(model.spec, model_name)}
         self.task_indices = tuple(sorted({item.task_index for item in self._outputs.values()}))
         self._row_count_max = row_count_max
+        self._integer_row_bytes = model.spec.input_bytes if model.input_dtype.kind == "u" else -1
         self._layouts: dict[tuple[object, ...], Layout] = {}
 
     def create_raw_request(self, byte_count: int) -> Request:
@@ -135,6 +136,9 @@ class RequestDecoder:
         """Return the rows in `binary`, which follows the JSON, or None if they need decoding."""
         tensor = request.inputs[0]
         binary_bytes = tensor.parameters.binary_data_size if tensor.parameters else None
+        is_whole = binary_bytes == len(binary) == tensor.shape[0] * self._integer_row_bytes
+        if is_whole and tensor.data is _NULL and tensor.datatype == "UINT8":
+            return binary
         if (binary_bytes is None) == (tensor.data == _NULL):
             raise HttpError(400, "the input needs either data or parameters.binary_data_size")
         if len(binary) != (binary_bytes or 0):

@@ -260,12 +260,12 @@ class FrameStore:
         found = defaultdict[int, list[StoredAnswer]](list)
         for segment in reversed(self._segments):
             hashes = np.array(segment.id_hashes, np.uint64)
-            nearest = sorted_hashes.take(sorted_hashes.searchsorted(hashes), mode="clip")
-            positions = np.flatnonzero(nearest == hashes)
+            nearest = sorted_hashes.searchsorted(hashes)
+            positions = np.flatnonzero(sorted_hashes.take(nearest, mode="clip") == hashes)
             if not len(positions):
                 continue
             with segment.index_path.open("rb", buffering=0) as file:
-                for id_hash in np.unique(hashes[positions]).tolist():
+                for id_hash in sorted_hashes[np.bincount(nearest[positions]).nonzero()].tolist():
                     room = _RECORD_COUNT_MAX_PER_ID - len(found[id_hash])
                     for position in positions[hashes[positions] == id_hash][:room].tolist():
                         offset = _HEADER.size + position * _RECORD.size
