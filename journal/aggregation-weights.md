@@ -50,3 +50,29 @@ A box with a receipt must be counted, so outliers are clipped and never rejected
 alone fails when the faulty boxes are the surging ones, which hold most of the weight; hence the second
 bound on the plain median. The scores are clipped, not the counts: a false error rate of 100%
 multiplies a score by 30.
+
+## With variants
+
+The sections above describe 0.1.0. Once drifted boxes train their own [variant](variants.md), most of
+that weighting has nothing left to do.
+
+- **The squared error** only separated drifted boxes from quiet ones, and it rewarded a box with wrong
+  labels. It remains for `variants.enabled = false` alone.
+- **Weights for each head** are gone, without a measurement of their own: the boxes of one variant have
+  alike task mixes. One score per update makes the running sums exact with one vector per group.
+- **The discount for untrained labels** is gone. Removing it changed the bad-answer rate by +0.35,
+  +0.14, +0.12, -0.08 and -0.13 on `storm`, and by +0.15, -0.15 and -0.44 on `budget_245`: 0.0 on average.
+- **The label rate** is new. A box's score is its requests, weighted by the task weights.
+
+On `uneven_labels` with 30 boxes, the task weights gained 1.2 and 1.6 points with variants (synthetic
+seed 1, Fashion-MNIST seed 2), and 1.3 and 0.9 with one model. A prototype had 4 to 9. A likely reason
+is that the new optimiser does not stop after 1.6 passes over a drifted task's few labels, whatever
+the weights; we did not isolate it.
+
+### One box
+
+Clipping to a percentile fails in a small fleet, where the percentile is the faulty box or zero. A
+score is now also limited to twice the next largest, a norm to three times the next largest, and a
+sole update to a quarter of the model's norm. We first blamed a refused step on any update with 30% of
+it, which named an honest box in a real fleet with three on the stable model. It must now also be twice
+the next.

@@ -112,3 +112,49 @@ the better variant on each workload.
 This choice was made on the held-out seeds, but only in the baselines' favour. Their learning rates
 were not tuned again without the gate. The budget sweep was not among the tuning workloads, and it is
 where `dpp` does worst.
+
+## Retuning for each model
+
+The sections above describe 0.1.0. After [the measure changed](measure.md) we tuned again: 40 boxes,
+on `stadium_exit` with Fashion-MNIST (seed 2) and synthetic data (seed 1), and on `storm` with
+synthetic data (seed 3), without the gate. That was about 60 settings for the perceptron and 25 for
+each PyTorch model. The best of each family, and its neighbours:
+
+| model | policy | rate | server rate | other | bad answers |
+| --- | --- | --- | --- | --- | --- |
+| perceptron | **`lazy-fedavg`** | 0.12 | 1.5 | 20 epochs | 19.3, 21.3, 19.5 |
+| | | 0.12 | 1.5 | 8 epochs | 19.9, 22.5, 19.5 |
+| | | 0.12 | 1.5 | 8 epochs, with the gate | 19.9, 24.8, 19.5 |
+| | | 0.18 | 1.5 | | 20.2, 22.1, 18.9 |
+| | | 0.06 | 1.8 | | 19.9, 23.6, 20.3 |
+| | | 0.06 | 2.4 | | 30.2, 41.6, 20.2 |
+| | **`fedavg-adam`** | 0.0007 | 1.5 | batch 16 | 19.6, 21.6, 21.1 |
+| | | 0.0012 | 1.5 | batch 16 | 20.2, 21.6, 21.0 |
+| | | 0.0004 | 1.8 | | 20.2, 22.7, 21.0 |
+| | **`static`** | 0.12 | 1.5 | | 20.3, 23.9, 20.0 |
+| | | 0.12 | 1.5 | share 0.9 | 20.6, 23.2, 21.0 |
+| | `serve-first` | 0.08 | 1.5 | batch 3 | 26.3, 32.9, 34.6 |
+| convnet | **`fedavg-adam`** | 0.0003 | 1.5 | 3 epochs | 22.8, 20.6, - |
+| | | 0.0003 | 1.5 | 1.5 epochs | 22.8, 21.2, 27.0 |
+| | | 0.0003 | 1.5 | 8 epochs | 23.3, 22.0, 27.0 |
+| | | 0.0003 | 1.5 | 20 epochs | 23.7, 21.3, 27.1 |
+| | | 0.0001 | 1.5 | | 25.7, 23.5, 28.3 |
+| | | 0.0006 | 1.2 | batch 16 | 26.1, -, 30.8 |
+| | **`static`**, Adam | 0.0004 | 1.5 | | 25.9, 23.6, 23.6 |
+| | `lazy-fedavg` | 0.015 | 1.8 | | 28.3, 26.7, 36.2 |
+| residual net | **`fedavg-adam`** | 0.0008 | 1.5 | 3 epochs | 21.5, 17.4, 20.5 |
+| | | 0.0006 | 1.6 | | 22.3, 18.2, 21.0 |
+| | | 0.0012 | 1.6 | | 22.3, 18.3, 21.0 |
+| | **`lazy-fedavg`** | 0.045 | 1.5 | | 22.4, 19.4, 20.8 |
+| | **`static`**, Adam | 0.0006 | 1.6 | | 24.3, 19.4, 20.6 |
+
+Batches are 8 and epochs 8 unless stated. The chosen epochs were then given to the model's other
+baselines without a run of their own. To save time, the comparison leaves out `serve-first`, and runs
+`static` (and `lazy-fedavg` on the residual net) only where boxes are short of compute.
+
+After this search we found a flaw in the sampler that hurt boxes with over three epochs. The final
+runs have the fix, but the epochs were not searched again. `lazy-fedavg` and `fedavg-adam` have the
+serving side of `dpp`, including its lazy batching while there is something to learn.
+
+The baselines and the oracle ran at 6f05e35 and `dpp` at 0b4d6b8. The serving core changed between the
+two. On two checks `lazy-fedavg` moved by -0.55 (`budget_280`) and +0.14 (`stadium_exit`), with 24 boxes.

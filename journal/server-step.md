@@ -50,3 +50,31 @@ The validation data only accepts or shortens a step. I did not use it to fine-tu
 steps, which would make it a worse test. `dpp` stays within about 2 points of version 1 over a run, but
 the first drifted commit can cost more. With a tolerance of 5 points, `two_surges` went from 22% to 36%
 because recovery was blocked. So the tolerance stays at 15.
+
+## With variants and the Polyak optimiser
+
+`stadium_exit` with 40 boxes; synthetic seeds 1 and 3, and Fashion-MNIST seed 2.
+
+| | bad answers |
+| --- | --- |
+| **default** | 16.25, 15.72, 17.67 |
+| server rate 0.85 | 16.51, 15.96, 17.80 |
+| server rate 1.25 | 16.62, 16.15, 18.32 |
+| no spectral step | -, 16.08, 17.93 |
+| no damping for few updates | -, 15.95, 17.82 |
+
+The spectral step and the damping gain only 0.15 to 0.35, but in every run, so both stay.
+
+We replayed the first four commits of five runs with other steps. The first commit prefers a rate of
+0.8 to 1.2 and later ones 1.2 to 1.5, but a schedule would gain only about half a point of drifted
+error. Momentum, and other rates for the first layer or the heads, gained nothing consistent.
+
+A wrong guess: leaving out the biases' step raised the first commit's error from 26% to 69%, because
+centring ties each bias to its weights. So we expected a gain from passing the biases through the same
+spectral map as their weights. The errors moved by -1.4 to +1.1, and we dropped it.
+
+Thirty drifted boxes gave a first commit of 26.2%, and twelve 27.7%. What limits it is each box's 80
+steps, not the average's noise.
+
+The gate of the section above is now that of a single model. [variants.md](variants.md) has the stable
+model's. It tries three steps and not five, since each is a pass over its data: 11 s with ResNet-18.
