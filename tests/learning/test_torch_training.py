@@ -51,6 +51,16 @@ class Recurrent(nn.Module):
         return self.cell(images)[0].flatten(1)
 
 
+class MixedPrecision(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.layers = nn.Sequential(nn.Flatten(), nn.Linear(48, 32), nn.ReLU(), nn.Linear(32, 16))
+
+    def forward(self, images):
+        with torch.autocast("cpu", torch.bfloat16):
+            return self.layers(images).float()
+
+
 def create_convnet():
     return nn.Sequential(
         nn.Unflatten(1, (1, 6)),
@@ -125,7 +135,7 @@ def test_sampled_patches_are_those_that_the_kernel_multiplied(layer, shape):
     assert distances.amin(dim=1).max() < 1e-5
 
 
-@pytest.mark.parametrize("create_module", MODULE_FACTORIES)
+@pytest.mark.parametrize("create_module", [*MODULE_FACTORIES, MixedPrecision])
 def test_one_round_with_the_default_settings_trains_any_module(create_module, monkeypatch):
     factories = types.SimpleNamespace(create=lambda spec: TorchBackbone(create_module, spec))
     monkeypatch.setitem(sys.modules, "factories", factories)

@@ -1,4 +1,4 @@
-"""The optimiser that boxes use. It has no learning rate: see journal/local-optimizer.md.
+"""The optimiser that boxes use. It needs no tuning: see journal/local-optimizer.md.
 
 Each layer moves along its whitened gradient. The step is Polyak's: it is as long as it takes to
 lower the batch's loss, to first order, by a budget that follows the recent error. The layers share
@@ -18,13 +18,16 @@ from mirabel.learning.operations import OperationCounter
 from mirabel.learning.settings import WhiteningSettings
 from mirabel.learning.whitening import TINY
 
+# The budget is `_BUDGET_PER_RATE * learning_rate * error ** _ERROR_EXPONENT`, in nats.
 _BUDGET_PER_RATE = 0.2
 _ERROR_EXPONENT = 0.9
 # A batch that would exceed this multiple of the budget is shortened by this power of its excess.
 _BUDGET_RATIO_MAX = 1.2
 _SHORTENING_EXPONENT = 0.8
+# The trust region, as a fraction of a layer's norm, and how often that norm is measured.
 _RELATIVE_STEP_MAX = 0.15
 _NORM_INTERVAL_STEPS = 16
+# A layer's share of the budget is proportional to this power of its multiply-adds.
 _SHARE_EXPONENT = 1.4
 _HEAD_SHARE_MIN = 0.015
 _VECTOR_SHARE = 0.01

@@ -49,7 +49,8 @@ def run_traced_forward(
     def record_call(layer: Any, arguments: Sequence[Any], output: Any) -> None:
         if arguments and output.requires_grad and (name := names.get(id(layer.weight))):
             edge = torch.autograd.graph.get_gradient_edge(output)
-            calls[name] = _LayerCall(layer, arguments[0].detach(), names.get(id(layer.bias)), edge)
+            inputs = arguments[0].detach().float()  # under autocast it may be bfloat16
+            calls[name] = _LayerCall(layer, inputs, names.get(id(layer.bias)), edge)
 
     handles = [
         layer.register_forward_hook(record_call, prepend=True)
@@ -86,7 +87,7 @@ def _run_backward(
     targets = [calls[name].output_edge if name in factored else parameters[name] for name in names]
     results = torch.autograd.grad(features, targets, torch.from_numpy(gradient))
     for name, result in zip(names, results, strict=True):
-        values, call = result.contiguous().numpy(), calls.get(name)
+        values, call = result.float().contiguous().numpy(), calls.get(name)
         if call is None:
             gradients[name] = values
         elif name in factored:
