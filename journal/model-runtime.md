@@ -38,8 +38,8 @@ A swap must not delay the serving thread. These are the longest waits of a secon
 | The export | 39 ms, once, before the box is ready |
 
 A worker process for the runtime would have worked with any version, but adds a copy and two wake-ups
-to every batch. It was not built. Single waits of 10 to 37 ms appeared while other programs shared
-the cores; a thread that is preempted while it holds the GIL cannot be helped here.
+to every batch. It was not built. One wait of 16 to 37 ms remains: it comes once in a process that
+builds INT8 sessions, at the same build each time, and is not a garbage collection. Its cause is unknown.
 
 Importing ONNX Runtime 1.32 started a thread. It was the telemetry uploader, which is on by default
 on Linux. `ORT_DISABLE_TELEMETRY` removes it.

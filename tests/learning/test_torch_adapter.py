@@ -14,6 +14,7 @@ from mirabel.learning.backbone import INT8_RANGES
 from mirabel.learning.central import train_centrally
 from mirabel.learning.deltas import apply_delta, encode_delta
 from mirabel.learning.examples import LabelledData
+from mirabel.learning.initial_model import ModelSources, create_weights, read_model_inputs
 from mirabel.learning.settings import CentralSettings
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "fashion_mnist"
@@ -198,3 +199,11 @@ def test_importing_the_runtime_starts_no_telemetry_thread():
     code = "import os, mirabel.learning.onnx_runtime; print(len(os.listdir('/proc/self/task')))"
     environment = {"PATH": os.environ["PATH"], "OPENBLAS_NUM_THREADS": "1"}
     assert subprocess.check_output([sys.executable, "-c", code], env=environment) == b"1\n"
+
+
+def test_weights_with_a_broken_buffer_are_refused(model, tmp_path):
+    weights = {**model.initialize_weights(1), "2.running_var": np.full(16, -1, np.float32)}
+    (tmp_path / "model.safetensors").write_bytes(model.serialize(weights))
+    sources = ModelSources(weights_file=tmp_path / "model.safetensors", factory=model.spec.factory)
+    with pytest.raises(InputError, match="gives NaN or infinity"):
+        create_weights(sources, read_model_inputs(sources))

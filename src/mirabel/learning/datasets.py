@@ -48,6 +48,8 @@ def read_dataset(
                 options.known_tasks,
                 reads_other_columns=not (options.task_kinds or options.reads_only_known_tasks),
             )
+        elif path.suffix.lower() in (".xlsx", ".xls", ".ods"):
+            raise InputError("a spreadsheet is not read; save it as a UTF-8 CSV file")
         elif options.task_kinds:
             raise InputError("--task selects columns of a CSV file; an .npz file names its tasks")
         else:

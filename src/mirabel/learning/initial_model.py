@@ -24,7 +24,7 @@ from mirabel.learning.datasets import (
     read_dataset_for_model,
 )
 from mirabel.learning.examples import LabelledData
-from mirabel.learning.factories import find_row_dependence, import_factory
+from mirabel.learning.factories import create_probe_inputs, find_row_dependence, import_factory
 from mirabel.learning.head_fitting import compute_all_features, fit_head
 from mirabel.learning.heads import HEAD_BIAS, HEAD_WEIGHT, create_slices
 from mirabel.learning.initial_training import INITIAL_STEP_COUNT, train_initial_model
@@ -137,6 +137,10 @@ def create_weights(sources: ModelSources, inputs: ModelInputs) -> Weights:
     for name in model.parameter_shapes:
         if not np.isfinite(weights[name]).all():
             raise InputError(f"tensor {name!r} holds NaN or infinity")
+    if not np.isfinite(
+        model.backbone.compute_features(weights, create_probe_inputs(model.spec, 1))
+    ).all():
+        raise InputError(f"model {model.spec.factory!r} gives NaN or infinity with these weights")
     # Initial weights can hide this, for example behind a scale that starts at zero.
     if defect := find_row_dependence(model.spec, model.backbone, weights):
         raise InputError(f"model {model.spec.factory!r}: {defect}")
