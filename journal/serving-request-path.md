@@ -238,3 +238,9 @@ per surging request and 385-456 per quiet one, against 107-132 and 396-471 befor
 mosec 0.9.8's worker hung within seconds on JSON batches of 256, which gave it a rate of 0. It reads a
 frame's header with a single `recv`, which is short when a batch exceeds the Unix socket's buffer.
 `serve_mosec.py` completes such reads, at the cost of three Python calls per request.
+
+## Since then
+
+The JSON pixel parser, the envelope cache, validation after admission and the untimed reads were
+deleted, with the comparisons on the perceptron that justified them; see
+[untrusted-bodies.md](untrusted-bodies.md). The scripts named above are in commit 9b64863.

@@ -27,9 +27,8 @@ logger = logging.getLogger(__name__)
 
 _READ_BYTES = 96 << 10  # below the size at which malloc would call mmap
 _READY_MASK = select.EPOLLIN | select.EPOLLOUT  # errors and hang-ups have higher bits
-# One read's requests get the first duration. The rest is deferred, in slices of the second.
-_FIRST_SLICE_S = 0.0005
-_TIME_SLICE_S = 0.002
+# One read's requests get this long. The rest is deferred, and so gets one slice per iteration.
+_TIME_SLICE_S = 0.0005
 _QUEUED_REPLY_COUNT_MAX = 8192
 _EVICTION_IDLE_MIN_S = 0.25
 
@@ -128,7 +127,7 @@ class Connection:
         self._unread_since_s = None if is_drained else arrival_s
         self._arrivals_s = (min(oldest_arrival_s, arrival_s), arrival_s)
         self._reader.feed_bytes(data)
-        self._handle_requests(now_s, now_s + _FIRST_SLICE_S)
+        self._handle_requests(now_s)
 
     def flush(self) -> None:
         """Send the replies that are complete and not behind an incomplete one."""
@@ -208,7 +207,7 @@ class Connection:
     def _finish_job(self, reply: Reply) -> None:
         self._replies.append(reply)
         self._is_closing |= not self._keeps_alive
-        self._resume(_FIRST_SLICE_S)
+        self._resume()
 
     def _decrypt_input(self, tls: TlsSession, data: bytes) -> bytes:
         try:
@@ -222,8 +221,8 @@ class Connection:
             self._send_output(handshake)
         return plaintext
 
-    def _handle_requests(self, now_s: float, slice_end_s: float) -> None:
-        reader, replies = self._reader, self._replies
+    def _handle_requests(self, now_s: float) -> None:
+        reader, replies, slice_end_s = self._reader, self._replies, now_s + _TIME_SLICE_S
         try:
             while not self._is_closing:
                 if request := reader.read_request():
@@ -263,12 +262,11 @@ class Connection:
             self._reader.needs_continue = False
             self._replies.append(CONTINUE_REPLY)
 
-    def _resume(self, slice_s: float = _TIME_SLICE_S) -> None:
+    def _resume(self) -> None:
         if not self._is_closed:
             self._is_paused = False
             self._pool.loop.rearm(self._socket.fileno())
-            now_s = time.monotonic()
-            self._handle_requests(now_s, now_s + slice_s)
+            self._handle_requests(time.monotonic())
 
     def _account_input(self) -> None:
         pool, byte_count = self._pool, self._reader.unparsed_bytes
