@@ -79,11 +79,15 @@ A pretrained ResNet-18 at 56x56 was not tuned on. Error after one and two commit
 | The last two stages | 45, 28 | 55, 36 | 63, 45 (one setting) |
 | The heads | 47, 39 | 51, 40 | 75, 55 (one setting) |
 
+On real native boxes (`benchmarks/training/pretrained_drift.toml`) the error after two commits was
+35.7, 25.6 and 33.0 on three seeds. The better of two Adam settings on each seed had 47.4, 25.9 and 40.3.
+
 ## The price of a step
 The first optimiser took 61% more time than SGD and was charged 9%. Its multiply-adds were counted
 correctly, but the time is in about 100 NumPy calls and an eigendecomposition. A step now reports
 multiply-adds, element-wise results (8 each) and calls (130,000 each), and costs the list price times
-its total over SGD's. Free steps would gain the perceptron 1.3, so the step was made cheaper:
+its total over SGD's. That matches the perceptron. On the convnet, whose times vary widely, it
+undercharges whitening and Adam alike, by about 14% of a step. Free steps would gain the perceptron 1.3, so the step was made cheaper:
 
 - The covariance is refreshed at intervals that grow with the time since the inputs changed.
 - A change is detected by the batch's median leverage. By the mean, one replayed row set it off, and

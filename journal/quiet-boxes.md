@@ -53,6 +53,20 @@ Taking the least used examples goes wrong with many epochs: a new example has 30
 the newest few fill every batch. After three uses, examples are now drawn at random. That gains `dpp`
 0.2, and `fedavg-adam` 2.5, so the baselines were measured again.
 
+## In the simulator
+`drift_only` with 200 boxes and the perceptron, on seeds 101 to 103, which nothing was tuned on.
+The drifted error after one and two commits:
+
+| | Synthetic | Fashion-MNIST |
+| --- | --- | --- |
+| The first optimiser and one model, from the same version 1 | 29.3, 21.4 | 34.5, 25.1 |
+| The present optimiser and variants, at 1.6 epochs | 29.9, 18.3 | 37.9, 22.2 |
+| **With extra epochs and restyling** | 25.2, 18.6 | 29.0, 19.1 |
+| `oracle` | 13.6, 10.6 | 17.7, 15.0 |
+
+The goal was to close half of the gap after two commits. It is 59% on Fashion-MNIST, and **26% on
+synthetic data**, where the idle compute helps only the first commit.
+
 ## What is left
 The average of models that each fit 60 examples stays far from a model fitted to all of them. A
 stronger spectral step gains the perceptron up to 3 and costs the convnet as much, and 40 boxes in
