@@ -177,6 +177,15 @@ def test_box_that_is_stopped_periodically_is_on_time_after_a_second(rates_per_s,
     assert outcomes.get_refused_fraction(outcomes.arrivals_s > 70) < 0.005
 
 
+def test_stop_between_admission_and_start_does_not_expire_a_request_that_can_finish():
+    server = create_server(get_resume_time=stop_periodically(0.075, 0.1))
+    server.run_until(1.99, [(s, (0,), 1, DEADLINE_S) for s in np.arange(0, 1.9, 0.02).tolist()])
+    core = server.core
+    core.record_wake(1.99)
+    assert core.submit("request", (0,), 1, 1.99, 1.99 + DEADLINE_S, 1.99) is None
+    assert core.start_batch(2.075) == (["request"], 1, [])
+
+
 def test_single_stall_costs_refusals_for_only_a_few_seconds():
     outcomes = simulate_box(
         *draw_arrivals(SURGE, 30), get_resume_time=stop_periodically(0.1, 100, start_s=5)

@@ -41,7 +41,7 @@ _WAITING_OVERHEAD_MIN_S = 0.0005
 _HEADROOM_FRACTION = 0.1
 # A wait costs the rows of its own duration, and as many again through the small batches after it.
 _LEAD_FACTOR = 2.0
-_BATCH_INTERVAL_FACTOR_MAX = 3.0  # of the target latency
+_BATCH_INTERVAL_FACTOR_MAX = 3.0  # of the target latency; without one, the headroom is the limit
 # Input is refused undecoded at the second fraction of the deadline. A saturated loop uses the
 # first, which keeps the backlog in its sockets short.
 _STALE_FRACTION_MIN, _STALE_FRACTION_MAX = 0.3, 0.75
@@ -77,6 +77,9 @@ class ServingCore(Generic[R]):
         has_overhead = latency.calibrated_overhead_s >= max(_WAITING_OVERHEAD_MIN_S, latency.row_s)
         self._may_wait = settings.batching == "lazy" and (bool(self._target_s) or has_overhead)
         self._deadline_s = self._timeout_min_s = deadline_s
+        self._batch_interval_max_s = (
+            _BATCH_INTERVAL_FACTOR_MAX * self._target_s or _HEADROOM_FRACTION * deadline_s
+        )
         self._batch_rows_max = settings.batch_rows_max
 
         self._plan: deque[PlannedBatch[R]] = deque()
@@ -242,6 +245,8 @@ class ServingCore(Generic[R]):
         # Waiting for less than the overhead of a batch is not worth a wake-up.
         if self._running or self._get_start_time(now_s) > now_s + latency.overhead_s:
             return None
+        if now_s - self._wake_at_s > self.host.delay_min_s:
+            self.record_wake(now_s)  # the loop was stalled while it ran
         expired: list[Entry[R]] = []
         waited_s = now_s - max(self._ready_at_s, self._free_at_s)
         if self.is_lazy and waited_s > latency.overhead_s:
@@ -263,11 +268,9 @@ class ServingCore(Generic[R]):
             idle_s = min(now_s - self._free_at_s, self._deadline_s)
             self.budget.idle_row_count += idle_s / latency.row_s
             self._started_at_s, self._stalled_s = now_s, 0.0
-            if self._target_s and not self._plan:
-                interval_s = self.host.get_batch_interval()
-                self._resume_at_s = now_s + min(
-                    interval_s, _BATCH_INTERVAL_FACTOR_MAX * self._target_s
-                )
+            if not self._plan:
+                interval_s = min(self.host.get_batch_interval(), self._batch_interval_max_s)
+                self._resume_at_s = now_s + interval_s
             self._free_at_s = now_s + latency.overhead_s + latency.row_s * row_count
         return Batch(requests, row_count, [entry.request for entry in expired])
 

@@ -24,7 +24,7 @@ _QUEUE_TAIL_FACTOR = 1.3  # the next wait in a run queue may well be longer than
 # The mean lateness of a timer measures the load on the CPU. One stall barely moves it.
 _LATENESS_MAX_S = 0.004
 _LATENESS_GAIN = 0.05
-_PACING_FACTOR = 130.0  # from that mean to the interval between batches
+_PACING_FACTOR = 160.0  # from that mean to the interval between batches
 _STALL_PACING_FACTOR = 1.2  # from the margin, after a stall in the run queue
 
 
@@ -124,14 +124,13 @@ class HostModel:
         if not self.is_stopping:
             return deadline_s - scale * self.margin_s
         # The supply bound of a periodic resource, from the earliest start of the next stall.
-        stall_s = self.margin_s
-        if self._running_until_s == -math.inf:
-            stall_s *= scale  # a stall that may not come
-        start_s = max(now_s, self._running_until_s)
+        is_regular = self._running_until_s > -math.inf  # the stall is certain, and its guard is not
+        stall_s = self.margin_s - (1 - scale) * (self.guard_s if is_regular else self.margin_s)
+        start_s = max(now_s, self._running_until_s + self.margin_s - stall_s)
         period_s = min(self._period_s, self._deadline_s)
         period_count, remainder_s = divmod(max(0.0, deadline_s - start_s), period_s)
         supply_s = period_count * max(0.0, period_s - stall_s) + max(0.0, remainder_s - stall_s)
-        resume_s = self._running_until_s + stall_s
+        resume_s = self._running_until_s + self.margin_s
         if (
             self.is_asynchronous
             and batch_start_s <= self._running_until_s

@@ -94,12 +94,12 @@ def run_server(
     keep_freed_memory()
     raise_open_file_limit()
     serving = get_policy(config.fleet.policy, config.fleet.policy_overrides).serving
-    if not serving.target_latency_ms:  # among many boxes, each would only preempt the others
+    is_shared = serving.target_latency_ms is not None
+    if not is_shared:  # among many boxes, each would only preempt the others
         shorten_time_slice()
-    # The native device can keep a core busy, and at real-time priority would starve the agent.
-    raise_priority(
-        _NICENESS, SERVER_REAL_TIME_PRIORITY if config.device.kind == "metered" else None
-    )
+    # The native device of a bus can fill a core, and at real-time priority would starve the agent.
+    is_real_time = is_shared or config.device.kind == "metered"
+    raise_priority(_NICENESS, SERVER_REAL_TIME_PRIORITY if is_real_time else None)
     server = _Server(config, serving, model, shared_state, hooks, listener)
     gc.freeze()
     gc.set_threshold(*_GC_THRESHOLDS)
