@@ -49,6 +49,10 @@ All 13 bodies in turn on 70 connections, on the metered device, where 250 reques
 | No long step across a batch's completion | 97, 90% | 0 |
 | **A connection's slice is 0.5 ms** | 97, 99, 95% | 0 |
 | That, and a batch starts before input is read | 90, 100, 98% | 0 |
+| **That slice, and long steps take at most 30% of the time** | 99, 98, 100% | 0 |
+
+The last change came from one run in which gzip bodies alone took the answered part to 92%. Slack is
+what keeps a request on time, and spending all of it on scans leaves the device idle between batches.
 
 ## What it cost
 

@@ -24,6 +24,8 @@ Steps = Generator[float | Future[Any], None, T]
 _FIRST_SLICE_S = 0.0003
 _TIME_SLICE_S = 0.001
 _RETRY_INTERVAL_S = 0.005
+# Each long step can delay a batch, so they take at most this part of the time.
+_LONG_STEP_FRACTION_MAX = 0.3
 _INTERNAL_ERROR_REPLY = HttpError(500, "internal error; see the box's log").encode_reply()
 
 
@@ -65,6 +67,7 @@ class JobRunner:
         self._get_slack_s = get_slack_s
         self._bytes_max = bytes_max
         self.byte_count = self.job_count = 0
+        self._long_step_at_s = -math.inf  # the earliest start of the next
         # Jobs with a deadline never wait behind those without one.
         self._queues: list[deque[tuple[Job, Callable[[Reply], None]]]] = [deque(), deque()]
 
@@ -95,7 +98,7 @@ class JobRunner:
             job, on_done = queue[0]
             reply: Reply | None = job.check_deadline(now_s) if job.check_deadline else None
             if reply is None:
-                if not self._can_start(job.next_step, now_s):
+                if not self._try_start(job.next_step, now_s):
                     return now_s + _RETRY_INTERVAL_S
                 reply = _run_step(job)
             if reply is not None:
@@ -105,10 +108,14 @@ class JobRunner:
                 on_done(reply)
         return math.inf
 
-    def _can_start(self, step: float | Future[Any], now_s: float) -> bool:
+    def _try_start(self, step: float | Future[Any], now_s: float) -> bool:
         if isinstance(step, Future):
             return step.done()
-        return step <= _TIME_SLICE_S or step <= self._get_slack_s(now_s)
+        if step > _TIME_SLICE_S:
+            if now_s < self._long_step_at_s or step > self._get_slack_s(now_s):
+                return False
+            self._long_step_at_s = now_s + step / _LONG_STEP_FRACTION_MAX
+        return True
 
 
 def _run_step(job: Job) -> Reply | None:
