@@ -12,7 +12,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-# At least 110,000 swaps: 150 days with a new version every two minutes.
+# At least 100,000 swaps: 135 days with a new version every two minutes.
 FILE_BYTES_MAX = 12 << 20
 
 
