@@ -43,6 +43,11 @@ The close of a round changed between these runs, and tests shared the cores duri
 table shows only that nothing broke. In a profile of `dpp` with variants, 40% of a worker's time is
 steps and trials, 16% is answers, and 8% is adding labels to the learner.
 
+At 1,000 boxes `stadium_exit` now takes 533 s on 8 cores, where the first release's documentation gave
+230 s. The runs are not alike: version 1 takes 31 s to train, the learner has changed, and the machine
+is another. The workers were busy for 70% of the time. The rest is the serial work of training version 1, the
+closes and the results, and waiting for the slowest worker in each interval.
+
 ## Agreement
 
 Six boxes, three rounds of 4 s, a drift on three boxes and an overload on one; 10,967 requests:
@@ -54,6 +59,10 @@ Six boxes, three rounds of 4 s, a drift on three boxes and an overload on one; 1
 
 A first scenario, without the overload, had 864 against 766 to 771 wrong answers in three real runs.
 The simulated learner had another seed than the real one, and so drew other batches. They now share it.
+
+With 40 boxes, seed 11 and the full 960 s, the bad-answer rates were 19.95% simulated and 20.31% real on
+`stadium_exit`, and 19.19% and 19.15% on `two_drifts`. Each variant had the same number of updates in
+every round. The real boxes refused about twice as many requests, 0.09% against 0.05%.
 
 A scenario with fewer labels and 250 requests/s was useless as a test. With 4 s rounds, whether a box
 completed its first step depended on milliseconds, and the two founded different variants.

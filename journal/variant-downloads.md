@@ -48,6 +48,9 @@ figure is the steady one. That missed the limit, and we shortened the deltas. Si
 The difference in accuracy has either sign and is within the noise of a seed. We did not try this with a
 convolutional model. The baselines keep 3.4 bits.
 
+With 2.7 bits, a real run of `two_drifts` took 361 kB (20 boxes, seed 11, TLS, an MTU of 1,500), and
+`storm` 325 kB (10 boxes).
+
 ## What remains
 
 The limit holds for the fleet's mean over a run, and not for each box in each round. A box that returns
