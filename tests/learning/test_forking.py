@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from mirabel.learning.closing import BaseVersion, RoundCloser
 from mirabel.learning.clustering import cluster_sketches
 from mirabel.learning.policies import get_policy
-from mirabel.learning.sketches import SKETCH_BYTES, decode_sketches, encode_sketch
+from mirabel.learning.sketches import SKETCH_BYTES, decode_sketches, encode_sketch, find_input_layer
 from mirabel.learning.updates import TrainingRecord, encode_update, inspect_update, replace_record
 from mirabel.learning.variants import Variant, VariantTable
 from tests.support.learning import (
@@ -190,3 +190,21 @@ def test_an_unrelated_update_is_set_apart_only_if_its_alarm_is_unusual_too(score
     payloads = create_updates("rain", 10, score=20) | create_updates("other", 1)
     payloads["other0"] = replace_record(payloads["other0"], drift_scores=scores)
     assert close_round(CLOSER, create_base(), payloads).counted["other0"].variant == expected
+
+
+def test_boxes_that_meet_one_drift_in_turn_merge_their_private_variants():
+    base, (first, *others) = create_base(), create_updates("rain", 3, score=20, scale=0.01).items()
+    base = advance_version(base, close_round(CLOSER, base, dict([first])))
+    member = create_updates("rain", 1, variant=1, scale=0)
+    result = close_round(CLOSER, base, member | create_updates("crowd", 1, score=20))
+    assert result.counted["crowd0"].variant == 2
+    result = close_round(CLOSER, base, member | dict(others))
+    [variant] = result.table.variants
+    assert (variant.private_box_ids, variant.assigned_box_ids) == (None, {"rain1", "rain2"})
+    # The models are averaged. Adding the updates to the variant would go further than any of them.
+    before, after = (
+        MODEL.flatten_parameters(weights) - MODEL.flatten_parameters(WEIGHTS)
+        for weights in (base.weights[1], advance_version(base, result).weights[1])
+    )
+    layer = find_input_layer(MODEL)
+    assert 0.5 < (after[layer] @ before[layer]) / (before[layer] @ before[layer]) < 1

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from mirabel.common.structs import Message
@@ -21,6 +22,7 @@ from mirabel.learning.gate import ValidationGate, Verdict, advance_reference
 from mirabel.learning.head_refitting import HeadRefitter
 from mirabel.learning.model import Model
 from mirabel.learning.policies import Policy
+from mirabel.learning.sketches import encode_sketch, find_input_layer
 from mirabel.learning.updates import TrainingRecord, UpdateSummary
 from mirabel.learning.variants import (
     PUBLIC_CONTRIBUTOR_COUNT_MIN,
@@ -71,6 +73,8 @@ class TargetPlan(Message, frozen=True):
     founded_task_indices: tuple[int, ...] | None = None  # set if this round founds the variant
     dominant_box_id: str | None = None
     task_error_rates: tuple[float | None, ...] = ()  # of `parent`, on the boxes' labels
+    # Boxes that join this private variant. Their updates are of the stable model, not of `parent`.
+    merged_box_ids: tuple[str, ...] = ()
 
 
 class RoundPlan(Message, frozen=True):
@@ -130,7 +134,8 @@ class RoundCloser:
     ) -> RoundPlan:
         """Without `variants_enabled`, nothing is forked: drifted boxes train their own base."""
         has_variants = variants_enabled and self._policy.variants.enabled
-        routing = route_updates(base.table, summaries, has_variants)
+        sketch_variant = functools.partial(self._sketch_variant, base)
+        routing = route_updates(base.table, summaries, has_variants, sketch_variant)
         records = [summaries[box_id].record for box_id in sorted(summaries)]
         task_weights = average_task_weights(self._model.task_count, records)
         plan = RoundPlan({}, {}, routing.rejected, task_weights, has_variants)
@@ -139,6 +144,8 @@ class RoundCloser:
         for variant, fork in routing.forks.items():
             members = {key: summaries[key] for key in fork.box_ids}
             self._add_target(plan, base, variant, members, fork.parent, fork.task_indices)
+        for variant, box_ids in routing.merged.items():
+            plan.targets[variant] = replace(plan.targets[variant], merged_box_ids=tuple(box_ids))
         for box_id, variant in routing.moved.items():
             plan.counted[box_id] = Contribution(variant, 0.0, "moved")
         return plan
@@ -164,6 +171,8 @@ class RoundCloser:
                     if new_model is not None:
                         reference = advance_reference(reference, verdict.accuracies)
             else:
+                if share := sum(target.coefficients[key] for key in target.merged_box_ids):
+                    total = total - np.float32(share) * self._subtract_stable(base, variant)
                 tasks = _list_undrifted_tasks(base.table, plan, variant, reference)
                 refit_heads = functools.partial(refitter.compute_corrections, task_indices=tasks)
                 new_model, verdict = self._find_variant_model(weights, target, total, refit_heads)
@@ -178,6 +187,13 @@ class RoundCloser:
             return RoundResult(base.table, reason, {}, {}, rejected, gate_accuracies)
         table = VariantTable(_list_variants(base, plan, models, counted), reference)
         return RoundResult(table, None, models, counted, rejected, gate_accuracies)
+
+    def _subtract_stable(self, base: BaseVersion, variant: int) -> FloatArray:
+        flatten = self._model.flatten_parameters
+        return flatten(base.weights[variant]) - flatten(base.weights[STABLE])
+
+    def _sketch_variant(self, base: BaseVersion, variant: int) -> bytes:
+        return encode_sketch(self._subtract_stable(base, variant)[find_input_layer(self._model)])
 
     def _add_target(
         self,
@@ -210,7 +226,7 @@ class RoundCloser:
         is_isolated = len(summaries) < PUBLIC_CONTRIBUTOR_COUNT_MIN
         if founded_task_indices is None:
             private = (item.variant for item in base.table.variants if item.private_box_ids)
-            is_isolated = variant in private
+            is_isolated &= variant in private
         for box_id, weight, note in zip(
             summaries, weighting.weights.tolist(), weighting.notes, strict=True
         ):
@@ -312,15 +328,21 @@ def _list_variants(
     for number in models.keys() - {STABLE}:
         target = plan.targets[number]
         count = sum(coefficient > 0 for coefficient in target.coefficients.values())
+        is_private = count < PUBLIC_CONTRIBUTOR_COUNT_MIN
         if target.founded_task_indices is not None:
             assigned |= dict.fromkeys(target.coefficients, number)
-            is_private = count < PUBLIC_CONTRIBUTOR_COUNT_MIN
             variants[number] = Variant(
                 variant=number,
                 created_version=version,
                 trained_version=version,
                 task_indices=target.founded_task_indices,
                 private_box_ids=frozenset(target.coefficients) if is_private else None,
+            )
+        elif target.merged_box_ids:
+            assigned |= dict.fromkeys(target.merged_box_ids, number)
+            box_ids = frozenset(target.merged_box_ids).union(variants[number].private_box_ids or ())
+            variants[number] = replace(
+                variants[number], private_box_ids=box_ids if is_private else None
             )
         variants[number] = replace(
             variants[number],

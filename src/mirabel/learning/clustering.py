@@ -59,6 +59,11 @@ def is_coherent(rows: FloatArray) -> bool:
     return _compute_mean_cosine(rows) >= max(_Z_SCORE_MIN * error, _COHERENT_COSINE_MIN)
 
 
+def shares_direction(rows: FloatArray, other_row: FloatArray) -> bool:
+    """Return whether the mean cosine of `rows` with `other_row` is two standard errors above 0."""
+    return float((rows @ other_row).mean()) >= 2 * _COSINE_ERROR / math.sqrt(len(rows))
+
+
 def _bisect_rows(sketches: FloatArray, indices: Array, depth: int) -> list[Array]:
     if depth == 0 or len(indices) < 2 * _GROUP_SIZE_MIN:
         return [indices]

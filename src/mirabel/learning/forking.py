@@ -1,12 +1,12 @@
 """Decides which variant each update of a round is counted in, and which variants begin and end."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
 
-from mirabel.learning.clustering import cluster_sketches, is_coherent
+from mirabel.learning.clustering import cluster_sketches, is_coherent, shares_direction
 from mirabel.learning.detection import ALARM_SCORE, SUSPECTED_SCORE
 from mirabel.learning.sketches import decode_sketches
 from mirabel.learning.updates import TrainingRecord, UpdateSummary
@@ -46,11 +46,17 @@ class Routing:
     # Boxes that join an existing variant, for want of a free number. It is not their update's base.
     moved: dict[str, int] = field(default_factory=dict)
     rejected: dict[str, str] = field(default_factory=dict)
+    # By private variant: those of its `members` that join it with an update of the stable model.
+    merged: dict[int, list[str]] = field(default_factory=lambda: defaultdict(list))
 
 
 def route_updates(
-    table: VariantTable, summaries: Mapping[str, UpdateSummary], can_fork: bool
+    table: VariantTable,
+    summaries: Mapping[str, UpdateSummary],
+    can_fork: bool,
+    sketch_variant: Callable[[int], bytes],
 ) -> Routing:
+    """`sketch_variant` returns the sketch of a variant's difference from the stable model."""
     variants = {item.variant: item for item in table.variants}
     routing = Routing()
     novel: dict[int, list[str]] = defaultdict(list)
@@ -77,7 +83,11 @@ def route_updates(
         if others := [key for index, key in enumerate(box_ids) if index not in founding]:
             routing.members[parent] += others
     for fork in sorted(forks, key=lambda fork: -len(fork.box_ids)):
-        _assign_number(routing, table, fork)
+        if (number := _find_private_match(routing, table, fork, summaries, sketch_variant)) is None:
+            _assign_number(routing, table, fork)
+        else:
+            routing.members[number] += fork.box_ids
+            routing.merged[number] += fork.box_ids
     return routing
 
 
@@ -122,6 +132,28 @@ def _list_drifted_tasks(
     )
     count_min = min(_DRIFTED_SHARE_MIN * len(records), max(counts.values()))
     return tuple(sorted({*inherited, *(task for task in counts if counts[task] >= count_min)}))
+
+
+def _find_private_match(
+    routing: Routing,
+    table: VariantTable,
+    fork: Fork,
+    summaries: Mapping[str, UpdateSummary],
+    sketch_variant: Callable[[int], bytes],
+) -> int | None:
+    """Return a private variant of the same drift as a small `fork`, which could not try it."""
+    if fork.parent != STABLE or len(fork.box_ids) >= PUBLIC_CONTRIBUTOR_COUNT_MIN:
+        return None
+    rows = decode_sketches([summaries[box_id].sketch for box_id in fork.box_ids])
+    for item in table.variants:
+        if (
+            item.private_box_ids
+            and routing.members.get(item.variant)
+            and not set(item.task_indices).isdisjoint(fork.task_indices)
+            and shares_direction(rows, decode_sketches([sketch_variant(item.variant)])[0])
+        ):
+            return item.variant
+    return None
 
 
 def _assign_number(routing: Routing, table: VariantTable, fork: Fork) -> None:

@@ -58,7 +58,7 @@ class Variant(Message, frozen=True, kw_only=True):
     task_indices: tuple[int, ...] = ()
     contributor_count: int = 0
     error_rates: tuple[float | None, ...] = ()  # these three are as in `VariantOffer`
-    # Its founders, or `None` if there were at least `PUBLIC_CONTRIBUTOR_COUNT_MIN`.
+    # Its contributors, or `None` once one round had `PUBLIC_CONTRIBUTOR_COUNT_MIN`.
     private_box_ids: frozenset[str] | None = None
     # The boxes whose updates the round that committed this version moved here.
     assigned_box_ids: frozenset[str] = frozenset()
