@@ -6,6 +6,7 @@ from mirabel.box.agent.label_saver import LabelSaver
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.label_log import LabelLogReader
 from mirabel.learning.model import Model
+from mirabel.learning.operations import OperationCounter
 from mirabel.learning.policies import get_policy
 from mirabel.learning.spec import ModelSpec, TaskSpec
 from mirabel.learning.store import ExampleStore
@@ -29,7 +30,7 @@ def save_labels(directory, row_count, **options):
 
 
 def test_large_frames_and_labels_of_every_kind_reach_the_trainers_store(tmp_path):
-    store = ExampleStore(MODEL, get_policy("dpp").training, seed=0)
+    store = ExampleStore(MODEL, get_policy("dpp").training, OperationCounter(), seed=0)
     for examples in save_labels(tmp_path, 300):
         store.add_examples(examples, 0.0)
     slots = store.find_recent_slots(1.0)
