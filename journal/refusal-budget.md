@@ -1,0 +1,48 @@
+# Buying training time with refusals
+
+## Problem
+
+Lazy batching could refuse only 0.1 point more than greedy batching. On a device of 280 or 315 units/s
+a surging box then kept almost nothing for training, and lost to a static split. Waiting always costs
+1-2 points whether or not there is anything to learn.
+
+## Counting extra refusals
+
+A second scheduler on the same arrivals would be exact, and would double the scheduler's time in the
+simulator. The core instead counts the refusals that follow a wait. Points, for a box that always waits:
+
+| Load at 350 units/s | True | Up to the wait's duration | Up to twice that (chosen) |
+| --- | --- | --- | --- |
+| 292/s | 0.8-1.1 | 0.3-0.6 | 0.6-0.7 |
+| 342/s | 1.3-1.4 | not comparable | 2.4 |
+| 262/s, clumps of 3 | 2.1-2.5 | 1.8 | 2.3 |
+| 462/s, clumps of 10 | 7.5 | not comparable | 15.8 |
+
+## The allowance
+
+One box, 252 requests/s for 600 s, with an error that rises from 10% to 50% and stays there. Each cell is
+the extra refusals over greedy batching in points, and the leftover units/s.
+
+| Budget | No drift | Allowance 1% | **1.5%** | 2% | 1.5% with `reserve_training` |
+| --- | --- | --- | --- | --- | --- |
+| 245 | 0.06, 0.1 | 0.75, 3.0 | 0.99, 4.1 | 1.00, 4.1 | 1.27, 3.8 |
+| 280 | 0.03, 0.2 | 0.93, 4.9 | 1.27, 6.4 | 1.70, 8.4 | 1.15, 4.7 |
+| 315 | 0.05, 3.7 | 0.39, 22 | 0.38, 22 | 0.40, 24 | 0.80, 23 |
+| 350 | 0.02, 59 | 0.03, 56 | 0.03, 59 | 0.03, 61 | 0.21, 56 |
+
+2% breaks the limit of 1.5 points at 280. Over only 150 s, that box refuses 1.9 points more with 1% or 2%,
+since the allowance may be spent early.
+
+`reserve_training` frees no more compute in total. It spends the allowance sooner, while most answers are
+wrong anyway. A prototype gained 2-3 points of bad answers from that at 245 and nothing at 315. It is off
+because it refuses requests that the box could answer. At first every reserved row counted as extra, and on
+an overloaded box it left 1.0 unit/s against 3.0 without it: most such rows only replace other
+refusals. A reserved row now counts only if it left idle time.
+
+Waiting applies to a drift of any task, because it refuses nothing on purpose. The yield per refusal is a
+constant, and the box does not know when the round ends; neither was tried otherwise.
+
+## Cost
+
+Admission now depends on labels, so the simulator cannot cache serving across policies. It spends about
+5 µs on a request of a surging box and 19 µs on one of a quiet box.
