@@ -115,7 +115,7 @@ def test_admission_counts_from_arrival_and_charges_several_tasks_one_pass():
     core.plan_wait(0.125, math.inf)
     assert core.submit("old", (0,), 1, 0.0, 0.15, now_s=0.125) == "deadline"
     assert core.submit("new", (1, 2), 30, 0.1, 0.25, now_s=0.125) is None
-    assert core.count_backlog(3) == [0, 30, 30]
+    assert core.load.count_backlog(3) == [0, 30, 30]
     assert core.start_batch(0.125) == (["new"], 30, [])
 
 

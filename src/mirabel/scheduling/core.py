@@ -10,12 +10,13 @@ the simulator and the tests all run this loop around it:
 """
 
 import math
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Sequence
 from typing import Generic, Literal, NamedTuple
 
 from mirabel.scheduling.host import HostModel
 from mirabel.scheduling.latency import LatencyModel
+from mirabel.scheduling.load import Load
 from mirabel.scheduling.plan import Entry, PlannedBatch, R, repair_plan
 from mirabel.scheduling.refusal_budget import RefusalBudget
 from mirabel.scheduling.settings import ServingSettings
@@ -23,7 +24,6 @@ from mirabel.scheduling.settings import ServingSettings
 Refusal = Literal["stale", "deadline", "overload", "training"]
 
 _UPDATE_INTERVAL_S = 0.25
-_RATE_TIME_CONSTANT_S = 1.0
 _PROBE_INTERVAL_S = 0.1
 # A request of the task with the largest backlog must leave the time for this part of the backlog.
 _BACKLOG_SLACK_FRACTION = 0.25
@@ -46,6 +46,7 @@ _BATCH_INTERVAL_FACTOR_MAX = 3.0  # of the target latency; without one, the head
 # first, which keeps the backlog in its sockets short.
 _STALE_FRACTION_MIN, _STALE_FRACTION_MAX = 0.3, 0.75
 _READ_INTERVAL_FRACTION = 0.6  # of the shortest recent timeout
+_TIMEOUT_GAIN = 0.2  # with which each update forgets that timeout
 
 
 class Wait(NamedTuple):
@@ -66,6 +67,7 @@ class ServingCore(Generic[R]):
 
     def __init__(self, settings: ServingSettings, deadline_s: float, latency: LatencyModel) -> None:
         self.latency = latency
+        self.load = Load()
         self.budget = RefusalBudget(settings)
         self._target_s = (settings.target_latency_ms or 0.0) / 1000
         # Half of the time after the target is margin, so a lower target shortens the tail too.
@@ -85,12 +87,6 @@ class ServingCore(Generic[R]):
         self._plan: deque[PlannedBatch[R]] = deque()
         self._running: PlannedBatch[R] | None = None
         self._queued_row_count = 0
-        # By the tasks of a request: rows admitted and not finished, rows offered since the last
-        # update, and their rate.
-        self._backlogs = defaultdict[tuple[int, ...], int](int)
-        self._offered_counts = defaultdict[tuple[int, ...], int](int)
-        self._rates_per_s = defaultdict[tuple[int, ...], float](float)
-        self._rows_per_s = 0.0
         # How far greedy batching could be ahead. Refusals count as extra until it is used up.
         self._lead_s = 0.0
         self._needs_probe = self._is_overloaded = self._is_deferring = False
@@ -119,7 +115,7 @@ class ServingCore(Generic[R]):
             or now_s - self._updated_at_s >= _UPDATE_INTERVAL_S
         ):
             self._observe_arrival(arrival_s, now_s)
-        self._offered_counts[task_indices] += row_count
+        self.load.offered_counts[task_indices] += row_count
         if self.budget.reserved_fraction and self.budget.reserve_rows(task_indices, row_count):
             return "training"
         timeout_s = deadline_s - arrival_s
@@ -148,7 +144,7 @@ class ServingCore(Generic[R]):
             due_s = host.compute_due_time(deadline_s, timeout_s, now_s, finish_s - batch_s)
         if finish_s > due_s or row_count > self._batch_rows_max:
             return self._refuse_rows("deadline", row_count, now_s)
-        backlogs = self._backlogs
+        backlogs = self.load.backlogs
         if backlog := backlogs[task_indices]:
             slack_s = _BACKLOG_SLACK_FRACTION * sum(backlogs.values()) * row_s
             if self._is_overloaded or (last is None and len(plan) >= _BURST_BATCH_COUNT):
@@ -186,7 +182,7 @@ class ServingCore(Generic[R]):
             reason = "stale"
         elif not self._plan and self._lacks_room(arrival_s, due_s, now_s):
             reason = "overload"
-        self._offered_counts[task_indices] += reason is not None
+        self.load.offered_counts[task_indices] += reason is not None
         return reason
 
     def reserve_time(
@@ -299,12 +295,10 @@ class ServingCore(Generic[R]):
         self, label_counts: Sequence[int], wrong_counts: Sequence[int], now_s: float
     ) -> None:
         """Report the cumulative counts per task, every few seconds."""
-        rates_per_s = defaultdict[int, float](float)
-        for task_indices, rate in self._rates_per_s.items():
-            for index in task_indices:
-                rates_per_s[index] += rate
         elapsed_s, self._labelled_at_s = now_s - self._labelled_at_s, now_s
-        self.budget.record_labels(label_counts, wrong_counts, rates_per_s, elapsed_s)
+        self.budget.record_labels(
+            label_counts, wrong_counts, self.load.compute_task_rates(), elapsed_s
+        )
 
     def get_slack(self, now_s: float) -> float:
         """Return how long the caller may block before an admitted request enters its margin."""
@@ -319,14 +313,6 @@ class ServingCore(Generic[R]):
         """Start every remaining batch as early as possible, for a shutdown."""
         self._may_wait = self.is_lazy = False
 
-    def count_backlog(self, task_count: int) -> list[int]:
-        """Return the rows per task that are admitted and not yet finished."""
-        counts = [0] * task_count
-        for task_indices, row_count in self._backlogs.items():
-            for index in task_indices:
-                counts[index] += row_count
-        return counts
-
     def _observe_arrival(self, arrival_s: float, now_s: float) -> None:
         self.record_delay(now_s - max(arrival_s, self._read_at_s), now_s)
         if now_s - self._updated_at_s >= _UPDATE_INTERVAL_S:
@@ -337,7 +323,7 @@ class ServingCore(Generic[R]):
         if self._resume_at_s <= self._free_at_s:
             return False
         start_s = max(self._resume_at_s, now_s)
-        row_count = 1 + (start_s - arrival_s) * self._rows_per_s
+        row_count = 1 + (start_s - arrival_s) * self.load.rows_per_s
         return start_s + self.latency.predict_duration(row_count) > due_s
 
     def _get_start_time(self, now_s: float) -> float:
@@ -357,13 +343,13 @@ class ServingCore(Generic[R]):
                 finish_s, first.entries[0].deadline_s - self._deadline_s + self._target_s
             )
         slack_s = finish_s - now_s - self.latency.predict_duration(first.row_count)
-        return max(earliest_s, now_s + slack_s / (1.0 + self._rows_per_s * self.latency.row_s))
+        return max(earliest_s, now_s + slack_s / (1.0 + self.load.rows_per_s * self.latency.row_s))
 
     def _remove_entries(self, entries: list[Entry[R]], now_s: float) -> int:
         """Return their row count. A miss shows that the delays added up to more than the margin."""
         row_count, deadline_s = 0, math.inf
         for entry in entries:
-            self._backlogs[entry.task_indices] -= entry.row_count
+            self.load.backlogs[entry.task_indices] -= entry.row_count
             row_count += entry.row_count
             if entry.deadline_s < deadline_s:
                 deadline_s = entry.deadline_s
@@ -384,21 +370,14 @@ class ServingCore(Generic[R]):
 
     def _update_estimates(self, now_s: float) -> None:
         elapsed_s, self._updated_at_s = now_s - self._updated_at_s, now_s
-        gain = -math.expm1(-elapsed_s / _RATE_TIME_CONSTANT_S)
-        rates, counts = self._rates_per_s, self._offered_counts
-        row_count = sum(counts.values())
-        for key, count in counts.items():
-            rates[key] += gain * (count / elapsed_s - rates[key])
-            counts[key] = 0
-        self._rows_per_s = sum(rates.values())
-        self.budget.update_queue(row_count, self._rows_per_s)
+        self.budget.update_queue(self.load.update_rates(elapsed_s), self.load.rows_per_s)
         row_duration_s = self.latency.predict_duration(1)
         self.host.update_margin(row_duration_s, now_s)
-        self._is_overloaded = self._rows_per_s * self.latency.row_s > _OVERLOAD_UTILIZATION
-        self._timeout_min_s += gain * (self._deadline_s - self._timeout_min_s)
+        self._is_overloaded = self.load.rows_per_s * self.latency.row_s > _OVERLOAD_UTILIZATION
+        self._timeout_min_s += _TIMEOUT_GAIN * (self._deadline_s - self._timeout_min_s)
         # A client that waits for each reply never overlaps requests, and gains nothing by a delay.
         is_busy = (
-            self._rows_per_s * row_duration_s >= _BUSY_UTILIZATION
+            self.load.rows_per_s * row_duration_s >= _BUSY_UTILIZATION
             and now_s - self._overlapped_at_s < self._deadline_s
         )
         is_useful = bool(self._target_s) or (is_busy and self.budget.may_wait)
