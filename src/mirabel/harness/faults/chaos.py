@@ -173,7 +173,7 @@ class _EventGenerator:
             case "throttle":
                 keys = {"factor": draw(0.4, 0.9)}
             case "cpu_shortage":
-                keys = {"stop_ms": draw(2, 8), "period_ms": draw(50, 200)}
+                keys = {"stop_ms": draw(10, 60), "period_ms": draw(100, 400)}
             case "slow_link":
                 keys = {
                     "uplink_mbit_s": draw(0.2, 8),
