@@ -18,7 +18,7 @@ from suite import (
 
 from mirabel.harness.comparison.experiments import Result
 from mirabel.harness.comparison.table import PolicyRow, format_number, summarize_policies
-from mirabel.harness.events import Drift
+from mirabel.harness.events import Drift, Surge
 from mirabel.harness.scenario import load_scenario
 from mirabel.learning.policies import split_policy
 
@@ -32,6 +32,7 @@ SIDE_LOSS_MAX = 0.03
 SMALL_FLEET_LOSS_MAX = 0.005
 DRIFT_EXTRA_REFUSAL_MAX = 0.015
 EXTRA_REFUSAL_MAX = 0.001
+WEIGHT_SHORTFALL_MAX = 0.10
 BYTES_MAX = 400_000
 
 Line = tuple[list[str], bool]  # the cells, and whether the goal is met
@@ -92,6 +93,7 @@ def print_goals(results: list[Result]) -> bool:
         "oracle | dpp | excess (sd) | best baseline | its excess | ratio | goal ratio | "
         "dpp c1, c2 | baseline c1, c2 | oracle c1, c2": check_excess,
         "c1 gap | c2 gap": check_recovery,
+        "lowest weight share minus request share": check_participation,
         "setting | bad answers | dpp | ratio": check_settings,
         "dpp minus frozen | undrifted loss | side loss": check_harm,
         "extra refusals | late | skipped rounds | kB": check_costs,
@@ -138,6 +140,21 @@ def check_recovery(comparison: Comparison) -> Iterator[Line]:
         rows = (comparison.rows["dpp"], comparison.select_best("oracle"))
         gaps = np.subtract(*map(comparison.compute_commit_errors, rows))
         yield [format_number(gap) for gap in gaps], all(gaps <= COMMIT_GAPS_MAX)
+
+
+def check_participation(comparison: Comparison) -> Iterator[Line]:
+    """Compare the surging boxes' weight with their requests, in rounds that end in the surge."""
+    if comparison.workload.scenario not in ("stadium_exit", "storm"):
+        return
+    scenario = load_scenario(comparison.workload.scenario)
+    round_count = int(scenario.select_events(Surge)[0].end_s // scenario.round_period_s)
+    margin = min(
+        item.surging_weight_share - item.surging_request_share
+        for run in comparison.rows["dpp"].results
+        for item in run.metrics.rounds[:round_count]
+        if item.surging_request_share > 0
+    )
+    yield [format_number(margin)], margin >= -WEIGHT_SHORTFALL_MAX
 
 
 def check_settings(comparison: Comparison) -> Iterator[Line]:
