@@ -45,7 +45,8 @@ virtual time had no late request and a real server 58 in 5,018. Two more faults 
 servers or in rare seeds: the repair of a plan used other due times than admission, and it ran before a
 stop between admission and start had been recorded.
 
-Beside 16 busy processes, an unprivileged metered box answered 114/s of 250, and 236/s with a time slice of 0.1 ms.
+Beside 16 busy processes, an unprivileged metered box answered 114/s of 250, and 236/s with a time slice
+of 0.1 ms. A native box got worse: 160-196/s with 8-10 late, against 248-251/s and none. It keeps the default slice.
 
 ## Real-time priority and the one-second stalls
 

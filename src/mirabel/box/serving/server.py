@@ -94,12 +94,13 @@ def run_server(
     keep_freed_memory()
     raise_open_file_limit()
     serving = get_policy(config.fleet.policy, config.fleet.policy_overrides).serving
-    is_shared = serving.target_latency_ms is not None
-    if not is_shared:  # among many boxes, each would only preempt the others
+    is_shared, is_metered = serving.target_latency_ms is not None, config.device.kind == "metered"
+    # A device that works by itself idles until the server wakes up. On the native device, and among
+    # many boxes, preempting at every wake-up only uses up the server's share of the CPU.
+    if is_metered and not is_shared:
         shorten_time_slice()
     # The native device of a bus can fill a core, and at real-time priority would starve the agent.
-    is_real_time = is_shared or config.device.kind == "metered"
-    raise_priority(_NICENESS, SERVER_REAL_TIME_PRIORITY if is_real_time else None)
+    raise_priority(_NICENESS, SERVER_REAL_TIME_PRIORITY if is_shared or is_metered else None)
     server = _Server(config, serving, model, shared_state, hooks, listener)
     gc.freeze()
     gc.set_threshold(*_GC_THRESHOLDS)
