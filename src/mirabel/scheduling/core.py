@@ -276,6 +276,7 @@ class ServingCore(Generic[R]):
         if batch is None:
             raise RuntimeError("finish_batch was called with no running batch")
         self.record_delay(now_s - self._free_at_s, now_s)
+        self._wake_at_s = now_s  # a batch that ran on the caller's thread is not a stall
         self._remove_entries(batch.entries, now_s)
         # The usual wake-up latency is part of the service time. Anything longer is a stall.
         wake_s = now_s - self._started_at_s - duration_s
