@@ -47,7 +47,7 @@ The hook also showed that a valid rotated photo with 100 EXIF tags took 13.7 ms 
 
 ## What is left
 
-On one core at twice its peak, a box answers fewer JPEG frames than at its peak, by about a fifth.
+On one core at twice its peak, a box at 96 px answers only 63-86% of the JPEG frames of its peak.
 Requests wait in order for the decoder, so they reach admission with less slack. Applying the
 overload rule before the decoding removed most of the wasted decodes, and gained nothing that the
 host's noise did not hide, so it was not kept.
