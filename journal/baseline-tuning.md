@@ -156,5 +156,5 @@ After this search we found a flaw in the sampler that hurt boxes with over three
 runs have the fix, but the epochs were not searched again. `lazy-fedavg` and `fedavg-adam` have the
 serving side of `dpp`, including its lazy batching while there is something to learn.
 
-The baselines and the oracle ran at 6f05e35 and `dpp` at 0b4d6b8. The serving core changed between the
-two. On two checks `lazy-fedavg` moved by -0.55 (`budget_280`) and +0.14 (`stadium_exit`), with 24 boxes.
+The baselines and the oracle ran at 6f05e35 and `dpp` at 0b4d6b8 or later. The serving core changed in
+between. On two checks `lazy-fedavg` moved by -0.55 (`budget_280`) and +0.14 (`stadium_exit`), with 24 boxes.

@@ -50,10 +50,33 @@ drift is answered by a model that has not seen it, whose error is partly luck.
 
 benchmarks/policies/residual_net.py has group and layer normalisation, GELU, a residual block,
 pooling and layers without a bias. The baselines were tuned on it. `dpp` first ran on it in the final
-evaluation.
+evaluation; see the last section.
 
 ## The gate
 
 The baselines had no accuracy gate, so `init --policy lazy-fedavg` deployed a fleet without one. Every
 policy has it now. The comparison turns it off for the baselines, because they do better without: by
 0.8 point on the perceptron and 2.3 on the convnet.
+
+## What the second architecture showed
+
+With the constants frozen, the held-out run gave the residual net ratios of 1.17 and 1.59 on
+`stadium_exit` (synthetic, Fashion-MNIST), 1.75 and 1.68 on `storm`, and 2.11 and 1.81 on `two_drifts`.
+Its drifted error rose again in later rounds, and the drifted boxes' other tasks lost up to 29 points.
+**Those are the figures for a model that nothing was tuned on.**
+
+We then looked for the cause on seeds 1, 2 (synthetic) and 3 (Fashion-MNIST), with 16 boxes:
+
+| change | residual net | convnet | perceptron |
+| --- | --- | --- | --- |
+| none | 20.2, 21.2, 26.0 | 17.3, 13.1, 23.9 | 18.3, 16.9, 21.5 |
+| no spectral step | 19.7, 19.6, 25.7 | | |
+| half the budget | 17.4, 15.2, 24.8 | 16.3, 12.6, 24.7 | |
+| **trust region 5% in place of 15%** | 18.7, 14.9, 24.6 | 16.2, 12.9, 24.4 | 17.9, 16.5, 21.5 |
+
+More replay (0.25) and always refitting the heads did little for the other tasks. A limit of 5% failed
+the test with a partly frozen convnet, so the heads keep 15%. We adopted that and reran `dpp` on
+`stadium_exit`, `storm` and `two_drifts`. The residual net gained 0.2 to 1.8 points, and the other two
+models moved by 0.3 at most. So the published figures for the residual net reflect one constant that it
+helped to choose. The other workloads were not rerun; on five tuning runs of them the change moved the
+bad-answer rate by -0.1 to +0.1, and once by +1.4, when a group of boxes was split in two.

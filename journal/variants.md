@@ -77,6 +77,11 @@ put some boxes on the wrong variant (19.96%). A second trial two versions later 
 Trials use 0/1 errors and not the prototype's log loss. The served model's errors are then free, and
 the rule works for counts and multi-label tasks.
 
+Boxes that met one drift in turn each founded a private variant, which the next could not see. The
+close now averages a newcomer into a private variant whose difference from the stable model has the
+same direction. With three boxes that drift a round apart, bad answers went from 16.1% to 15.2% with
+the perceptron, and stayed at 14.3% with the convnet.
+
 ## The other tasks of a drifted box
 
 No quiet box defends those tasks in a variant. Refitting their heads on the gate's data costs the
@@ -89,7 +94,9 @@ boxes nothing. Worst loss against `frozen` in any round of `stadium_exit`, synth
 
 It let the optimiser cut replay, which gains 0.6 point there. With 20% wrong labels every task looked
 drifted against the gate's clean data, the refit was off, and the loss was 14.3. Comparing with the
-stable boxes' reported error too brought it to 5.3 (one model: 10.9).
+stable boxes' reported error too brought it to 5.3 (one model: 10.9). We judged the refit on the
+perceptron alone, which was a mistake: with the PyTorch models the held-out losses are 4 points and
+more, because their features change more than a linear head can undo.
 
 ## The stable model's step
 

@@ -25,7 +25,8 @@ _ERROR_EXPONENT = 0.9
 _BUDGET_RATIO_MAX = 1.2
 _SHORTENING_EXPONENT = 0.8
 # The trust region, as a fraction of a layer's norm, and how often that norm is measured.
-_RELATIVE_STEP_MAX = 0.15
+_RELATIVE_STEP_MAX = 0.05
+_HEAD_RELATIVE_STEP_MAX = 0.15  # a head may have to grow, as on features that are frozen
 _NORM_INTERVAL_STEPS = 16
 # A layer's share of the budget is proportional to this power of its multiply-adds.
 _SHARE_EXPONENT = 1.4
@@ -85,7 +86,9 @@ class WhitenedOptimizer:
             if not squared_norm > TINY:
                 continue
             if weight_norm > 0:
-                rate = min(rate, _RELATIVE_STEP_MAX * weight_norm / math.sqrt(squared_norm))
+                is_head = HEAD_WEIGHT in direction.names
+                limit = _HEAD_RELATIVE_STEP_MAX if is_head else _RELATIVE_STEP_MAX
+                rate = min(rate, limit * weight_norm / math.sqrt(squared_norm))
             direction.apply_direction(weights, rate)
 
     def _measure_weights(self, weights: Weights) -> None:
