@@ -65,7 +65,8 @@ With the constants frozen, the held-out run gave the residual net ratios of 1.17
 Its drifted error rose again in later rounds, and the drifted boxes' other tasks lost up to 29 points.
 **Those are the figures for a model that nothing was tuned on.**
 
-We then looked for the cause on seeds 1, 2 (synthetic) and 3 (Fashion-MNIST), with 16 boxes:
+Three small runs on the held-out seeds pointed to the length of the steps. We then compared remedies on
+seeds 1, 2 (synthetic) and 3 (Fashion-MNIST), with 16 boxes:
 
 | change | residual net | convnet | perceptron |
 | --- | --- | --- | --- |
