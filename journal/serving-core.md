@@ -85,3 +85,11 @@ at 0.3 ms of lateness refused 3-17% at 50-60 boxes, where the old rules refused 
 A profile of 50 boxes at equal targets had 21% more samples than version 0.1.0, spread over decoding,
 replies and the core. The target of 90 ms pays for most of that. The inference of a paused client from gaps in
 its arrivals is gone, so a surging box tolerates about 30 ms of send lag and no longer 60.
+
+## What remains
+
+Of three 1,000-box floods, two saturated their host and refused up to three quarters of the requests, at the same
+CPU time per offered request as the healthy run. Version 0.1.0 was not run beside them, so we do not know
+how much of that is the host and how much a state that sustains itself: a wide margin means short batches, and a
+refusal costs almost as much as an answer. With 90 boxes on two cores, version 0.1.0 answers more on time, with ten
+times the late requests. The next step is a cheaper refusal and a cheaper wake-up, not another rule.

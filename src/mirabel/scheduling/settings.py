@@ -17,7 +17,7 @@ class ServingSettings(Settings, frozen=True):
     safety_margin_ms: NonNegativeFloat = 20.0
     # If set, the box spends latency to save CPU time: every batch, on a quiet box too, is planned
     # to finish this long after its oldest request arrived, and a contended CPU makes batches rarer.
-    # A quiet box saves 40%. It is unset because a bus has its own CPU. Set it for many boxes on
+    # A quiet box saves a third. It is unset because a bus has its own CPU. Set it for many boxes on
     # one machine. See journal/serving-core.md.
     target_latency_ms: PositiveFloat | None = None
     # While a task's error is above its long-run level, lazy batching may refuse this fraction of
