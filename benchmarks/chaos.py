@@ -29,7 +29,7 @@ from mirabel.harness.history.events import Injection, read_events
 from mirabel.harness.scenario import load_scenario
 
 
-def build_command(seed, directory, scenario_name):
+def build_command(seed, directory, scenario_name, device):
     scenario = load_scenario(scenario_name)
     if seed % 5 == 4:
         scenario = msgspec.structs.replace(scenario, coordinator_count=5)
@@ -37,7 +37,7 @@ def build_command(seed, directory, scenario_name):
     scenario_file.write_bytes(encode_toml(scenario))
     command = [sys.executable, "-m", "mirabel", "run", str(scenario_file), "--chaos", str(seed)]
     options = ["--tls"] * (seed % 2) + ["--second-record"] * (seed // 2 % 2)
-    return [*command, "--output-dir", str(directory), *options]
+    return [*command, "--output-dir", str(directory), "--device", device, *options]
 
 
 def name_fault(injection):
@@ -83,7 +83,7 @@ def run_seed(seed, arguments, free_core_sets):
     directory = arguments.output_dir / f"seed-{seed}"
     directory.mkdir(parents=True, exist_ok=True)
     (directory / "summary.json").unlink(missing_ok=True)
-    command = build_command(seed, directory, arguments.scenario)
+    command = build_command(seed, directory, arguments.scenario, arguments.device)
     cores = free_core_sets.get()
     try:
         os.sched_setaffinity(0, cores)  # applies to this thread, and the child inherits it
@@ -149,6 +149,7 @@ def main():
     parser.add_argument("--seed-count", type=int, default=20)
     parser.add_argument("--cores-per-run", type=int, default=2)
     parser.add_argument("--scenario", default="chaos")
+    parser.add_argument("--device", choices=["metered", "native"], default="metered")
     parser.add_argument("--report", type=Path, help="only summarize this runs.jsonl")
     arguments = parser.parse_args()
     sys.exit(0 if print_report(arguments.report or run_seeds(arguments)) else 1)
