@@ -29,6 +29,20 @@ groups:
         annotations:
           summary: A round ended more than 30 s ago and has not been decided.
 
+      - alert: MirabelRoundsBlocked
+        expr: min(mirabel_rounds_blocked) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No round can commit. `mirabel status` gives the reason.
+
+      - alert: MirabelReplicaFault
+        expr: mirabel_coordinator_fault == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk or metadata store of {{ $labels.instance }} fails."
+
       - alert: MirabelNoCommit
         expr: >
           max(increase(mirabel_rounds_total{status="skipped"}[30m])) >= 10
@@ -65,6 +79,25 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.task }} is wrong on {{ $value | humanizePercentage }} of labels."
+
+      - alert: MirabelModelWorse
+        expr: >
+          max by (variant, task) (
+            mirabel_model_wrong{period="current"} / (mirabel_model_labelled{period="current"} >= 500)
+            - ignoring (period)
+            mirabel_model_wrong{period="previous"} / (mirabel_model_labelled{period="previous"} >= 500)
+          ) > 0.1
+        labels: {severity: critical}
+        annotations:
+          summary: >
+            {{ $labels.task }} is wrong on {{ $value | humanizePercentage }} more labels than under the
+            previous version. If no drift explains it, run `mirabel freeze` and `mirabel rollback`.
+
+      - alert: MirabelFleetLate
+        expr: max(increase(mirabel_fleet_late_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Boxes missed deadlines. `mirabel boxes --state late` names them.
 
       - alert: MirabelVersionLag
         expr: >

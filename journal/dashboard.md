@@ -26,3 +26,21 @@ rendered at most once a second, so it stays on the event loop, with no lock or t
   clipped when drawn.
 - Legends that wrapped moved the plots of one row to different heights.
 - Four resource charts on the main time axis pushed the drift table far down. They moved to the end.
+
+## Naming the bus, and old figures (0.2.0)
+
+The page had no lateness, named no box, and repeated old rates as live. The choices below were
+reasoned and then tested for behaviour; none was compared by measurement.
+
+- **The box table across restarts.** A record per box in etcd would cost a write per report or hold
+  no last contact. A file alone fails on an empty disk, and peers alone after a power cut. A replica
+  merges both.
+- **The reason for a missed round** is in the manifest, so every replica gives the same answer later.
+  A box learns some results only after the close, so the next manifest carries corrections.
+- **A replica without a majority** refuses reports, so its boxes used to turn silent. Its figures now
+  stop at the last time it was ready, and its gauges are omitted.
+- **Credentials.** The rule looks at the listening address, not the client's: behind a local proxy
+  every client is on loopback. Prometheus gets a viewer's role, since the operator's can roll back.
+  `public_monitoring` restores open figures behind a proxy that controls access.
+- **A poll repeats a report's sequence number**, and was dropped with its upload result. It now
+  updates the record, but not the rates.

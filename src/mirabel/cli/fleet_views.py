@@ -8,7 +8,7 @@ from rich.console import Console
 from rich.table import Table
 
 from mirabel.wire.manifest import Manifest
-from mirabel.wire.operator import BoxExplanation, FleetState, ReplicaStatus
+from mirabel.wire.operator import BoxExplanation, BoxSummary, FleetState, LiveError, ReplicaStatus
 
 # Text from the fleet is printed as text, never interpreted as markup.
 _console = Console(markup=False, highlight=False)
@@ -32,6 +32,7 @@ class StatusSummary(msgspec.Struct):
     # The nodes with no second record, which could not restart alone. Only a few boxes are named.
     node_count_without_record: int = 0
     node_ids_without_record: tuple[str, ...] = ()
+    live_errors: tuple[LiveError, ...] = ()
 
 
 def summarize_statuses(statuses: Mapping[str, ReplicaStatus | Exception]) -> StatusSummary:
@@ -60,6 +61,7 @@ def summarize_statuses(statuses: Mapping[str, ReplicaStatus | Exception]) -> Sta
         _, newest = max(candidates, key=lambda candidate: candidate[0])
         summary.fleet, summary.task_weights = newest.fleet, newest.task_weights
         summary.box_counts_by_version = newest.box_counts_by_version
+        summary.live_errors = newest.live_errors
     return summary
 
 
@@ -97,6 +99,20 @@ def print_status(summary: StatusSummary) -> None:
     if summary.box_counts_by_version:
         counts = sorted(summary.box_counts_by_version.items(), reverse=True)
         _console.print("Boxes: " + ", ".join(f"{n} on version {version}" for version, n in counts))
+    variants = summary.fleet.model.variants if summary.fleet else ()
+    names = {0: "the stable model"} | {
+        item.variant: "the canary" for item in variants if item.canary
+    }
+    for error in summary.live_errors:
+        if rates := [
+            f"{task} {error.wrong[task] / count:.1%} of {count:,}"
+            for task, count in error.labelled.items()
+            if count
+        ]:
+            name = names.get(error.variant, f"variant {error.variant}")
+            _console.print(
+                f"Live error of {name} since version {error.version}: {', '.join(rates)}"
+            )
     table = Table("replica", "url", "state", "software", "detail", box=box.SIMPLE_HEAD)
     for replica in summary.replicas:
         table.add_row(
@@ -111,6 +127,19 @@ def print_status(summary: StatusSummary) -> None:
         )
     for warning in summary.warnings:
         _console.print(f"Warning: {warning}")
+
+
+def print_boxes(boxes: list[BoxSummary]) -> None:
+    """Print aligned plain lines, which stay quick and searchable over thousands of boxes."""
+    rows = [("id", "state", "version", "variant", "late", "last_contact", "tags")]
+    for item in boxes:
+        tags = ", ".join(f"{key}={value}" for key, value in item.tags.items())
+        cells = (item.version, item.variant, item.late_count, item.last_contact)
+        version, variant, late, contact = ("-" if cell is None else str(cell) for cell in cells)
+        rows.append((item.id, item.state, version, variant, late, contact, tags))
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    for row in rows:
+        print("  ".join(map(str.ljust, row, widths)).rstrip())
 
 
 def print_manifests(manifests: list[Manifest]) -> None:

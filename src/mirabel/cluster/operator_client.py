@@ -27,7 +27,15 @@ from mirabel.security.credentials import read_credential
 from mirabel.security.tls import check_url, create_client_context
 from mirabel.wire.boxes import ErrorReply, ModelPointer
 from mirabel.wire.manifest import Manifest
-from mirabel.wire.operator import BoxExplanation, Enrollment, FleetState, ReplicaStatus, parse_tags
+from mirabel.wire.operator import (
+    BoxExplanation,
+    BoxPage,
+    BoxSummary,
+    Enrollment,
+    FleetState,
+    ReplicaStatus,
+    parse_tags,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -125,6 +133,15 @@ class OperatorClient:
     def explain_box(self, box_id: str, round_number: int | None = None) -> BoxExplanation:
         query = "" if round_number is None else f"?round={round_number}"
         return self._call("GET", f"/v1/boxes/{validate_box_id(box_id)}{query}", BoxExplanation)
+
+    def list_boxes(self, tags: Sequence[str] = (), states: Sequence[str] = ()) -> list[BoxSummary]:
+        """Return the boxes that have every one of `tags` and, if any are given, one of `states`."""
+        parse_tags(tags)
+        query = urlencode({"tag": tags, "state": states}, doseq=True)
+        return self._call("GET", f"/v1/boxes?{query}", BoxPage).boxes
+
+    def issue_viewer_credential(self) -> str:
+        return self._call("POST", "/v1/admin/viewer-credential", str)
 
     def freeze_fleet(self) -> FleetState:
         return self._call("POST", "/v1/admin/freeze", FleetState)

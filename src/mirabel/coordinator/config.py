@@ -60,6 +60,10 @@ class CoordinatorConfig(Settings, frozen=True, kw_only=True):
     # second device and two more fsyncs per group commit; see journal/safe-rejoin.md.
     progress_dir: Path | None = None
     allow_plaintext: bool = False  # permits HTTP off loopback, for a network that is encrypted
+    # Serves /metrics and the dashboard's figures with no credential even if `host` is not loopback.
+    # Off by default, since buses reach this port over a public network. Turn it on behind a proxy
+    # that controls access. See journal/dashboard.md.
+    public_monitoring: bool = False
     log_level: Literal["debug", "info", "warning", "error"] = "info"
     replicas: tuple[ReplicaAddress, ...]  # every replica, including this one
     etcd: EtcdSettings | None = None  # required with more than one replica

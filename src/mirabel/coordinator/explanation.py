@@ -1,12 +1,28 @@
-"""Why a box was or was not counted in a round."""
+"""Why a box was or was not counted in a round.
 
-from mirabel.wire.boxes import Report
+The reason for an absence is worked out when the round is decided, and kept in its manifest. A box
+that learns its result only afterwards, as when its upload is cut off, is in the next manifest.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+
+from mirabel.coordinator.monitoring.telemetry import BoxRecord
+from mirabel.coordinator.registry import BoxEntry
 from mirabel.wire.manifest import Manifest
+
+Absences = dict[str, tuple[str, ...]]  # box ids by reason
 
 # Without a report for this long, a box counts as offline.
 REPORT_AGE_MAX_S = 35.0
 
-_UPLOAD_RESULTS = {
+_REASONS = {
+    # The coordinator's own findings.
+    "revoked": "its credential was revoked",
+    "offline": "the box was offline when the round closed",
+    "model_behind": "the box had not fetched the round's base version",
+    "no_attempt": "the box was online but reported no attempt; it may have been restarting",
+    # The results that boxes report.
     "no_compute": "serving left it too little compute to finish a training step",
     "model_not_downloaded": "it did not have the round's base version in time",
     "trainer_late": "its trainer delivered no update in time",
@@ -14,46 +30,89 @@ _UPLOAD_RESULTS = {
     "refused": "a replica refused its update; the box's log has the reason",
     "unreachable": "it could reach no replica",
     "round_closed": "the round closed while the box was down",
+    "canary": "it serves a canary, which is never trained",
     "nothing_new": "it had nothing new to teach, so it saved the bytes",
     "byte_budget": "its byte budget did not cover the upload",
     "link_too_slow": "its link was too slow to finish the upload before the round closed",
 }
+# By the note of a counted update, or the reason of a rejected one; see docs/variants.md.
+_REMARKS = {
+    "isolated": " It trains a private variant; check its labels and its camera.",
+    "weight_capped": " It claimed far more weight than the other boxes, and was capped.",
+    "norm_clipped": " It was far longer than the other updates, and was shortened.",
+    "moved": " It joined an existing variant, so its update had no weight.",
+    "dominated_refused_step": " It dominated a step that the gate refused.",
+}
+
+
+def find_absences(
+    records: Mapping[str, BoxRecord],
+    entries: Mapping[str, BoxEntry],
+    round_number: int,
+    base_version: int,
+    uploader_ids: Collection[str],
+    now_s: float,
+) -> Absences:
+    reasons = {}
+    for box_id in (records.keys() | entries.keys()) - set(uploader_ids):
+        record = records.get(box_id)
+        if box_id in entries and entries[box_id].revoked:
+            reasons[box_id] = "revoked"
+        elif record is not None and round_number in record.upload_results:
+            reasons[box_id] = record.upload_results[round_number]
+        elif record is None or now_s - record.received_s > REPORT_AGE_MAX_S:
+            reasons[box_id] = "offline"
+        elif record.report.serving_version < base_version:
+            reasons[box_id] = "model_behind"
+        else:
+            reasons[box_id] = "no_attempt"
+    return _group_by_reason(reasons)
+
+
+def find_corrections(records: Mapping[str, BoxRecord], manifest: Manifest) -> Absences:
+    """Return the results for the round of `manifest` that boxes reported after it was decided."""
+    reasons = {}
+    for recorded, box_ids in manifest.absent.items():
+        for box_id in records.keys() & box_ids:
+            if (result := records[box_id].upload_results.get(manifest.round, recorded)) != recorded:
+                reasons[box_id] = result
+    return _group_by_reason(reasons)
 
 
 def explain_decided_round(
-    box_id: str, manifest: Manifest, last_report: tuple[Report, float] | None
+    box_id: str, manifest: Manifest, corrections: Absences
 ) -> tuple[bool, str]:
     """Return whether the box was counted, and a sentence that says why."""
     for update in manifest.updates:
         if update.box_id == box_id:
+            model = f"variant {update.variant} of " if update.variant else ""
+            peer_count = sum(item.variant == update.variant for item in manifest.updates)
             return True, (
-                f"Its update was counted in version {manifest.version} with weight "
-                f"{update.weight:.4g}, as one of {len(manifest.updates)}."
+                f"Its update was counted in {model}version {manifest.version} with weight "
+                f"{update.weight:.4g}, as one of {peer_count}.{_REMARKS.get(update.note or '', '')}"
             )
     for rejected in manifest.rejected:
         if rejected.box_id == box_id:
+            cause = f"was rejected: {rejected.reason}"
             if manifest.status == "skipped":
-                return False, f"Its update arrived, but the round was skipped: {manifest.reason}."
-            return False, f"Its update arrived, but was rejected: {rejected.reason}."
+                cause = f"the round was skipped: {manifest.reason}"
+            return False, f"Its update arrived, but {cause}.{_REMARKS.get(rejected.reason, '')}"
     if manifest.status == "committed" and manifest.reason:
         return False, f"The round took no updates: {manifest.reason}."
-    return False, f"No update arrived: {_explain_absence(manifest, last_report)}."
+    for reason, box_ids in (*corrections.items(), *manifest.absent.items()):
+        if box_id in box_ids:
+            text = _REASONS.get(reason, f"the box reported the result {reason!r}")
+            return False, f"No update arrived: {text}."
+    if manifest.decided_at is None:
+        return False, "No update arrived. The release that decided this round kept no reasons."
+    return False, (
+        "No update arrived: the coordinators had no report from the box; check its id, "
+        "link and credential."
+    )
 
 
-def _explain_absence(manifest: Manifest, last_report: tuple[Report, float] | None) -> str:
-    if last_report is None:
-        return "this replica has no report from the box; check its id, link and credential"
-    report, age_s = last_report
-    if report.upload_round == manifest.round and report.upload_result:
-        default = f"the box reports the result {report.upload_result!r}"
-        return _UPLOAD_RESULTS.get(report.upload_result, default)
-    if age_s > REPORT_AGE_MAX_S:
-        return f"the box is offline; its last report is {age_s:.0f} s old"
-    if report.serving_version < manifest.base_version:
-        return (
-            f"the box serves version {report.serving_version} and has not fetched the round's "
-            f"base, version {manifest.base_version}"
-        )
-    if report.upload_round > manifest.round:
-        return f"the box reports its reason only for its latest round, {report.upload_round}"
-    return "the box has reported no attempt; it may have been offline or restarting at the time"
+def _group_by_reason(reasons: Mapping[str, str]) -> Absences:
+    groups = defaultdict(list)
+    for box_id, reason in sorted(reasons.items()):
+        groups[reason].append(box_id)
+    return {reason: tuple(box_ids) for reason, box_ids in groups.items()}

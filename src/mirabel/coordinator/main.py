@@ -19,6 +19,7 @@ from mirabel.common.files import open_data_directory
 from mirabel.common.processes import raise_open_file_limit
 from mirabel.coordinator.api.box_routes import BoxRoutes
 from mirabel.coordinator.api.connection import READ_BYTES
+from mirabel.coordinator.api.inventory_routes import InventoryRoutes
 from mirabel.coordinator.api.listener import Listener
 from mirabel.coordinator.api.maintenance_routes import MaintenanceRoutes
 from mirabel.coordinator.api.operator_routes import OperatorRoutes
@@ -29,6 +30,7 @@ from mirabel.coordinator.backup import seed_from_backup
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.event_loop import EventLoop
 from mirabel.coordinator.memory import release_memory_after_rounds
+from mirabel.coordinator.monitoring.last_reports import keep_last_reports
 from mirabel.coordinator.monitoring.routes import create_monitoring_routes
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.round_timer import RoundTimer
@@ -103,6 +105,8 @@ async def _run_tasks(node: Node) -> None:
         tasks.create_task(node.update_soft_state())
         for peer_id in node.peers.states:
             tasks.create_task(node.send_heartbeats(peer_id))
+            tasks.create_task(node.copy_last_reports(peer_id))
+        tasks.create_task(keep_last_reports(node.monitor, node.config.data_dir / "last-reports"))
         loading = tasks.create_task(replica.load_files())
         await membership.start()
         tasks.create_task(node.access.refresh_periodically())
@@ -140,12 +144,13 @@ def _create_application(node: Node) -> web.Application:
         BoxRoutes(node),
         PeerRoutes(node),
         OperatorRoutes(node),
+        InventoryRoutes(node),
         PublishingRoutes(node),
         MaintenanceRoutes(node),
     ):
         application.add_routes(routes.list_routes())
     application.add_routes(node.membership.routes)
-    application.add_routes(create_monitoring_routes(node.monitor))
+    application.add_routes(create_monitoring_routes(node.monitor, node.authorize_monitoring))
     application.on_response_prepare.append(_remove_optional_headers)
     return application
 

@@ -27,6 +27,7 @@ from mirabel.coordinator.storage.spool import UploadSpool
 from mirabel.coordinator.witness import WitnessCheck
 from mirabel.learning.updates import get_update_bytes_max
 from mirabel.security.credentials import read_secret
+from mirabel.security.tls import is_loopback
 from mirabel.wire.operator import FleetState, ReplicaStatus
 
 logger = logging.getLogger(__name__)
@@ -50,6 +51,7 @@ class Node:
             for name in ("uploads", "blobs")
         }
         self.peers = PeerClient(config, self.secret, self.get_disk_fault)
+        self.monitor = FleetMonitor(config.id, config.fleet, self.registry.entries)
         self.replica = self._create_replica()
         self.witnesses = WitnessCheck(
             self.secret,
@@ -62,7 +64,6 @@ class Node:
             config.data_dir / "spool", get_update_bytes_max(self.aggregator.get_model(None))
         )
         self.ingest = Ingest(self.replica, self.aggregator, spool)
-        self.monitor = FleetMonitor(config.id, config.fleet)
         self.guidance = GuidanceService(
             config.fleet,
             self.aggregator.policy,
@@ -102,6 +103,13 @@ class Node:
         self.check_ready()
         await self.access.confirm(identity)
         logger.info("operator_request", extra={"operator": identity.name, "path": path})
+
+    async def authorize_monitoring(self, header: str | None) -> None:
+        if self.config.public_monitoring or is_loopback(self.config.host):
+            return
+        # The figures matter most without a quorum. This error follows the signature check.
+        with contextlib.suppress(MetadataUnavailableError):
+            await self.access.authenticate(header, "operator", "viewer")
 
     def get_disk_fault(self) -> str | None:
         return next(filter(None, (disk.get_fault() for disk in self.disks.values())), None)
@@ -181,6 +189,14 @@ class Node:
             await self.exchange_heartbeats(peer_id)
             await self.replica.view.wait_for_change(head, HEARTBEAT_INTERVAL_S)
 
+    async def copy_last_reports(self, peer_id: str) -> None:
+        """Learn of the boxes that the peer has heard from, once it has answered a heartbeat."""
+        while not self.peers.is_responsive(peer_id):
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+        # A replica of release 0.1.0 has no such endpoint.
+        with contextlib.suppress(UnavailableError):
+            self.monitor.restore_reports(await self.peers.fetch_last_reports(peer_id))
+
     async def follow_leader(self) -> None:
         """Stand for election forever."""
         while True:
@@ -252,6 +268,6 @@ class Node:
             metadata=self.membership.store,
             aggregator=self.aggregator,
             get_unix_time=time.time,
-            list_absences=lambda *_: ({}, {}),
+            list_absences=self.monitor.list_absences,
         )
         return Replica(settings, environment)

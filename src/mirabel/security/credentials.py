@@ -15,12 +15,13 @@ from typing import Literal, cast
 from mirabel.common.errors import InputError
 from mirabel.common.structs import IDENTIFIER_PATTERN
 
-Role = Literal["box", "operator", "replica"]
+Role = Literal["box", "operator", "replica", "viewer"]
 OPERATOR_NAME = "operator"
+VIEWER_NAME = "viewer"  # reads the metrics and the dashboard's fleet-wide figures
 
 _SECRET_PATTERN = re.compile(r"[0-9a-f]{64}(\s+[0-9a-f]{64})*")
 _CREDENTIAL_PATTERN = re.compile(
-    r"(v1\.(box|operator|replica)\.([\w-]{1,64})\.([0-9]{1,19}))\.([0-9a-f]{32})", re.ASCII
+    r"(v1\.(box|operator|replica|viewer)\.([\w-]{1,64})\.([0-9]{1,19}))\.([0-9a-f]{32})", re.ASCII
 )
 
 

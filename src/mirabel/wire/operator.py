@@ -4,6 +4,7 @@ GET  /v1/status                      ReplicaStatus; answers in every state
 GET  /v1/manifests?after=R&limit=N   list[Manifest]; one page, empty after the last. It starts
                                      at `since=UNIX_TIME`, or with `newest=N`, N before the end
 GET  /v1/versions/{version}          ModelPointer; the bytes are at /v1/models/{digest}
+GET  /v1/boxes                       BoxPage; takes `tag`, `state`, `search` and `limit`
 GET  /v1/boxes/{box_id}?round=ROUND  BoxExplanation
 POST /v1/admin/freeze                FleetState; no round closes until the fleet is resumed
 POST /v1/admin/resume                FleetState; the open round gets a full period
@@ -11,6 +12,7 @@ POST /v1/admin/rollback/{version}    FleetState
 POST /v1/admin/enroll/{box_id}       Enrollment; replaces any earlier credential
 POST /v1/admin/tag/{box_id}          the box's tags; this and enroll take `tag=KEY=VALUE` repeatedly
 POST /v1/admin/revoke/{box_id}       204
+POST /v1/admin/viewer-credential     a credential for the metrics; replaces any earlier one
 GET  /v1/admin/generation/{box_id}   the generation of the box's valid credential
 
 A GET on the path of a POST returns a revision. With `?revision=NUMBER`, the POST fails with 409 if
@@ -20,6 +22,7 @@ another command has since changed the fleet, or for enroll and revoke, that box'
 
 import re
 from collections.abc import Iterable
+from typing import Literal
 
 from mirabel.common.errors import InputError
 from mirabel.common.structs import Message
@@ -49,6 +52,15 @@ class FleetState(Message, frozen=True):
     model: ModelPointer
 
 
+class LiveError(Message, frozen=True):
+    """The labels returned for one model's answers, by task."""
+
+    version: int  # the first version that the counts include
+    variant: int
+    labelled: dict[str, int]
+    wrong: dict[str, int]
+
+
 class ReplicaStatus(Message, frozen=True, kw_only=True):
     id: str
     ready: bool
@@ -66,6 +78,34 @@ class ReplicaStatus(Message, frozen=True, kw_only=True):
     # The boxes whose last report said that they would not serve after a boot with no coordinator.
     box_count_without_record: int = 0
     box_ids_without_record: tuple[str, ...] = ()  # the first few
+    live_errors: tuple[LiveError, ...] = ()  # of the stable model and each current variant
+
+
+# In the order in which boxes are listed.
+BoxState = Literal[
+    "not_serving", "late", "silent", "behind", "refusing", "never_reported", "serving", "revoked"
+]
+
+
+class BoxSummary(Message, frozen=True, kw_only=True):
+    id: str
+    state: BoxState
+    version: int | None = None
+    variant: int | None = None
+    tags: dict[str, str]
+    last_contact: str | None = None  # RFC 3339, by the replica's clock
+    last_contact_age_s: float | None = None
+    offered_per_s: float | None = None
+    refusal_rate: float | None = None
+    error_rate: float | None = None  # of the model that the box serves
+    late_count: int | None = None  # since its boot
+    upload_result: str | None = None
+    software_version: str | None = None
+
+
+class BoxPage(Message, frozen=True):
+    count: int  # of the matching boxes, including those beyond the limit
+    boxes: list[BoxSummary]
 
 
 class BoxExplanation(Message, frozen=True, kw_only=True):
@@ -75,6 +115,7 @@ class BoxExplanation(Message, frozen=True, kw_only=True):
     explanation: str
     serving_version: int | None = None
     last_report_age_s: float | None = None
+    decided_at: str | None = None
 
 
 class Enrollment(Message, frozen=True):

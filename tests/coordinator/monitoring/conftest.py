@@ -21,9 +21,9 @@ class MonitoredFleet:
     def __init__(self):
         self.now_s = 0.0
         settings = FleetSettings(fleet_id="test", model=SPEC)
-        self.monitor = FleetMonitor("coordinator-0", settings, lambda: self.now_s)
+        self.monitor = FleetMonitor("coordinator-0", settings, {}, lambda: self.now_s)
 
-    def send_report(self, box_id, uptime_s, version=5, boot_id=1, **changes):
+    def send_report(self, box_id, uptime_s, version=5, boot_id=1, fields=None, **changes):
         """Report a box that is offered 20 and 10 rows a second, and refuses 10% of the first."""
         demand = DemandReport(
             boot_id=boot_id,
@@ -37,7 +37,16 @@ class MonitoredFleet:
         )
         demand = msgspec.structs.replace(demand, **changes)
         self.monitor.observe_report(
-            Report(box_id, demand, version, 0.25 * uptime_s, 0.5 * uptime_s, 1, "uploaded")
+            Report(
+                box_id,
+                demand,
+                version,
+                0.25 * uptime_s,
+                0.5 * uptime_s,
+                1,
+                "uploaded",
+                **(fields or {}),
+            )
         )
 
     def send_status(self, replica_id="coordinator-0", **changes):

@@ -4,13 +4,17 @@ import msgspec
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
+from selenium.webdriver import ActionChains
+from selenium.webdriver.support.expected_conditions import staleness_of
 from selenium.webdriver.support.wait import WebDriverWait
 
 from mirabel.wire.manifest import CountedUpdate, RejectedUpdate
+from mirabel.wire.operator import BoxPage, BoxSummary
 from tests.support.browser import list_console_errors, open_browser
 from tests.support.histories import create_digest, create_manifest
 
 MARKUP = "<img src=x onerror=alert(1)></script>"
+CREDENTIAL = "v1.operator.operator.0.secret"
 MANIFEST = create_manifest(
     4,
     reason=MARKUP,
@@ -32,9 +36,19 @@ def wait_for_text(browser, element_id, expected):
 
 
 async def list_manifests(request):
-    if request.headers["Authorization"] != "Bearer secret":
+    if request.headers["Authorization"] != f"Bearer {CREDENTIAL}":
         return web.json_response({"error": "invalid credential"}, status=401)
     return web.Response(body=msgspec.json.encode([MANIFEST]))
+
+
+async def list_boxes(_):
+    page = BoxPage(1, [BoxSummary(id="box-0042", state="late", tags={"depot": MARKUP})])
+    return web.Response(body=msgspec.json.encode(page))
+
+
+async def freeze_fleet(request):
+    is_valid = request.method == "GET" or request.query["revision"] == "7"
+    return web.json_response(7, status=200 if is_valid else 409)
 
 
 async def test_dashboard_shows_a_fleet_of_6000_boxes(fleet, application, browser):
@@ -47,11 +61,13 @@ async def test_dashboard_shows_a_fleet_of_6000_boxes(fleet, application, browser
     fleet.monitor.observe_replica("coordinator-2", None)
     fleet.monitor.observe_manifest(MANIFEST)
     application.router.add_get("/v1/manifests", list_manifests)
+    application.router.add_get("/v1/boxes", list_boxes)
+    application.router.add_route("*", "/v1/admin/freeze", freeze_fleet)
 
     def inspect_page(url):
         browser.get(url)
         for element_id, expected in (
-            ("health", "No quorum: 1 of 3 replicas ready"),
+            ("health", "Rounds have stopped · 1 of 3 replicas ready"),
             ("tiles", "180,000"),
             ("tiles", "on 90% of boxes"),
             ("accuracy", "crowding 75%"),
@@ -60,25 +76,46 @@ async def test_dashboard_shows_a_fleet_of_6000_boxes(fleet, application, browser
             ("compute", "training 50%"),
             ("lag", "1 behind 600"),
             ("rounds", "5,999"),
-            ("rounds", MARKUP),
+            ("rounds", MARKUP.replace("_", " ")),
             ("replicas", MARKUP),
             ("replicas", "unreachable"),
         ):
             wait_for_text(browser, element_id, expected)
         assert list_console_errors(browser) == []  # includes any outside asset that was blocked
 
-        for credential, expected in (("wrong", "invalid credential"), ("secret", "5,999 counted")):
-            field = browser.find_element("id", "credential")
-            field.clear()
-            field.send_keys(credential, "\n")
+        for credential, field_id, text, expected in (
+            ("v1.operator.wrong", "round", "", "Cannot look that up: invalid credential"),
+            (CREDENTIAL, "round", "9", "round 9 is not decided"),
+            (CREDENTIAL, "box", "a b", "a box id has 1 to 64 letters"),
+            (CREDENTIAL, "round", "", "5,999 counted"),
+        ):
+            browser.find_element("id", "credential").send_keys(credential, "\n")
+            for name in ("round", "box"):
+                browser.find_element("id", name).clear()
+            browser.find_element("id", field_id).send_keys(text, "\n")
             wait_for_text(browser, "lookup-message", expected)
+        wait_for_text(browser, "boxes", "box-0042 late")
+        browser.find_element("id", "freeze").click()
+        browser.switch_to.alert.accept()
+        wait_for_text(browser, "command-message", "Rounds are frozen")
+
+        # A redraw keeps the pointer's value and the keyboard focus.
+        button = browser.find_element("css selector", "#rounds button")
+        browser.execute_script("arguments[0].focus({preventScroll: true})", button)
+        chart = browser.find_element("css selector", "#demand svg")
+        ActionChains(browser).move_to_element(chart).perform()
+        WebDriverWait(browser, 30, 0.05).until(staleness_of(chart))
+        assert browser.execute_script("return document.querySelector('.cursor-time').textContent")
+        assert browser.switch_to.active_element == button
         wait_for_text(browser, "participants", f"box-5999 rejected: {MARKUP}\nbox-5998")
         assert browser.find_elements("tag name", "img") == []
-        assert len(browser.find_elements("css selector", "*")) < 1000
+        assert len(browser.find_elements("css selector", "*")) < 1500
 
     async with TestServer(application) as server:
         await asyncio.to_thread(inspect_page, str(server.make_url("/")))
-    wait_for_text(browser, "health", "the figures are stale")
+    wait_for_text(browser, "health", "does not answer")
+    assert "leader" not in browser.find_element("id", "replicas").text
+    assert "stale" in browser.find_element("id", "figures").get_attribute("class")
 
 
 async def test_dashboard_of_a_replica_that_knows_nothing_renders(client, browser):

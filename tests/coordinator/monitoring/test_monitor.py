@@ -14,10 +14,11 @@ async def read_snapshot(client):
 
 
 async def test_repeated_reordered_and_lost_reports_count_once(fleet, client):
+    fleet.send_status()
     for uptime_s in (10, 30, 20, 30, 50):
         fleet.send_report("box-0", uptime_s)
     assert (await read_metrics(client))["mirabel_fleet_offered_total", "crowding"] == 20 * 40
-    expected = {"offered_per_s": 30, "refusal_rate": 0.06667, "accuracy": 0.75}
+    expected = {"offered_per_s": 30, "refusal_rate": 0.06667, "late_per_s": 0, "accuracy": 0.75}
     assert (await read_snapshot(client))["current"] == expected
 
 
@@ -27,9 +28,38 @@ async def test_restart_of_a_box_does_not_lower_a_counter(fleet, client):
     assert (await read_metrics(client))["mirabel_fleet_offered_total", "hazards"] == 10 * 15
 
 
-def test_report_with_the_wrong_task_count_is_ignored(fleet):
-    fleet.send_report("box-0", 10, offered=(1, 2, 3))
-    assert fleet.monitor.get_last_report("box-0") is None
+def test_report_of_a_canary_with_another_task_counts_for_the_known_tasks(fleet):
+    for uptime_s in (10, 20):
+        fleet.send_report("box-0", uptime_s, offered=(uptime_s, 2 * uptime_s, 3 * uptime_s))
+    assert fleet.monitor.telemetry.get_totals().offered.tolist() == [10, 20]
+
+
+async def test_lateness_and_live_error_are_counted_per_version(fleet, client):
+    fleet.send_status()
+    for uptime_s, version, labelled, wrong in ((10, 4, 50, 5), (20, 4, 100, 10), (30, 5, 40, 20)):
+        fields = {"late_count": uptime_s, "model_labelled": (labelled,), "model_wrong": (wrong,)}
+        fleet.send_report("box-0", uptime_s, version, fields=fields)
+    metrics = await read_metrics(client)
+    assert metrics["mirabel_fleet_late_total",] == 20
+    assert metrics["mirabel_fleet_box_states", "late"] == 1
+    errors = (await read_snapshot(client))["live_errors"]
+    assert [(e["version"], e["labelled"]["crowding"], e["wrong"]["crowding"]) for e in errors] == [
+        (4, 100, 10),
+        (5, 40, 20),
+    ]
+
+
+async def test_replica_without_a_majority_shows_no_old_rate_and_no_dead_fleet(fleet, client):
+    fleet.send_status()
+    for uptime_s in (10, 20):
+        fleet.send_report("box-0", uptime_s)
+    fleet.send_status(ready=False, blocked_reason="no majority")
+    fleet.now_s += 10 * REPORT_AGE_MAX_S
+    snapshot, metrics = await read_snapshot(client), await read_metrics(client)
+    assert snapshot["current"]["offered_per_s"] is None
+    assert (snapshot["figures_age_s"], snapshot["box_states"]["silent"]) == (600, 0)
+    assert metrics["mirabel_rounds_blocked",] == 1
+    assert ("mirabel_fleet_boxes", "silent") not in metrics
 
 
 async def test_version_lag_counts_only_reporting_boxes(fleet, client):
@@ -40,7 +70,7 @@ async def test_version_lag_counts_only_reporting_boxes(fleet, client):
     fleet.send_status()
     snapshot = await read_snapshot(client)
     assert snapshot["version_lag"] == {"0": 2, "1": 1, "2": 1, "3+": 2, "not_serving": 1}
-    assert snapshot["silent_count"] == 1
+    assert snapshot["box_states"]["silent"] == 1
     assert fleet.monitor.get_last_report("silent")[1] == REPORT_AGE_MAX_S + 1
 
 
@@ -68,7 +98,7 @@ async def test_output_names_no_box_and_does_not_grow_with_the_fleet(fleet, clien
     for path in ("/metrics", "/dashboard/data.json"):
         text = await (await client.get(path)).text()
         assert "box-0" not in text
-        assert len(text) < 10_000
+        assert len(text) < 15_000
 
 
 def test_state_is_bounded(fleet):

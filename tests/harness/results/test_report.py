@@ -9,6 +9,16 @@ from tests.support.browser import list_console_errors, open_browser
 from tests.support.histories import HistoryBuilder, create_manifest
 
 MARKUP = "</script><img src=x onerror=alert(1)>"
+TAP_CHART = """
+const svg = document.querySelector("svg");
+const { left, right, top } = svg.getBoundingClientRect();
+const [clientX, clientY] = [(left + right + 44) / 2, top + 9];
+const tap = { bubbles: true, pointerType: "touch", clientX, clientY };
+for (const type of ["pointerdown", "pointerleave"]) svg.dispatchEvent(new PointerEvent(type, tap));
+const boxes = [...svg.querySelectorAll("rect + text")].map((text) => text.getBoundingClientRect());
+const cut = boxes.filter((box) => box.left < left || box.right > right).length;
+return { cut, time: svg.querySelector(".cursor-time").textContent };
+"""
 
 
 def test_report_draws_every_series_and_keeps_text_as_text(tmp_path):
@@ -19,6 +29,7 @@ def test_report_draws_every_series_and_keeps_text_as_text(tmp_path):
     history.add_rounds(create_manifest(1, reason=MARKUP))
     history.add_requests(np.arange(600) / 10, correct=np.arange(600) % 5)
     history.add_requests(5, box_index=1, latency_ms=200)
+    history.add_requests(np.arange(50, 58), box_index=2, latency_ms=200)
     for time_s in (0, 60):
         history.events += [
             TaskWeightSample(time_s=time_s, weights=(0.75, 0.25)),
@@ -36,14 +47,22 @@ def test_report_draws_every_series_and_keeps_text_as_text(tmp_path):
         browser.get(path.as_uri())
         assert browser.find_element("id", "verdict").text == "Failed"
         assert "box-0001 at 5.000 s" in browser.find_element("id", "promises").text
+        assert "8 from 50 to 58 s, 1 from 5 to 6 s" in browser.find_element("id", "promises").text
         assert browser.find_element("tag name", "h1").text == MARKUP
         assert browser.find_elements("tag name", "img") == []
         ActionChains(browser).move_to_element(browser.find_element("tag name", "svg")).perform()
         text = " ".join(browser.find_element("tag name", "body").text.split())
+        metrics = {"width": 390, "height": 800, "deviceScaleFactor": 1, "mobile": True}
+        browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+        browser.refresh()
+        assert browser.execute_script(TAP_CHART) in [
+            {"cut": 0, "time": t} for t in ("0:30", "0:31")
+        ]
         assert list_console_errors(browser) == []
     for expected in (
         f"v2 surge: 1 box, crowding, 250/s drift: 1 box, crowding crash: {MARKUP}",
         "Outcomes, requests a second correct 8 wrong 2 refused 0",
+        "Late or lost, requests a second",
         "Accuracy, surging boxes (1) crowding 80%",
         "Accuracy, quiet boxes (3)",
         "Latency of admitted requests, ms p50 10",

@@ -2,7 +2,7 @@
 
 from datetime import datetime
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, get_args
 
 import typer
 
@@ -16,7 +16,7 @@ from mirabel.cli.options import (
 )
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import compute_digest, write_atomically
-from mirabel.wire.operator import FleetState
+from mirabel.wire.operator import BoxState, FleetState
 
 application = typer.Typer()
 
@@ -39,6 +39,37 @@ def show_status(
     (print_json if json else print_status)(summary)
     if summary.blocked_reason:
         raise OperationError(f"no round can commit: {summary.blocked_reason}")
+
+
+@application.command("boxes", rich_help_panel=_PANEL)
+def list_boxes(
+    tags: Annotated[
+        list[str] | None,
+        typer.Option("--tag", metavar="KEY=VALUE", help="Only boxes with this tag. Repeatable."),
+    ] = None,
+    states: Annotated[
+        list[str] | None,
+        typer.Option("--state", help=f"Repeatable. One of {', '.join(get_args(BoxState))}."),
+    ] = None,
+    data_dir: FleetDirectoryOption = None,
+    config: OperatorConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """List the boxes with their state, version, tags and last contact, those in trouble first."""
+    from mirabel.cli.fleet_views import print_boxes
+
+    if unknown := set(states or ()) - set(get_args(BoxState)):
+        raise InputError(f"--state {min(unknown)!r}: expected {', '.join(get_args(BoxState))}")
+    boxes = create_operator_client(data_dir, config).list_boxes(tags or (), states or ())
+    (print_json if json else print_boxes)(boxes)
+
+
+@application.command("viewer-credential", rich_help_panel=_PANEL)
+def issue_viewer_credential(
+    data_dir: FleetDirectoryOption = None, config: OperatorConfigOption = None
+) -> None:
+    """Print a credential that reads only the metrics and the dashboard. It replaces the last."""
+    print(create_operator_client(data_dir, config).issue_viewer_credential())
 
 
 @application.command("versions", rich_help_panel=_PANEL)

@@ -1,23 +1,21 @@
-"""The endpoints of `mirabel.wire.operator`, and the health check."""
+"""The operator's endpoints about the fleet as a whole, and the health check."""
 
 import contextlib
 
 import msgspec
 from aiohttp import hdrs, web
 
-from mirabel.common.structs import Identifier, NonNegativeInt, PositiveInt
+from mirabel.common.structs import NonNegativeInt, PositiveInt
 from mirabel.coordinator.api.replies import (
     RequestError,
     create_json_reply,
     parse_parameter,
     parse_precondition,
 )
-from mirabel.coordinator.explanation import explain_decided_round
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.mismatches import LISTED_ID_COUNT_MAX
 from mirabel.coordinator.node import Node
 from mirabel.security.credentials import Identity
-from mirabel.wire.operator import BoxExplanation, Enrollment, parse_tags
 
 MANIFEST_PAGE_BYTES = 4 << 20  # a page ends with the manifest that reaches this size
 
@@ -32,19 +30,13 @@ class OperatorRoutes:
             web.get("/v1/health", self._get_health),
             web.get("/v1/status", self._get_status),
             web.get("/v1/manifests", self._get_manifests),
-            web.get("/v1/boxes/{box_id}", self._get_explanation),
             web.get(
                 "/v1/admin/{action:freeze|resume|publish|promote|gate-data}",
                 self._get_fleet_revision,
             ),
             web.get("/v1/admin/rollback/{version}", self._get_fleet_revision),
-            web.get("/v1/admin/{action:enroll|revoke|tag}/{box_id}", self._get_box_revision),
-            web.get("/v1/admin/generation/{box_id}", self._get_generation),
             web.post("/v1/admin/{action:freeze|resume}", self._post_freeze_or_resume),
             web.post("/v1/admin/rollback/{version}", self._post_rollback),
-            web.post("/v1/admin/enroll/{box_id}", self._post_enrollment),
-            web.post("/v1/admin/revoke/{box_id}", self._post_revocation),
-            web.post("/v1/admin/tag/{box_id}", self._post_tags),
         ]
 
     async def _get_health(self, _: web.Request) -> web.Response:
@@ -68,6 +60,7 @@ class OperatorRoutes:
         status = msgspec.structs.replace(
             self._node.get_status(),
             box_counts_by_version=box_counts,
+            live_errors=tuple(self._node.monitor.compare_variants()),
             box_count_without_record=len(box_ids),
             box_ids_without_record=tuple(box_ids[:LISTED_ID_COUNT_MAX]),
         )
@@ -93,48 +86,10 @@ class OperatorRoutes:
                 break
         return create_json_reply(page)
 
-    async def _get_explanation(self, request: web.Request) -> web.Response:
-        await self._authenticate(request)
-        box_id = _parse_box_id(request)
-        self._node.check_ready()
-        head, _ = await self._replica.head_store.read_existing_head()
-        default_round = str(max(head.round - 1, 1))
-        round_number = parse_parameter(
-            "round", request.query.get("round", default_round), PositiveInt
-        )
-        last_report = self._node.monitor.get_last_report(box_id)
-        counted, text = False, "The round is still open."
-        if round_number != head.round:
-            manifest = await self._replica.history.read_manifest(head, round_number)
-            if manifest is None:
-                raise RequestError(
-                    404,
-                    "unknown_round",
-                    f"round {round_number} has no stored manifest; the open round is {head.round}",
-                )
-            counted, text = explain_decided_round(box_id, manifest, last_report)
-        explanation = BoxExplanation(
-            box_id=box_id,
-            round=round_number,
-            counted=counted,
-            explanation=text,
-            serving_version=last_report[0].serving_version if last_report else None,
-            last_report_age_s=last_report[1] if last_report else None,
-        )
-        return create_json_reply(explanation)
-
     async def _get_fleet_revision(self, request: web.Request) -> web.Response:
         await self._authenticate(request)
         head, _ = await self._replica.head_store.read_existing_head()
         return create_json_reply(head.command_count)
-
-    async def _get_box_revision(self, request: web.Request) -> web.Response:
-        await self._authenticate(request)
-        return create_json_reply(await self._node.access.read_revision(_parse_box_id(request)))
-
-    async def _get_generation(self, request: web.Request) -> web.Response:
-        await self._authenticate(request)
-        return create_json_reply(await self._node.access.read_generation(_parse_box_id(request)))
 
     async def _post_freeze_or_resume(self, request: web.Request) -> web.Response:
         await self._authorize_change(request)
@@ -148,38 +103,9 @@ class OperatorRoutes:
         await self._replica.operations.roll_back(version, parse_precondition(request))
         return create_json_reply(self._node.get_fleet_state())
 
-    async def _post_enrollment(self, request: web.Request) -> web.Response:
-        await self._authorize_change(request)
-        box_id = _parse_box_id(request)
-        registry = self._node.registry
-        # Too many tags must fail before the box's current credential stops working.
-        entry = await registry.update_entry(box_id, parse_tags(request.query.getall("tag", [])))
-        credential = await self._node.access.enroll(box_id, "box", parse_precondition(request))
-        if entry.revoked:
-            await registry.update_entry(box_id, {}, revoked=False)
-        return create_json_reply(Enrollment(box_id, credential))
-
-    async def _post_revocation(self, request: web.Request) -> web.Response:
-        await self._authorize_change(request)
-        box_id = _parse_box_id(request)
-        await self._node.access.revoke(box_id, "box", parse_precondition(request))
-        await self._node.registry.update_entry(box_id, {}, revoked=True)
-        return web.Response(status=204)
-
-    async def _post_tags(self, request: web.Request) -> web.Response:
-        await self._authorize_change(request)
-        tags = parse_tags(request.query.getall("tag", []))
-        entry = await self._node.registry.update_entry(_parse_box_id(request), tags)
-        return create_json_reply(entry.tags)
-
     async def _authenticate(self, request: web.Request) -> Identity:
         header = request.headers.get(hdrs.AUTHORIZATION)
         return await self._node.access.authenticate(header, "operator")
 
     async def _authorize_change(self, request: web.Request) -> None:
         await self._node.authorize_change(request.headers.get(hdrs.AUTHORIZATION), request.path)
-
-
-def _parse_box_id(request: web.Request) -> str:
-    box_id: str = parse_parameter("box_id", request.match_info["box_id"], Identifier)
-    return box_id

@@ -28,6 +28,7 @@ from mirabel.coordinator.api.append_batches import (
 from mirabel.coordinator.api.blocking_client import BlockingClient
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.heartbeat import Heartbeat
+from mirabel.coordinator.monitoring.last_reports import LAST_REPORTS_PATH, AgedReports
 from mirabel.coordinator.protocol.messages import (
     Append,
     RefusalError,
@@ -128,6 +129,12 @@ class PeerClient:
             return await self._batchers[replica_id].send_append(request, payload), b""
         async with self._bound_call(replica_id):
             return await self._post_frame(replica_id, CALL_PATH, request, payload, Reply)
+
+    async def fetch_last_reports(self, replica_id: str) -> AgedReports:
+        async with self._bound_call(replica_id):
+            reply = await self._post_frame(replica_id, LAST_REPORTS_PATH, None, b"", AgedReports)
+        reports: AgedReports = reply[0]
+        return reports
 
     async def exchange_heartbeats(self, replica_id: str, heartbeat: Heartbeat) -> Heartbeat | None:
         """Return the peer's heartbeat. If there is none, abort the calls to that peer."""

@@ -6,7 +6,9 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from mirabel.common.metrics import create_family
+from mirabel.coordinator.monitoring.box_states import count_states
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
+from mirabel.learning.variants import VARIANT_COUNT_MAX
 
 VERSION_LAG_LABELS = ("0", "1", "2", "3+", "not_serving")
 
@@ -35,7 +37,11 @@ class FleetCollector(Collector):
     def collect(self) -> Iterator[Metric]:
         yield from self._collect_replica()
         yield from self._collect_rounds()
-        yield from self._collect_fleet()
+        yield from self._collect_totals()
+        # A replica that takes no reports exports no gauge about boxes, rather than an old one.
+        if self._monitor.is_live:
+            yield from self._collect_boxes()
+            yield from self._collect_live_errors()
 
     def _collect_replica(self) -> Iterator[Metric]:
         monitor, status = self._monitor, self._monitor.get_status()
@@ -48,6 +54,21 @@ class FleetCollector(Collector):
             "coordinator_leader",
             "1 if this replica is the leader.",
             status is not None and status.leader_id == monitor.replica_id,
+        )
+        yield _create_gauge(
+            "coordinator_fault",
+            "1 if this replica's disk or its link to the metadata store fails.",
+            status is not None and status.fault is not None,
+        )
+        yield _create_gauge(
+            "rounds_blocked",
+            "1 if no round can commit, as far as this replica knows.",
+            status is None or status.blocked_reason is not None,
+        )
+        yield _create_gauge(
+            "fleet_warnings",
+            "The warnings that `mirabel status` prints.",
+            len(status.warnings) if status else 0,
         )
         yield create_family(
             "coordinator_peer_ready",
@@ -84,12 +105,6 @@ class FleetCollector(Collector):
             )
             yield _create_gauge("frozen", "1 if an operator has frozen rounds.", state.frozen)
             yield _create_gauge("model_version", "The committed version.", state.model.version)
-            yield create_family(
-                "fleet_version_lag_boxes",
-                "Reporting boxes, by the number of versions that they are behind.",
-                "lag",
-                count_boxes_by_lag(monitor.count_boxes_by_version(), state.model.version).items(),
-            )
         if monitor.rounds:
             last = monitor.rounds[-1]
             yield create_family(
@@ -104,7 +119,7 @@ class FleetCollector(Collector):
                 last.commit_delay_s,
             )
 
-    def _collect_fleet(self) -> Iterator[Metric]:
+    def _collect_boxes(self) -> Iterator[Metric]:
         monitor = self._monitor
         reporting_count = len(monitor.telemetry.list_reporting_boxes(monitor.clock()))
         silent_count = len(monitor.telemetry.boxes) - reporting_count
@@ -114,14 +129,58 @@ class FleetCollector(Collector):
             "state",
             (("reporting", reporting_count), ("silent", silent_count)),
         )
+        yield create_family(
+            "fleet_box_states",
+            "Boxes by the state that `mirabel boxes` shows.",
+            "state",
+            count_states(monitor.classify_boxes()).items(),
+        )
+        yield create_family(
+            "fleet_version_lag_boxes",
+            "Reporting boxes, by the number of versions that they are behind.",
+            "lag",
+            count_boxes_by_lag(monitor.count_boxes_by_version(), monitor.get_version()).items(),
+        )
+
+    def _collect_live_errors(self) -> Iterator[Metric]:
+        monitor = self._monitor
+        version = monitor.get_version()
+        errors = [
+            (period, monitor.live_errors.get_error(number, variant, monitor.task_names))
+            for period, number in (("current", version), ("previous", version - 1))
+            for variant in range(VARIANT_COUNT_MAX + 1)
+        ]
+        if canaries := monitor.list_canaries():
+            errors += [
+                ("canary_trial", error)
+                for error in monitor.compare_variants()
+                if error.variant in {0, *canaries}
+            ]
+        for name, documentation in (
+            ("labelled", "Answers of a model whose true label came back."),
+            ("wrong", "Labelled answers of a model that were wrong."),
+        ):
+            family = GaugeMetricFamily(
+                f"mirabel_model_{name}", documentation, labels=("period", "variant", "task")
+            )
+            for period, error in errors:
+                for task, count in getattr(error, name).items():
+                    family.add_metric((period, str(error.variant), task), count)
+            yield family
+
+    def _collect_totals(self) -> Iterator[Metric]:
+        monitor = self._monitor
         totals = monitor.telemetry.get_totals()
+        yield CounterMetricFamily(
+            "mirabel_fleet_late_total", "Requests whose reply came after the deadline.", totals.late
+        )
         for name, documentation, values in (
             ("offered", "Rows offered to boxes.", totals.offered),
             ("refused", "Rows refused at admission.", totals.refused),
             ("labelled", "Answers whose true label came back.", totals.labelled),
             ("wrong", "Labelled answers that were wrong.", totals.wrong),
         ):
-            by_task = zip(monitor.fleet.model.task_names, values.tolist(), strict=True)
+            by_task = zip(monitor.task_names, values.tolist(), strict=True)
             yield create_family(f"fleet_{name}_total", documentation, "task", by_task)
         yield create_family(
             "fleet_device_seconds_total",

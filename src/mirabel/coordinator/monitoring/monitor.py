@@ -2,14 +2,18 @@
 
 import time
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass
 
+from mirabel.coordinator.explanation import Absences, find_absences, find_corrections
+from mirabel.coordinator.monitoring.box_states import classify_boxes
+from mirabel.coordinator.monitoring.live_errors import LiveErrors
 from mirabel.coordinator.monitoring.telemetry import FleetTelemetry, Usage
+from mirabel.coordinator.registry import BoxEntry
 from mirabel.wire.boxes import Report
 from mirabel.wire.fleet import FleetSettings
 from mirabel.wire.manifest import Manifest
-from mirabel.wire.operator import ReplicaStatus
+from mirabel.wire.operator import BoxState, LiveError, ReplicaStatus
 
 SAMPLE_INTERVAL_S = 2.0
 SAMPLE_COUNT_MAX = 600
@@ -20,7 +24,7 @@ ROUND_COUNT_MAX = 30
 class FleetSample:
     time_s: float
     box_count: int  # boxes that are reporting
-    rates: Usage
+    rates: Usage | None  # `None` while this replica takes no reports
     task_weights: dict[str, float] | None
 
 
@@ -35,18 +39,30 @@ class RoundSummary:
     task_weights: dict[str, float]
     commit_delay_s: float
     observed_s: float
+    absent_count: int
+    variant_count: int
+    decided_at: str | None
+    gate_accuracies: dict[str, float] | None
 
 
 class FleetMonitor:
     """Call every method from the replica's event loop. None of them blocks."""
 
     def __init__(
-        self, replica_id: str, fleet: FleetSettings, clock: Callable[[], float] = time.monotonic
+        self,
+        replica_id: str,
+        fleet: FleetSettings,
+        entries: Mapping[str, BoxEntry],
+        clock: Callable[[], float] = time.monotonic,
     ) -> None:
         self.replica_id = replica_id
         self.fleet = fleet
         self.clock = clock
-        self.telemetry = FleetTelemetry(len(fleet.model.tasks))
+        self.entries = entries  # the registry's cache
+        self.task_names = fleet.model.task_names
+        self.telemetry = FleetTelemetry(len(self.task_names))
+        self.live_errors = LiveErrors()
+        self.last_ready_s: float | None = None
         self.replicas: dict[str, ReplicaStatus | None] = {}
         self.samples: deque[FleetSample] = deque(maxlen=SAMPLE_COUNT_MAX)
         self.rounds: deque[RoundSummary] = deque(maxlen=ROUND_COUNT_MAX)
@@ -57,7 +73,20 @@ class FleetMonitor:
 
     def observe_report(self, report: Report) -> None:
         """Record a report that this replica received from a box or from another replica."""
-        self.telemetry.observe_report(report, self.clock())
+        previous = self.telemetry.boxes.get(report.box_id)
+        if self.telemetry.observe_report(report, self.clock()):
+            previous_report = previous.report if previous else None
+            self.live_errors.observe_report(report, previous_report, self.get_version())
+
+    def list_reports(self) -> list[tuple[Report, float]]:
+        """Return each box's newest report and its age in seconds."""
+        now_s = self.clock()
+        return [(item.report, now_s - item.received_s) for item in self.telemetry.boxes.values()]
+
+    def restore_reports(self, reports: Iterable[tuple[Report, float]]) -> None:
+        now_s = self.clock()
+        for report, age_s in reports:
+            self.telemetry.restore_report(report, now_s - age_s)
 
     def observe_manifest(self, manifest: Manifest) -> None:
         """Record a decided round. Pass rounds in ascending order; a repeat is ignored."""
@@ -76,6 +105,10 @@ class FleetMonitor:
                 task_weights=manifest.task_weights,
                 commit_delay_s=manifest.commit_delay_s,
                 observed_s=self.clock(),
+                absent_count=sum(map(len, manifest.absent.values())),
+                variant_count=len(manifest.variants),
+                decided_at=manifest.decided_at,
+                gate_accuracies=manifest.gate_accuracies,
             )
         )
 
@@ -86,6 +119,12 @@ class FleetMonitor:
         """
         self.replicas[replica_id] = status
         now_s = self.clock()
+        if replica_id == self.replica_id and status is not None and status.ready:
+            self.last_ready_s = now_s
+            # The weights name the current version's tasks, to which a publish may have added.
+            if status.task_weights and tuple(status.task_weights) != self.task_names:
+                self.task_names = tuple(status.task_weights)
+                self.telemetry.set_task_count(len(self.task_names))
         if not self.samples or now_s - self.samples[-1].time_s >= SAMPLE_INTERVAL_S:
             self.telemetry.forget_old_boxes(now_s)
             self.samples.append(self.sample_fleet(now_s))
@@ -99,6 +138,46 @@ class FleetMonitor:
         """Return this replica's own last status."""
         return self.replicas.get(self.replica_id)
 
+    def get_version(self) -> int:
+        status = self.get_status()
+        return status.fleet.model.version if status and status.fleet else 0
+
+    @property
+    def is_live(self) -> bool:
+        """Whether the figures are current. A replica takes reports only while it is ready."""
+        status = self.get_status()
+        return status is not None and status.ready
+
+    def get_figures_time_s(self) -> float:
+        """Return the time that the figures describe. A box is not silent if nobody listens."""
+        return self.clock() if self.is_live or self.last_ready_s is None else self.last_ready_s
+
+    def classify_boxes(self) -> dict[str, BoxState]:
+        now_s = self.get_figures_time_s()
+        return classify_boxes(self.telemetry.boxes, self.entries, self.get_version(), now_s)
+
+    def list_canaries(self) -> list[int]:
+        status = self.get_status()
+        variants = status.fleet.model.variants if status and status.fleet else ()
+        return [item.variant for item in variants if item.canary]
+
+    def compare_variants(self) -> list[LiveError]:
+        status = self.get_status()
+        if status is None or status.fleet is None:
+            return []
+        return self.live_errors.compare_variants(status.fleet.model, self.task_names)
+
+    def list_absences(
+        self, round_number: int, base_version: int, uploader_ids: Collection[str]
+    ) -> tuple[Absences, Absences]:
+        """Return `absent` and `previously_absent` for the manifest of `round_number`."""
+        records, last = self.telemetry.boxes, self.last_manifest
+        absent = find_absences(
+            records, self.entries, round_number, base_version, uploader_ids, self.clock()
+        )
+        is_previous = last is not None and last.round == round_number - 1
+        return absent, find_corrections(records, last) if last and is_previous else {}
+
     def get_task_weights(self) -> dict[str, float] | None:
         """Return the leader's task weights if it answers, and otherwise this replica's copy."""
         status = self.get_status()
@@ -109,7 +188,7 @@ class FleetMonitor:
 
     def count_boxes_by_version(self) -> dict[int, int]:
         """Count the reporting boxes by the version that they serve."""
-        return self.telemetry.count_boxes_by_version(self.clock())
+        return self.telemetry.count_boxes_by_version(self.get_figures_time_s())
 
     def get_last_report(self, box_id: str) -> tuple[Report, float] | None:
         """Return a box's newest report and its age in seconds."""
@@ -118,5 +197,5 @@ class FleetMonitor:
 
     def sample_fleet(self, now_s: float) -> FleetSample:
         records = self.telemetry.list_reporting_boxes(now_s)
-        rates = self.telemetry.sum_rates(records)
+        rates = self.telemetry.sum_rates(records) if self.is_live else None
         return FleetSample(now_s, len(records), rates, self.get_task_weights())

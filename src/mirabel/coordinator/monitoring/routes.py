@@ -1,10 +1,10 @@
-"""The routes that need no credential: the dashboard, its data and the metrics."""
+"""The dashboard, its data and the metrics."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import msgspec
-from aiohttp import web
+from aiohttp import hdrs, web
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, ProcessCollector
 from prometheus_client.exposition import generate_latest
 
@@ -13,7 +13,7 @@ from mirabel.coordinator.monitoring.metrics import FleetCollector
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
 from mirabel.coordinator.monitoring.snapshot import build_snapshot
 
-# Anyone may call these routes, so their cost to the event loop must not grow with the call rate.
+# The cost of these routes to the event loop must not grow with the call rate.
 CACHE_DURATION_S = 1.0
 _HEADERS = {
     "Cache-Control": "no-cache",
@@ -23,17 +23,26 @@ _HEADERS = {
 }
 
 
-def create_monitoring_routes(monitor: FleetMonitor) -> list[web.RouteDef]:
-    """Return the routes. They answer in every state of the replica, and name no box."""
+def create_monitoring_routes(
+    monitor: FleetMonitor, authorize: Callable[[str | None], Awaitable[None]] | None = None
+) -> list[web.RouteDef]:
+    """Return the routes. They answer in every state of the replica, and name no box.
+
+    `authorize` raises unless the `Authorization` header that it is given may read the figures.
+    """
     registry = CollectorRegistry()
     registry.register(FleetCollector(monitor))
     ProcessCollector(registry=registry)
 
-    def create_route(path: str, content_type: str, render: Callable[[], bytes]) -> web.RouteDef:
+    def create_route(
+        path: str, content_type: str, render: Callable[[], bytes], is_public: bool = False
+    ) -> web.RouteDef:
         body, expiry_s = b"", -math.inf
 
-        async def get_content(_: web.Request) -> web.Response:
+        async def get_content(request: web.Request) -> web.Response:
             nonlocal body, expiry_s
+            if authorize is not None and not is_public:
+                await authorize(request.headers.get(hdrs.AUTHORIZATION))
             if monitor.clock() >= expiry_s:
                 body, expiry_s = render(), monitor.clock() + CACHE_DURATION_S
             return web.Response(body=body, headers=_HEADERS | {"Content-Type": content_type})
@@ -41,13 +50,17 @@ def create_monitoring_routes(monitor: FleetMonitor) -> list[web.RouteDef]:
         return web.get(path, get_content)
 
     def create_asset_route(path: str, content_type: str, name: str) -> web.RouteDef:
-        return create_route(path, f"{content_type}; charset=utf-8", read_asset(name).encode)
+        return create_route(
+            path, f"{content_type}; charset=utf-8", read_asset(name).encode, is_public=True
+        )
 
     return [
         create_asset_route("/", "text/html", "dashboard.html"),
         create_asset_route("/dashboard/style.css", "text/css", "style.css"),
-        create_asset_route("/dashboard/charts.js", "text/javascript", "charts.js"),
-        create_asset_route("/dashboard/dashboard.js", "text/javascript", "dashboard.js"),
+        *(
+            create_asset_route(f"/dashboard/{name}", "text/javascript", name)
+            for name in ("charts.js", "tables.js", "operator.js", "dashboard.js")
+        ),
         create_route(
             "/dashboard/data.json",
             "application/json",

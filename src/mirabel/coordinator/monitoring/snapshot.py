@@ -1,4 +1,4 @@
-"""The dashboard's data. It needs no credential, so it holds aggregates and names no box."""
+"""The dashboard's data. A viewer may read it, so it holds aggregates and names no box."""
 
 from collections import Counter
 from dataclasses import asdict
@@ -7,8 +7,10 @@ from typing import Any
 import numpy as np
 
 from mirabel.coordinator.monitoring.assets import encode_series
+from mirabel.coordinator.monitoring.box_states import count_states
 from mirabel.coordinator.monitoring.metrics import count_boxes_by_lag
 from mirabel.coordinator.monitoring.monitor import FleetMonitor, FleetSample
+from mirabel.coordinator.monitoring.telemetry import Usage, Vector, resize_counts
 from mirabel.wire.operator import ReplicaStatus
 
 UPLOAD_RESULT_COUNT_MAX = 6
@@ -16,32 +18,44 @@ UPLOAD_RESULT_COUNT_MAX = 6
 
 def build_snapshot(monitor: FleetMonitor) -> dict[str, Any]:
     now_s, status = monitor.clock(), monitor.get_status()
-    state = status.fleet if status else None
-    records = monitor.telemetry.list_reporting_boxes(now_s)
+    records = monitor.telemetry.list_reporting_boxes(monitor.get_figures_time_s())
     current = monitor.sample_fleet(now_s)
-    rates = current.rates
     counts_by_version = monitor.count_boxes_by_version()
-    version = state.model.version if state else max(counts_by_version, default=0)
+    version = monitor.get_version() or max(counts_by_version, default=0)
     upload_results = Counter(record.report.upload_result for record in records)
     del upload_results[None]
+    last_ready_s = monitor.last_ready_s
     return {
         "fleet_id": monitor.fleet.fleet_id,
         "policy": monitor.fleet.policy,
         "replica_id": monitor.replica_id,
-        "task_names": monitor.fleet.model.task_names,
-        "state": state,
+        "task_names": monitor.task_names,
+        "state": status.fleet if status else None,
+        "is_live": monitor.is_live,
+        "figures_age_s": None if last_ready_s is None else now_s - monitor.get_figures_time_s(),
+        "blocked_reason": status and (status.blocked_reason or status.waiting_reason),
+        "warning_count": len(status.warnings) if status else 0,
         "replicas": [_describe_replica(*item) for item in sorted(monitor.replicas.items())],
         "reporting_count": len(records),
-        "silent_count": len(monitor.telemetry.boxes) - len(records),
+        "box_states": count_states(monitor.classify_boxes()),
         "version_lag": count_boxes_by_lag(counts_by_version, version),
         "upload_results": upload_results.most_common(UPLOAD_RESULT_COUNT_MAX),
-        "current": {
-            "offered_per_s": encode_series(rates.offered.sum()),
-            "refusal_rate": encode_series(rates.refused.sum(), rates.offered.sum()),
-            "accuracy": encode_series((rates.labelled - rates.wrong).sum(), rates.labelled.sum()),
-        },
-        "series": _build_series([*monitor.samples, current], monitor.fleet.model.task_names),
+        "current": _describe_rates(current.rates),
+        "series": _build_series([*monitor.samples, current], monitor.task_names),
         "rounds": [asdict(item) | {"age_s": now_s - item.observed_s} for item in monitor.rounds],
+        "live_errors": monitor.live_errors.list_errors(monitor.task_names),
+        "variant_errors": monitor.compare_variants(),
+    }
+
+
+def _describe_rates(rates: Usage | None) -> dict[str, Any]:
+    if rates is None:
+        return dict.fromkeys(("offered_per_s", "refusal_rate", "late_per_s", "accuracy"))
+    return {
+        "offered_per_s": encode_series(rates.offered.sum()),
+        "refusal_rate": encode_series(rates.refused.sum(), rates.offered.sum()),
+        "late_per_s": encode_series(rates.late),
+        "accuracy": encode_series((rates.labelled - rates.wrong).sum(), rates.labelled.sum()),
     }
 
 
@@ -50,17 +64,27 @@ def _describe_replica(replica_id: str, status: ReplicaStatus | None) -> dict[str
         return {"id": replica_id, "health": "unreachable"}
     return {
         "id": replica_id,
-        "health": "ready" if status.ready else "waiting",
+        "health": "faulty" if status.fault else "ready" if status.ready else "waiting",
         "leader": status.leader_id == replica_id,
-        "version": status.fleet.model.version if status.fleet else None,
-        "waiting_reason": status.waiting_reason,
+        "software_version": status.software_version,
+        "reason": status.fault or status.waiting_reason,
     }
 
 
 def _build_series(samples: list[FleetSample], names: tuple[str, ...]) -> dict[str, Any]:
-    offered, refused, labelled, wrong = (
-        np.array([getattr(sample.rates, field) for sample in samples])
-        for field in ("offered", "refused", "labelled", "wrong")
+    def collect_rates(field: str, length: int = len(names)) -> Vector:
+        """Return an array by sample and task, with NaN where this replica took no reports."""
+        rates = np.full((len(samples), length), np.nan)
+        for row, sample in zip(rates, samples, strict=True):
+            if sample.rates is not None:
+                row[:] = resize_counts(np.atleast_1d(getattr(sample.rates, field)), length)
+        return rates
+
+    offered, refused, labelled, wrong = map(
+        collect_rates, ("offered", "refused", "labelled", "wrong")
+    )
+    serving, training, late = (
+        collect_rates(field, 1)[:, 0] for field in ("serving_s", "training_s", "late")
     )
     weights = [[(s.task_weights or {}).get(name, np.nan) for name in names] for s in samples]
     box_counts = [sample.box_count for sample in samples]
@@ -68,8 +92,9 @@ def _build_series(samples: list[FleetSample], names: tuple[str, ...]) -> dict[st
         "times_s": encode_series([sample.time_s - samples[-1].time_s for sample in samples]),
         "offered_per_s": encode_series(offered.round(1)),
         "refusal_rate": encode_series(refused, offered),
+        "late_per_s": encode_series(late),
         "accuracy": encode_series(labelled - wrong, labelled),
         "task_weights": encode_series(weights),
-        "serving": encode_series([sample.rates.serving_s for sample in samples], box_counts),
-        "training": encode_series([sample.rates.training_s for sample in samples], box_counts),
+        "serving": encode_series(serving, box_counts),
+        "training": encode_series(training, box_counts),
     }

@@ -1,7 +1,9 @@
 """Per-box rates and fleet totals, derived from cumulative reports."""
 
+import math
 from collections import Counter
-from dataclasses import dataclass
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,6 +12,11 @@ from mirabel.wire.boxes import Report
 
 REPORT_AGE_MAX_S = 60.0  # a box is silent after this long without a report
 RETENTION_S = 45 * 86_400.0  # a silent box is forgotten after this long
+COUNTER_INCREMENT_MAX = 1e12  # keeps every sum finite, whatever a faulty box reports
+
+# A vector of counters has three for the box, then four for each task.
+_BOX_COUNTER_COUNT = 3
+_TASK_COUNTER_COUNT = 4
 
 Vector = NDArray[np.float64]
 
@@ -18,12 +25,13 @@ Vector = NDArray[np.float64]
 class Usage:
     """Counters or rates. The arrays are indexed by task."""
 
+    serving_s: float
+    training_s: float
+    late: float
     offered: Vector
     refused: Vector
     labelled: Vector
     wrong: Vector
-    serving_s: float
-    training_s: float
 
 
 @dataclass(slots=True)
@@ -32,6 +40,15 @@ class BoxRecord:
     received_s: float
     counters: Vector
     rates: Vector  # per second of the box's uptime, between its last two reports
+    last_late_s: float = -math.inf  # when a report last raised `late_count`
+    upload_results: dict[int, str] = field(default_factory=dict)  # of the last two rounds
+
+
+def resize_counts(counts: Sequence[float] | Vector, length: int) -> Vector:
+    """Return `counts` cut or padded with zeros. A box may serve more or fewer tasks."""
+    resized = np.zeros(length)
+    resized[: len(counts)] = counts[:length]
+    return resized
 
 
 class FleetTelemetry:
@@ -39,26 +56,56 @@ class FleetTelemetry:
 
     def __init__(self, task_count: int) -> None:
         self.boxes: dict[str, BoxRecord] = {}
-        self._task_count = task_count
-        self._totals = np.zeros(4 * task_count + 2)
+        self.task_count = 0
+        self._totals = np.zeros(0)
+        self.set_task_count(task_count)
 
-    def observe_report(self, report: Report, now_s: float) -> None:
+    def set_task_count(self, task_count: int) -> None:
+        self.task_count = task_count
+        length = _BOX_COUNTER_COUNT + _TASK_COUNTER_COUNT * task_count
+        self._totals = resize_counts(self._totals, length)
+        for record in self.boxes.values():
+            record.counters = self._read_counters(record.report)
+            record.rates = resize_counts(record.rates, length)
+
+    def observe_report(self, report: Report, now_s: float) -> bool:
+        """Return whether `report` is the box's newest."""
         demand = report.demand
-        per_task = (demand.offered, demand.refused, demand.labelled, demand.wrong)
-        if any(len(values) != self._task_count for values in per_task):
-            return
-        counters = np.array([*sum(per_task, ()), report.serving_s, report.training_s], np.float64)
-        rates = np.zeros_like(counters)
+        counters = self._read_counters(report)
+        record = BoxRecord(report, now_s, counters, np.zeros_like(counters))
         previous = self.boxes.get(report.box_id)
+        if previous is not None:
+            record.last_late_s = previous.last_late_s
+            record.upload_results = {
+                number: result
+                for number, result in previous.upload_results.items()
+                if report.upload_round - 1 <= number <= report.upload_round
+            }
         if previous is not None and previous.report.demand.boot_id == demand.boot_id:
             elapsed_s = demand.uptime_s - previous.report.demand.uptime_s
-            if demand.sequence <= previous.report.demand.sequence or elapsed_s < 1e-3:
-                return
-            # The upper bound keeps every sum finite, whatever a faulty box reports.
-            increments = (counters - previous.counters).clip(0, 1e12)
-            self._totals += increments
-            rates = increments / elapsed_s
-        self.boxes[report.box_id] = BoxRecord(report, now_s, counters, rates)
+            if _get_order(report) < _get_order(previous.report):
+                return False
+            if elapsed_s < 1e-3:
+                # A poll repeats the demand counters beside a newer version or upload result.
+                record.counters, record.rates = previous.counters, previous.rates
+            else:
+                increments = (counters - previous.counters).clip(0, COUNTER_INCREMENT_MAX)
+                self._totals += increments
+                record.rates = increments / elapsed_s
+            if report.late_count > previous.report.late_count:
+                record.last_late_s = now_s
+        if report.upload_result is not None:
+            record.upload_results[report.upload_round] = report.upload_result
+        self.boxes[report.box_id] = record
+        return True
+
+    def restore_report(self, report: Report, received_s: float) -> None:
+        """Adopt a report that was received before this replica started, unless one is newer."""
+        known = self.boxes.get(report.box_id)
+        if known is None or known.received_s < received_s:
+            counters = self._read_counters(report)
+            record = BoxRecord(report, received_s, counters, np.zeros_like(counters))
+            self.boxes[report.box_id] = record
 
     def forget_old_boxes(self, now_s: float) -> None:
         self.boxes = {
@@ -77,12 +124,29 @@ class FleetTelemetry:
 
     def get_totals(self) -> Usage:
         """Return what the fleet has done since this replica first heard from each box."""
-        return self.split_usage(self._totals)
+        return split_usage(self._totals)
 
-    def sum_rates(self, records: list[BoxRecord]) -> Usage:
+    def sum_rates(self, records: Iterable[BoxRecord]) -> Usage:
         rates = np.array([record.rates for record in records]).reshape(-1, len(self._totals))
-        return self.split_usage(rates.sum(axis=0))
+        return split_usage(rates.sum(axis=0))
 
-    def split_usage(self, values: Vector) -> Usage:
-        offered, refused, labelled, wrong = values[:-2].reshape(4, self._task_count)
-        return Usage(offered, refused, labelled, wrong, float(values[-2]), float(values[-1]))
+    def _read_counters(self, report: Report) -> Vector:
+        demand = report.demand
+        counters = np.zeros(len(self._totals))
+        counters[:_BOX_COUNTER_COUNT] = report.serving_s, report.training_s, report.late_count
+        for index, counts in enumerate(
+            (demand.offered, demand.refused, demand.labelled, demand.wrong), _BOX_COUNTER_COUNT
+        ):
+            counters[index::_TASK_COUNTER_COUNT] = resize_counts(counts, self.task_count)
+        return counters
+
+
+def _get_order(report: Report) -> tuple[float, ...]:
+    """Return a key that sorts the reports of one boot by the time at which they were made."""
+    return report.demand.sequence, report.serving_version, report.upload_round, report.serving_s
+
+
+def split_usage(values: Vector) -> Usage:
+    serving_s, training_s, late = values[:_BOX_COUNTER_COUNT].tolist()
+    per_task = values[_BOX_COUNTER_COUNT:].reshape(-1, _TASK_COUNTER_COUNT).T
+    return Usage(serving_s, training_s, late, *per_task)

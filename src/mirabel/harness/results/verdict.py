@@ -49,7 +49,8 @@ def print_verdict(summary: Summary, directory: Path, console: Console | None = N
         )
     console.print(figures, "", promises, "")
     for item in summary.violations:
-        line = f"{item.promise} {item.rule} x{item.count:,}; first: {item.example}"
+        extent = f" ({item.extent})" if item.extent else ""
+        line = f"{item.promise} {item.rule} x{item.count:,}; first: {item.example}{extent}"
         console.print(Text(line, "red"), soft_wrap=True)
     verdict = Text("PASSED", "bold green") if summary.passed else Text("FAILED", "bold red")
     if (report_path := directory / "report.html").exists():

@@ -72,10 +72,13 @@ function stackSeries(series, stacked) {
   });
 }
 
-// The charts of one TimeAxis share a domain, round markers and a cursor.
+// Where the pointer rests or last tapped, in page coordinates. It outlives a redraw.
+let pointerPosition = null;
+
+// The charts of one TimeAxis share a domain, markers [{time, label}] and a cursor.
 class TimeAxis {
   constructor({ times, start, end, markers = [], restingIndex = -1 }) {
-    Object.assign(this, { times, start, end, markers, restingIndex, cursorListeners: [] });
+    Object.assign(this, { times, start, end, markers, restingIndex, cursorListeners: [], frames: [] });
   }
 
   // Options: title, series [{name, color, values}], format, stacked, top (the value axis reaches
@@ -124,32 +127,43 @@ class TimeAxis {
     this.cursorListeners.push(showValues);
   }
 
-  // Each lane is a list of spans {start, end, label, color}; a span with no end is an instant.
+  // Each lane is a list of spans {start, end, labels, color}; a span with no end is an instant.
+  // `labels` go from longest to shortest, and the first that fits is drawn.
   drawLanes(container, title, lanes) {
     const laneHeight = 20;
     const height = CHART_MARGIN.top + lanes.length * laneHeight + CHART_MARGIN.bottom;
-    const { svg, scaleX, right } = this.drawFrame(container, title, "", height);
+    const { svg, scaleX, right } = this.drawFrame(container, title, "", height, false);
     lanes.forEach((spans, laneIndex) => {
       const y = CHART_MARGIN.top + laneIndex * laneHeight;
-      spans.forEach(({ start, end = start, label, color }, index) => {
+      let freeX = 0; // the end of the previous span and its label
+      spans.forEach(({ start, end = start, labels, color }, index) => {
         const x = scaleX(start);
         const width = Math.max(scaleX(end) - x, 3);
         const style = { fill: color, fillOpacity: width > 3 ? 0.22 : 1, stroke: color, strokeOpacity: 0.6 };
-        const tooltip = createShape("title", {}, `${formatDuration(start)} ${label}`);
+        const tooltip = createShape("title", {}, `${formatDuration(start)} ${labels[0]}`);
         svg.append(createShape("rect", { x, y, width, height: 16, rx: 2, style }, tooltip));
-        const text = createShape("text", { x: x + 7, y: y + 12, style: { fill: getColor("text") } }, label);
+        const text = createShape("text", { y: y + 12, style: { fill: getColor("text") } });
         svg.append(text);
-        const textWidth = text.getComputedTextLength() + 10;
-        if (textWidth <= width) return;
         const nextX = spans[index + 1] ? scaleX(spans[index + 1].start) : right;
-        if (x + width + textWidth <= nextX) text.setAttribute("x", x + width + 4);
-        else if (spans.length === 1) text.setAttribute("x", x - textWidth + 4);
-        else text.remove();
+        let labelEnd;
+        for (const label of labels) {
+          text.textContent = label;
+          const textWidth = text.getComputedTextLength() + 10;
+          // Inside the span or after it, before it, or across it.
+          const candidates = [textWidth <= width ? x : x + width, x - textWidth, Math.min(x, nextX - textWidth)];
+          const textX = candidates.find((candidate) => candidate >= freeX && candidate + textWidth <= nextX + 0.01);
+          if (textX === undefined) continue;
+          text.setAttribute("x", textX + 5);
+          labelEnd = textX + textWidth;
+          break;
+        }
+        if (labelEnd === undefined) text.remove();
+        freeX = Math.max(labelEnd ?? 0, x + width);
       });
     });
   }
 
-  drawFrame(container, title, legend, height) {
+  drawFrame(container, title, legend, height, labelsMarkers = true) {
     const caption = createElement("div", { class: "caption" }, createElement("h2", {}, title), legend);
     container.replaceChildren(caption);
     const width = caption.clientWidth;
@@ -165,26 +179,48 @@ class TimeAxis {
       const position = { x: scaleX(time), y: height - 4, "text-anchor": "middle" };
       svg.append(createShape("text", position, formatDuration(time)));
     }
-    const markers = this.markers.filter((time) => time >= this.start && time <= this.end);
-    svg.append(...markers.map((time) => drawVertical(scaleX(time), "marker")));
+    let labelledX = Infinity;
+    for (const { time, label } of this.markers.filter(({ time }) => time >= this.start && time <= this.end).toReversed()) {
+      const x = scaleX(time);
+      svg.append(drawVertical(x, "marker"));
+      if (!labelsMarkers || x > labelledX - 7 * label.length - 6) continue;
+      svg.append(createShape("text", { x: x - 3, y: 6, "text-anchor": "end" }, label));
+      labelledX = x;
+    }
 
-    const cursor = drawVertical(0, "cursor");
-    cursor.style.display = "none";
+    const cursorTime = createShape("text", { y: height - 4, "text-anchor": "middle", class: "cursor-time" });
+    const cursor = createShape("g", { style: { display: "none" } }, drawVertical(0, "cursor"), cursorTime);
     svg.append(cursor);
     this.cursorListeners.push((index, hovering) => {
       cursor.style.display = hovering ? "" : "none";
-      if (hovering) cursor.setAttribute("transform", `translate(${scaleX(this.times[index])})`);
+      if (!hovering) return;
+      cursor.setAttribute("transform", `translate(${scaleX(this.times[index])})`);
+      cursorTime.textContent = formatDuration(this.times[index]);
     });
-    svg.onpointermove = (event) => {
-      const x = event.clientX - svg.getBoundingClientRect().left;
-      this.moveCursor(this.times.findIndex((time) => scaleX(time) >= x));
+    this.frames.push({ svg, scaleX });
+    container.onpointerdown = container.onpointermove = (event) => {
+      pointerPosition = { x: event.pageX, y: event.pageY };
+      this.restoreCursor();
     };
-    svg.onpointerleave = () => this.moveCursor(-1);
+    container.onpointerleave = (event) => {
+      if (event.pointerType === "touch") return; // a finger leaves as soon as it has tapped
+      pointerPosition = null;
+      this.restoreCursor();
+    };
     container.append(svg);
     return { svg, scaleX, left, right, bottom };
   }
 
-  moveCursor(index) {
+  // Shows the values at `pointerPosition`, or the resting ones if it is on no chart.
+  restoreCursor() {
+    let index = -1;
+    for (const { svg, scaleX } of pointerPosition ? this.frames : []) {
+      const { left, top, width, height } = svg.getBoundingClientRect();
+      const [x, y] = [pointerPosition.x - scrollX - left, pointerPosition.y - scrollY - top];
+      if (x < 0 || x > width || y < 0 || y > height) continue;
+      index = this.times.findIndex((time) => scaleX(time) >= x);
+      if (index < 0) index = this.times.length - 1;
+    }
     for (const listener of this.cursorListeners) listener(index < 0 ? this.restingIndex : index, index >= 0);
   }
 }

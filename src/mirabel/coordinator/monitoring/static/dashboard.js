@@ -2,8 +2,8 @@
 "use strict";
 
 const POLL_INTERVAL_MS = 2000;
-const REQUEST_TIMEOUT_MS = 10000;
-const PARTICIPANT_ROWS_MAX = 100;
+const STALE_AFTER_MS = 3 * POLL_INTERVAL_MS;
+const LABEL_COUNT_MIN = 30; // fewer labels than this say little about a model's error
 const LAG_STYLES = {
   0: ["current", "good"],
   1: ["1 behind", "series-0"],
@@ -11,75 +11,72 @@ const LAG_STYLES = {
   "3+": ["3 or more", "bad"],
   not_serving: ["not serving", "series-3"],
 };
+const TROUBLE_STATES = ["not_serving", "late", "behind", "refusing"];
+const REPLICA_COLORS = { ready: "good", waiting: "warning", faulty: "bad", unreachable: "bad", unknown: "muted" };
 
-const getElement = (id) => document.getElementById(id);
-const sumValues = (values) => values.reduce((total, value) => total + value, 0);
-const createBadge = (text, kind) => createElement("span", { class: `badge ${kind}` }, text);
 let snapshot = null;
-let selectedRound = null;
-
-async function fetchJson(path, headers = {}) {
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (response.ok) return response.json();
-  const reply = await response.json().catch(() => ({}));
-  throw new Error(reply.error ?? `HTTP status ${response.status}`);
-}
-
-function fillTable(id, headings, rows) {
-  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((c) => createElement(tag, {}, c)));
-  const header = rows.length ? [createRow("th", headings)] : [];
-  getElement(id).replaceChildren(...header, ...rows.map((cells) => createRow("td", cells)));
-}
-
-function createBar(parts) {
-  const total = sumValues(parts.map(({ value }) => value));
-  const segments = parts
-    .filter(({ value }) => value > 0)
-    .map(({ name, value, color }) => {
-      const style = { flexGrow: (100 * value) / total, background: color };
-      return createElement("div", { title: `${name} ${formatPercent(value / total)}`, style });
-    });
-  return createElement("div", { class: "bar" }, ...segments);
-}
-
-function drawDistribution(id, parts) {
-  const present = parts.filter(({ value }) => value > 0);
-  const legend = createLegend(present.map((part) => ({ ...part, text: formatCount(part.value) })));
-  if (!present.length) legend.append("none yet");
-  getElement(id).replaceChildren(createBar(present), legend);
-}
+let receivedAt = 0;
+let failure = null; // why the last poll failed
 
 function showHealth(text, kind) {
-  Object.assign(getElement("health"), { textContent: text, className: `badge ${kind}` });
+  showMessage("health", text, `badge ${kind}`);
 }
 
-function drawHeader({ fleet_id, policy, replica_id, replicas, state }) {
-  getElement("subtitle").textContent = `${fleet_id} · policy ${policy} · seen from ${replica_id}`;
-  const readyCount = replicas.filter(({ health }) => health === "ready").length;
-  const text = `${readyCount} of ${replicas.length} replicas ready`;
-  if (2 * readyCount <= replicas.length) showHealth(`No quorum: ${text}`, "bad");
-  else if (state?.frozen) showHealth(`Rounds frozen · ${text}`, "warning");
-  else showHealth(text, readyCount === replicas.length ? "good" : "warning");
+// Says what is wrong with the fleet or with the figures. Old figures are dimmed.
+function drawHealth() {
+  const isAnswering = !failure && Date.now() - receivedAt < STALE_AFTER_MS;
+  let notice = "";
+  if (failure?.status === 401 || failure?.status === 403) {
+    showHealth("Not signed in", "muted");
+    notice = credential ? `The credential was refused: ${failure.message}.` : "Sign in with the operator's or the viewer's credential.";
+  } else if (!isAnswering) {
+    showHealth("This replica does not answer", "bad");
+    notice = `Open another replica's page.${snapshot ? ` The figures below are ${formatAge((Date.now() - receivedAt) / 1000)} old.` : ""}`;
+  } else {
+    const { replicas, state, blocked_reason, is_live, figures_age_s, warning_count } = snapshot;
+    const readyCount = replicas.filter(({ health }) => health === "ready").length;
+    const text = `${readyCount} of ${replicas.length} replicas ready`;
+    if (2 * readyCount <= replicas.length || (blocked_reason && is_live)) showHealth(`Rounds have stopped · ${text}`, "bad");
+    else if (state?.frozen) showHealth(`Rounds frozen · ${text}`, "warning");
+    else showHealth(text, readyCount === replicas.length ? "good" : "warning");
+    if (blocked_reason) notice = `This replica cannot commit a round: ${blocked_reason}. Running boxes keep serving.`;
+    if (!is_live) notice += figures_age_s === null ? " It has no current figures about them." : ` Its figures about them are ${formatAge(figures_age_s)} old.`;
+    if (warning_count) notice += ` \`mirabel status\` has ${warning_count} ${warning_count === 1 ? "warning" : "warnings"}.`;
+  }
+  Object.assign(getElement("notice"), { textContent: notice, hidden: !notice });
+  getElement("figures").classList.toggle("stale", !isAnswering || !snapshot.is_live);
+  if (snapshot) drawReplicas(snapshot.replicas, isAnswering);
 }
 
-function drawTiles({ state, current, reporting_count, silent_count, version_lag }) {
-  const formatOptional = (value) => (value === null ? "–" : formatPercent(value));
+function drawReplicas(replicas, isAnswering) {
+  const rows = replicas.map(({ id, health, leader, software_version, reason }) => {
+    if (!isAnswering) [health, leader, reason] = [id === snapshot.replica_id ? "unreachable" : "unknown", false, null];
+    return [id, createBadge(health, REPLICA_COLORS[health]), reason ?? (leader ? "leader" : ""), software_version ?? ""];
+  });
+  fillTable("replicas", ["Replica", "Health", "", "Software"], rows);
+}
+
+function drawTiles({ state, is_live, current, reporting_count, box_states, version_lag }) {
   const describeRound = () => {
     if (state.frozen) return "frozen";
+    if (!is_live) return "stopped";
     return state.remaining_s < 0 ? "closing" : `ends in ${formatDuration(state.remaining_s)}`;
   };
-  const currentShare = formatOptional(reporting_count ? version_lag[0] / reporting_count : null);
+  const formatLiveCount = (count) => (is_live ? formatCount(count) : "–");
+  const currentShare = formatOptional(is_live && reporting_count ? version_lag[0] / reporting_count : null);
+  const troubleCount = sumValues(TROUBLE_STATES.map((name) => box_states[name]));
   const tiles = [
-    ["Boxes reporting", formatCount(reporting_count), `${formatCount(silent_count)} silent`],
-    ["Requests a second", formatCount(current.offered_per_s), "all tasks"],
+    ["Boxes reporting", formatLiveCount(reporting_count), `${formatLiveCount(box_states.silent)} silent, ${formatLiveCount(troubleCount)} in trouble`],
+    ["Requests a second", formatOptional(current.offered_per_s, formatCount), "all tasks"],
     ["Refused", formatOptional(current.refusal_rate), "at admission"],
+    ["Late a second", formatOptional(current.late_per_s, formatCompact), `${formatLiveCount(box_states.late)} boxes in 5 minutes`, is_live && box_states.late],
     ["Live accuracy", formatOptional(current.accuracy), "on returned labels"],
     ["Model version", state ? `${state.model.version}` : "–", state ? `on ${currentShare} of boxes` : "unknown"],
     ["Round", state ? `${state.round}` : "–", state ? describeRound() : "unknown"],
   ];
   getElement("tiles").replaceChildren(
-    ...tiles.map(([name, value, note]) =>
-      createElement("div", { class: "card tile" }, name, createElement("b", {}, value), note),
+    ...tiles.map(([name, value, note, isBad]) =>
+      createElement("div", { class: `card tile${isBad ? " bad" : ""}` }, name, createElement("b", {}, value), note),
     ),
   );
 }
@@ -89,111 +86,140 @@ function drawCharts({ task_names, series, rounds }) {
     times: series.times_s,
     start: Math.min(series.times_s[0], -30),
     end: 0,
-    markers: rounds.filter(({ status }) => status === "committed").map(({ age_s }) => -age_s),
+    markers: rounds.filter(({ status }) => status === "committed").map(({ age_s, version }) => ({ time: -age_s, label: `v${version}` })),
     restingIndex: series.times_s.length - 1,
   });
   const drawChart = (id, title, options) =>
     axis.drawChart(getElement(id), { title, format: formatPercent, height: 150, ...options });
   const selectSeries = (name) => createTaskSeries(task_names, series[name]);
+  const late = [{ name: "late", color: getColor("bad"), values: series.late_per_s }];
   drawChart("demand", "Demand, requests a second", { series: selectSeries("offered_per_s"), format: formatCompact });
+  drawChart("refusals", "Refused at admission", { series: selectSeries("refusal_rate"), top: 0.01 });
+  drawChart("late", "Late, requests a second", { series: late, format: formatCompact, top: 1 });
   drawChart("accuracy", "Live accuracy", { series: selectSeries("accuracy"), top: 1 });
   drawChart("weights", "Task weights", { series: selectSeries("task_weights"), ...STACKED_SHARES });
-  drawChart("refusals", "Refused at admission", { series: selectSeries("refusal_rate"), top: 0.01 });
   drawChart("compute", "Share of device time", { series: createComputeSeries(series), ...STACKED_SHARES });
+  axis.restoreCursor();
 }
 
-function drawFleet({ version_lag, silent_count, upload_results }) {
-  const lags = Object.entries(LAG_STYLES).map(([key, [name, color]]) => ({
-    name,
-    color: getColor(color),
-    value: version_lag[key],
-  }));
-  drawDistribution("lag", [...lags, { name: "silent", color: getColor("neutral"), value: silent_count }]);
+function drawFleet({ version_lag, box_states, upload_results }) {
+  const states = Object.entries(BOX_STATE_COLORS).map(([name, color]) => ({ name: formatCode(name), color: getColor(color), value: box_states[name] }));
+  drawDistribution("states", states);
+  const lags = Object.entries(LAG_STYLES).map(([key, [name, color]]) => ({ name, color: getColor(color), value: version_lag[key] }));
+  drawDistribution("lag", lags);
   const uploads = upload_results.map(([name, value], index) => ({
-    name: name.replaceAll("_", " "),
+    name: formatCode(name),
     color: name === "uploaded" ? getColor("good") : getTaskColor(index),
     value,
   }));
   drawDistribution("uploads", uploads);
 }
 
-function drawRounds({ rounds, task_names }) {
+const formatError = (wrong, labelled) => (labelled >= LABEL_COUNT_MIN ? formatPercent(wrong / labelled) : "–");
+
+function drawModels({ state, task_names, variant_errors }) {
+  const describeVariant = (variant) => {
+    const isCanary = state.model.variants.some((item) => item.variant === variant && item.canary);
+    return variant ? `${isCanary ? "canary" : "variant"} ${variant}` : "stable";
+  };
+  const sumTasks = (counts) => sumValues(Object.values(counts));
+  const rows = [
+    ...task_names.map((task) => [task, ...variant_errors.map(({ wrong, labelled }) => formatError(wrong[task], labelled[task]))]),
+    ["Labels", ...variant_errors.map(({ labelled }) => formatCount(sumTasks(labelled)))],
+    ["Since version", ...variant_errors.map(({ version }) => `${version}`)],
+  ];
+  fillTable("models", ["Task", ...variant_errors.map(({ variant }) => describeVariant(variant))], state ? rows : []);
+}
+
+function drawRounds({ rounds, task_names, live_errors, state }) {
   const rows = rounds.toReversed().map((round) => {
-    const button = createElement("button", {}, `${round.round}`);
-    button.onclick = () => lookUpRound(round.round);
     const committed = round.status === "committed";
     const result = createElement("span", {}, createBadge(committed ? `version ${round.version}` : "skipped", committed ? "good" : "warning"));
-    result.append(` ${round.reason ?? ""}`);
+    result.append(` ${formatCode(round.reason ?? "")}`);
     const weights = task_names.map((name, index) => ({ name, value: round.task_weights[name] ?? 0, color: getTaskColor(index) }));
-    const counts = [round.update_count, round.rejected_count].map(formatCount);
-    return [button, result, ...counts, `${round.commit_delay_s.toFixed(2)} s`, createBar(weights)];
+    const errors = committed ? live_errors.filter(({ version }) => version === round.version) : [];
+    const sumErrors = (field) => sumValues(errors.flatMap((error) => Object.values(error[field])));
+    const gate = Object.entries(round.gate_accuracies ?? {});
+    const gateTitle = gate.map(([task, accuracy]) => `${task} ${formatPercent(accuracy)}`).join(", ");
+    return [
+      createButton(`${round.round}`, "look-up", round.round),
+      formatOptional(round.decided_at, (text) => new Date(text).toLocaleTimeString()),
+      result,
+      createElement("span", { title: gateTitle }, gate.map(([, accuracy]) => formatPercent(accuracy)).join(" · ") || "–"),
+      formatError(sumErrors("wrong"), sumErrors("labelled")),
+      ...[round.update_count, round.rejected_count, round.absent_count].map(formatCount),
+      `${round.commit_delay_s.toFixed(2)} s`,
+      createBar(weights),
+      committed && round.version !== state?.model.version ? createButton("Roll back to this", "roll-back", round.version) : "",
+    ];
   });
-  fillTable("rounds", ["Round", "Result", "Boxes", "Rejected", "Commit delay", "Task weights"], rows);
-}
-
-function drawReplicas({ replicas }) {
-  const kinds = { ready: "good", waiting: "warning", unreachable: "bad" };
-  const rows = replicas.map(({ id, health, leader, version, waiting_reason }) => [
-    id,
-    createBadge(health, kinds[health]),
-    `${version ?? "–"}`,
-    waiting_reason ?? (leader ? "leader" : ""),
-  ]);
-  fillTable("replicas", ["Replica", "Health", "Version", ""], rows);
-}
-
-// Box identities come from the operator's API. The credential stays in its input element.
-async function lookUpRound(round) {
-  selectedRound = round;
-  const message = getElement("lookup-message");
-  const [credential, boxId] = ["credential", "box"].map((id) => getElement(id).value.trim());
-  const headers = { Authorization: `Bearer ${credential}` };
-  fillTable("participants", [], []);
-  try {
-    if (round === undefined) throw new Error("no round has been decided yet");
-    if (!credential) throw new Error("enter the operator's credential");
-    if (boxId) {
-      const reply = await fetchJson(`v1/boxes/${encodeURIComponent(boxId)}?round=${round}`, headers);
-      message.textContent = `Round ${round}, ${reply.box_id}: ${reply.explanation}`;
-    } else {
-      const [manifest] = await fetchJson(`v1/manifests?after=${round - 1}&limit=1`, headers);
-      message.textContent = drawParticipants(manifest);
-    }
-  } catch (error) {
-    message.textContent = `Cannot look up ${round ? `round ${round}` : "a round"}: ${error.message}`;
-  }
-}
-
-function drawParticipants({ round, updates, rejected }) {
-  const rows = [
-    ...rejected.map(({ box_id, reason }) => [box_id, `rejected: ${reason}`]),
-    ...updates.toSorted((a, b) => b.weight - a.weight).map(({ box_id, weight }) => [box_id, weight.toPrecision(3)]),
-  ];
-  fillTable("participants", ["Box", "Weight in the average"], rows.slice(0, PARTICIPANT_ROWS_MAX));
-  const suffix = rows.length > PARTICIPANT_ROWS_MAX ? `; the first ${PARTICIPANT_ROWS_MAX} are listed` : "";
-  return `Round ${round}: ${formatCount(updates.length)} counted, ${formatCount(rejected.length)} rejected${suffix}`;
+  const headings = ["Round", "Decided", "Result", "Gate accuracy by task", "Live error", "Counted", "Rejected", "Absent", "Commit delay", "Task weights", ""];
+  fillTable("rounds", headings, rows);
+  getElement("freeze").textContent = state?.frozen ? "Resume rounds" : "Freeze rounds";
 }
 
 function drawPage() {
-  for (const draw of [drawTiles, drawCharts, drawFleet, drawRounds, drawReplicas]) draw(snapshot);
+  const { fleet_id, policy, replica_id } = snapshot;
+  getElement("subtitle").textContent = `${fleet_id} · policy ${policy} · seen from ${replica_id}`;
+  getElement("figures").hidden = false;
+  for (const draw of [drawTiles, drawCharts, drawFleet, drawModels, drawRounds]) draw(snapshot);
+}
+
+async function refreshPage() {
+  try {
+    snapshot = await fetchJson("dashboard/data.json");
+    [failure, receivedAt] = [null, Date.now()];
+  } catch (error) {
+    failure = error;
+  }
+  if (!failure) drawPage();
+  drawHealth();
+  await refreshBoxes();
 }
 
 async function pollSnapshot() {
+  if (!document.hidden) await refreshPage();
   setTimeout(pollSnapshot, POLL_INTERVAL_MS);
-  if (document.hidden) return;
-  try {
-    snapshot = await fetchJson("dashboard/data.json");
-  } catch {
-    showHealth("This replica does not answer; the figures are stale", "bad");
-    return;
-  }
-  drawHeader(snapshot);
-  drawPage();
 }
 
-getElement("lookup").onsubmit = (event) => {
-  event.preventDefault();
-  lookUpRound(selectedRound ?? snapshot?.rounds.at(-1)?.round);
+const lookUp = () => lookUpRound(snapshot.rounds.at(-1)?.round);
+
+function lookUpWith(values) {
+  for (const [id, value] of Object.entries(values)) getElement(id).value = value;
+  getElement("lookup-card").scrollIntoView({ block: "nearest" });
+  lookUp();
+}
+
+const ACTIONS = {
+  "look-up": (round) => lookUpWith({ round, box: "" }),
+  explain: (box) => lookUpWith({ round: "", box }),
+  "roll-back": rollBack,
 };
+
+function signIn() {
+  const text = getElement("credential").value.trim();
+  if (!/^v1\.(operator|viewer)\.[\w.-]+$/.test(text)) {
+    showMessage("sign-in-message", "Expected the operator's or the viewer's credential, which starts with v1.", "bad");
+    return;
+  }
+  credential = text;
+  getElement("credential").value = "";
+  showMessage("sign-in-message", `Using the ${text.split(".")[1]}'s credential until this page is closed.`, "muted");
+  refreshPage();
+}
+
+for (const [id, handleSubmit] of Object.entries({ "sign-in": signIn, lookup: lookUp, "box-filter": refreshBoxes })) {
+  getElement(id).onsubmit = (event) => {
+    event.preventDefault();
+    handleSubmit();
+  };
+}
+getElement("state").append(...Object.keys(BOX_STATE_COLORS).map((value) => createElement("option", { value }, formatCode(value))));
+getElement("search").oninput = getElement("box-filter").onchange = refreshBoxes;
+getElement("freeze").onclick = () => (snapshot.state?.frozen ? resumeRounds() : freezeRounds());
+addEventListener("click", ({ target }) => ACTIONS[target.dataset?.action]?.(target.value));
 addEventListener("resize", () => snapshot && drawPage());
+// A hidden page does not poll, and a request can hang: neither may leave old figures looking live.
+document.addEventListener("visibilitychange", () => document.hidden || refreshPage());
+setInterval(() => snapshot && drawHealth(), POLL_INTERVAL_MS / 2);
 pollSnapshot();

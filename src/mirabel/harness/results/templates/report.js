@@ -22,13 +22,13 @@ const LANE_COUNT_MAX = 10;
 function createLanes() {
   const rounds = data.rounds.filter(({ time_s }) => time_s <= data.duration_s).map(({ time_s, status, version, round }) => ({
     start: time_s,
-    label: status === "committed" ? `v${version}` : `round ${round} skipped`,
+    labels: status === "committed" ? [`v${version}`] : [`round ${round} skipped`, "skipped"],
     color: getColor(status === "committed" ? "good" : "warning"),
   }));
   const lanes = Array.from({ length: Math.min(data.injections.length, LANE_COUNT_MAX) }, () => []);
   data.injections.forEach((injection, index) => {
     const color = getColor(INJECTION_COLORS[injection.kind] ?? "series-3");
-    lanes[index % lanes.length].push({ ...injection, color });
+    lanes[index % lanes.length].push({ ...injection, labels: [injection.label, injection.kind], color });
   });
   return [rounds, ...lanes];
 }
@@ -42,7 +42,7 @@ function drawReport() {
     times: data.times_s,
     start: 0,
     end: data.duration_s,
-    markers: data.rounds.filter(({ status }) => status === "committed").map(({ time_s }) => time_s),
+    markers: data.rounds.filter(({ status }) => status === "committed").map(({ time_s, version }) => ({ time: time_s, label: `v${version}` })),
   });
   const charts = document.getElementById("charts");
   const appendContainer = () => charts.appendChild(createElement("div", { class: "chart" }));
@@ -54,12 +54,13 @@ function drawReport() {
   charts.replaceChildren();
 
   axis.drawLanes(appendContainer(), "Rounds and faults", createLanes());
-  const { correct, wrong, ...unanswered } = data.outcomes;
+  const { refused, late, lost, unreachable } = data.outcomes;
   const asRates = { stacked: true, format: formatCompact };
   drawChart("Outcomes, requests a second", createNamedSeries(data.outcomes, OUTCOME_COLORS), asRates);
-  if (Object.values(unanswered).some((values) => values.some(Boolean))) {
-    const series = createNamedSeries(unanswered, OUTCOME_COLORS);
-    drawChart("Not answered in time, requests a second", series, { ...asRates, height: 100 });
+  // Each has its own scale, since a few late requests would vanish under the refusals.
+  for (const [title, columns] of Object.entries({ "Late or lost": { late, lost }, Unreachable: { unreachable }, Refused: { refused } })) {
+    if (!Object.values(columns).some((values) => values.some(Boolean))) continue;
+    drawChart(`${title}, requests a second`, createNamedSeries(columns, OUTCOME_COLORS), { ...asRates, height: 100 });
   }
   for (const group of data.groups) {
     drawChart(`Accuracy, ${describeGroup(group)}`, createTaskSeries(data.task_names, group.accuracy), { top: 1 });
@@ -82,6 +83,7 @@ function drawReport() {
     const format = (value) => formatCompact(value / unit);
     axis.drawChart(resourceGrid.children[index], { title: RESOURCE_TITLES[name], series, format });
   });
+  axis.restoreCursor();
 }
 
 addEventListener("resize", drawReport);

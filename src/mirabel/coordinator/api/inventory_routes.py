@@ -1,0 +1,171 @@
+"""The operator's endpoints about boxes: the list, credentials, tags and missed rounds."""
+
+import contextlib
+from datetime import UTC, datetime
+
+from aiohttp import hdrs, web
+
+from mirabel.common.structs import Identifier, PositiveInt
+from mirabel.coordinator.api.peer_client import encode_frame_header
+from mirabel.coordinator.api.replies import (
+    RequestError,
+    create_json_reply,
+    parse_parameter,
+    parse_precondition,
+)
+from mirabel.coordinator.explanation import explain_decided_round, find_corrections
+from mirabel.coordinator.metadata import MetadataUnavailableError
+from mirabel.coordinator.monitoring.box_states import BOX_STATES, summarize_box
+from mirabel.coordinator.monitoring.last_reports import LAST_REPORTS_PATH
+from mirabel.coordinator.node import Node
+from mirabel.security.credentials import VIEWER_NAME, Identity, verify_authorization
+from mirabel.wire.operator import BoxExplanation, BoxPage, BoxState, Enrollment, parse_tags
+
+
+class InventoryRoutes:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._monitor = node.monitor
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/v1/boxes", self._get_boxes),
+            web.get("/v1/boxes/{box_id}", self._get_explanation),
+            web.get("/v1/admin/{action:enroll|revoke|tag}/{box_id}", self._get_box_revision),
+            web.get("/v1/admin/generation/{box_id}", self._get_generation),
+            web.post("/v1/admin/enroll/{box_id}", self._post_enrollment),
+            web.post("/v1/admin/revoke/{box_id}", self._post_revocation),
+            web.post("/v1/admin/tag/{box_id}", self._post_tags),
+            web.get("/v1/admin/viewer-credential", self._get_viewer_revision),
+            web.post("/v1/admin/viewer-credential", self._post_viewer_credential),
+            web.post(LAST_REPORTS_PATH, self._post_last_reports),
+        ]
+
+    async def _get_boxes(self, request: web.Request) -> web.Response:
+        await self._authenticate(request)
+        self._node.check_ready()
+        query, monitor, registry = request.query, self._monitor, self._node.registry
+        tags = _parse_tags(request).items()
+        states = {parse_parameter("state", text, BoxState) for text in query.getall("state", [])}
+        limit = parse_parameter("limit", query["limit"], PositiveInt) if "limit" in query else None
+        text = query.get("search", "").lower()
+        with contextlib.suppress(MetadataUnavailableError):
+            await registry.refresh_cache()
+        matches = sorted(
+            (BOX_STATES.index(state), box_id)
+            for box_id, state in monitor.classify_boxes().items()
+            if (not states or state in states)
+            and text in box_id.lower()
+            and all(registry.get_tags(box_id).get(key) == value for key, value in tags)
+        )
+        records, now_s, wall_time = monitor.telemetry.boxes, monitor.clock(), datetime.now(UTC)
+        boxes = [
+            summarize_box(
+                box_id,
+                BOX_STATES[state_index],
+                records.get(box_id),
+                registry.entries.get(box_id),
+                now_s,
+                wall_time,
+            )
+            for state_index, box_id in matches[:limit]
+        ]
+        return create_json_reply(BoxPage(len(matches), boxes))
+
+    async def _get_explanation(self, request: web.Request) -> web.Response:
+        await self._authenticate(request)
+        box_id = _parse_box_id(request)
+        self._node.check_ready()
+        history = self._node.replica.history
+        head, _ = await self._node.replica.head_store.read_existing_head()
+        default_round = str(max(head.round - 1, 1))
+        round_number = parse_parameter(
+            "round", request.query.get("round", default_round), PositiveInt
+        )
+        counted, text, decided_at = False, "The round is still open.", None
+        if round_number != head.round:
+            manifest = await history.read_manifest(head, round_number)
+            if manifest is None:
+                raise RequestError(
+                    404,
+                    "unknown_round",
+                    f"round {round_number} has no stored manifest; the open round is {head.round}",
+                )
+            if next_manifest := await history.read_manifest(head, round_number + 1):
+                corrections = next_manifest.previously_absent
+            else:
+                corrections = find_corrections(self._monitor.telemetry.boxes, manifest)
+            counted, text = explain_decided_round(box_id, manifest, corrections)
+            decided_at = manifest.decided_at
+        last_report = self._monitor.get_last_report(box_id)
+        explanation = BoxExplanation(
+            box_id=box_id,
+            round=round_number,
+            counted=counted,
+            explanation=text,
+            serving_version=last_report[0].serving_version if last_report else None,
+            last_report_age_s=last_report[1] if last_report else None,
+            decided_at=decided_at,
+        )
+        return create_json_reply(explanation)
+
+    async def _get_box_revision(self, request: web.Request) -> web.Response:
+        await self._authenticate(request)
+        return create_json_reply(await self._node.access.read_revision(_parse_box_id(request)))
+
+    async def _get_generation(self, request: web.Request) -> web.Response:
+        await self._authenticate(request)
+        return create_json_reply(await self._node.access.read_generation(_parse_box_id(request)))
+
+    async def _post_enrollment(self, request: web.Request) -> web.Response:
+        await self._authorize_change(request)
+        box_id = _parse_box_id(request)
+        # Too many tags must fail before the box's current credential stops working.
+        entry = await self._node.registry.update_entry(box_id, _parse_tags(request))
+        credential = await self._node.access.enroll(box_id, "box", parse_precondition(request))
+        if entry.revoked:
+            await self._node.registry.update_entry(box_id, {}, revoked=False)
+        return create_json_reply(Enrollment(box_id, credential))
+
+    async def _post_revocation(self, request: web.Request) -> web.Response:
+        await self._authorize_change(request)
+        box_id = _parse_box_id(request)
+        await self._node.access.revoke(box_id, "box", parse_precondition(request))
+        await self._node.registry.update_entry(box_id, {}, revoked=True)
+        return web.Response(status=204)
+
+    async def _post_tags(self, request: web.Request) -> web.Response:
+        await self._authorize_change(request)
+        entry = await self._node.registry.update_entry(_parse_box_id(request), _parse_tags(request))
+        return create_json_reply(entry.tags)
+
+    async def _get_viewer_revision(self, request: web.Request) -> web.Response:
+        await self._authenticate(request)
+        return create_json_reply(await self._node.access.read_revision(VIEWER_NAME, "viewer"))
+
+    async def _post_viewer_credential(self, request: web.Request) -> web.Response:
+        await self._authorize_change(request)
+        credential = await self._node.access.enroll(
+            VIEWER_NAME, "viewer", parse_precondition(request)
+        )
+        return create_json_reply(credential)
+
+    async def _post_last_reports(self, request: web.Request) -> web.Response:
+        verify_authorization(self._node.secret, request.headers.get(hdrs.AUTHORIZATION), "replica")
+        return web.Response(body=encode_frame_header(self._monitor.list_reports()))
+
+    async def _authenticate(self, request: web.Request) -> Identity:
+        header = request.headers.get(hdrs.AUTHORIZATION)
+        return await self._node.access.authenticate(header, "operator")
+
+    async def _authorize_change(self, request: web.Request) -> None:
+        await self._node.authorize_change(request.headers.get(hdrs.AUTHORIZATION), request.path)
+
+
+def _parse_box_id(request: web.Request) -> str:
+    box_id: str = parse_parameter("box_id", request.match_info["box_id"], Identifier)
+    return box_id
+
+
+def _parse_tags(request: web.Request) -> dict[str, str | None]:
+    return parse_tags(request.query.getall("tag", []))

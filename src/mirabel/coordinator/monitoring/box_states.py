@@ -1,0 +1,89 @@
+"""Each box's state, as `mirabel boxes` and the dashboard show it."""
+
+from collections import Counter
+from collections.abc import Mapping
+from datetime import datetime, timedelta
+from typing import get_args
+
+from mirabel.coordinator.monitoring.telemetry import REPORT_AGE_MAX_S, BoxRecord, split_usage
+from mirabel.coordinator.registry import BoxEntry
+from mirabel.wire.operator import BoxState, BoxSummary
+
+LATE_DURATION_S = 300.0  # a box is `late` for this long after it reported a late request
+REFUSAL_RATE_MAX = 0.02
+VERSION_LAG_MAX = 2
+
+BOX_STATES: tuple[BoxState, ...] = get_args(BoxState)
+_UNREGISTERED = BoxEntry()
+
+
+def classify_boxes(
+    records: Mapping[str, BoxRecord], entries: Mapping[str, BoxEntry], version: int, now_s: float
+) -> dict[str, BoxState]:
+    """Return the state of every box that has reported or is in the registry."""
+    return {
+        box_id: _classify_box(records.get(box_id), entries.get(box_id), version, now_s)
+        for box_id in records.keys() | entries.keys()
+    }
+
+
+def count_states(states: Mapping[str, BoxState]) -> dict[BoxState, int]:
+    counts = Counter(states.values())
+    return {state: counts[state] for state in BOX_STATES}
+
+
+def _classify_box(
+    record: BoxRecord | None, entry: BoxEntry | None, version: int, now_s: float
+) -> BoxState:
+    if entry is not None and entry.revoked:
+        return "revoked"
+    if record is None:
+        return "never_reported"
+    if now_s - record.received_s > REPORT_AGE_MAX_S:
+        return "silent"
+    if record.report.serving_version == 0:
+        return "not_serving"
+    if now_s - record.last_late_s < LATE_DURATION_S:
+        return "late"
+    if version - record.report.serving_version > VERSION_LAG_MAX:
+        return "behind"
+    rates = split_usage(record.rates)
+    # Python's sum is several times faster than NumPy's for a few tasks.
+    is_refusing = sum(rates.refused.tolist()) > REFUSAL_RATE_MAX * sum(rates.offered.tolist())
+    return "refusing" if is_refusing else "serving"
+
+
+def summarize_box(
+    box_id: str,
+    state: BoxState,
+    record: BoxRecord | None,
+    entry: BoxEntry | None,
+    now_s: float,
+    wall_time: datetime,
+) -> BoxSummary:
+    tags = (entry or _UNREGISTERED).tags
+    if record is None:
+        return BoxSummary(id=box_id, state=state, tags=tags)
+    report, age_s = record.report, now_s - record.received_s
+    rates = split_usage(record.rates)
+    offered_per_s, labelled = sum(rates.offered.tolist()), sum(report.model_labelled)
+    is_reporting = age_s <= REPORT_AGE_MAX_S
+    return BoxSummary(
+        id=box_id,
+        state=state,
+        tags=tags,
+        version=report.serving_version,
+        variant=report.serving_variant,
+        last_contact=(wall_time - timedelta(seconds=age_s)).isoformat(timespec="seconds"),
+        last_contact_age_s=round(age_s, 1),
+        offered_per_s=round(offered_per_s, 1) if is_reporting else None,
+        refusal_rate=(
+            round(sum(rates.refused.tolist()) / offered_per_s, 4)
+            if is_reporting and offered_per_s
+            else None
+        ),
+        error_rate=round(sum(report.model_wrong) / labelled, 4) if labelled else None,
+        late_count=report.late_count,
+        upload_result=report.upload_result,
+        software_version=report.software_version,
+    )

@@ -1,0 +1,136 @@
+// The parts of the dashboard that use the operator's API: boxes, lookups, freeze and rollback.
+"use strict";
+
+const REQUEST_TIMEOUT_MS = 5000;
+const COMMAND_TIMEOUT_MS = 30000;
+const TABLE_ROWS_MAX = 100;
+const BOX_ID_PATTERN = /^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$/;
+
+let credential = ""; // kept in memory only
+
+class ReplyError extends Error {
+  constructor(message, status = 0) {
+    super(message);
+    this.status = status;
+  }
+}
+
+async function fetchJson(path, method = "GET") {
+  const headers = credential ? { Authorization: `Bearer ${credential}` } : {};
+  const signal = AbortSignal.timeout(method === "GET" ? REQUEST_TIMEOUT_MS : COMMAND_TIMEOUT_MS);
+  let response, reply;
+  try {
+    response = await fetch(path, { method, headers, signal });
+    reply = await response.json().catch((error) => (response.ok ? Promise.reject(error) : {}));
+  } catch {
+    throw new ReplyError("this replica does not answer");
+  }
+  if (!response.ok) throw new ReplyError(reply.error ?? `HTTP status ${response.status}`, response.status);
+  return reply;
+}
+
+const isOperator = () => credential.startsWith("v1.operator.");
+
+function requireOperator() {
+  if (!isOperator()) throw new Error("sign in with the operator's credential");
+}
+
+let boxRequestCount = 0;
+
+async function refreshBoxes() {
+  const requestNumber = ++boxRequestCount;
+  const query = new URLSearchParams({ limit: TABLE_ROWS_MAX });
+  for (const name of ["search", "tag", "state"]) {
+    const value = getElement(name).value.trim();
+    if (value) query.set(name, value);
+  }
+  let page = { boxes: [] };
+  let message = ["Sign in with the operator's credential to list the boxes.", "muted"];
+  try {
+    if (isOperator()) {
+      page = await fetchJson(`v1/boxes?${query}`);
+      const suffix = page.count > page.boxes.length ? `; the first ${page.boxes.length} are listed` : "";
+      message = [`${formatCount(page.count)} ${page.count === 1 ? "box" : "boxes"}${suffix}`, "muted"];
+    }
+  } catch (error) {
+    message = [`Cannot list the boxes: ${error.message}`, "bad"];
+  }
+  if (requestNumber !== boxRequestCount) return;
+  showMessage("boxes-message", ...message);
+  const rows = page.boxes.map((box) => [
+    createButton(box.id, "explain", box.id),
+    createBadge(formatCode(box.state), BOX_STATE_COLORS[box.state]),
+    formatOptional(box.last_contact_age_s, (age) => `${formatAge(age)} ago`),
+    box.version ? `${box.version}${box.variant ? `, variant ${box.variant}` : ""}` : "–",
+    formatOptional(box.offered_per_s, formatCount),
+    formatOptional(box.refusal_rate),
+    formatOptional(box.late_count, formatCount),
+    formatOptional(box.error_rate),
+    formatOptional(box.upload_result, formatCode),
+    Object.entries(box.tags).map(([key, value]) => `${key}=${value}`).join(" "),
+  ]);
+  const headings = ["Box", "State", "Last contact", "Version", "Requests a second", "Refused", "Late since boot", "Error", "Last upload", "Tags"];
+  fillTable("boxes", headings, rows);
+}
+
+async function lookUpRound(lastRound) {
+  const [roundText, boxId] = ["round", "box"].map((id) => getElement(id).value.trim());
+  const round = roundText || lastRound;
+  fillTable("participants", [], []);
+  try {
+    requireOperator();
+    if (round === undefined) throw new Error("no round has been decided yet");
+    if (!/^[1-9][0-9]{0,14}$/.test(round)) throw new Error("a round is a whole number from 1");
+    if (boxId && !BOX_ID_PATTERN.test(boxId)) throw new Error("a box id has 1 to 64 letters, digits, '_' or '-'");
+    if (boxId) {
+      const reply = await fetchJson(`v1/boxes/${boxId}?round=${round}`);
+      showMessage("lookup-message", `Round ${round}, ${reply.box_id}: ${reply.explanation}`);
+    } else {
+      const [manifest] = await fetchJson(`v1/manifests?after=${round - 1}&limit=1`);
+      if (manifest?.round !== Number(round)) throw new Error(`round ${round} is not decided or no longer stored`);
+      drawParticipants(manifest);
+    }
+  } catch (error) {
+    showMessage("lookup-message", `Cannot look that up: ${error.message}`, "bad");
+  }
+}
+
+function drawParticipants({ round, updates, rejected, absent = {} }) {
+  const absences = Object.entries(absent).flatMap(([reason, ids]) => ids.map((id) => [id, `absent: ${formatCode(reason)}`]));
+  const describeUpdate = ({ weight, variant }) => `weight ${weight.toPrecision(3)}${variant ? ` in variant ${variant}` : ""}`;
+  const rows = [
+    ...rejected.map(({ box_id, reason }) => [box_id, `rejected: ${formatCode(reason)}`]),
+    ...absences,
+    ...updates.toSorted((a, b) => b.weight - a.weight).map((update) => [update.box_id, describeUpdate(update)]),
+  ];
+  fillTable("participants", ["Box", "Result"], rows.slice(0, TABLE_ROWS_MAX));
+  const counts = Object.entries({ counted: updates, rejected, absent: absences }).map(([name, items]) => `${formatCount(items.length)} ${name}`);
+  const suffix = rows.length > TABLE_ROWS_MAX ? `; the first ${TABLE_ROWS_MAX} are listed` : "";
+  showMessage("lookup-message", `Round ${round}: ${counts.join(", ")}${suffix}`);
+}
+
+// The revision keeps a request that timed out from taking effect after a later command.
+async function runCommand(path, question, describeResult) {
+  try {
+    requireOperator();
+    if (!confirm(question)) return;
+    showMessage("command-message", "Working…", "muted");
+    const revision = await fetchJson(`v1/admin/${path}`);
+    const state = await fetchJson(`v1/admin/${path}?revision=${revision}`, "POST");
+    showMessage("command-message", describeResult(state), "good");
+  } catch (error) {
+    showMessage("command-message", `Not confirmed: ${error.message}`, "bad");
+  }
+}
+
+const freezeRounds = () =>
+  runCommand("freeze", "Stop committing rounds? Boxes keep serving the current version.", () => "Rounds are frozen.");
+
+const resumeRounds = () => runCommand("resume", "Commit rounds again?", () => "Rounds have resumed.");
+
+const rollBack = (version) =>
+  runCommand(
+    `rollback/${version}`,
+    `Serve the weights of version ${version} on every box? Training continues from them unless rounds are frozen.`,
+    (state) => `Version ${state.model.version} has the weights of version ${version}.`,
+  );

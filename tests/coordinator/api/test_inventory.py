@@ -1,0 +1,116 @@
+"""The list of boxes, the reasons for missed rounds and access to the figures, on real replicas."""
+
+import asyncio
+import json
+
+from msgspec.structs import replace
+
+from mirabel.coordinator import node
+from mirabel.coordinator.explanation import explain_decided_round
+from mirabel.coordinator.monitoring import last_reports
+from mirabel.scheduling.demand import DemandReport
+from mirabel.wire.boxes import Report
+from mirabel.wire.manifest import CountedUpdate
+from tests.support.commands import run_command
+from tests.support.coordinators import run_embedded_replica, run_embedded_replicas
+from tests.support.histories import create_digest, create_manifest
+from tests.support.waiting import wait_until_async
+
+
+async def send_report(replica, box_id, sequence=1, **fields):
+    zeros = (0,) * len(replica.config.fleet.model.tasks)
+    demand = DemandReport(1, sequence, sequence, zeros, zeros, zeros, zeros, zeros)
+    await replica.create_client(box_id).send_report(Report(box_id, demand, 1, 0, 0, **fields))
+
+
+async def list_box_ids(replica):
+    _, body = await replica.send_request("GET", "/v1/boxes", url=replica.config.address.url)
+    return [box["id"] for box in json.loads(body).get("boxes", ())]
+
+
+async def test_boxes_lists_trouble_first_and_filters_by_tag(replica):
+    for box_id, sequence, late_count in (("box-a", 1, 0), ("box-b", 1, 0), ("box-b", 2, 3)):
+        await send_report(replica, box_id, sequence, late_count=late_count)
+    await asyncio.to_thread(replica.operator.tag_box, "box-a", ["depot=north"])
+    await asyncio.to_thread(replica.operator.enroll_box, "box-c", ["depot=north"])
+    await asyncio.to_thread(replica.operator.revoke_box, "box-d")
+    arguments = ("boxes", "--data-dir", replica.layout.directory)
+    result = await asyncio.to_thread(run_command, *arguments)
+    assert [line.split()[:2] for line in result.stdout.splitlines()[1:]] == [
+        ["box-b", "late"],
+        ["box-c", "never_reported"],
+        ["box-a", "serving"],
+        ["box-d", "revoked"],
+    ]
+    result = await asyncio.to_thread(run_command, *arguments, "--tag", "depot=north", "--json")
+    assert [(box["id"], box["version"], box["tags"]) for box in json.loads(result.stdout)] == [
+        ("box-c", None, {"depot": "north"}),
+        ("box-a", 1, {"depot": "north"}),
+    ]
+
+
+async def test_the_reason_for_a_missed_round_stays_with_that_round(replica):
+    await send_report(replica, "box-a", upload_round=1, upload_result="byte_budget")
+    await send_report(replica, "box-b")
+    await asyncio.to_thread(replica.operator.revoke_box, "box-c")
+    await replica.decide_round(1)
+    await send_report(replica, "box-b", upload_round=1, upload_result="link_too_slow")
+    await replica.decide_round(2)
+    for box_id in ("box-a", "box-b"):
+        await send_report(replica, box_id, 2, upload_round=3, upload_result="no_compute")
+    for box_id, expected in (("box-a", "budget"), ("box-b", "too slow"), ("box-c", "revoked")):
+        result = await asyncio.to_thread(replica.operator.explain_box, box_id, 1)
+        assert expected in result.explanation
+
+
+def test_explanation_names_an_update_that_was_capped():
+    update = CountedUpdate("box-a", create_digest(1), 0.5, note="weight_capped")
+    _, text = explain_decided_round("box-a", create_manifest(1, updates=(update,)), {})
+    assert "was capped" in text
+
+
+async def test_a_restarted_replica_reads_the_last_reports_from_its_disk(tmp_path, monkeypatch):
+    monkeypatch.setattr(last_reports, "SAVE_INTERVAL_S", 0.05)
+    async with run_embedded_replica(tmp_path) as replica:
+        await send_report(replica, "box-a")
+
+        async def is_saved():
+            path = replica.config.data_dir / "last-reports"
+            return path.exists() and b"box-a" in path.read_bytes()
+
+        await wait_until_async(is_saved)
+        await replica.stop()
+        await replica.start()
+        assert await list_box_ids(replica) == ["box-a"]
+
+
+async def test_a_restarted_replica_copies_the_last_reports_of_its_peers(tmp_path):
+    async with run_embedded_replicas(tmp_path, 3) as replicas:
+        await send_report(replicas[0], "box-a")
+        await wait_until_async(lambda: list_box_ids(replicas[2]))
+        await replicas[2].stop()
+        assert not (replicas[2].config.data_dir / "last-reports").exists()
+        await replicas[2].start()
+        assert await wait_until_async(lambda: list_box_ids(replicas[2])) == ["box-a"]
+
+
+async def test_figures_need_a_credential_off_loopback(replica, monkeypatch):
+    async def get_status(path, credential, method="GET"):
+        headers = {"Authorization": f"Bearer {credential}"}
+        return (await replica.send_request(method, path, headers=headers))[0]
+
+    assert await get_status("/metrics", "") == 200
+    monkeypatch.setattr(node, "is_loopback", lambda _: False)
+    replaced = await asyncio.to_thread(replica.operator.issue_viewer_credential)
+    viewer = await asyncio.to_thread(replica.operator.issue_viewer_credential)
+    for path in ("/metrics", "/dashboard/data.json"):
+        credentials = ("", replaced, replica.issue_credential("box-a"), viewer)
+        assert [await get_status(path, item) for item in credentials] == [401, 401, 403, 200]
+    assert await get_status("/", "") == 200
+    assert await get_status("/v1/boxes", viewer) == 403
+    assert await get_status("/v1/admin/freeze", viewer, "POST") == 403
+
+    await replica.stop()
+    replica.config = replace(replica.config, public_monitoring=True)
+    await replica.start()
+    assert await get_status("/metrics", "") == 200
