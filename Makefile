@@ -2,15 +2,27 @@ PYTHON ?= python3
 BIN := .venv/bin
 export PATH := $(PATH):$(CURDIR)/.tools/bin
 
-.PHONY: demo test lint format setup lock
+TORCH_VERSION := 2.13.0
+LOWEST_TESTS := tests/cli/test_operate.py tests/security/test_tls.py \
+	'tests/harness/test_runs.py::test_promises_hold_under_chaos[1]'
+
+.PHONY: demo test test-lowest lint format setup lock
 
 demo: setup
 	@$(BIN)/mirabel demo
 
 # Tests marked `cluster` depend on timing, so they get the machine to themselves.
-test: setup
+test: setup .venv/.torch
+	@tools/install-test-programs.sh .tools
 	$(BIN)/pytest -q -m "not cluster" --numprocesses auto --maxprocesses 8
 	$(BIN)/pytest -q -m cluster
+
+# The oldest release of each dependency that pyproject.toml allows, under a wheel of this checkout.
+test-lowest: setup
+	$(BIN)/uv venv --quiet --clear --python $(BIN)/python .venv-lowest
+	$(BIN)/uv pip install --quiet --python .venv-lowest --resolution lowest-direct .
+	$(BIN)/uv pip install --quiet --python .venv-lowest hypothesis pytest pytest-asyncio pytest-timeout
+	.venv-lowest/bin/pytest -q $(LOWEST_TESTS)
 
 lint: .venv/.installed
 	$(BIN)/ruff check .
@@ -28,6 +40,12 @@ setup: .venv/.installed
 lock: .venv/.installed
 	$(BIN)/uv pip compile --quiet pyproject.toml --group dev --universal --python-version 3.11 \
 		--generate-hashes --no-header --output-file requirements.lock
+
+# The tests use the CPU alone. Where pip is offered no CPU build, as on PyPI for x86-64, add
+# PyTorch's CPU index with PIP_EXTRA_INDEX_URL to save several GB.
+.venv/.torch: .venv/.installed
+	$(BIN)/pip install --quiet torch==$(TORCH_VERSION)
+	@touch $@
 
 $(BIN)/uv:
 	$(PYTHON) -m venv .venv

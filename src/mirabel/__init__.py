@@ -32,6 +32,8 @@ _MODULES_BY_NAME = {
 
 
 def __getattr__(name: str) -> Any:
+    if name == "__version__":
+        return importlib.import_module("importlib.metadata").version(__name__)
     if name not in _MODULES_BY_NAME:
         raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
     return getattr(importlib.import_module(f"mirabel.learning.{_MODULES_BY_NAME[name]}"), name)
