@@ -160,6 +160,10 @@ class Replica:
             with contextlib.suppress(UnavailableError):
                 self.call("write_value", key, entry[1], value)
 
+    def count_member_starts(self):
+        """A child process is no sign of a start, since the first one is `etcd --version`."""
+        return self.log_file.read_text().count("waiting for the etcd member to join a quorum")
+
     def count_events(self, event):
         return self.log_file.read_text().count(f'"event":"{event}"')
 

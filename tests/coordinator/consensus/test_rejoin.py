@@ -278,8 +278,9 @@ def test_restart_changes_no_membership_unless_the_peers_know_the_disk_to_be_old(
         assert count_events(replicas, "etcd_learner_added") == learner_count + 1
 
         restarted.kill()
+        start_count = restarted.count_member_starts()
         restarted.start()
-        wait_until(restarted.list_members)
+        wait_until(lambda: restarted.count_member_starts() > start_count)
         dying.kill()
         running.write_value("21")
         assert restarted.read_value() == "21"
