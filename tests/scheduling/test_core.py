@@ -5,6 +5,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from mirabel.scheduling.core import ServingCore
+from mirabel.scheduling.latency import LatencyModel
+from mirabel.scheduling.settings import ServingSettings
 from tests.support.scheduling import (
     BUDGET_UNITS_PER_S,
     DEADLINE_S,
@@ -235,3 +238,21 @@ def test_slack_is_the_time_until_an_admitted_request_enters_its_margin():
     assert core.get_slack(0) == pytest.approx(0.07)
     core.start_batch(0)
     assert core.get_slack(0) == pytest.approx(0.13)
+
+
+def test_paced_box_admits_again_after_a_pause_during_a_native_batch():
+    core = ServingCore(ServingSettings(), DEADLINE_S, LatencyModel(1e-4, 2e-5))
+    assert core.submit("paused", (0,), 1, 0.0, DEADLINE_S, 0.0) is None
+    assert core.start_batch(0.0).requests == ["paused"]
+    core.finish_batch(0.9, 0.9)  # on the native device, the pause counts as the batch's duration
+    core.host.record_run_queue(0.1)  # a contended box spaces its batches
+    core.host.update_margin(core.latency.predict_duration(1), 0.9)
+    answered_times_s = []
+    for now_s in np.arange(0.91, 10.0, 0.005):
+        if core.check_arrival((0,), now_s, now_s) is None:
+            core.submit(now_s, (0,), 1, now_s, now_s + DEADLINE_S, now_s)
+        if (batch := core.start_batch(now_s)) and batch.row_count:
+            core.finish_batch(1.2e-4, now_s + 1.2e-4)
+            answered_times_s += batch.requests
+    assert min(answered_times_s, default=np.inf) < 1.9
+    assert sum(8.0 <= time_s < 9.0 for time_s in answered_times_s) == 200

@@ -182,6 +182,9 @@ class ServingCore(Generic[R]):
             reason = "stale"
         elif not self._plan and self._lacks_room(arrival_s, due_s, now_s):
             reason = "overload"
+            # `submit` does not see this request, so a pessimistic estimate needs a probe from here.
+            if not self._running and now_s - self._resume_at_s > _PROBE_INTERVAL_S:
+                self._needs_probe = True
         self.load.offered_counts[task_indices] += reason is not None
         return reason
 
