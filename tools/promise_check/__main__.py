@@ -61,7 +61,7 @@ def report_stage(stage: str, directory: Path) -> bool:
     history, exports = read_history(directory), read_exports(directory)
     result = check_history(history, exports)
     if stage == "control":
-        print("Negative control: a single replica and a box return with old disks")
+        print("Negative control: a single replica and every box return with old disks and records")
         print(f"  reported: {', '.join(sorted(result.violations))}")
         missed_rules = sorted(CONTROL_RULES - set(result.violations))
     else:
@@ -90,6 +90,7 @@ def main() -> int:
     add_option("--output-dir", type=Path, help="a stage that it already holds is only checked")
     add_option("--seed", type=int, default=random.randrange(10_000), help="default: random")
     add_option("--stages", nargs="+", choices=REPLICA_COUNTS, default=list(REPLICA_COUNTS))
+    add_option("--device", choices=("metered", "native"), default="metered", help="of the boxes")
     add_option("--every-fault", action="store_true", help="in every stage")
     add_option("--only", default="", metavar="TEXT", help="the faults whose names contain TEXT")
     add_option("--repeats", type=int, default=1, help="of each fault")
@@ -104,7 +105,9 @@ def main() -> int:
         if not directory.exists():
             schedule = partial(run_faults, options, stage)
             replica_count, tls = REPLICA_COUNTS[stage], stage == "tls"
-            asyncio.run(record_run(directory, replica_count, options.seed, schedule, tls))
+            asyncio.run(
+                record_run(directory, replica_count, options.seed, schedule, tls, options.device)
+            )
         has_passed &= report_stage(stage, directory)
         sys.stdout.flush()
     print("Passed." if has_passed else "FAILED.")

@@ -65,13 +65,24 @@ def copy_extents(source: str, target: str) -> None:
                 raise
 
 
+async def replace_directory(source: Path | None, target: Path) -> None:
+    """Make `target` a copy of `source`, or empty if `source` is `None`."""
+    if target.exists():
+        await asyncio.to_thread(shutil.rmtree, target)
+    target.mkdir(parents=True, mode=0o700)
+    if source is not None:
+        await asyncio.to_thread(
+            shutil.copytree, source, target, copy_function=copy_extents, dirs_exist_ok=True
+        )
+
+
 class Cluster:
     def __init__(self, directory: Path, history: History) -> None:
         self.directory = directory / "cluster"
         self.nodes_file = self.directory / "cluster.json"
         self.history = history
         self.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        self._snapshot_directory = directory / "snapshots"
+        self.snapshot_directory = directory / "snapshots"
         self._process: asyncio.subprocess.Process | None = None
         self._nodes: dict[str, dict] = {}
 
@@ -151,15 +162,9 @@ class Cluster:
         """Leave the dead node's disk "kept", "empty" or "old". A kept one is the next old one."""
         fault.disk = disk
         data_directory = Path(self.get_node(fault.node_id)["data_dir"])
-        snapshot = self._snapshot_directory / fault.node_id
+        snapshot = self.snapshot_directory / fault.node_id
         source, target = (data_directory, snapshot)[:: 1 if disk == "kept" else -1]
-        if target.exists():
-            await asyncio.to_thread(shutil.rmtree, target)
-        target.mkdir(parents=True, mode=0o700)
-        if disk != "empty":
-            await asyncio.to_thread(
-                shutil.copytree, source, target, copy_function=copy_extents, dirs_exist_ok=True
-            )
+        await replace_directory(None if disk == "empty" else source, target)
 
     async def end_fault_when_listening(self, fault: Fault) -> None:
         """A box's socket listens before its server runs, so this waits for any reply."""

@@ -18,6 +18,10 @@ class Export:
     digest: str
     markers: np.ndarray  # the weights that only the check's own updates change
     probabilities: dict[str, np.ndarray]  # by task, for every image of the traffic
+    variants: dict[int, "Export"] = field(default_factory=dict)  # only of a stable model
+
+    def get_model(self, variant: int | None) -> "Export | None":
+        return self if variant == 0 else self.variants.get(variant)
 
 
 @dataclass
@@ -36,12 +40,18 @@ def read_history(directory: Path) -> History:
 
 def read_exports(directory: Path) -> dict[int, Export]:
     images, exports = model.generate_traffic_dataset()["images"], {}
-    for path in (directory / "models").glob("*.safetensors"):
+    # A version's stable model, "VERSION-0", sorts before its variants.
+    for path in sorted((directory / "models").glob("*.safetensors")):
+        version, variant = map(int, path.stem.split("-"))
         content = path.read_bytes()
         weights = safetensors.numpy.load(content)
-        exports[int(path.stem)] = Export(
+        export = Export(
             blake3.blake3(content).hexdigest(),
             weights[model.MARKER_TENSOR][0].copy(),
             model.compute_probabilities(weights, images),
         )
+        if variant:
+            exports[version].variants[variant] = export
+        else:
+            exports[version] = export
     return exports

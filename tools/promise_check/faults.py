@@ -4,9 +4,16 @@ import asyncio
 import random
 import signal
 import time
+from collections.abc import Awaitable, Callable
 from functools import partial
 
-from tools.promise_check.cluster import ROUND_PERIOD_S, Cluster, send_signal, wait_until
+from tools.promise_check.cluster import (
+    ROUND_PERIOD_S,
+    Cluster,
+    replace_directory,
+    send_signal,
+    wait_until,
+)
 from tools.promise_check.fleet_client import FleetClient
 from tools.promise_check.model import UPLOADER_IDS
 
@@ -64,14 +71,21 @@ class FaultSchedule:
             stopped.set()
 
     async def run_negative_control(self) -> None:
-        """Give a single replica and a box old disks, which the promises do not cover."""
-        await self._prepare_snapshots()
+        """Restore every node's disk together with its second record, which no promise covers.
+
+        A current record or one current box would make the replica wait instead.
+        """
+        cluster = self._cluster
+        records, snapshot = cluster.directory / "records", cluster.snapshot_directory / "records"
+        await self._wait_for_commit()
+        await self._restart_cluster("terminate", partial(replace_directory, records, snapshot))
+        await self._wait_for_commit()
         for _ in range(3):
             await self._wait_for_commit()
         await asyncio.sleep(ROUND_PERIOD_S / 2)
-        faults = [await self._cluster.stop_node(item) for item in ("coordinator-0", "box-0001")]
-        for fault in faults:
-            await self._cluster.restart_node(fault, "old")
+        faults = await asyncio.gather(*map(cluster.stop_node, cluster.list_node_ids()))
+        await replace_directory(snapshot, records)
+        await asyncio.gather(*(cluster.restart_node(fault, "old") for fault in faults))
         # The old disk may hold every box's update for its open round, and so repeat its outputs.
         for _ in range(2):
             await self._wait_for_commit()
@@ -158,7 +172,9 @@ class FaultSchedule:
                 self._restart_nodes({self._random.choice(self._box_ids): "old"}, 0.2),
             )
 
-    async def _restart_cluster(self, kind: str) -> None:
+    async def _restart_cluster(
+        self, kind: str, while_stopped: Callable[[], Awaitable[None]] | None = None
+    ) -> None:
         cluster = self._cluster
         async with self._box_lock, self._trainer_lock:
             await self._wait_for_round_end()
@@ -170,6 +186,8 @@ class FaultSchedule:
             else:
                 faults = [cluster.begin_fault(item, kind) for item in node_ids]
             await cluster.stop()
+            if while_stopped is not None:
+                await while_stopped()
             await asyncio.gather(*(cluster.prepare_disk(f, disks[f.node_id]) for f in faults))
             await asyncio.gather(cluster.start(), *map(cluster.end_fault_when_listening, faults))
 

@@ -33,6 +33,7 @@ class FleetClient:
         replica_ids = cluster.list_node_ids("coordinator")
         self._urls = {node_id: cluster.get_node(node_id)["url"] for node_id in replica_ids}
         self._credentials = {"operator": (cluster.directory / "operator/credential").read_text()}
+        self._variants_by_version: dict[int, list[dict]] = {1: []}
         self.leader_id = replica_ids[0]
         self.round = self.version = self.exported_version = 0
         self.round_end_s = 0.0
@@ -54,6 +55,7 @@ class FleetClient:
             await asyncio.sleep(0.05)
 
     async def watch_manifests(self) -> None:
+        await self.poll_manifests(0)
         while True:
             await self.poll_manifests(max(0, self.round - 4))
             await asyncio.sleep(0.5)
@@ -64,21 +66,40 @@ class FleetClient:
             if manifests := await self._get_json(f"{url}/v1/manifests?after={after_round}"):
                 view = ManifestView(node_id, sent_s, time.monotonic(), manifests)
                 self._history.manifest_views.append(view)
+                for manifest in manifests:
+                    self._variants_by_version.setdefault(manifest["version"], manifest["variants"])
 
     async def export_models(self) -> None:
-        """Export every version soon after its commit, before it can be pruned."""
+        """Export every model of every version soon after its commit, before it can be pruned."""
+        paths_by_digest: dict[str, Path] = {}
         while True:
             version = self.exported_version + 1
-            if version <= self.version:
-                options = ("--json", "--output", self._model_directory / f"{version}.safetensors")
-                command = await self._cluster.run_command("export", version, options=options)
-                self.exported_version += command.exit_status == 0
+            if version > self.version or version not in self._variants_by_version:
+                await asyncio.sleep(0.1)
+                continue
+            await self._export_model(version, 0)
+            for item in self._variants_by_version[version]:
+                variant, digest = item["variant"], item["model_digest"]
+                if digest in paths_by_digest:
+                    self._get_model_path(version, variant).hardlink_to(paths_by_digest[digest])
+                else:
+                    paths_by_digest[digest] = await self._export_model(version, variant)
+            self.exported_version = version
+
+    def _get_model_path(self, version: int, variant: int) -> Path:
+        return self._model_directory / f"{version}-{variant}.safetensors"
+
+    async def _export_model(self, version: int, variant: int) -> Path:
+        path = self._get_model_path(version, variant)
+        options = ("--json", "--variant", str(variant), "--output", path)
+        while (await self._cluster.run_command("export", version, options=options)).exit_status:
             await asyncio.sleep(0.3)
+        return path
 
     async def upload_updates(self, box_id: str) -> None:
         """Upload once per round, in most rounds close to its end."""
         await wait_until(lambda: self.exported_version, "version 1 is exported")
-        template = safetensors.numpy.load_file(self._model_directory / "1.safetensors")
+        template = safetensors.numpy.load_file(self._get_model_path(1, 0))
         draw = self._random
         while True:
             round_number, base_version = self.round, self.version
@@ -183,6 +204,7 @@ class FleetClient:
             round=fleet["round"],
             version=pointer["version"],
             digest=pointer["digest"],
+            variant_digests=[item["digest"][:16] for item in pointer.get("variants", ())],
             stored_digests=[digest[:16] for digest in status["stored_models"]],
         )
         self._history.replica_views.append(view)

@@ -29,6 +29,7 @@ class Inference(Struct, gc=False):
     error: str = ""
     echoed_id: str | None = None
     version: int = 0
+    variant: int | None = None
     labels: list[int] = []
     probabilities: list[float] = []
 
@@ -85,6 +86,7 @@ class ReplicaView(Struct):
     round: int
     version: int
     digest: str
+    variant_digests: list[str]
     stored_digests: list[str]
 
 

@@ -79,6 +79,7 @@ def decode_reply(request: Inference, status: int, json_length: str | None, body:
     request.echoed_id = reply.get("id")
     version = reply.get("model_version")
     request.version = int(version) if isinstance(version, str) and version.isdecimal() else 0
+    request.variant = reply.get("parameters", {}).get("model_variant")
     outputs = {}
     for tensor in reply["outputs"]:
         dtype = {"INT64": "<i8", "FP32": "<f4"}[tensor["datatype"]]

@@ -35,6 +35,10 @@ def perturb_output(history: History) -> None:
     find_answer(history, 3).probabilities[0] += 0.01
 
 
+def name_unknown_variant(history: History) -> None:
+    find_answer(history, 6).variant = 5
+
+
 def lower_answer_version(history: History) -> None:
     find_answer(history, 4).version -= 1
 
@@ -91,6 +95,7 @@ MUTATIONS: dict[str, Callable[[History], None]] = {
     "P1 lost": drop_reply,
     "P1 late": delay_answer,
     "P1 wrong_output": perturb_output,
+    "P1 uncommitted_version": name_unknown_variant,
     "P1 unexpected_status": accept_invalid_pixels,
     "P2 manifests_differ": change_manifest,
     "P2 not_on_majority": remove_stored_models,

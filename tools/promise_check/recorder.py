@@ -23,7 +23,7 @@ Schedule = Callable[[FaultSchedule], Awaitable[None]]
 
 
 async def record_run(
-    directory: Path, replica_count: int, seed: int, schedule: Schedule, tls: bool = False
+    directory: Path, replica_count: int, seed: int, schedule: Schedule, tls: bool, device: str
 ) -> None:
     (directory / "models").mkdir(parents=True)
     history = History(replica_count, Traffic())
@@ -32,7 +32,7 @@ async def record_run(
     try:
         await cluster.start(
             *("--boxes", 4, "--coordinators", replica_count, "--round-period", ROUND_PERIOD_S),
-            *("--dataset", dataset_file, "--validation", validation_file),
+            *("--dataset", dataset_file, "--validation", validation_file, "--device", device),
             *(["--tls"] if tls else []),
         )
         session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=cluster.tls_context))

@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 
 import numpy as np
 
@@ -11,10 +11,12 @@ from tools.promise_check.evidence import Export, Result
 from tools.promise_check.history import History, Manifest
 
 _MANIFEST_KEYS = {"round", "status", "reason", "version", "base_version", "model_digest"}
-_MANIFEST_KEYS |= {"task_weights", "updates", "rejected", "commit_delay_s"}
+_MANIFEST_KEYS |= {"task_weights", "updates", "rejected", "commit_delay_s", "variants"}
+# The check's own updates belong to the stable model. These are the reasons that it can have.
+_STABLE_REJECTION_REASONS = {"validation_failed", "dominated_refused_step", "no_examples"}
 # Commits are quantised. Counting an update twice or not at all is an error of at least 0.5.
 _MARKER_TOLERANCE = 0.25
-_MARKER_NOISE_MAX = 0.01  # a counted marker is about 0.1
+_MARKER_NOISE_MAX = 0.004  # a counted marker is about 0.04
 
 
 def is_rollback(manifest: Manifest) -> bool:
@@ -31,6 +33,10 @@ def check_chain(history: History, exports: dict[int, Export], result: Result) ->
         version = manifest["version"]
         if version not in exports or exports[version].digest != manifest["model_digest"]:
             result.add_violation("P2 export_differs", f"version {version}")
+        elif {item["variant"]: item["model_digest"] for item in manifest["variants"]} != {
+            variant: export.digest for variant, export in exports[version].variants.items()
+        }:
+            result.add_violation("P2 export_differs", f"the variants of version {version}")
     for view in history.manifest_views:
         for manifest in view.manifests:
             if manifest != manifests[manifest["round"]]:
@@ -46,13 +52,14 @@ def check_chain(history: History, exports: dict[int, Export], result: Result) ->
 
 def check_replicas(history: History, exports: dict[int, Export], result: Result) -> None:
     highest: Counter[str] = Counter()
-    disclosed_version, disclosed_digest = 0, ""
+    disclosed_version, disclosed_digests = 0, []
     for sent_s, group in itertools.groupby(history.replica_views, lambda view: view.sent_s):
         views = list(group)
-        lacking = [v.node_id for v in views if disclosed_digest[:16] not in v.stored_digests]
-        if disclosed_version and len(lacking) > history.replica_count // 2:
-            text = f"at {sent_s:.3f} s, {', '.join(lacking)} lack version {disclosed_version}"
-            result.add_violation("P2 not_on_majority", text)
+        for digest in disclosed_digests:
+            lacking = [view.node_id for view in views if digest not in view.stored_digests]
+            if len(lacking) > history.replica_count // 2:
+                text = f"at {sent_s:.3f} s, {lacking} lack {digest} of version {disclosed_version}"
+                result.add_violation("P2 not_on_majority", text)
         for view in views:
             text = f"{view.node_id} reports version {view.version} at {sent_s:.3f} s"
             if view.version < highest[view.node_id]:
@@ -61,9 +68,20 @@ def check_replicas(history: History, exports: dict[int, Export], result: Result)
                 result.add_violation("P2 version_reused", text)
             highest[view.node_id] = max(highest[view.node_id], view.version)
             if view.version > disclosed_version:
-                disclosed_version, disclosed_digest = view.version, view.digest
+                disclosed_version = view.version
+                disclosed_digests = [view.digest[:16], *view.variant_digests]
     for failure in history.recovery_failures:
         result.add_violation("P2 not_recovered", f"after {history.steps[-1][1]!r}: {failure}")
+
+
+def list_stable_rejections(manifest: Manifest, exports: dict[int, Export]) -> list[str]:
+    """Return the boxes rejected for the stable model's reason, if that model kept its bytes."""
+    base = exports.get(manifest["base_version"])
+    if base is None or base.digest != manifest["model_digest"] or not manifest["variants"]:
+        return []
+    if any(item["variant"] == 0 for item in manifest["updates"]):
+        return []
+    return [i["box_id"] for i in manifest["rejected"] if i["reason"] in _STABLE_REJECTION_REASONS]
 
 
 def check_receipts(history: History, exports: dict[int, Export], result: Result) -> None:
@@ -79,7 +97,9 @@ def check_receipts(history: History, exports: dict[int, Export], result: Result)
             is_honoured = upload.round == len(manifests) + 1  # the open round
         elif manifest["status"] == "committed":
             counted = [(item["box_id"], item["digest"]) for item in manifest["updates"]]
-            is_honoured = (upload.box_id, upload.digest) in counted
+            is_honoured = (upload.box_id, upload.digest) in counted or (
+                upload.box_id in list_stable_rejections(manifest, exports)
+            )
         else:
             is_honoured = upload.box_id in [item["box_id"] for item in manifest["rejected"]]
         if not is_honoured:
@@ -104,7 +124,13 @@ def check_manifests(history: History, exports: dict[int, Export], result: Result
             result.add_violation("P4 counted_twice", f"round {number}")
         if any(key[0] in model.UPLOADER_IDS and (number, *key) not in sent for key in keys):
             result.add_violation("P4 never_sent", f"round {number}")
-        for weights in (list(task_weights.values()), [item["weight"] for item in updates] or [1]):
+        weights_by_variant = defaultdict(list)
+        for item in updates:
+            if (item["note"], item["weight"]) != ("moved", 0):
+                weights_by_variant[item["variant"]].append(item["weight"])
+        if set(weights_by_variant) - {0, *(item["variant"] for item in manifest["variants"])}:
+            result.add_violation("P4 counted_in_unknown_variant", f"round {number}")
+        for weights in (list(task_weights.values()), *weights_by_variant.values()):
             if min(weights) < 0 or not math.isclose(sum(weights), 1, abs_tol=1e-6):
                 result.add_violation("P4 invalid_weights", f"round {number}: {weights}")
         if set(task_weights) != set(model.TASKS):
@@ -128,6 +154,14 @@ def check_markers(history: History, exports: dict[int, Export], result: Result) 
         is_proportional = not len(ratios) or np.ptp(ratios) < _MARKER_TOLERANCE * ratios.max()
         if np.abs(change[weights == 0]).max() > _MARKER_NOISE_MAX or not is_proportional:
             result.add_violation("P4 weights_differ_from_manifest", f"round {number}: {ratios}")
+        # No update of the check counts in a variant. One that boxes join averages their models.
+        base = exports[versions[1]]
+        parents = np.array([item.markers for item in (base, *base.variants.values())])
+        for variant, export in exports[versions[0]].variants.items():
+            excess = export.markers - export.markers.clip(parents.min(axis=0), parents.max(axis=0))
+            if np.abs(excess).max() > _MARKER_NOISE_MAX:
+                text = f"round {number}: variant {variant} holds an update of the stable model"
+                result.add_violation("P4 weights_differ_from_manifest", text)
 
 
 def check_freezes(history: History, exports: dict[int, Export], result: Result) -> None:

@@ -139,6 +139,10 @@ def matches_export(request: Inference, export: Export) -> bool:
     return bool(error < _LOG_PROBABILITY_TOLERANCE and has_best_labels)
 
 
+def find_export(exports: dict[int, Export], version: int, variant: int | None) -> Export | None:
+    return exports[version].get_model(variant) if version in exports else None
+
+
 def check_outputs(history: History, exports: dict[int, Export], result: Result) -> None:
     answers = [request for request in history.traffic.inferences if request.status == 200]
     for request in answers:
@@ -146,15 +150,20 @@ def check_outputs(history: History, exports: dict[int, Export], result: Result) 
             result.add_violation("P1 wrong_id", describe_request(request))
         if request.pinned_version not in (None, request.version):
             result.add_violation("P1 pinned_version_ignored", describe_request(request))
-        if request.version not in exports:
+        if (export := find_export(exports, request.version, request.variant)) is None:
             result.add_violation("P1 uncommitted_version", describe_request(request))
-        elif not matches_export(request, exports[request.version]):
+        elif not matches_export(request, export):
             result.add_violation("P1 wrong_output", describe_request(request))
-    sample = [request for request in answers[::50] if request.version - 1 in exports]
-    distinct_count = sum(not matches_export(item, exports[item.version - 1]) for item in sample)
+    sample = [
+        matches_export(request, export)
+        for request in answers[::50]
+        if (export := find_export(exports, request.version - 1, request.variant))
+    ]
+    variant_count = sum(bool(request.variant) for request in answers)
     result.figures["outputs"] = (
-        f"{len(answers):,} compared with {len(exports)} exported versions; {distinct_count} of "
-        f"{len(sample)} sampled would not match the preceding version"
+        f"{len(answers):,} compared with {len(exports)} exported versions, {variant_count:,} "
+        f"from a variant; {sample.count(False)} of {len(sample)} sampled would not match the "
+        "preceding version"
     )
 
 
