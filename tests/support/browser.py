@@ -21,7 +21,7 @@ _ARGUMENTS = (
 
 
 @contextmanager
-def open_browser():
+def open_browser(accepts_any_certificate=False):
     """Yield a Selenium driver, or skip the test if Chromium or its driver is not on PATH."""
     browser_path = shutil.which("chromium") or shutil.which("google-chrome")
     driver_path = shutil.which("chromedriver")
@@ -29,6 +29,7 @@ def open_browser():
         pytest.skip("chromium and chromedriver are not on PATH")
     options = webdriver.ChromeOptions()
     options.binary_location = browser_path
+    options.accept_insecure_certs = accepts_any_certificate
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
     for argument in _ARGUMENTS:
         options.add_argument(argument)

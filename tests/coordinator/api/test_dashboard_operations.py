@@ -1,0 +1,55 @@
+"""The dashboard of a real replica with TLS and 1,000 boxes, in a browser."""
+
+import asyncio
+
+from selenium.webdriver.support.wait import WebDriverWait
+
+from mirabel.coordinator import node
+from mirabel.scheduling.demand import DemandReport
+from mirabel.wire.boxes import Report
+from tests.support.browser import open_browser
+from tests.support.coordinators import run_embedded_replica
+
+
+def operate_fleet(url, credential):
+    with open_browser(accepts_any_certificate=True) as browser:
+
+        def wait_for_text(element_id, expected):
+            WebDriverWait(browser, 30, 0.05).until(
+                lambda _: expected in browser.find_element("id", element_id).text
+            )
+
+        def confirm_click(selector):
+            browser.find_element("css selector", selector).click()
+            browser.switch_to.alert.accept()
+
+        browser.get(url)
+        wait_for_text("notice", "Sign in")
+        browser.find_element("id", "credential").send_keys(credential, "\n")
+        wait_for_text("boxes-message", "1,000 boxes")
+        first_row = browser.find_element("css selector", "#boxes tr + tr")
+        assert first_row.text.startswith("box-0777 not serving")
+        browser.find_element("id", "search").send_keys("099")
+        wait_for_text("boxes-message", "11 boxes")
+        wait_for_text("rounds", "Roll back to this")
+        confirm_click("[data-action=roll-back]")
+        wait_for_text("command-message", "Version 4 has the weights of version 2")
+        confirm_click("#freeze")
+        wait_for_text("command-message", "Rounds have resumed")
+
+
+async def test_operator_finds_a_box_rolls_back_and_resumes(tmp_path, monkeypatch):
+    monkeypatch.setattr(node, "is_loopback", lambda _: False)
+    async with run_embedded_replica(tmp_path, tls=True) as replica:
+        for number in (1, 2):
+            await replica.send_upload(replica.create_upload("box-a", number, number, seed=number))
+            await replica.decide_round(number)
+        zeros = (0,) * len(replica.config.fleet.model.tasks)
+        demand = DemandReport(1, 1, 1, zeros, zeros, zeros, zeros, zeros)
+        for index in range(1000):
+            report = Report(f"box-{index:04}", demand, 0 if index == 777 else 3, 0, 0)
+            await replica.create_client(report.box_id).send_report(report)
+        credential = replica.issue_credential("operator", "operator")
+        await asyncio.to_thread(operate_fleet, replica.urls[0], credential)
+        status = await asyncio.to_thread(replica.operator.get_replica_status, replica.urls[0])
+        assert (status.fleet.model.version, status.fleet.frozen) == (4, False)
