@@ -64,7 +64,7 @@ hung disk of C3, and etcd's learner flag. Parts of C6, C7 and C10 are **left**. 
 | D4 | A dead replica stayed a green leader | The page says that it does not answer | [test_dashboard_shows_a_fleet_of_6000_boxes](../tests/coordinator/monitoring/test_dashboard.py) |  |
 | D5 | A restarted replica forgot silent boxes | It saves the last reports, and copies its peers' | [test_a_restarted_replica_reads_the_last_reports_from_its_disk](../tests/coordinator/api/test_inventory.py), [test_a_restarted_replica_copies_the_last_reports_of_its_peers](../tests/coordinator/api/test_inventory.py) |  |
 | D6 | `explain` described the box's present state | The reason is kept in the round's manifest | [test_the_reason_for_a_missed_round_stays_with_that_round](../tests/coordinator/api/test_inventory.py) | Rounds that 0.1.0 decided have no reasons |
-| D7 | A worse version could not be found or undone from the page | Rounds show their time and accuracy, with buttons to freeze and roll back | [test_dashboard_shows_a_fleet_of_6000_boxes](../tests/coordinator/monitoring/test_dashboard.py) | The test presses only the button to freeze |
+| D7 | A worse version could not be found or undone from the page | Rounds show their time and accuracy, with buttons to freeze and roll back | [test_operator_finds_a_box_rolls_back_and_resumes](../tests/coordinator/api/test_dashboard_operations.py) |  |
 | D8 | A redraw discarded the pointer's value and the focus; errors looked like answers | Both survive a redraw, and errors say what failed | [test_dashboard_shows_a_fleet_of_6000_boxes](../tests/coordinator/monitoring/test_dashboard.py) |  |
 | D9 | The report named only the first late request | It lists the episodes, and charts late requests apart | [test_report_draws_every_series_and_keeps_text_as_text](../tests/harness/results/test_report.py) |  |
 | D10 | The report was unusable at 390 px | A tap shows values, and labels fit | [test_report_draws_every_series_and_keeps_text_as_text](../tests/harness/results/test_report.py) |  |
