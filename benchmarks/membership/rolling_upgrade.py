@@ -5,8 +5,9 @@
 
 The old version creates and starts three TLS replicas and the boxes. The run fails if a promise is
 broken, if a request is late or lost (even one that a stopping box had admitted), or if a stage of
-the upgrade closes no round with updates. A box refuses connections while it restarts, and a request
-can cross the close of its connection after the box has stopped admitting. Both are counted.
+the upgrade has no round that commits or that the gate refuses. A box refuses connections while it
+restarts, and a request can cross the close of its connection after the box has stopped admitting.
+Both are counted.
 """
 
 import argparse
@@ -27,16 +28,18 @@ from mirabel.harness.history.requests import Outcome, classify_outcomes, list_re
 STAGE_DURATION_S = 3 * ROUND_PERIOD_S
 DEADLINE_MS = 150
 # After SIGTERM a box refuses every request, and closes its idle connections from 0.2 s on.
-DRAIN_START_S, DRAIN_END_S = 0.15, 2.0
+DRAIN_START_S = 0.15
 
 
 def upgrade_nodes(fleet, stages):
-    """Return the restarts as faults for `mirabel merge`, and the stages with no progress."""
-    faults, problems = [], []
+    """Return the restarts as faults for `mirabel merge`, the stages with no progress, and when
+    each old process got SIGTERM and exited."""
+    faults, problems, drains = [], [], {}
     for node_ids in stages:
         for node_id in node_ids:
             start_time = time.time()
             fleet.stop_nodes([node_id])
+            drains[node_id] = start_time, time.time()
             fleet.start_node(node_id)
             wait_until(fleet.is_ready)
             times = {"start_time": start_time, "end_time": time.time()}
@@ -44,12 +47,13 @@ def upgrade_nodes(fleet, stages):
             print(f"upgraded {node_id} in {time.time() - start_time:.1f} s", flush=True)
         open_round = fleet.get_open_round()
         time.sleep(STAGE_DURATION_S)
-        # The gate may rightly refuse a step, so a skipped round counts if it lists updates.
+        # The gate may rightly refuse a step. Any other reason for a skip is no progress.
         if not any(
-            item.updates or item.rejected for item in fleet.client.list_manifests(open_round - 1)
+            item.updates or (item.reason or "").startswith("validation_failed")
+            for item in fleet.client.list_manifests(open_round - 1)
         ):
-            problems.append(f"no round had updates in the stage that upgraded {node_ids}")
-    return faults, problems
+            problems.append(f"no round reached the gate in the stage that upgraded {node_ids}")
+    return faults, problems, drains
 
 
 def play_upgrade(fleet, directory, boxes_first):
@@ -83,23 +87,23 @@ def play_upgrade(fleet, directory, boxes_first):
     ]
     with subprocess.Popen(load_command, stdout=subprocess.DEVNULL) as load:
         time.sleep(start_time - time.time())
-        faults, problems = upgrade_nodes(fleet, stages)
+        faults, problems, drains = upgrade_nodes(fleet, stages)
         if time.time() > start_time + duration_s + STAGE_DURATION_S / 2:
             problems.append("the traffic ended before the upgrade did")
     if load.returncode:
         sys.exit("the load generator failed")
     (directory / "faults.toml").write_text(tomli_w.dumps({"faults": faults}))
-    return problems, {fault["nodes"][0]: fault["start_time"] - start_time for fault in faults}
+    return problems, {key: [item - start_time for item in times] for key, times in drains.items()}
 
 
-def count_resets_after_drain(results_directory, box_ids, stop_times_s):
+def count_resets_after_drain(results_directory, box_ids, drains_s):
     """Count the unanswered requests that were sent to a box which no longer admitted any."""
     count = 0
     for file in list_request_files(results_directory):
         for requests in file.read_blocks():
             for request in requests[classify_outcomes(requests, DEADLINE_MS) == Outcome.LOST]:
-                stop_time_s = stop_times_s[box_ids[request["box_index"]]]
-                count += DRAIN_START_S < request["scheduled_us"] / 1e6 - stop_time_s < DRAIN_END_S
+                stop_s, exit_s = drains_s[box_ids[request["box_index"]]]
+                count += stop_s + DRAIN_START_S < request["scheduled_us"] / 1e6 < exit_s
     return int(count)
 
 
@@ -119,7 +123,7 @@ def main():
         for node_id in [*REPLICA_IDS, *fleet.box_urls]:
             fleet.start_node(node_id, *["--bootstrap"] * (node_id in REPLICA_IDS), is_old=True)
         wait_until(fleet.is_ready)
-        problems, stop_times_s = play_upgrade(fleet, directory, arguments.boxes_first)
+        problems, drains_s = play_upgrade(fleet, directory, arguments.boxes_first)
     log_directory = fleet.layout.get_log_file("any").parent
     merge = subprocess.run(
         [
@@ -129,10 +133,12 @@ def main():
     )
     summary = json.loads((directory / "results/summary.json").read_text())
     summary["reset"] = count_resets_after_drain(
-        directory / "results", list(fleet.box_urls), stop_times_s
+        directory / "results", list(fleet.box_urls), drains_s
     )
     summary["lost"] -= summary["reset"]
     problems += [f"{summary[key]} requests were {key}" for key in ("late", "lost") if summary[key]]
+    if not summary["rounds_committed"]:
+        problems.append("no round committed")
     problems += [
         f"traceback in {path.name}"
         for path in log_directory.iterdir()
