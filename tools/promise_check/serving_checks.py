@@ -15,6 +15,8 @@ _LOG_PROBABILITY_TOLERANCE = 1e-3
 _EXPIRY_STALL_MIN_S = 0.010
 # The client takes this long to put a request on the socket, during which a SIGTERM can overtake it.
 _SEND_S = 0.005
+# After a stall, a box holds its widest margin for at most 6 s.
+_REFUSAL_DURATION_MAX_S = 8.0
 _LATENCY_SHIFT_MAX_MS = 3.0
 _REFUSAL_SHIFT_MAX = 0.01
 _STANDARD_ERROR_COUNT = 4
@@ -123,6 +125,24 @@ def check_statuses(history: History, exports: dict[int, Export], result: Result)
                 post.sent_s <= item.end_s and post.received_s >= item.start_s for item in outages
             ):
                 result.add_violation("P1 labels_not_accepted", repr(post))
+
+
+def check_refusal_durations(history: History, exports: dict[int, Export], result: Result) -> None:
+    """A running box that has a model answers again, even if a restart would later hide that."""
+    longest_s = 0.0
+    for box_id, requests in group_by_box(history).items():
+        start_s, duration_s = None, 0.0
+        for request in requests:
+            if request.status in (200, NO_REPLY) or "no_model" in request.error:
+                start_s = None
+            elif request.status == 503:
+                start_s = start_s or request.sent_s
+                duration_s = max(duration_s, request.sent_s - start_s)
+        if duration_s > _REFUSAL_DURATION_MAX_S:
+            text = f"{box_id} refused every request for {duration_s:.1f} s"
+            result.add_violation("P1 stopped_serving", text)
+        longest_s = max(longest_s, duration_s)
+    result.figures["refusals"] = f"for at most {longest_s:.1f} s without an answer"
 
 
 def get_received_s(request: Inference) -> float:
@@ -242,6 +262,6 @@ def check_isolation(history: History, exports: dict[int, Export], result: Result
 
 
 CHECKS = (
-    *(check_deadlines, check_statuses, check_outputs, count_json_styles),
+    *(check_deadlines, check_statuses, check_refusal_durations, check_outputs, count_json_styles),
     *(check_version_order, check_isolation),
 )
