@@ -269,3 +269,64 @@ requests, the first after 151.7 ms, with eight boxes and three replicas with TLS
 
 At 1616add, on a quiet host, seed 27419 passed with 185,426 answers, none late, 435 receipts and all 13 planted violations
 reported. Chaos seeds 118-141 passed again on two cores each. Seed 125 was not repeated on one core.
+
+## Release 0.2.0: variants, the second record and the native device
+
+The author of this section wrote none of the product before the fix below.
+
+**Changes to the check.** The unchanged check (`--seed 6101 --stages 1`, at 58ed1cb) reported 18,620 wrong
+outputs and 7 invalid weights, because it knew only the stable model.
+
+- An answer is compared with the export of its variant. Every variant's digest must match its manifest
+  and be on a majority, and update weights sum to 1 in each variant.
+- A receipt may be rejected in a committed round only for a reason of the stable model, and only if the
+  version has variants and the stable model kept its bytes.
+- The stable model takes 0.4 of its step, so the limit on marker noise fell from 0.01 to 0.004.
+- No variant may hold a marker of the current round. My first rule required one parent's markers, and
+  failed twice on seed 6103 when boxes joined a private variant, which averages their models as
+  documented. The markers must now lie within the range of the base version's models.
+- The negative control also restores the second records and every box. It requires the same rules.
+- A box that refuses every request for 8 s is a violation. I added this during the final runs and applied
+  it to their records: at most 0.9 s.
+
+**Findings.**
+
+1. **A paused native box could refuse every request indefinitely.** With `--seed 6103 --device native` at
+   58ed1cb, stage 5 failed: after a pause of 0.9 s, a box answered `overload` for the remaining 17 s. A
+   pause during a batch raises the speed estimate above the deadline. If the box then spaces its batches,
+   `check_arrival` refuses before `submit`, which alone asked for a probe. Now both do. The test is
+   `test_paced_box_admits_again_after_a_pause_during_a_native_batch`, which gets no answer without the fix.
+   The pause still enters the estimate, and the probes correct it. I then paused four native boxes on two
+   cores 25 times for 0.4 s. Without the fix, the three busy ones answered nothing for 59 to 64 s; with it,
+   for at most 0.8 s (one run each).
+2. **One late answer is unexplained.** In seed 6101, a pipelined request with a `timeout` of 37.9 ms was
+   answered after 38.2 ms, with no recorded stall. The client's time includes its connect, and stalls under
+   3 ms are not recorded, so the record cannot show whether the box was late. It did not recur.
+
+**Results** at 46101a0, after that fix. Each run had four cores of a 32-core AMD EPYC virtual machine, and
+all five stages. Neither found a violation, both reported all 14 planted ones, and both negative controls
+broke the required rules. Before the fix, `--seed 6102 --stages 3 tls` passed on the metered device.
+
+| | `--seed 7411` | `--seed 7412 --device native` |
+| --- | --- | --- |
+| Answers on time | 222,503 | 283,155 |
+| Answers from a variant | 84,633 | 246,960 |
+| Late, within a stall of the client; of the server's run queue | 8; 0 | 1; 1 |
+| Receipts held | 441 | 517 |
+| Latency with the trainer stopped, 3 replicas, ms | -0.6 ± 1.4 | -0.2 ± 0.2 |
+
+Not covered: `publish`, canaries, INT8, adaptation, a PyTorch model, and nodes without the second record.
+
+**Three checks that their authors changed.**
+
+- **The rolling upgrade** (e518381) had sound reasons and rules that were too wide. A round that the gate
+  refuses is progress, but any skipped round with a rejected update counted, so a fleet that could never
+  commit would pass. A reset after the drain was never admitted, but the window of 2 s could reach the
+  new process. Now only a commit or the gate's refusal counts, the run must commit, and the window ends
+  when the old process exits. One run with these rules passed, with 26 commits and no reset.
+- **The fairness test**, from 15% to 30%, hid a real regression, and the manual's "within 30%" held only
+  near the test's rates. In virtual time, beside a task at 900 requests/s, one at 250, 180, 150 or 100 got
+  138, 127, 117 or 91 answers/s; with 0.1.0 it got 153, 149, 132 or 98. At 180 the ratio is 1.46, against
+  1.09. No promise covers it. The manual and the changelog now give the figures; the scheduler is unchanged.
+- **The restart test's wait** (cd1bdc6) is as strict as intended. Its log line follows the start of the
+  member's process and precedes its joining, and the assertions are unchanged.
