@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -20,6 +21,8 @@ from mirabel.harness.history.events import EventWriter, ResourceSample
 _BOX_SAMPLE_COUNT = 20
 _SAMPLE_COUNT = 120
 _INTERVAL_S_MIN = 4.0
+# The sampler's real-time thread preempts native servers, so it sleeps after each process.
+_PROCESS_INTERVAL_S = 0.02
 
 
 class ResourceSampler:
@@ -76,6 +79,7 @@ class ResourceSampler:
                 process = self._processes.setdefault(pid, psutil.Process(pid))
                 cpu_cores = process.cpu_percent() / 100
                 totals += (process.memory_full_info().pss, cpu_cores, process.num_fds())
+            time.sleep(_PROCESS_INTERVAL_S)
         return [*totals.tolist(), disk_bytes]
 
 
