@@ -79,3 +79,43 @@ The first 84 runs with these faults had late requests in 28. Those that we looke
 signals, and was sometimes busy in between. With the signals sent by a process of their own, two machines
 went from 7 failures in 32 seeds to none. A third still failed 16 of 16, all on P1, while its hypervisor
 stole a fifth of its time. We stopped using it for chaos runs, and the benchmark now prints stolen time.
+
+## The runs for 0.2.0
+
+At d619db4, seeds 0 to 199 all passed on the metered device. The release's code did not repeat that. Every
+failure below broke only P1. No failed seed was run again; each experiment has its own
+seeds. A run has two vCPUs unless stated, and stolen time is per vCPU and run.
+
+| Code | Device | Seeds | Failed | Late requests | Stolen: median, most |
+| --- | --- | --- | --- | --- | --- |
+| 6e7c847, a trial on one vCPU | metered | 1001 | 0 of 1 | 0 | 0.2 s |
+| The same | native | 1000 | 1 of 1 | 15 | 0.4 s |
+| 856db2c | metered | 0-199 | 5 of 200 | 22 | 0.5 s, 6.5 s |
+| 856db2c | native | 200-239 | 35 of 40 (not 200, 201, 218, 220, 233) | 1,153 | 0.1 s, 0.8 s |
+| 856db2c, eight vCPUs a run | native | 240-255 | 1 of 16 (245) | 1 | 0.5 s, 1.0 s |
+| 856db2c, servers at real-time priority | native | 260-277 | 0 of 18 | 0 | 0.1 s, 2.6 s |
+| 0f5c1c6, and the sampler sleeps | metered | 300-499 | 6 of 200 | 14 | 0.2 s, 3.8 s |
+| The same | native | 500-539 | 4 of 40 | 2,433, and 12 lost | 0.1 s, 0.3 s |
+
+The native failures recurred every 4.2 s. We suspected the ends of rounds, but the times matched the
+runner's resource samples. That thread read every process's PSS at real-time priority for about 0.2 s, and a
+native server, unlike a metered one, has normal priority. The sampler now sleeps for 20 ms after each
+process. The benchmark is the only check of that change. Real-time priority for native servers also removed
+the failures, but on a bus it would starve the agent.
+
+These failures remain. The last column is what coincided with them, not a proven cause.
+
+| Seed | Late | Stolen, s | Circumstance |
+| --- | --- | --- | --- |
+| 26, 114, 185 | 2, 1, 1 | 0.4, 4.6, 1.5 | `cpu_shortage` on the box, near a resource sample |
+| 412, 416, 431, 442, 464 | 2, 7, 1, 2, 1 | 3.8, 2.6, 1.1, 0.1, 0.1 | `cpu_shortage` on the box |
+| 6 | 2 | 6.5 | 18 ms of send lag |
+| 164 | 16 | 0.2 | 0.15 s into a surge of 360 requests/s; the box logged `slowdown` |
+| 366 | 1 | 0.2 | A coordinator was restarting on the same vCPUs |
+| 521, 525 (native) | 79, 6 | 0.2, 0.2 | Within 0.1 s of the end of the box's pause |
+| 526 (native) | 40 | 0.3 | `throttle` on the box |
+| 531 (native) | 2,308, and 12 lost | 0.1 | For 3 s after a pause of 2.4 s, throttled to 48%, during two surges |
+
+Three rolling upgrades from 9b64863 to 856db2c passed, one with `--boxes-first`. They kept 457 receipts and
+69 commits, and 2, 1 and 2 requests were reset by a box that had stopped admitting. The hypervisor stole
+4.3%, 0.2% and 2.7% of the CPU time.
