@@ -22,8 +22,8 @@ from mirabel.cluster.local import LocalCluster
 from mirabel.common.files import compute_digest
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.config import CoordinatorConfig
-from mirabel.learning.model import load_model
-from mirabel.learning.updates import create_random_update
+from mirabel.learning.exchange.updates import create_random_update
+from mirabel.learning.model.model import load_model
 from mirabel.wire.client import CoordinatorClient, Upload, create_session
 
 SCENARIO = """

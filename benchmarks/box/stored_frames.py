@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from mirabel.box.storage.frames import AnsweredRequest, FrameSettings, FrameStore
-from mirabel.learning.spec import ModelSpec
+from mirabel.learning.model.spec import ModelSpec
 from tests.support.serving import SPEC, encode_inference, encode_request, run_server_process
 
 SHAPE = (96, 96, 3)

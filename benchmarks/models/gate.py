@@ -24,10 +24,10 @@ import mirabel
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.operator_client import OperatorClient
 from mirabel.common.files import compute_digest
-from mirabel.learning.datasets import write_dataset
-from mirabel.learning.examples import LabelledData
-from mirabel.learning.gate import ValidationGate
-from mirabel.learning.updates import create_random_update
+from mirabel.learning.aggregation.gate import ValidationGate
+from mirabel.learning.datasets.datasets import write_dataset
+from mirabel.learning.exchange.updates import create_random_update
+from mirabel.learning.model.examples import LabelledData
 from mirabel.wire.client import CoordinatorClient, Upload, create_session
 
 FRAME_COUNT = 1000

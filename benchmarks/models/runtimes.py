@@ -24,8 +24,8 @@ from scenes import draw_frame
 
 import mirabel
 from mirabel.common.allocator import keep_freed_memory
-from mirabel.learning.backbone import INT8_RANGES
-from mirabel.learning.images import decode_image
+from mirabel.learning.datasets.images import decode_image
+from mirabel.learning.model.backbone import INT8_RANGES
 
 
 def measure_gil_hold(function):

@@ -17,11 +17,11 @@ from mirabel.harness.data.drifts import DRIFT_FAMILIES
 from mirabel.harness.data.pools import drift_images
 from mirabel.harness.data.sources import SYNTHETIC_SOURCE, Part, Source, open_source
 from mirabel.harness.scenario import Distribution
-from mirabel.learning.central import train_centrally
-from mirabel.learning.examples import LabelledData
-from mirabel.learning.gate import ValidationGate
-from mirabel.learning.model import load_model
-from mirabel.learning.settings import CentralSettings
+from mirabel.learning.aggregation.gate import ValidationGate
+from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.model.model import load_model
+from mirabel.learning.policy.settings import CentralSettings
+from mirabel.learning.training.central import train_centrally
 
 SEED = 1
 TRAINING = CentralSettings(step_count=600, batch_size=128, learning_rate=0.002, weight_decay=0.0)

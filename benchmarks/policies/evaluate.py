@@ -30,8 +30,8 @@ from mirabel.harness.data.cache import get_cached_directory
 from mirabel.harness.data.fashion_mnist import read_fashion_mnist
 from mirabel.harness.scenario import load_scenario
 from mirabel.harness.simulation.processes import count_available_cores
-from mirabel.learning.datasets import write_dataset
-from mirabel.learning.policies import split_policy
+from mirabel.learning.datasets.datasets import write_dataset
+from mirabel.learning.policy.policies import split_policy
 
 SCENARIOS = tuple(dict.fromkeys(workload.scenario for workload in WORKLOADS))
 DATA_NAMES = ("synthetic", "fashion-mnist")

@@ -20,7 +20,7 @@ from mirabel.harness.comparison.experiments import Result
 from mirabel.harness.comparison.table import PolicyRow, format_number, summarize_policies
 from mirabel.harness.events import Drift, Surge
 from mirabel.harness.scenario import load_scenario
-from mirabel.learning.policies import split_policy
+from mirabel.learning.policy.policies import split_policy
 
 # Below this excess a ratio is mostly noise, so the goal counts as met and points are given alone.
 RATIO_EXCESS_MIN = 0.01

@@ -23,11 +23,11 @@ from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.protocol.aggregator import RoundBase
 from mirabel.coordinator.protocol.records import VersionDetails
 from mirabel.harness.data.assets import prepare_assets
-from mirabel.learning.model import load_model
-from mirabel.learning.settings import FLOAT_BITS, CodecSettings
-from mirabel.learning.spec import ModelSpec
-from mirabel.learning.updates import create_random_update, decode_update
-from mirabel.learning.variants import STABLE
+from mirabel.learning.exchange.updates import create_random_update, decode_update
+from mirabel.learning.exchange.variants import STABLE
+from mirabel.learning.model.model import load_model
+from mirabel.learning.model.spec import ModelSpec
+from mirabel.learning.policy.settings import FLOAT_BITS, CodecSettings
 from mirabel.security.credentials import read_secret
 from mirabel.wire.fleet import FleetSettings
 

@@ -21,8 +21,8 @@ import uvloop
 from mirabel.cluster.plan import format_box_id
 from mirabel.common.files import compute_digest
 from mirabel.common.processes import raise_open_file_limit
-from mirabel.learning.model import load_model
-from mirabel.learning.updates import decode_update
+from mirabel.learning.exchange.updates import decode_update
+from mirabel.learning.model.model import load_model
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.upload_timing import UploadPlanner
 from mirabel.security.credentials import Identity, issue_credential

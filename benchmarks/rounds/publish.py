@@ -16,12 +16,12 @@ from benchmarks.rounds.measurement import ResourceMeter, create_parser, print_re
 from mirabel.cluster import publishing
 from mirabel.cluster.local import LocalCluster
 from mirabel.cluster.ports import PortReservation
-from mirabel.learning.datasets import write_dataset
-from mirabel.learning.detection import SCORE_MAX
-from mirabel.learning.examples import LabelledData
-from mirabel.learning.spec import ModelSpec, TaskSpec
-from mirabel.learning.updates import TrainingRecord, encode_update
-from mirabel.learning.variants import VARIANT_COUNT_MAX
+from mirabel.learning.datasets.datasets import write_dataset
+from mirabel.learning.exchange.updates import TrainingRecord, encode_update
+from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX
+from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
+from mirabel.scheduling.detection import SCORE_MAX
 from tests.support.clusters import create_plan
 from tests.support.coordinators import FleetAccess
 

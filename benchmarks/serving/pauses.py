@@ -36,7 +36,7 @@ from mirabel.harness.load.generator import count_shards, start_shards
 from mirabel.harness.runner.playback import create_workload, describe_run
 from mirabel.harness.scenario import Scenario
 from mirabel.harness.workers import Workers
-from mirabel.learning.policies import split_policy
+from mirabel.learning.policy.policies import split_policy
 
 SURGING_FRACTION = 0.3
 WARM_UP_S = 4

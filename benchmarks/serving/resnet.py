@@ -38,8 +38,8 @@ from benchmarks.serving.resnet_workload import create_frames, load_resnet
 from mirabel.cluster.local import LocalCluster, plan_local_coordinator
 from mirabel.cluster.plan import BoxPlan, FleetPlan
 from mirabel.cluster.ports import PortReservation
-from mirabel.learning.backbone import INT8_RANGES
-from mirabel.learning.images import decode_image
+from mirabel.learning.datasets.images import decode_image
+from mirabel.learning.model.backbone import INT8_RANGES
 from mirabel.wire.fleet import FleetSettings
 
 SERVERS = ("mirabel", "int8", "jpeg", "baseline", "mosec-eager", "mosec-frozen", "mosec-mirabel")

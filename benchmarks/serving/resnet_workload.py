@@ -6,8 +6,8 @@ This also runs on the package of release 0.1.0, so it uses only what that has.
 import msgspec
 import numpy as np
 
-from mirabel.learning.model import load_model
-from mirabel.learning.spec import ModelSpec, TaskSpec
+from mirabel.learning.model.model import load_model
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
 
 TASKS = (TaskSpec("crowding", 5), TaskSpec("doors", 4), TaskSpec("hazards", 3))
 

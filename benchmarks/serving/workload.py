@@ -5,8 +5,8 @@ import struct
 import msgspec
 import numpy as np
 
-from mirabel.learning.model import load_model
-from mirabel.learning.spec import ModelSpec, TaskSpec
+from mirabel.learning.model.model import load_model
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
 
 SPEC = ModelSpec(
     tasks=(TaskSpec("crowding", 5), TaskSpec("doors", 4), TaskSpec("hazards", 3)),

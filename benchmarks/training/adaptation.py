@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from mirabel.harness.scenario import load_scenario
 from mirabel.harness.simulation.simulation import simulate_scenario
-from mirabel.learning.policies import get_policy
+from mirabel.learning.policy.policies import get_policy
 
 BOX_COUNT = 40
 SEEDS = (101, 102, 103)

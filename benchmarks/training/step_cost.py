@@ -10,10 +10,10 @@ import msgspec
 import numpy as np
 
 from mirabel.harness.data.sources import Part, SyntheticSource
-from mirabel.learning.examples import Examples
-from mirabel.learning.learner import LocalLearner
-from mirabel.learning.model import load_model
-from mirabel.learning.policies import get_policy
+from mirabel.learning.model.examples import Examples
+from mirabel.learning.model.model import load_model
+from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.training.learner import LocalLearner
 from mirabel.scheduling.costs import ComputeCosts
 
 ROW_COUNT = 2500

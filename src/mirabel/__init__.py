@@ -8,26 +8,26 @@ import importlib
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
-    from mirabel.learning.backbone import Backbone as Backbone
-    from mirabel.learning.backbone import FactoredGradient as FactoredGradient
-    from mirabel.learning.backbone import ForwardPass as ForwardPass
-    from mirabel.learning.backbone import PreparedBackbone as PreparedBackbone
-    from mirabel.learning.model import Model as Model
-    from mirabel.learning.model import load_model as load_model
-    from mirabel.learning.spec import ModelSpec as ModelSpec
-    from mirabel.learning.spec import TaskSpec as TaskSpec
-    from mirabel.learning.torch_adapter import TorchBackbone as TorchBackbone
+    from mirabel.learning.model.backbone import Backbone as Backbone
+    from mirabel.learning.model.backbone import FactoredGradient as FactoredGradient
+    from mirabel.learning.model.backbone import ForwardPass as ForwardPass
+    from mirabel.learning.model.backbone import PreparedBackbone as PreparedBackbone
+    from mirabel.learning.model.model import Model as Model
+    from mirabel.learning.model.model import load_model as load_model
+    from mirabel.learning.model.spec import ModelSpec as ModelSpec
+    from mirabel.learning.model.spec import TaskSpec as TaskSpec
+    from mirabel.learning.runtime.torch_adapter import TorchBackbone as TorchBackbone
 
 _MODULES_BY_NAME = {
-    "Backbone": "backbone",
-    "FactoredGradient": "backbone",
-    "ForwardPass": "backbone",
-    "PreparedBackbone": "backbone",
-    "Model": "model",
-    "load_model": "model",
-    "ModelSpec": "spec",
-    "TaskSpec": "spec",
-    "TorchBackbone": "torch_adapter",
+    "Backbone": "model.backbone",
+    "FactoredGradient": "model.backbone",
+    "ForwardPass": "model.backbone",
+    "PreparedBackbone": "model.backbone",
+    "Model": "model.model",
+    "load_model": "model.model",
+    "ModelSpec": "model.spec",
+    "TaskSpec": "model.spec",
+    "TorchBackbone": "runtime.torch_adapter",
 }
 
 

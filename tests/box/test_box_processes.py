@@ -24,9 +24,9 @@ from mirabel.cluster.ports import PortReservation
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import open_data_directory
 from mirabel.common.toml_files import encode_toml
-from mirabel.learning.model import load_model
-from mirabel.learning.spec import TaskSpec
-from mirabel.learning.updates import inspect_update
+from mirabel.learning.exchange.updates import inspect_update
+from mirabel.learning.model.model import load_model
+from mirabel.learning.model.spec import TaskSpec
 from mirabel.wire.boxes import VariantPointer
 from tests.support.fake_coordinator import serve_fake_fleet
 from tests.support.serving import INFER_PATH, SPEC, create_images, create_json_body

@@ -7,7 +7,7 @@ import pytest
 
 from mirabel.box.shared_state import RING_ROW_COUNT, SharedState
 from mirabel.common.processes import fork_process
-from mirabel.learning.model import load_model
+from mirabel.learning.model.model import load_model
 from mirabel.scheduling.meter import IdleAccount
 from tests.support.serving import SPEC
 

@@ -10,9 +10,9 @@ from mirabel.common.errors import InputError
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.api.listener import Listener
 from mirabel.coordinator.config import CoordinatorConfig
-from mirabel.learning import initial_model
-from mirabel.learning.datasets import read_dataset
-from mirabel.learning.model import HEAD_WEIGHT, load_model
+from mirabel.learning.datasets.datasets import read_dataset
+from mirabel.learning.fitting import initial_model
+from mirabel.learning.model.model import HEAD_WEIGHT, load_model
 from tests.support.commands import invoke_command
 from tests.support.learning import SMALL_SPEC, create_data, load_small_model
 

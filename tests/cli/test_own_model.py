@@ -12,8 +12,8 @@ from PIL import Image
 
 import mirabel
 from mirabel.cluster.layout import FleetLayout
-from mirabel.learning.images import decode_image
-from mirabel.learning.model_files import decode_description
+from mirabel.learning.datasets.images import decode_image
+from mirabel.learning.model.model_files import decode_description
 from tests.support.commands import start_up_command
 
 pytestmark = pytest.mark.cluster

@@ -11,9 +11,9 @@ from mirabel.coordinator.protocol.aggregator import RoundBase
 from mirabel.coordinator.protocol.messages import Sum, SumTerm
 from mirabel.coordinator.protocol.records import VersionDetails
 from mirabel.coordinator.storage.segments import UploadEntry
-from mirabel.learning.model import HEAD_BIAS, HEAD_WEIGHT, load_model
-from mirabel.learning.updates import TrainingRecord, decode_update, encode_update
-from mirabel.learning.variants import Variant, VariantTable
+from mirabel.learning.exchange.updates import TrainingRecord, decode_update, encode_update
+from mirabel.learning.exchange.variants import Variant, VariantTable
+from mirabel.learning.model.model import HEAD_BIAS, HEAD_WEIGHT, load_model
 from mirabel.wire.fleet import FleetSettings
 from tests.support.clusters import SMALL_SPEC
 

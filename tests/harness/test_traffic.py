@@ -7,7 +7,7 @@ from mirabel.common.errors import InputError
 from mirabel.harness.conditions import BoxConditions, Link
 from mirabel.harness.scenario import DEFAULT_TASK_MIX
 from mirabel.harness.traffic import NO_LABEL, Traffic
-from mirabel.learning.spec import ModelSpec, TaskSpec
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
 from tests.support.scenarios import create_event, create_scenario
 
 SPEC = ModelSpec(tuple(TaskSpec(name, 4) for name in DEFAULT_TASK_MIX))

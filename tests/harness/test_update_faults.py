@@ -3,7 +3,7 @@ import pytest
 
 from mirabel.harness.conditions import BoxConditions
 from mirabel.harness.faults.updates import UpdateFaults
-from mirabel.learning.updates import create_random_update, decode_update, inspect_update
+from mirabel.learning.exchange.updates import create_random_update, decode_update, inspect_update
 from mirabel.scheduling.demand import TaskGuidance
 from mirabel.wire.boxes import Directive, ModelPointer
 from tests.support.learning import load_small_model

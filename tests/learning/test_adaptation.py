@@ -3,13 +3,13 @@ import numpy as np
 import pytest
 
 from mirabel.common.errors import InputError
-from mirabel.learning.adaptation import HeadAdapter
-from mirabel.learning.central import train_centrally
-from mirabel.learning.examples import LabelledData
-from mirabel.learning.model import load_model
-from mirabel.learning.policies import get_policy
-from mirabel.learning.settings import CentralSettings
-from mirabel.learning.spec import TaskSpec
+from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.model.model import load_model
+from mirabel.learning.model.spec import TaskSpec
+from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.policy.settings import CentralSettings
+from mirabel.learning.training.adaptation import HeadAdapter
+from mirabel.learning.training.central import train_centrally
 from mirabel.scheduling.costs import ComputeCosts
 from tests.support.learning import SMALL_SPEC, create_data, load_small_model, serve_examples
 

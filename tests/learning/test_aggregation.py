@@ -3,17 +3,17 @@
 import numpy as np
 import pytest
 
-from mirabel.learning.closing import BaseVersion, RoundCloser
-from mirabel.learning.examples import LabelledData
-from mirabel.learning.policies import get_policy
-from mirabel.learning.updates import (
+from mirabel.learning.aggregation.closing import BaseVersion, RoundCloser
+from mirabel.learning.exchange.updates import (
     TrainingRecord,
     UpdateSummary,
     create_random_update,
     encode_update,
     inspect_update,
 )
-from mirabel.learning.variants import VariantTable
+from mirabel.learning.exchange.variants import VariantTable
+from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.policy.policies import get_policy
 from tests.support.learning import (
     advance_version,
     close_round,

@@ -7,12 +7,13 @@ import zstandard
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from mirabel.learning.deltas import apply_delta, encode_delta
-from mirabel.learning.model import InvalidModelError, load_model
-from mirabel.learning.policies import get_policy
-from mirabel.learning.quantization import QuantizedVector, dequantize_vector, quantize_vector
-from mirabel.learning.spec import ModelSpec
-from mirabel.learning.updates import (
+from mirabel.learning.exchange.deltas import apply_delta, encode_delta
+from mirabel.learning.exchange.quantization import (
+    QuantizedVector,
+    dequantize_vector,
+    quantize_vector,
+)
+from mirabel.learning.exchange.updates import (
     InvalidUpdateError,
     create_random_update,
     decode_update,
@@ -20,6 +21,9 @@ from mirabel.learning.updates import (
     inspect_update,
     scale_update,
 )
+from mirabel.learning.model.model import InvalidModelError, load_model
+from mirabel.learning.model.spec import ModelSpec
+from mirabel.learning.policy.policies import get_policy
 from tests.support.learning import SMALL_SPEC, load_small_model
 
 REFERENCE_SPEC = ModelSpec(SMALL_SPEC.tasks)

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from mirabel.common.errors import InputError
-from mirabel.learning import array_datasets
-from mirabel.learning.datasets import read_dataset, read_dataset_for_model, write_dataset
+from mirabel.learning.datasets import array_datasets
+from mirabel.learning.datasets.datasets import read_dataset, read_dataset_for_model, write_dataset
 
 IMAGES = np.random.default_rng(0).integers(256, size=(6, 28, 28), dtype=np.uint8)
 LABELS = np.array([0, 1, 2, 0, 1, 2])

@@ -1,6 +1,6 @@
 import pytest
 
-from mirabel.learning.early_commits import EarlyCommitRule, EarlyCommitSettings
+from mirabel.learning.policy.early_commits import EarlyCommitRule, EarlyCommitSettings
 
 
 def list_round_ends(get_wrong_per_s, enabled=True):

@@ -5,9 +5,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from mirabel.learning.closing import BaseVersion, RoundCloser
-from mirabel.learning.policies import get_policy
-from mirabel.learning.variant_learner import VariantLearner
+from mirabel.learning.aggregation.closing import BaseVersion, RoundCloser
+from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.variants.variant_learner import VariantLearner
 from mirabel.scheduling.costs import ComputeCosts
 from tests.support.learning import (
     advance_version,

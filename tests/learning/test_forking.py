@@ -4,12 +4,22 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mirabel.learning.closing import BaseVersion, RoundCloser
-from mirabel.learning.clustering import cluster_sketches
-from mirabel.learning.policies import get_policy
-from mirabel.learning.sketches import SKETCH_BYTES, decode_sketches, encode_sketch, find_input_layer
-from mirabel.learning.updates import TrainingRecord, encode_update, inspect_update, replace_record
-from mirabel.learning.variants import Variant, VariantTable
+from mirabel.learning.aggregation.closing import BaseVersion, RoundCloser
+from mirabel.learning.exchange.sketches import (
+    SKETCH_BYTES,
+    decode_sketches,
+    encode_sketch,
+    find_input_layer,
+)
+from mirabel.learning.exchange.updates import (
+    TrainingRecord,
+    encode_update,
+    inspect_update,
+    replace_record,
+)
+from mirabel.learning.exchange.variants import Variant, VariantTable
+from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.variants.clustering import cluster_sketches
 from tests.support.learning import (
     advance_version,
     close_round,

@@ -5,9 +5,9 @@ import pytest
 from PIL import Image
 
 from mirabel.common.errors import InputError
-from mirabel.learning.datasets import DatasetOptions, read_dataset, read_dataset_for_model
-from mirabel.learning.images import decode_image
-from mirabel.learning.spec import ModelSpec, TaskSpec
+from mirabel.learning.datasets.datasets import DatasetOptions, read_dataset, read_dataset_for_model
+from mirabel.learning.datasets.images import decode_image
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
 
 KINDS = {"weather": "classification", "people": "count", "objects": "multi_label"}
 OPTIONS = DatasetOptions(image_shape=(4, 6, 3), task_kinds=KINDS)

@@ -5,12 +5,12 @@ import msgspec
 import numpy as np
 import pytest
 
-from mirabel.learning.learner import LocalLearner
-from mirabel.learning.model import load_model
-from mirabel.learning.operations import OperationCounter
-from mirabel.learning.policies import get_policy
-from mirabel.learning.store import ExampleStore
-from mirabel.learning.updates import decode_update
+from mirabel.learning.exchange.updates import decode_update
+from mirabel.learning.model.model import load_model
+from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.training.learner import LocalLearner
+from mirabel.learning.training.operations import OperationCounter
+from mirabel.learning.training.store import ExampleStore
 from mirabel.scheduling.costs import ComputeCosts
 from mirabel.scheduling.demand import TaskGuidance
 from tests.support.learning import create_data, load_small_model, serve_examples

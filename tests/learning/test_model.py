@@ -4,9 +4,9 @@ import pytest
 import safetensors.numpy
 
 from mirabel.common.errors import InputError
-from mirabel.learning.model import InvalidModelError, load_model
+from mirabel.learning.model.model import InvalidModelError, load_model
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
 from mirabel.learning.reference import Perceptron
-from mirabel.learning.spec import ModelSpec, TaskSpec
 from tests.support.learning import SMALL_SPEC, create_data, load_small_model
 
 

@@ -1,17 +1,17 @@
 import numpy as np
 import pytest
 
-from mirabel.learning.backbone import FactoredGradient
-from mirabel.learning.baseline_optimizer import BaselineOptimizer
-from mirabel.learning.gradients import Batch, compute_gradients, expand_gradient
-from mirabel.learning.heads import HEAD_BIAS, HEAD_WEIGHT
-from mirabel.learning.operations import OperationCounter
-from mirabel.learning.optimizer import WhitenedOptimizer
-from mirabel.learning.policies import get_policy
-from mirabel.learning.settings import WhiteningSettings
-from mirabel.learning.spectrum import flatten_spectrum
-from mirabel.learning.trajectory import Trajectory
-from mirabel.learning.whitening import InputMoment
+from mirabel.learning.aggregation.spectrum import flatten_spectrum
+from mirabel.learning.model.backbone import FactoredGradient
+from mirabel.learning.model.heads import HEAD_BIAS, HEAD_WEIGHT
+from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.policy.settings import WhiteningSettings
+from mirabel.learning.training.baseline_optimizer import BaselineOptimizer
+from mirabel.learning.training.gradients import Batch, compute_gradients, expand_gradient
+from mirabel.learning.training.operations import OperationCounter
+from mirabel.learning.training.optimizer import WhitenedOptimizer
+from mirabel.learning.training.trajectory import Trajectory
+from mirabel.learning.training.whitening import InputMoment
 from tests.support.learning import create_data, load_small_model
 
 

@@ -1,7 +1,7 @@
 import pytest
 
 from mirabel.common.errors import InputError
-from mirabel.learning.policies import POLICY_NAMES, get_policy
+from mirabel.learning.policy.policies import POLICY_NAMES, get_policy
 
 
 def test_only_the_oracle_trains_centrally():

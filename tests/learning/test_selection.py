@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from mirabel.learning.detection import ALARM_SCORE, ErrorDetector
-from mirabel.learning.selection import LabelledRow, VariantSelector
-from mirabel.learning.variants import VariantOffer, VersionOffer
+from mirabel.learning.exchange.variants import VariantOffer, VersionOffer
+from mirabel.learning.variants.selection import LabelledRow, VariantSelector
+from mirabel.scheduling.detection import ALARM_SCORE, ErrorDetector
 
 
 class Box:

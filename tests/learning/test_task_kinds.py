@@ -2,12 +2,12 @@ import msgspec
 import numpy as np
 import pytest
 
-from mirabel.learning.central import train_centrally
-from mirabel.learning.examples import LabelledData
-from mirabel.learning.model import HEAD_BIAS, InvalidModelError, load_model
-from mirabel.learning.model_files import decode_description
-from mirabel.learning.settings import CentralSettings
-from mirabel.learning.spec import ModelSpec, TaskSpec
+from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.model.model import HEAD_BIAS, InvalidModelError, load_model
+from mirabel.learning.model.model_files import decode_description
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
+from mirabel.learning.policy.settings import CentralSettings
+from mirabel.learning.training.central import train_centrally
 from tests.support.learning import SMALL_SPEC, load_small_model
 
 WEATHER = TaskSpec("weather", 2, class_names=("dry", "wet"))

@@ -10,12 +10,12 @@ from torch import nn
 
 import mirabel
 from mirabel.common.errors import InputError
-from mirabel.learning.backbone import INT8_RANGES
-from mirabel.learning.central import train_centrally
-from mirabel.learning.deltas import apply_delta, encode_delta
-from mirabel.learning.examples import LabelledData
-from mirabel.learning.initial_model import ModelSources, create_weights, read_model_inputs
-from mirabel.learning.settings import CentralSettings
+from mirabel.learning.exchange.deltas import apply_delta, encode_delta
+from mirabel.learning.fitting.initial_model import ModelSources, create_weights, read_model_inputs
+from mirabel.learning.model.backbone import INT8_RANGES
+from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.policy.settings import CentralSettings
+from mirabel.learning.training.central import train_centrally
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "fashion_mnist"
 SETTINGS = CentralSettings(step_count=60, batch_size=16, learning_rate=0.01)
@@ -196,7 +196,8 @@ def test_a_large_batch_runs_in_several_passes(model, data):
 
 
 def test_importing_the_runtime_starts_no_telemetry_thread():
-    code = "import os, mirabel.learning.onnx_runtime; print(len(os.listdir('/proc/self/task')))"
+    module = "mirabel.learning.runtime.onnx_runtime"
+    code = f"import os, {module}; print(len(os.listdir('/proc/self/task')))"
     environment = {"PATH": os.environ["PATH"], "OPENBLAS_NUM_THREADS": "1"}
     assert subprocess.check_output([sys.executable, "-c", code], env=environment) == b"1\n"
 

@@ -7,15 +7,15 @@ import pytest
 import torch
 from torch import nn
 
-from mirabel.learning.backbone import FactoredGradient, KernelGradient
-from mirabel.learning.gradients import expand_gradient
-from mirabel.learning.initial_training import train_initial_model
-from mirabel.learning.learner import LocalLearner
-from mirabel.learning.model import Model
-from mirabel.learning.policies import get_policy
-from mirabel.learning.torch_adapter import TorchBackbone
-from mirabel.learning.torch_training import run_traced_forward
-from mirabel.learning.updates import decode_update
+from mirabel.learning.exchange.updates import decode_update
+from mirabel.learning.fitting.initial_training import train_initial_model
+from mirabel.learning.model.backbone import FactoredGradient, KernelGradient
+from mirabel.learning.model.model import Model
+from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.runtime.torch_adapter import TorchBackbone
+from mirabel.learning.runtime.torch_training import run_traced_forward
+from mirabel.learning.training.gradients import expand_gradient
+from mirabel.learning.training.learner import LocalLearner
 from mirabel.scheduling.costs import ComputeCosts
 from tests.support.learning import SMALL_SPEC, create_data, load_small_model, serve_examples
 

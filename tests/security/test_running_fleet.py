@@ -14,8 +14,8 @@ from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings
 from mirabel.coordinator.main import _create_application
 from mirabel.coordinator.node import Node
-from mirabel.learning.model import load_model
-from mirabel.learning.updates import create_random_update
+from mirabel.learning.exchange.updates import create_random_update
+from mirabel.learning.model.model import load_model
 from mirabel.security.certificates import create_authority
 from mirabel.security.credentials import Identity, generate_secret, issue_credential
 from mirabel.security.tls import create_client_context

@@ -8,8 +8,8 @@ from mirabel.box.config import DeviceSettings
 from mirabel.cluster.local import LocalCluster, plan_local_coordinator
 from mirabel.cluster.plan import BoxPlan, FleetPlan
 from mirabel.cluster.ports import PortReservation
-from mirabel.learning.model import load_model
-from mirabel.learning.spec import ModelSpec, TaskSpec
+from mirabel.learning.model.model import load_model
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
 from mirabel.wire.fleet import FleetSettings
 
 SMALL_SPEC = ModelSpec(

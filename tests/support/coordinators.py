@@ -15,8 +15,8 @@ from mirabel.coordinator.api.peer_client import CALL_PATH, encode_frame_header
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.main import serve_replica
 from mirabel.coordinator.protocol.messages import Fence
-from mirabel.learning.model import load_model
-from mirabel.learning.updates import create_random_update
+from mirabel.learning.exchange.updates import create_random_update
+from mirabel.learning.model.model import load_model
 from mirabel.security.credentials import Identity, issue_credential, read_secret
 from mirabel.security.tls import create_client_context
 from mirabel.wire.boxes import BASE_VERSION_HEADER, DIGEST_HEADER

@@ -10,7 +10,7 @@ from aiohttp import web
 
 from mirabel.box.config import BoxConfig
 from mirabel.common.files import compute_digest
-from mirabel.learning.deltas import apply_delta, encode_delta
+from mirabel.learning.exchange.deltas import apply_delta, encode_delta
 from mirabel.scheduling.demand import TaskGuidance
 from mirabel.security.credentials import Identity, generate_secret, issue_credential
 from mirabel.wire.boxes import (

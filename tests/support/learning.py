@@ -2,15 +2,15 @@
 
 import numpy as np
 
-from mirabel.learning.aggregation import sum_updates
-from mirabel.learning.central import train_centrally
-from mirabel.learning.closing import BaseVersion
-from mirabel.learning.deltas import apply_delta
-from mirabel.learning.examples import Examples, LabelledData
-from mirabel.learning.model import load_model
-from mirabel.learning.settings import CentralSettings
-from mirabel.learning.spec import ModelSpec, TaskSpec
-from mirabel.learning.updates import inspect_update
+from mirabel.learning.aggregation.aggregation import sum_updates
+from mirabel.learning.aggregation.closing import BaseVersion
+from mirabel.learning.exchange.deltas import apply_delta
+from mirabel.learning.exchange.updates import inspect_update
+from mirabel.learning.model.examples import Examples, LabelledData
+from mirabel.learning.model.model import load_model
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
+from mirabel.learning.policy.settings import CentralSettings
+from mirabel.learning.training.central import train_centrally
 
 SMALL_SPEC = ModelSpec(
     tasks=(TaskSpec("first", 4), TaskSpec("second", 2), TaskSpec("third", 3)),

@@ -20,8 +20,8 @@ from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.shared_state import SharedState
 from mirabel.common.logs import configure_logging
 from mirabel.common.processes import fork_process
-from mirabel.learning.model import load_model
-from mirabel.learning.spec import ModelSpec, TaskSpec
+from mirabel.learning.model.model import load_model
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
 from mirabel.wire.fleet import FleetSettings
 from tests.support.metrics import parse_metrics
 from tests.support.waiting import wait_until

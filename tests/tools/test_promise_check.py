@@ -4,9 +4,9 @@ from pathlib import Path
 
 import numpy as np
 
-from mirabel.learning.datasets import read_dataset
-from mirabel.learning.model import load_model
-from mirabel.learning.updates import inspect_update
+from mirabel.learning.datasets.datasets import read_dataset
+from mirabel.learning.exchange.updates import inspect_update
+from mirabel.learning.model.model import load_model
 from tools.promise_check import model as checker_model
 from tools.promise_check.cluster import copy_extents
 

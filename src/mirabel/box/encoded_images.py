@@ -13,7 +13,7 @@ from collections.abc import Iterator, Sequence
 from PIL import Image, JpegImagePlugin, MpoImagePlugin, PngImagePlugin  # noqa: F401
 
 from mirabel.common.errors import InputError
-from mirabel.learning.images import decode_image, open_image
+from mirabel.learning.datasets.images import decode_image, open_image
 
 PIXEL_COUNT_MAX = 1 << 25  # 8K UHD fits
 

@@ -17,11 +17,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from mirabel.learning.adaptation import HEAD_BYTES_MAX, AdaptedHeads
-from mirabel.learning.backbone import Array
-from mirabel.learning.examples import Examples
-from mirabel.learning.model import Model
-from mirabel.learning.spec import TASK_COUNT_MAX
+from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.examples import Examples
+from mirabel.learning.model.model import Model
+from mirabel.learning.model.spec import TASK_COUNT_MAX
+from mirabel.learning.training.adaptation import HEAD_BYTES_MAX, AdaptedHeads
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.meter import IdleAccount
 

@@ -22,8 +22,8 @@ from mirabel.box.training.trainer import run_trainer
 from mirabel.common.errors import OperationError
 from mirabel.common.files import open_data_directory
 from mirabel.common.processes import fork_process
-from mirabel.learning.model import Model, preload_model
-from mirabel.learning.policies import get_policy
+from mirabel.learning.model.model import Model, preload_model
+from mirabel.learning.policy.policies import get_policy
 from mirabel.security.credentials import read_credential
 
 logger = logging.getLogger(__name__)

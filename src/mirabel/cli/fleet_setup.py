@@ -11,12 +11,12 @@ from mirabel.box.config import DeviceSettings
 from mirabel.cli.model_setup import create_model
 from mirabel.cluster.plan import BoxPlan, CoordinatorPlan, FleetPlan
 from mirabel.common.errors import InputError
-from mirabel.learning.array_datasets import encode_dataset
-from mirabel.learning.datasets import DatasetOptions
-from mirabel.learning.initial_model import ModelSources
-from mirabel.learning.initial_training import QUICK_INITIAL_STEP_COUNT
-from mirabel.learning.policies import split_deployable_policy
-from mirabel.learning.spec import ModelSpec
+from mirabel.learning.datasets.array_datasets import encode_dataset
+from mirabel.learning.datasets.datasets import DatasetOptions
+from mirabel.learning.fitting.initial_model import ModelSources
+from mirabel.learning.fitting.initial_training import QUICK_INITIAL_STEP_COUNT
+from mirabel.learning.model.spec import ModelSpec
+from mirabel.learning.policy.policies import split_deployable_policy
 from mirabel.wire.fleet import FleetSettings
 
 

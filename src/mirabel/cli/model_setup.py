@@ -9,18 +9,18 @@ import numpy as np
 
 from mirabel.common.errors import InputError
 from mirabel.common.progress import print_step
-from mirabel.learning.backbone import Array, Weights
-from mirabel.learning.datasets import DatasetOptions
-from mirabel.learning.examples import LabelledData
-from mirabel.learning.head_fitting import compute_all_features
-from mirabel.learning.initial_model import (
+from mirabel.learning.datasets.datasets import DatasetOptions
+from mirabel.learning.fitting.head_fitting import compute_all_features
+from mirabel.learning.fitting.initial_model import (
     ModelInputs,
     ModelSources,
     create_weights,
     read_model_inputs,
 )
-from mirabel.learning.model import Model
-from mirabel.learning.spec import ModelSpec, TaskKind, TaskSpec
+from mirabel.learning.model.backbone import Array, Weights
+from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.model.model import Model
+from mirabel.learning.model.spec import ModelSpec, TaskKind, TaskSpec
 
 IMAGE_SIDE_MAX = 2048
 

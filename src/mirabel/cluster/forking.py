@@ -15,8 +15,8 @@ import msgspec
 from mirabel.box.config import BoxConfig
 from mirabel.common.processes import fork_process
 from mirabel.coordinator.config import CoordinatorConfig
-from mirabel.learning.model import preload_model
-from mirabel.learning.policies import get_policy
+from mirabel.learning.model.model import preload_model
+from mirabel.learning.policy.policies import get_policy
 from mirabel.wire.boxes import Directive, ModelPointer, Receipt
 from mirabel.wire.fleet import FleetSettings
 

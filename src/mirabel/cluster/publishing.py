@@ -9,10 +9,10 @@ import msgspec
 from mirabel.cluster.operator_client import OperatorClient
 from mirabel.common.errors import InputError
 from mirabel.common.progress import print_step
-from mirabel.learning.array_datasets import encode_dataset
-from mirabel.learning.datasets import DatasetOptions, read_dataset
-from mirabel.learning.model_files import InvalidModelError, decode_tensors
-from mirabel.learning.spec import ModelSpec, TaskKind
+from mirabel.learning.datasets.array_datasets import encode_dataset
+from mirabel.learning.datasets.datasets import DatasetOptions, read_dataset
+from mirabel.learning.model.model_files import InvalidModelError, decode_tensors
+from mirabel.learning.model.spec import ModelSpec, TaskKind
 from mirabel.wire.operator import parse_tags
 from mirabel.wire.publishing import BODY_BYTES_MAX, GateData, Publication
 

@@ -16,21 +16,27 @@ from mirabel.coordinator.protocol.messages import Sum, SumTerm
 from mirabel.coordinator.protocol.records import Tasks
 from mirabel.coordinator.running_sums import RunningSums
 from mirabel.coordinator.storage.segments import UploadEntry
-from mirabel.learning.aggregation import sum_updates
-from mirabel.learning.backbone import FloatArray
-from mirabel.learning.closing import BaseVersion, RoundCloser, RoundPlan, RoundResult
-from mirabel.learning.datasets import read_dataset_for_model
-from mirabel.learning.examples import LabelledData
-from mirabel.learning.model import HEAD_BIAS, HEAD_WEIGHT, InvalidModelError, Model, load_model
-from mirabel.learning.model_files import decode_description, decode_tensors
-from mirabel.learning.policies import get_policy
-from mirabel.learning.updates import (
+from mirabel.learning.aggregation.aggregation import sum_updates
+from mirabel.learning.aggregation.closing import BaseVersion, RoundCloser, RoundPlan, RoundResult
+from mirabel.learning.datasets.datasets import read_dataset_for_model
+from mirabel.learning.exchange.updates import (
     UpdateSummary,
     decode_update,
     estimate_update_bytes,
     inspect_update,
 )
-from mirabel.learning.variants import GateReference
+from mirabel.learning.exchange.variants import GateReference
+from mirabel.learning.model.backbone import FloatArray
+from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.model.model import (
+    HEAD_BIAS,
+    HEAD_WEIGHT,
+    InvalidModelError,
+    Model,
+    load_model,
+)
+from mirabel.learning.model.model_files import decode_description, decode_tensors
+from mirabel.learning.policy.policies import get_policy
 
 _SUMMARY_DECODER = msgspec.msgpack.Decoder(UpdateSummary)
 

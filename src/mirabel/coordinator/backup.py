@@ -24,7 +24,7 @@ from mirabel.coordinator.protocol.records import Catalog, Head
 from mirabel.coordinator.protocol.replica import Replica
 from mirabel.coordinator.registry import REGISTRY_PREFIX, BoxEntry
 from mirabel.coordinator.storage.blobs import BlobKey
-from mirabel.learning.spec import ModelSpec
+from mirabel.learning.model.spec import ModelSpec
 from mirabel.wire.manifest import Manifest
 
 logger = logging.getLogger(__name__)

@@ -11,9 +11,9 @@ from msgspec.structs import replace
 from mirabel.coordinator.mismatches import MismatchDetector
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
 from mirabel.coordinator.protocol.records import Head, Tasks
-from mirabel.learning.early_commits import EarlyCommitRule
-from mirabel.learning.policies import Policy
-from mirabel.learning.spec import TASK_COUNT_MAX
+from mirabel.learning.model.spec import TASK_COUNT_MAX
+from mirabel.learning.policy.early_commits import EarlyCommitRule
+from mirabel.learning.policy.policies import Policy
 from mirabel.scheduling.controller import TaskWeightController
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
 from mirabel.scheduling.upload_timing import scale_to_period

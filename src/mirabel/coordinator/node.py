@@ -25,7 +25,7 @@ from mirabel.coordinator.storage.disk import DirectoryDisk
 from mirabel.coordinator.storage.monitored_disk import MonitoredDisk
 from mirabel.coordinator.storage.spool import UploadSpool
 from mirabel.coordinator.witness import WitnessCheck
-from mirabel.learning.updates import get_update_bytes_max
+from mirabel.learning.exchange.updates import get_update_bytes_max
 from mirabel.security.credentials import read_secret
 from mirabel.security.tls import is_loopback
 from mirabel.wire.operator import FleetState, ReplicaStatus

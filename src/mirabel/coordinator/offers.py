@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from mirabel.coordinator.protocol.records import StoredVersion
-from mirabel.learning.variants import VariantTable
+from mirabel.learning.exchange.variants import VariantTable
 from mirabel.wire.boxes import ModelPointer
 
 

@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from mirabel.learning.backbone import FloatArray
+from mirabel.learning.model.backbone import FloatArray
 
 # A residual below this fraction of the coefficient is less than float32's rounding error.
 RESIDUAL_RATIO_MIN = 1e-8

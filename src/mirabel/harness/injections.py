@@ -7,7 +7,7 @@ from mirabel.harness.events import Crash, Event, NodeEvent, Surge, TaskEvent
 from mirabel.harness.history.events import Injection
 from mirabel.harness.history.run import RunInfo
 from mirabel.harness.scenario import Scenario
-from mirabel.learning.spec import ModelSpec
+from mirabel.learning.model.spec import ModelSpec
 
 
 def describe_scenario(

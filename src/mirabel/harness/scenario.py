@@ -27,7 +27,7 @@ from mirabel.harness.events import (
     Seconds,
     TaskEvent,
 )
-from mirabel.learning.initial_training import INITIAL_STEP_COUNT
+from mirabel.learning.fitting.initial_training import INITIAL_STEP_COUNT
 from mirabel.scheduling.costs import ComputeCosts
 
 E = TypeVar("E", bound=BaseEvent)

@@ -14,8 +14,8 @@ from numpy.typing import NDArray
 
 from mirabel.harness.events import BadUpdate, Drift, Surge, TaskEvent
 from mirabel.harness.scenario import Distribution, RandomStream, Scenario
-from mirabel.learning.spec import NO_LABEL as NO_LABEL
-from mirabel.learning.spec import ModelSpec
+from mirabel.learning.model.spec import NO_LABEL as NO_LABEL
+from mirabel.learning.model.spec import ModelSpec
 
 WINDOW_S = 10.0
 

@@ -6,7 +6,7 @@ import math
 import numpy as np
 
 from mirabel.common.errors import InputError
-from mirabel.learning.backbone import (
+from mirabel.learning.model.backbone import (
     Array,
     FactoredGradient,
     FloatArray,
@@ -14,7 +14,7 @@ from mirabel.learning.backbone import (
     Gradients,
     Weights,
 )
-from mirabel.learning.spec import ModelSpec
+from mirabel.learning.model.spec import ModelSpec
 
 LAYER_WIDTHS = (384, 384, 128)
 INPUT_COUNT_MAX = 32_768  # each input adds 1.5 kB of weights, so this is a model of 51 MB

@@ -20,7 +20,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from mirabel.common.structs import Digest, Identifier, Message, NonNegativeFloat, NonNegativeInt
-from mirabel.learning.variants import VariantOffer, VersionOffer
+from mirabel.learning.exchange.variants import VariantOffer, VersionOffer
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
 
 DIGEST_HEADER = "Mirabel-Digest"

@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 
 from mirabel.common.structs import Identifier, PositiveFloat, Settings
-from mirabel.learning.spec import ModelSpec
+from mirabel.learning.model.spec import ModelSpec
 
 _CHECKSUM_BYTES = 2
 

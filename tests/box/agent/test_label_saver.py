@@ -5,11 +5,11 @@ import pytest
 from mirabel.box.agent.label_saver import LabelSaver
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.label_log import LabelLogReader
-from mirabel.learning.model import Model
-from mirabel.learning.operations import OperationCounter
-from mirabel.learning.policies import get_policy
-from mirabel.learning.spec import ModelSpec, TaskSpec
-from mirabel.learning.store import ExampleStore
+from mirabel.learning.model.model import Model
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
+from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.training.operations import OperationCounter
+from mirabel.learning.training.store import ExampleStore
 from tests.support.fake_coordinator import FakeFleet
 from tests.support.learning import load_small_model
 

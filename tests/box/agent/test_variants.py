@@ -4,8 +4,8 @@ import pytest
 
 from mirabel.box.agent import model_planner
 from mirabel.box.training.messages import RequestChange
-from mirabel.learning.spec import TaskSpec
-from mirabel.learning.variants import VariantRequest
+from mirabel.learning.exchange.variants import VariantRequest
+from mirabel.learning.model.spec import TaskSpec
 from mirabel.wire.boxes import VariantPointer
 from tests.support.waiting import wait_until_async
 

@@ -10,8 +10,8 @@ import pytest
 import tritonclient.http as triton
 from PIL import Image
 
-from mirabel.learning.images import decode_image
-from mirabel.learning.spec import ModelSpec
+from mirabel.learning.datasets.images import decode_image
+from mirabel.learning.model.spec import ModelSpec
 from tests.support.serving import INFER_PATH, SPEC, encode_request, run_server_process
 
 SHAPE = (24, 32, 3)

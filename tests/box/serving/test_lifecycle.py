@@ -11,8 +11,8 @@ from typing import NamedTuple
 import numpy as np
 import pytest
 
+from mirabel.learning.model.spec import ModelSpec
 from mirabel.learning.reference import Perceptron
-from mirabel.learning.spec import ModelSpec
 from tests.support.scheduling import DEADLINE_S, draw_arrivals
 from tests.support.serving import (
     INFER_PATH,

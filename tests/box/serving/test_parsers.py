@@ -12,8 +12,8 @@ from hypothesis import strategies as st
 
 from mirabel.box.serving.http import HeadCache, HttpError, RequestReader, decompress_body
 from mirabel.box.serving.protocol import RequestDecoder, parse_request
-from mirabel.learning.model import load_model
-from mirabel.learning.spec import ModelSpec
+from mirabel.learning.model.model import load_model
+from mirabel.learning.model.spec import ModelSpec
 from tests.support.serving import SPEC, create_images, create_json_body, encode_request
 
 FUZZ = settings(max_examples=250, deadline=None)

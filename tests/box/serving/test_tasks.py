@@ -5,7 +5,7 @@ import pytest
 import tritonclient.http as triton
 from tritonclient.utils import InferenceServerException
 
-from mirabel.learning.spec import ModelSpec, TaskSpec
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
 from tests.support.serving import SPEC, create_images, encode_request, run_server_process
 from tests.support.waiting import wait_until
 

@@ -20,8 +20,8 @@ from mirabel.box.serving.inputs import JSON_STEP_BYTES, predict_scan_duration
 from mirabel.box.serving.jobs import Job, JobRunner
 from mirabel.box.serving.protocol import RequestDecoder
 from mirabel.box.storage.recent_answers import RecentAnswers
-from mirabel.learning.model import load_model
-from mirabel.learning.spec import ModelSpec
+from mirabel.learning.model.model import load_model
+from mirabel.learning.model.spec import ModelSpec
 from tests.support.serving import (
     INFER_PATH,
     SPEC,

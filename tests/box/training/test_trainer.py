@@ -13,12 +13,12 @@ from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.device import NativeDevice
 from mirabel.box.training.messages import RoundKey, TrainingJob
 from mirabel.box.training.trainer import Trainer
-from mirabel.learning.examples import Examples
-from mirabel.learning.policies import get_policy
-from mirabel.learning.spec import TaskSpec
-from mirabel.learning.updates import inspect_update
-from mirabel.learning.variant_learner import VariantLearner
-from mirabel.learning.variants import VersionOffer
+from mirabel.learning.exchange.updates import inspect_update
+from mirabel.learning.exchange.variants import VersionOffer
+from mirabel.learning.model.examples import Examples
+from mirabel.learning.model.spec import TaskSpec
+from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.variants.variant_learner import VariantLearner
 from mirabel.scheduling.costs import ComputeCosts
 from mirabel.scheduling.demand import TaskGuidance
 from tests.support.learning import create_data, load_small_model, serve_examples

@@ -12,8 +12,8 @@ from mirabel.common.errors import OperationError
 from mirabel.common.toml_files import encode_toml
 from mirabel.coordinator.node import HEARTBEAT_INTERVAL_S
 from mirabel.coordinator.protocol import records
-from mirabel.learning.deltas import apply_delta
-from mirabel.learning.early_commits import EarlyCommitRule
+from mirabel.learning.exchange.deltas import apply_delta
+from mirabel.learning.policy.early_commits import EarlyCommitRule
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import Report
 from mirabel.wire.fleet import compute_settings_checksums

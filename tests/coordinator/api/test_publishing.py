@@ -14,11 +14,11 @@ from mirabel.cluster import publishing
 from mirabel.cluster.backups import write_backup
 from mirabel.common.errors import InputError, OperationError
 from mirabel.coordinator.protocol import formats, history
-from mirabel.learning.datasets import write_dataset
-from mirabel.learning.deltas import apply_delta
-from mirabel.learning.examples import LabelledData
-from mirabel.learning.spec import TaskSpec
-from mirabel.learning.updates import TrainingRecord, create_random_update, encode_update
+from mirabel.learning.datasets.datasets import write_dataset
+from mirabel.learning.exchange.deltas import apply_delta
+from mirabel.learning.exchange.updates import TrainingRecord, create_random_update, encode_update
+from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.model.spec import TaskSpec
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import Report
 from tests.support.commands import invoke_command

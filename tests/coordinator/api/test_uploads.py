@@ -16,7 +16,7 @@ import zstandard
 from mirabel.coordinator.api import ingest, listener
 from mirabel.coordinator.protocol.archive import Archive
 from mirabel.coordinator.storage import disk, spool
-from mirabel.learning.updates import (
+from mirabel.learning.exchange.updates import (
     InvalidUpdateError,
     TrainingRecord,
     create_random_update,

@@ -5,7 +5,7 @@ from aiohttp.test_utils import TestClient, TestServer
 
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
 from mirabel.coordinator.monitoring.routes import create_monitoring_routes
-from mirabel.learning.spec import ModelSpec, TaskSpec
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import ModelPointer, Report
 from mirabel.wire.fleet import FleetSettings

@@ -15,9 +15,9 @@ from mirabel.harness.data.pools import drift_images, load_pools
 from mirabel.harness.data.sources import Part, open_source
 from mirabel.harness.events import Drift
 from mirabel.harness.scenario import DataSettings, Distribution, Scenario
-from mirabel.learning.datasets import read_dataset
-from mirabel.learning.initial_training import QUICK_INITIAL_STEP_COUNT
-from mirabel.learning.model import load_model
+from mirabel.learning.datasets.datasets import read_dataset
+from mirabel.learning.fitting.initial_training import QUICK_INITIAL_STEP_COUNT
+from mirabel.learning.model.model import load_model
 
 
 @pytest.fixture

@@ -6,8 +6,14 @@ import msgspec
 
 from mirabel.common.files import compute_digest
 from mirabel.coordinator.protocol.messages import SumTerm
-from mirabel.learning.closing import Contribution, NewModel, RoundPlan, RoundResult, TargetPlan
-from mirabel.learning.variants import STABLE, GateReference, Variant, VariantTable
+from mirabel.learning.aggregation.closing import (
+    Contribution,
+    NewModel,
+    RoundPlan,
+    RoundResult,
+    TargetPlan,
+)
+from mirabel.learning.exchange.variants import STABLE, GateReference, Variant, VariantTable
 
 
 class ListingAggregator:

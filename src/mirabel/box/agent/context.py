@@ -7,7 +7,7 @@ from mirabel.box.agent.concurrency import DiskThread
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
-from mirabel.learning.model import Model
+from mirabel.learning.model.model import Model
 from mirabel.wire.client import CoordinatorClient
 
 

@@ -6,8 +6,8 @@ from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.model_planner import DeltaChain, ModelPlanner
 from mirabel.box.storage.models import ModelFile, ModelStore
 from mirabel.common.files import Bytes, compute_digest
-from mirabel.learning.deltas import apply_delta
-from mirabel.learning.model import InvalidModelError
+from mirabel.learning.exchange.deltas import apply_delta
+from mirabel.learning.model.model import InvalidModelError
 from mirabel.wire.client import RefusedError, UnavailableError
 
 logger = logging.getLogger(__name__)

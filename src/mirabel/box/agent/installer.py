@@ -19,7 +19,7 @@ from mirabel.box.agent.model_planner import Fetch, ModelPlanner
 from mirabel.box.storage.models import ModelFile, ModelStore, VersionFloor
 from mirabel.common.backoff import generate_backoffs
 from mirabel.common.files import Bytes
-from mirabel.learning.model import InvalidModelError
+from mirabel.learning.model.model import InvalidModelError
 from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.wire.client import RefusedError, UnavailableError
 

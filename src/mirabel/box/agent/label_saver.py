@@ -6,7 +6,7 @@ from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.config import BoxConfig
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.label_log import SEGMENT_COUNT, LabelLogWriter, LabelRecord
-from mirabel.learning.spec import ModelSpec
+from mirabel.learning.model.spec import ModelSpec
 
 # By default the log holds this many rows, within these sizes.
 LOG_ROW_COUNT = 8192

@@ -25,7 +25,7 @@ from mirabel.box.shared_state import SharedState
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.messages import RequestChange
 from mirabel.common.allocator import release_free_memory, release_large_blocks_on_free
-from mirabel.learning.model import Model
+from mirabel.learning.model.model import Model
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.report_timing import get_tick_interval_s, is_flush_due
 from mirabel.scheduling.upload_timing import scale_to_period

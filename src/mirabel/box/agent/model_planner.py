@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from mirabel.box.storage.models import ModelFile
-from mirabel.learning.variants import STABLE, VariantRequest
+from mirabel.learning.exchange.variants import STABLE, VariantRequest
 from mirabel.wire.boxes import ModelPointer, VariantPointer
 
 # A delta is about an eighth of the model, so a longer chain would save little.

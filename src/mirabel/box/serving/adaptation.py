@@ -1,7 +1,7 @@
 """Serves the heads that the trainer has adapted to this box."""
 
 from mirabel.box.shared_state import SharedState
-from mirabel.learning.model import PreparedModel
+from mirabel.learning.model.model import PreparedModel
 
 
 class AdaptedModelReader:

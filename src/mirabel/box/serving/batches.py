@@ -9,8 +9,8 @@ import msgspec
 import numpy as np
 
 from mirabel.box.serving.adaptation import AdaptedModelReader
-from mirabel.learning.backbone import Array, FloatArray
-from mirabel.learning.model import Model, PreparedModel
+from mirabel.learning.model.backbone import Array, FloatArray
+from mirabel.learning.model.model import Model, PreparedModel
 
 logger = logging.getLogger(__name__)
 

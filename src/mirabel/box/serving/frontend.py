@@ -21,7 +21,7 @@ from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.frame_queue import FrameQueue
 from mirabel.box.storage.frames import FrameStore, remove_frames
 from mirabel.box.storage.recent_answers import RecentAnswers, compute_default_bytes
-from mirabel.learning.model import Model
+from mirabel.learning.model.model import Model
 
 
 class HttpFrontend:

@@ -30,8 +30,8 @@ from mirabel.box.storage.frame_queue import FrameQueue
 from mirabel.box.storage.frames import AnsweredRequest
 from mirabel.box.storage.recent_answers import RecentAnswers
 from mirabel.common.errors import InputError
-from mirabel.learning.model import Model
-from mirabel.learning.spec import TaskSpec
+from mirabel.learning.model.model import Model
+from mirabel.learning.model.spec import TaskSpec
 
 _FAILURE_REPLY = HttpError(500, "the model raised an exception; see the box's log").encode_reply()
 _NOT_FINITE_REPLY = HttpError(400, "the model's output for this input is not finite").encode_reply()

@@ -17,8 +17,8 @@ from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.frame_queue import FrameQueue
 from mirabel.box.storage.frames import FrameStore, StoredAnswer
 from mirabel.box.storage.recent_answers import RecentAnswers
-from mirabel.learning.model import Model
-from mirabel.learning.spec import TaskSpec
+from mirabel.learning.model.model import Model
+from mirabel.learning.model.spec import TaskSpec
 
 _LOOKUP_COUNT = 256  # ids per search of the stored frames
 # A step with a duration waits for the jobs before it, whose marks the search must see.

@@ -12,7 +12,7 @@ from mirabel.box.serving.background import BackgroundWorker
 from mirabel.box.serving.batches import LoadedModel
 from mirabel.box.serving.priority import lock_buffer
 from mirabel.box.shared_state import Announcement, SharedState
-from mirabel.learning.model import InvalidModelError, Model
+from mirabel.learning.model.model import InvalidModelError, Model
 
 logger = logging.getLogger(__name__)
 

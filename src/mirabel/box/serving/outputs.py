@@ -9,7 +9,7 @@ import numpy as np
 
 from mirabel.box.serving.batches import BatchResult
 from mirabel.box.serving.http import HttpError
-from mirabel.learning.spec import ModelSpec
+from mirabel.learning.model.spec import ModelSpec
 
 ALL_TASKS = "_all"  # a task's name cannot start with an underscore
 

@@ -17,9 +17,9 @@ from mirabel.box.serving.inputs import (
 from mirabel.box.serving.jobs import Steps
 from mirabel.box.serving.outputs import Layout, Output, list_outputs
 from mirabel.common.structs import NonNegativeInt
-from mirabel.learning.images import is_image_shape
-from mirabel.learning.model import Model
-from mirabel.learning.spec import ModelSpec
+from mirabel.learning.datasets.images import is_image_shape
+from mirabel.learning.model.model import Model
+from mirabel.learning.model.spec import ModelSpec
 
 JSON_LENGTH_HEADER = b"inference-header-content-length"
 ENCODED_INPUT = "encoded_image"

@@ -32,8 +32,8 @@ from mirabel.box.shared_state import SharedState
 from mirabel.common.allocator import keep_freed_memory
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.processes import raise_open_file_limit
-from mirabel.learning.model import Model
-from mirabel.learning.policies import get_policy
+from mirabel.learning.model.model import Model
+from mirabel.learning.policy.policies import get_policy
 from mirabel.scheduling.core import ServingCore
 from mirabel.scheduling.latency import LatencyModel, calibrate_latency
 from mirabel.scheduling.settings import ServingSettings

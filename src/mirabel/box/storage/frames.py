@@ -25,7 +25,7 @@ import numpy as np
 
 from mirabel.common.errors import InputError
 from mirabel.common.structs import PositiveFloat, PositiveInt, Settings
-from mirabel.learning.spec import TASK_COUNT_MAX
+from mirabel.learning.model.spec import TASK_COUNT_MAX
 
 FORMAT_VERSION = 1
 

@@ -17,7 +17,7 @@ from typing import BinaryIO, NamedTuple
 import numpy as np
 import safetensors.numpy
 
-from mirabel.learning.examples import Examples
+from mirabel.learning.model.examples import Examples
 
 FORMAT_VERSION = 2
 SEGMENT_COUNT = 8

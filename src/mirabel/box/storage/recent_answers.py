@@ -4,7 +4,7 @@ from collections import defaultdict, deque
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
-from mirabel.learning.model import Model
+from mirabel.learning.model.model import Model
 
 T = TypeVar("T")
 

@@ -17,13 +17,13 @@ from mirabel.box.training.messages import (
     TrainerMessage,
     TrainingJob,
 )
-from mirabel.learning.adaptation import AdaptedHeads
-from mirabel.learning.backbone import Weights
-from mirabel.learning.examples import Examples
-from mirabel.learning.learner import Step
-from mirabel.learning.model import Model
-from mirabel.learning.variant_learner import AnyStep, VariantLearner
-from mirabel.learning.variants import VariantRequest
+from mirabel.learning.exchange.variants import VariantRequest
+from mirabel.learning.model.backbone import Weights
+from mirabel.learning.model.examples import Examples
+from mirabel.learning.model.model import Model
+from mirabel.learning.training.adaptation import AdaptedHeads
+from mirabel.learning.training.learner import Step
+from mirabel.learning.variants.variant_learner import AnyStep, VariantLearner
 from mirabel.scheduling.demand import TaskGuidance
 
 # The host may give the trainer no CPU time near the round's end. The agent then sends the update

@@ -6,7 +6,7 @@ import msgspec
 
 from mirabel.box.storage.models import ModelFile
 from mirabel.common.files import Bytes
-from mirabel.learning.variants import VariantRequest, VersionOffer
+from mirabel.learning.exchange.variants import VariantRequest, VersionOffer
 from mirabel.scheduling.demand import TaskGuidance
 
 

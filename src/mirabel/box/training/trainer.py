@@ -22,10 +22,10 @@ from mirabel.box.training.core import TrainerCore, compute_learner_seed
 from mirabel.box.training.device import MeteredDevice, NativeDevice
 from mirabel.box.training.messages import TrainingJob
 from mirabel.common.allocator import release_free_memory
-from mirabel.learning.backbone import Weights
-from mirabel.learning.model import Model
-from mirabel.learning.policies import get_policy
-from mirabel.learning.variant_learner import VariantLearner
+from mirabel.learning.model.backbone import Weights
+from mirabel.learning.model.model import Model
+from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.variants.variant_learner import VariantLearner
 
 # A label that is dated this far ahead was written before the clock was set back, as by a boot
 # without a real-time clock. It gets an age at which it is replayed, but is not recent.

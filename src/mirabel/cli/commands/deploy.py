@@ -70,7 +70,7 @@ def initialize_fleet(
         provision_fleet,
     )
     from mirabel.common.progress import print_step
-    from mirabel.learning.initial_model import ModelSources
+    from mirabel.learning.fitting.initial_model import ModelSources
 
     check_coordinator_count(len(addresses))
     check_unprovisioned(output_dir)

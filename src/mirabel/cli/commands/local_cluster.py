@@ -56,7 +56,7 @@ def run_cluster(
     from mirabel.cluster.ports import PortReservation
     from mirabel.common.processes import raise_open_file_limit
     from mirabel.common.progress import print_step
-    from mirabel.learning.initial_model import ModelSources
+    from mirabel.learning.fitting.initial_model import ModelSources
 
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, signal.default_int_handler)
@@ -126,7 +126,7 @@ def _check_resume_options(context: typer.Context, layout: FleetLayout) -> None:
     from mirabel.cluster.local import check_local_coordinator_count
     from mirabel.common.toml_files import read_toml
     from mirabel.coordinator.config import CoordinatorConfig
-    from mirabel.learning.policies import get_policy, split_policy
+    from mirabel.learning.policy.policies import get_policy, split_policy
 
     config = read_toml(layout.get_config_file("coordinator-0"), CoordinatorConfig)
     box_files = layout.list_config_files("box")

@@ -33,8 +33,8 @@ def fit_model(
     """Write a model file for `publish` or `--weights`, appending the dataset's new tasks."""
     from mirabel.cli.model_setup import create_model, parse_dataset_options
     from mirabel.common.files import write_atomically
-    from mirabel.learning.datasets import write_dataset
-    from mirabel.learning.initial_model import ModelSources
+    from mirabel.learning.datasets.datasets import write_dataset
+    from mirabel.learning.fitting.initial_model import ModelSources
 
     if dataset is None and weights is None:
         raise InputError("pass --dataset, --weights or both")
@@ -69,7 +69,7 @@ def convert_dataset(
 ) -> None:
     """Decode a dataset of image files once, print what it holds, and write it as one file."""
     from mirabel.cli.model_setup import describe_dataset, parse_dataset_options
-    from mirabel.learning.datasets import read_dataset, write_dataset
+    from mirabel.learning.datasets.datasets import read_dataset, write_dataset
 
     options.check_output_file(output_file)
     if output_file.suffix.lower() != ".npz":

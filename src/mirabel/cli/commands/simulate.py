@@ -75,7 +75,7 @@ def compare_policies(
     from mirabel.harness.comparison.table import print_table, summarize_policies, write_table
     from mirabel.harness.scenario import load_scenario
     from mirabel.harness.simulation.processes import count_available_cores
-    from mirabel.learning.policies import POLICY_NAMES
+    from mirabel.learning.policy.policies import POLICY_NAMES
 
     first_seed = load_scenario(scenario_name, dataset=dataset_file).seed
     experiments = [
@@ -107,7 +107,7 @@ def convert_fashion_mnist(
 ) -> None:
     """Write Zalando's Fashion-MNIST as a dataset file with three tasks."""
     from mirabel.harness.data.fashion_mnist import DEBIAN_DIRECTORY, read_fashion_mnist
-    from mirabel.learning.datasets import write_dataset
+    from mirabel.learning.datasets.datasets import write_dataset
 
     spec, data = read_fashion_mnist(source_directory or DEBIAN_DIRECTORY)
     output_file.parent.mkdir(parents=True, exist_ok=True)

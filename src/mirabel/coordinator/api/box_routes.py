@@ -31,7 +31,7 @@ from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.operations import UnknownVersionError
 from mirabel.coordinator.protocol.records import StoredModel, StoredVersion
 from mirabel.coordinator.storage.blobs import BlobKey
-from mirabel.learning.variants import STABLE
+from mirabel.learning.exchange.variants import STABLE
 from mirabel.security.credentials import AuthorizationError, Identity, Role
 from mirabel.wire.boxes import (
     BASE_VERSION_HEADER,

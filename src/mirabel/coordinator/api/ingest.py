@@ -27,7 +27,7 @@ from mirabel.coordinator.storage.buffers import allocate_buffer
 from mirabel.coordinator.storage.segments import UploadEntry
 from mirabel.coordinator.storage.spool import PartialRemovedError, PartialUpload, UploadSpool
 from mirabel.coordinator.storage.upload_log import RoundFencedError
-from mirabel.learning.updates import get_update_bytes_max
+from mirabel.learning.exchange.updates import get_update_bytes_max
 
 # An upload holds its memory until it is on two disks, so this bounds the rate of a flood. See
 # journal/upload-data-path.md.

@@ -15,8 +15,8 @@ from mirabel.coordinator.protocol.commits import name_accuracies
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.operations import CheckTaskChange
 from mirabel.coordinator.protocol.records import Tasks, VersionDetails
-from mirabel.learning.model_files import describe_model
-from mirabel.learning.variants import STABLE
+from mirabel.learning.exchange.variants import STABLE
+from mirabel.learning.model.model_files import describe_model
 from mirabel.wire.operator import parse_tags
 from mirabel.wire.publishing import BODY_BYTES_MAX, GateData, Publication
 

@@ -19,7 +19,7 @@ from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.protocol.messages import RefusalError, UnavailableError
 from mirabel.coordinator.protocol.operations import UnknownVersionError
 from mirabel.coordinator.protocol.replica import UploadRefusedError
-from mirabel.learning.updates import InvalidUpdateError
+from mirabel.learning.exchange.updates import InvalidUpdateError
 from mirabel.security.credentials import AuthenticationError, AuthorizationError
 from mirabel.wire.boxes import ErrorReply
 

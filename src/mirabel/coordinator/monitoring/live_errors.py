@@ -5,8 +5,8 @@ from collections.abc import Sequence
 import numpy as np
 
 from mirabel.coordinator.monitoring.telemetry import COUNTER_INCREMENT_MAX, Vector, resize_counts
-from mirabel.learning.spec import TASK_COUNT_MAX
-from mirabel.learning.variants import VARIANT_COUNT_MAX
+from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX
+from mirabel.learning.model.spec import TASK_COUNT_MAX
 from mirabel.wire.boxes import ModelPointer, Report
 from mirabel.wire.operator import LiveError
 

@@ -8,7 +8,7 @@ from prometheus_client.registry import Collector
 from mirabel.common.metrics import create_family
 from mirabel.coordinator.monitoring.box_states import count_states
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
-from mirabel.learning.variants import VARIANT_COUNT_MAX
+from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX
 
 VERSION_LAG_LABELS = ("0", "1", "2", "3+", "not_serving")
 

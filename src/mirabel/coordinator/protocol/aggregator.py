@@ -7,8 +7,8 @@ from mirabel.common.files import Bytes
 from mirabel.coordinator.protocol.messages import Sum, SumTerm
 from mirabel.coordinator.protocol.records import Tasks, VersionDetails
 from mirabel.coordinator.storage.segments import UploadEntry
-from mirabel.learning.closing import RoundPlan, RoundResult
-from mirabel.learning.variants import GateReference
+from mirabel.learning.aggregation.closing import RoundPlan, RoundResult
+from mirabel.learning.exchange.variants import GateReference
 
 
 class RoundBase(NamedTuple):

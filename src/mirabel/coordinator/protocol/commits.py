@@ -21,7 +21,7 @@ from mirabel.coordinator.protocol.records import (
     StoredVersion,
     VersionDetails,
 )
-from mirabel.learning.variants import STABLE, GateReference
+from mirabel.learning.exchange.variants import STABLE, GateReference
 from mirabel.wire.manifest import Manifest, RejectedUpdate
 
 logger = logging.getLogger(__name__)

@@ -23,7 +23,7 @@ from mirabel.coordinator.protocol.quorum import ReplicaSet
 from mirabel.coordinator.protocol.receipts import ReceiptRegister
 from mirabel.coordinator.protocol.records import Head, StoredModel, Tasks, VersionDetails
 from mirabel.coordinator.protocol.versions import VersionReader
-from mirabel.learning.variants import STABLE, GateReference, VariantTable
+from mirabel.learning.exchange.variants import STABLE, GateReference, VariantTable
 
 SWAP_CONFLICTS_MAX = 5
 

@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from mirabel.coordinator.commands import CommandRefusedError
 from mirabel.coordinator.protocol.records import Tasks
-from mirabel.learning.spec import TaskSpec, find_task_conflict
-from mirabel.learning.variants import VARIANT_COUNT_MAX, Variant, VariantTable
+from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX, Variant, VariantTable
+from mirabel.learning.model.spec import TaskSpec, find_task_conflict
 
 
 def restore_table(old: VariantTable, current: VariantTable, version: int) -> VariantTable:

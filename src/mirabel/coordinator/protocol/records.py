@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from mirabel.common.structs import Message
 from mirabel.coordinator.storage.blobs import BlobKey
-from mirabel.learning.spec import TaskSpec
-from mirabel.learning.variants import STABLE, VariantTable
+from mirabel.learning.exchange.variants import STABLE, VariantTable
+from mirabel.learning.model.spec import TaskSpec
 from mirabel.wire.boxes import ModelPointer, VariantPointer
 from mirabel.wire.manifest import VariantRecord
 

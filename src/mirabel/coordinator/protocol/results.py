@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from mirabel.coordinator.protocol.archive import NewBlobs
 from mirabel.coordinator.protocol.commits import create_version, describe_commit
 from mirabel.coordinator.protocol.records import Head, StoredModel, StoredVersion, VersionDetails
-from mirabel.learning.closing import RoundPlan, RoundResult
+from mirabel.learning.aggregation.closing import RoundPlan, RoundResult
 from mirabel.wire.manifest import CountedUpdate, Manifest, RejectedUpdate
 
 

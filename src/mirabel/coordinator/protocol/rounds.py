@@ -23,7 +23,7 @@ from mirabel.coordinator.protocol.records import Catalog, Head, StoredVersion
 from mirabel.coordinator.protocol.results import compute_next_duration_s, record_result
 from mirabel.coordinator.protocol.summation import HolderFailedError, collect_partial_sums
 from mirabel.coordinator.protocol.versions import VersionReader
-from mirabel.learning.closing import RoundPlan, RoundResult
+from mirabel.learning.aggregation.closing import RoundPlan, RoundResult
 
 
 @dataclass(frozen=True)

@@ -10,7 +10,7 @@ from mirabel.coordinator.protocol.archive import Archive
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import Head, StoredVersion, Tasks, VersionDetails
 from mirabel.coordinator.storage.blobs import BlobKey
-from mirabel.learning.variants import GateReference
+from mirabel.learning.exchange.variants import GateReference
 
 CACHED_DETAILS_COUNT_MAX = 4
 

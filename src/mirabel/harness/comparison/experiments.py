@@ -12,7 +12,7 @@ from mirabel.harness.scenario import Scenario
 from mirabel.harness.simulation.metrics import Metrics
 from mirabel.harness.simulation.processes import run_in_processes
 from mirabel.harness.simulation.simulation import simulate_scenario
-from mirabel.learning.policies import Policy, get_policy, split_policy
+from mirabel.learning.policy.policies import Policy, get_policy, split_policy
 
 FORMAT_VERSION = 1
 

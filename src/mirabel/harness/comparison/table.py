@@ -13,7 +13,7 @@ from rich.console import Console
 from rich.table import Column, Table
 
 from mirabel.harness.comparison.experiments import Result
-from mirabel.learning.policies import split_policy
+from mirabel.learning.policy.policies import split_policy
 
 ORACLE = "oracle"
 

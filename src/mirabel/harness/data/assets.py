@@ -10,15 +10,15 @@ import msgspec
 from mirabel.common.files import compute_digest
 from mirabel.harness.data.cache import get_cached_directory
 from mirabel.harness.data.sources import Part, Source, draw_part, open_source
-from mirabel.learning.datasets import read_dataset_for_model, write_dataset
-from mirabel.learning.examples import LabelledData
-from mirabel.learning.initial_training import (
+from mirabel.learning.datasets.datasets import read_dataset_for_model, write_dataset
+from mirabel.learning.fitting.initial_training import (
     INITIAL_STEP_COUNT,
     INITIAL_TRAINING,
     train_initial_model,
 )
-from mirabel.learning.model import Model, load_model
-from mirabel.learning.spec import ModelSpec
+from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.model.model import Model, load_model
+from mirabel.learning.model.spec import ModelSpec
 
 _TRAINING_ROWS_PER_TASK = 25_000
 _VALIDATION_ROWS_PER_TASK = 2000

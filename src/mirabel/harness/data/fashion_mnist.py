@@ -11,9 +11,9 @@ from pathlib import Path
 import numpy as np
 
 from mirabel.common.errors import InputError
-from mirabel.learning.backbone import Array
-from mirabel.learning.examples import LabelledData
-from mirabel.learning.spec import ModelSpec, TaskSpec
+from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
 
 DEBIAN_DIRECTORY = Path("/usr/share/datasets/fashion-mnist")
 

@@ -19,8 +19,8 @@ from mirabel.harness.data.drifts import TILT_DEGREES, apply_drift, create_drift,
 from mirabel.harness.data.sources import CHUNK_ROW_COUNT, Part, Source, open_source
 from mirabel.harness.events import Drift, Surge
 from mirabel.harness.scenario import Distribution, Scenario
-from mirabel.learning.backbone import Array
-from mirabel.learning.spec import ModelSpec
+from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.spec import ModelSpec
 
 _UNLABELLED_ROW_COUNT = 4096
 # A labelled part has about as many rows as the scenario has labels for it, within these bounds.

@@ -19,7 +19,7 @@ from mirabel.harness.data.drawing import (
     draw_rectangles,
     quantize_images,
 )
-from mirabel.learning.spec import ModelSpec, TaskSpec
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
 
 Labels = NDArray[np.int64]
 

@@ -10,10 +10,10 @@ import numpy as np
 from mirabel.common.errors import InputError
 from mirabel.common.files import compute_digest
 from mirabel.harness.data.scenes import SYNTHETIC_SPEC, render_scenes
-from mirabel.learning.backbone import Array
-from mirabel.learning.datasets import read_dataset
-from mirabel.learning.examples import LabelledData
-from mirabel.learning.spec import ModelSpec
+from mirabel.learning.datasets.datasets import read_dataset
+from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.model.spec import ModelSpec
 
 SYNTHETIC_SOURCE = "synthetic"
 CHUNK_ROW_COUNT = 256  # keeps the temporary arrays of rendering in the CPU's cache

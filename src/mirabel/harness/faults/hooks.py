@@ -27,7 +27,7 @@ from mirabel.harness.faults.updates import UpdateFaults
 from mirabel.harness.history.events import EventWriter, ReceiptObservation, Transfer
 from mirabel.harness.scenario import RandomStream, Scenario
 from mirabel.harness.shared_arrays import create_shared_array
-from mirabel.learning.model import Model, preload_model
+from mirabel.learning.model.model import Model, preload_model
 from mirabel.wire.boxes import Directive, Receipt, Report
 from mirabel.wire.client import CoordinatorClient, RefusedError, UnavailableError, Upload
 

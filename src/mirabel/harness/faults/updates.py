@@ -7,8 +7,8 @@ import numpy as np
 
 from mirabel.common.files import Bytes
 from mirabel.harness.conditions import BoxConditions
-from mirabel.learning.model import Model
-from mirabel.learning.updates import TrainingRecord, encode_update, scale_update
+from mirabel.learning.exchange.updates import TrainingRecord, encode_update, scale_update
+from mirabel.learning.model.model import Model
 from mirabel.wire.boxes import Directive
 
 _UPDATE_FACTORS = {"nan": math.nan, "scaled": 1000.0}

@@ -21,7 +21,7 @@ from mirabel.harness.faults.links import BoxLink
 from mirabel.harness.faults.partitions import Partitions
 from mirabel.harness.faults.proxy import Route
 from mirabel.harness.scenario import Scenario
-from mirabel.learning.policies import split_deployable_policy
+from mirabel.learning.policy.policies import split_deployable_policy
 from mirabel.wire.fleet import FleetSettings
 
 TARGET_LATENCY_KEY = "serving.target_latency_ms"

@@ -39,7 +39,11 @@ from mirabel.harness.simulation.recording import ShardRecorder
 from mirabel.harness.simulation.server import Label, SimulatedServer
 from mirabel.harness.simulation.trainer import SimulatedTrainer
 from mirabel.harness.simulation.versions import VersionCache
-from mirabel.learning.updates import InvalidUpdateError, estimate_update_bytes, inspect_update
+from mirabel.learning.exchange.updates import (
+    InvalidUpdateError,
+    estimate_update_bytes,
+    inspect_update,
+)
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.report_timing import PollPlanner, ReportPlanner, is_flush_due
 from mirabel.scheduling.upload_timing import get_grace_s

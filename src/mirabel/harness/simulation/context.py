@@ -8,8 +8,8 @@ from mirabel.harness.data.assets import Assets, prepare_assets
 from mirabel.harness.data.pools import ScenePools, load_pools
 from mirabel.harness.scenario import Scenario
 from mirabel.harness.traffic import Traffic
-from mirabel.learning.model import Model, load_model
-from mirabel.learning.policies import Policy
+from mirabel.learning.model.model import Model, load_model
+from mirabel.learning.policy.policies import Policy
 
 # Boxes are divided into shards whatever the worker count, which fixes the order of float sums.
 SHARD_COUNT_MAX = 64

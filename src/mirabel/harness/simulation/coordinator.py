@@ -27,11 +27,17 @@ from mirabel.harness.simulation.messages import (
 )
 from mirabel.harness.simulation.metrics import find_period
 from mirabel.harness.simulation.oracle import Oracle
-from mirabel.learning.backbone import FloatArray, Weights
-from mirabel.learning.closing import BaseVersion, NewModel, RoundCloser, RoundPlan, RoundResult
-from mirabel.learning.datasets import read_dataset_for_model
-from mirabel.learning.early_commits import EarlyCommitRule
-from mirabel.learning.variants import STABLE, VariantTable
+from mirabel.learning.aggregation.closing import (
+    BaseVersion,
+    NewModel,
+    RoundCloser,
+    RoundPlan,
+    RoundResult,
+)
+from mirabel.learning.datasets.datasets import read_dataset_for_model
+from mirabel.learning.exchange.variants import STABLE, VariantTable
+from mirabel.learning.model.backbone import FloatArray, Weights
+from mirabel.learning.policy.early_commits import EarlyCommitRule
 from mirabel.scheduling.controller import TaskWeightController
 from mirabel.scheduling.report_timing import get_tick_interval_s
 from mirabel.scheduling.upload_timing import scale_to_period

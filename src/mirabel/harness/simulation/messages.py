@@ -5,8 +5,8 @@ from typing import NamedTuple
 import msgspec
 
 from mirabel.coordinator.protocol.records import StoredVersion
-from mirabel.learning.updates import UpdateSummary
-from mirabel.learning.variants import VariantTable
+from mirabel.learning.exchange.updates import UpdateSummary
+from mirabel.learning.exchange.variants import VariantTable
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
 
 

@@ -8,10 +8,10 @@ from mirabel.harness.data.assets import draw_initial_data
 from mirabel.harness.data.sources import open_source
 from mirabel.harness.simulation.context import SimulationContext
 from mirabel.harness.simulation.messages import BoxServing
-from mirabel.learning.backbone import Weights
-from mirabel.learning.central import train_centrally
-from mirabel.learning.examples import LabelledData
-from mirabel.learning.settings import CentralSettings
+from mirabel.learning.model.backbone import Weights
+from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.policy.settings import CentralSettings
+from mirabel.learning.training.central import train_centrally
 
 # Recent traffic predicts the next round best. The rest of the sample prevents forgetting.
 RECENT_FRACTION = 0.5

@@ -17,9 +17,9 @@ from mirabel.harness.simulation.context import SimulationContext
 from mirabel.harness.simulation.serving import ServingTrace
 from mirabel.harness.simulation.versions import VersionCache
 from mirabel.harness.traffic import NO_LABEL, WINDOW_S
-from mirabel.learning.adaptation import AdaptedHeads
-from mirabel.learning.backbone import Array
-from mirabel.learning.examples import Examples
+from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.examples import Examples
+from mirabel.learning.training.adaptation import AdaptedHeads
 from mirabel.scheduling.demand import DemandReport
 
 

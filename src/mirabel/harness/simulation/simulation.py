@@ -26,7 +26,7 @@ from mirabel.harness.simulation.messages import BoxServing, BoxTraining, OpenRou
 from mirabel.harness.simulation.processes import Channel, count_available_cores, start_worker
 from mirabel.harness.simulation.recording import EventRecorder
 from mirabel.harness.simulation.worker import run_worker
-from mirabel.learning.policies import Policy
+from mirabel.learning.policy.policies import Policy
 from mirabel.wire.manifest import Manifest
 
 T = TypeVar("T")

@@ -14,8 +14,8 @@ from mirabel.harness.simulation.context import SimulationContext
 from mirabel.harness.simulation.faults import select_outages
 from mirabel.harness.simulation.server import Label, build_examples
 from mirabel.harness.simulation.versions import VersionCache
-from mirabel.learning.adaptation import AdaptedHeads
-from mirabel.learning.variant_learner import VariantLearner
+from mirabel.learning.training.adaptation import AdaptedHeads
+from mirabel.learning.variants.variant_learner import VariantLearner
 from mirabel.scheduling.meter import IdleAccount
 
 

@@ -10,9 +10,9 @@ from mirabel.coordinator.offers import create_box_pointer
 from mirabel.coordinator.protocol.records import StoredVersion
 from mirabel.harness.data.pools import ScenePools
 from mirabel.harness.simulation.messages import CommittedVersion
-from mirabel.learning.backbone import Array, FloatArray, Weights
-from mirabel.learning.model import Model
-from mirabel.learning.variants import STABLE, VariantTable
+from mirabel.learning.exchange.variants import STABLE, VariantTable
+from mirabel.learning.model.backbone import Array, FloatArray, Weights
+from mirabel.learning.model.model import Model
 from mirabel.wire.boxes import ModelPointer
 
 _BLOCK_ROW_COUNT = 512

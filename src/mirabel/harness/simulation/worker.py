@@ -8,8 +8,8 @@ from mirabel.harness.simulation.messages import Interval, PartialSum
 from mirabel.harness.simulation.processes import Channel
 from mirabel.harness.simulation.recording import ShardRecorder
 from mirabel.harness.simulation.versions import VersionCache
-from mirabel.learning.aggregation import sum_updates
-from mirabel.learning.closing import RoundPlan
+from mirabel.learning.aggregation.aggregation import sum_updates
+from mirabel.learning.aggregation.closing import RoundPlan
 
 
 def run_worker(context: SimulationContext, shard_indices: Sequence[int], channel: Channel) -> None:

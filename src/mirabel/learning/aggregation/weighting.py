@@ -1,0 +1,118 @@
+"""How much each update counts in its variant's average. See journal/aggregation-weights.md."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary
+from mirabel.learning.model.backbone import Array
+from mirabel.learning.policy.policies import Policy
+
+# Boxes claim their own counts, so a score is clipped to these multiples of the 90th percentile and
+# of the second largest. The second holds against one box, however few the others are.
+SCORE_RATIO_MAX = 50.0
+RUNNER_UP_SCORE_RATIO_MAX = 2.0
+# An update's norm is clipped to these multiples of the median with and without the boxes' weights.
+# The second holds when faulty boxes have most of the weight.
+WEIGHTED_NORM_RATIO_MAX = 3.0
+UNWEIGHTED_NORM_RATIO_MAX = 10.0
+# With no other update to compare it with, one is clipped to this share of the model's norm.
+SOLE_NORM_RATIO_MAX = 0.25
+# Added to the squared error rate, so that labels with no wrong answer have some weight.
+_LABEL_SCORE_MIN = 0.02
+_LABEL_FRACTION_MIN = 1e-3
+# Honest boxes are clipped a little now and then. Below this factor, the manifest says so.
+_NOTED_FACTOR_MAX = 0.5
+
+
+class Weighting(NamedTuple):
+    """The arrays and `notes` have one element per update."""
+
+    weights: Array  # before norm clipping; they sum to 1 unless all are 0
+    coefficients: Array
+    notes: list[str | None]
+    error_rate: float  # of the base model, averaged by `weights`
+    effective_count: float  # this many equal updates would leave the same noise
+
+
+def compute_score(policy: Policy, record: TrainingRecord) -> float:
+    """Return a box's claim to weight. Until clipping, its coefficient is proportional to it."""
+    counts = np.array(record.example_counts, float)
+    if policy.aggregation.weighting == "examples":
+        return float(counts.sum())
+    # Labels over their fraction are the requests that the box answered.
+    scores = counts * record.task_weights
+    if len(record.label_fractions) == len(counts):
+        scores /= np.maximum(record.label_fractions, _LABEL_FRACTION_MIN)
+    if not policy.variants.enabled:
+        # One model for all: favour the boxes that see a drift over those that cannot improve.
+        error_rates = np.minimum(record.wrong_counts / np.maximum(counts, 1), 1)
+        scores *= error_rates**2 + _LABEL_SCORE_MIN
+    return float(scores.sum())
+
+
+def weight_updates(
+    policy: Policy, summaries: Sequence[UpdateSummary], model_norm: float
+) -> Weighting:
+    """`model_norm` is the norm of the parameters that the updates were trained from."""
+    records = [summary.record for summary in summaries]
+    scores = np.array([compute_score(policy, record) for record in records])
+    score_factors = _compute_clip_factors(scores, _get_score_max(scores))
+    weights = _normalize_sum(scores * score_factors)
+    norms = np.array([summary.norm for summary in summaries])
+    norm_factors = _compute_clip_factors(norms, _get_norm_max(norms, weights, model_norm))
+    coefficients = weights * norm_factors
+    notes: list[str | None] = [None] * len(records)
+    for note, factors in (("weight_capped", score_factors), ("norm_clipped", norm_factors)):
+        for index in np.flatnonzero(factors < _NOTED_FACTOR_MAX):
+            notes[index] = note
+    shares = _normalize_sum(coefficients * norms)
+    error_rates = [min(sum(r.wrong_counts) / max(sum(r.example_counts), 1), 1) for r in records]
+    effective_count = 1 / float(shares @ shares) if shares.any() else 1.0
+    return Weighting(weights, coefficients, notes, float(weights @ error_rates), effective_count)
+
+
+def average_error_rates(
+    records: Sequence[TrainingRecord], weights: Array
+) -> tuple[float | None, ...]:
+    """Return each task's error rate over the boxes, or `None` if none of them has a label."""
+    counts = np.array([record.example_counts for record in records], float)
+    rates = np.minimum([record.wrong_counts for record in records], counts) / np.maximum(counts, 1)
+    weight_sums, rate_sums = (weights @ (counts > 0)).tolist(), (weights @ rates).tolist()
+    pairs = zip(rate_sums, weight_sums, strict=True)
+    return tuple(round(total / weight, 3) if weight else None for total, weight in pairs)
+
+
+def average_task_weights(task_count: int, records: Sequence[TrainingRecord]) -> tuple[float, ...]:
+    sums = np.sum([record.task_weights for record in records], axis=0)
+    return tuple(_normalize_sum(sums if sums.any() else np.ones(task_count)).tolist())
+
+
+def _normalize_sum(values: Array) -> Array:
+    normalized: Array = values / (values.sum() or 1)
+    return normalized
+
+
+def _get_score_max(scores: Array) -> float:
+    positive = np.sort(scores[scores > 0])
+    if len(positive) < 2:
+        return np.inf
+    typical = np.quantile(positive, 0.9, method="lower")
+    return float(min(SCORE_RATIO_MAX * typical, RUNNER_UP_SCORE_RATIO_MAX * positive[-2]))
+
+
+def _get_norm_max(norms: Array, weights: Array, model_norm: float) -> float:
+    weights = weights * (norms > 0)
+    counted = np.sort(norms[weights > 0])
+    if len(counted) < 2:
+        return SOLE_NORM_RATIO_MAX * model_norm
+    # A box with most of the weight is the weighted median, so it is compared with the next.
+    median = min(np.quantile(norms, 0.5, weights=weights, method="inverted_cdf"), counted[-2])
+    plain_median = np.quantile(counted, 0.5, method="lower")
+    return float(min(WEIGHTED_NORM_RATIO_MAX * median, UNWEIGHTED_NORM_RATIO_MAX * plain_median))
+
+
+def _compute_clip_factors(values: Array, limit: float) -> Array:
+    factors: Array = np.divide(limit, values, out=np.ones_like(values), where=values > limit)
+    return factors

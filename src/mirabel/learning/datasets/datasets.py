@@ -1,0 +1,188 @@
+"""Read a dataset in any of its forms, and match its tasks and classes to a model's by name.
+
+docs/datasets.md describes the forms and their limits.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from mirabel.common.errors import InputError
+from mirabel.common.files import open_replacement
+from mirabel.learning.datasets.array_datasets import read_array_dataset, write_archive
+from mirabel.learning.datasets.image_datasets import TABLE_SUFFIXES, read_image_dataset
+from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.model.spec import NO_LABEL, ModelSpec, TaskKind, TaskSpec
+
+DEFAULT_IMAGE_SHAPE = (224, 224, 3)
+# Every training step computes the logits of all tasks.
+TOTAL_CLASS_COUNT_MAX = 8192
+
+
+@dataclass(frozen=True, kw_only=True)
+class DatasetOptions:
+    """How to read image files. An `.npz` archive states all of this itself."""
+
+    image_shape: tuple[int, ...] | None = None
+    # The columns to read. Without any, every column is a classification task.
+    task_kinds: Mapping[str, TaskKind] = field(default_factory=dict)
+    known_tasks: tuple[TaskSpec, ...] = ()  # their columns are read too, as their kinds
+    reads_only_known_tasks: bool = False
+
+
+def read_dataset(
+    path: Path, options: DatasetOptions | None = None
+) -> tuple[ModelSpec, LabelledData]:
+    """Read an `.npz` archive, a CSV file that lists images, or a directory of images."""
+    options = options or DatasetOptions()
+    try:
+        if path.is_dir() or path.suffix.lower() in TABLE_SUFFIXES:
+            spec, data = read_image_dataset(
+                path,
+                options.image_shape or DEFAULT_IMAGE_SHAPE,
+                options.task_kinds,
+                options.known_tasks,
+                reads_other_columns=not (options.task_kinds or options.reads_only_known_tasks),
+            )
+        elif path.suffix.lower() in (".xlsx", ".xls", ".ods"):
+            raise InputError("a spreadsheet is not read; save it as a UTF-8 CSV file")
+        elif options.task_kinds:
+            raise InputError("--task selects columns of a CSV file; an .npz file names its tasks")
+        else:
+            spec, data = read_array_dataset(path)
+        if options.image_shape not in (None, spec.input_shape):
+            raise InputError(
+                f"inputs are {spec.input_datatype} {list(spec.input_shape)}, "
+                f"expected the shape {list(options.image_shape or ())}"
+            )
+        if (class_count := sum(task.class_count for task in spec.tasks)) > TOTAL_CLASS_COUNT_MAX:
+            raise InputError(
+                f"the tasks have {class_count} classes in all, the limit is {TOTAL_CLASS_COUNT_MAX}"
+            )
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror or error}") from None
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from None
+    return spec, data
+
+
+def read_dataset_for_model(path: Path, spec: ModelSpec, *, exact: bool = True) -> LabelledData:
+    """Read data for an existing model, such as its validation set, in the model's task order.
+
+    With `exact`, the file must have the model's tasks and no other class. Without it, what the
+    model lacks is dropped, and a task that the file lacks has no labels.
+    """
+    options = DatasetOptions(
+        image_shape=spec.input_shape, known_tasks=spec.tasks, reads_only_known_tasks=True
+    )
+    file_spec, data = read_dataset(path, options)
+    try:
+        if file_spec.input_datatype != spec.input_datatype:
+            raise InputError(
+                f"inputs are {file_spec.input_datatype}, expected {spec.input_datatype}"
+            )
+        if exact:
+            _check_same_tasks(spec, file_spec)
+        return align_labels(spec.tasks, file_spec.tasks, data)
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from None
+
+
+def write_dataset(path: Path, spec: ModelSpec, data: LabelledData) -> None:
+    with open_replacement(path) as file:
+        write_archive(file, spec, data)
+
+
+def append_tasks(known: Sequence[TaskSpec], found: Sequence[TaskSpec]) -> tuple[TaskSpec, ...]:
+    """Return `known`, with the classes and then the tasks that only `found` has appended."""
+    tasks = []
+    remaining = list(found)
+    for task in known:
+        if (other := _find_task(task.name, remaining)) is not None:
+            remaining.remove(other)
+            indices = _map_classes(task, other)
+            added_names = tuple(
+                name
+                for name, index in zip(other.class_names, indices, strict=False)
+                if index >= task.class_count
+            )
+            class_count = max(task.class_count, max(indices) + 1)
+            try:
+                task = msgspec.convert(
+                    msgspec.to_builtins(task)
+                    | {"class_count": class_count, "class_names": task.class_names + added_names},
+                    TaskSpec,
+                )
+            except msgspec.ValidationError as error:
+                raise InputError(str(error)) from None
+        tasks.append(task)
+    return (*tasks, *remaining)
+
+
+def align_labels(
+    tasks: Sequence[TaskSpec], file_tasks: Sequence[TaskSpec], data: LabelledData
+) -> LabelledData:
+    """Return `data`, whose labels are those of `file_tasks`, with labels for `tasks`."""
+    labels = []
+    for task in tasks:
+        if (file_task := _find_task(task.name, file_tasks)) is None:
+            labels.append(np.full(len(data), NO_LABEL))
+        else:
+            labels.append(
+                _convert_labels(task, file_task, data.labels[file_tasks.index(file_task)])
+            )
+    return LabelledData(data.inputs, tuple(labels))
+
+
+def _check_same_tasks(spec: ModelSpec, file_spec: ModelSpec) -> None:
+    extended = append_tasks(spec.tasks, file_spec.tasks)
+    if not len(extended) == len(spec.tasks) == len(file_spec.tasks):
+        raise InputError(
+            f"tasks are {', '.join(file_spec.task_names)}, expected {', '.join(spec.task_names)}"
+        )
+    for task, extended_task in zip(spec.tasks, extended, strict=True):
+        if extended_task != task:
+            unknown = (extended_task.class_count - 1, *extended_task.class_names)[-1]
+            raise InputError(
+                f"{task.name} contains the class {unknown!r}, "
+                f"which is not among the model's {task.class_count}"
+            )
+
+
+def _find_task(name: str, tasks: Sequence[TaskSpec]) -> TaskSpec | None:
+    """The names of CSV columns are read in lower case."""
+    by_name = {task.name.lower(): task for task in tasks} | {task.name: task for task in tasks}
+    return by_name.get(name) or by_name.get(name.lower())
+
+
+def _map_classes(task: TaskSpec, file_task: TaskSpec) -> list[int]:
+    """Return the index of each class of `file_task` in `task`, or past its end for a new class."""
+    if file_task.kind != task.kind:
+        raise InputError(f"task {task.name} is of kind {file_task.kind}, expected {task.kind}")
+    if not file_task.class_names:
+        return list(range(file_task.class_count))
+    if not task.class_names:
+        raise InputError(f"the model's task {task.name} has numbered classes, but these are named")
+    indices = {name.lower(): index for index, name in enumerate(task.class_names)}
+    indices |= {name: index for index, name in enumerate(task.class_names)}
+    added_names = [name for name in file_task.class_names if name not in indices]
+    indices |= {name: index for index, name in enumerate(added_names, task.class_count)}
+    return [indices[name] for name in file_task.class_names]
+
+
+def _convert_labels(task: TaskSpec, file_task: TaskSpec, labels: Array) -> Array:
+    indices = _map_classes(task, file_task)
+    if task.kind == "count":
+        return labels
+    if task.kind == "classification":
+        converted = np.array(indices)[labels]
+        return np.where((labels < 0) | (converted >= task.class_count), NO_LABEL, converted)
+    converted = np.zeros_like(labels)
+    for file_index, index in enumerate(indices):
+        if index < task.class_count:
+            converted |= (labels >> file_index & 1) << index
+    return np.where(labels < 0, NO_LABEL, converted)

@@ -1,0 +1,1 @@
+"""What boxes and coordinators exchange: updates, deltas and the table of variants."""

@@ -1,0 +1,165 @@
+"""The update that a box uploads: what it trained on, and the change in its parameters.
+
+Layout: a 4-byte magic number, a little-endian uint32 header length, a MessagePack header padded
+with zeros to a multiple of 64 bytes, and the body. The body is either little-endian float32 values
+in the order of `Model.parameter_slices`, or a `QuantizedVector` in MessagePack.
+"""
+
+import math
+import struct
+from typing import Annotated
+
+import msgspec
+import numpy as np
+
+from mirabel.common.files import Bytes
+from mirabel.common.structs import Fraction, Message
+from mirabel.learning.exchange.quantization import (
+    QuantizedVector,
+    dequantize_vector,
+    quantize_vector,
+)
+from mirabel.learning.exchange.sketches import encode_sketch, find_input_layer
+from mirabel.learning.exchange.variants import STABLE, VARIANT_COUNT_MAX
+from mirabel.learning.model.backbone import FloatArray
+from mirabel.learning.model.model import Model
+from mirabel.scheduling.detection import ALARM_SCORE, SCORE_MAX
+
+_MAGIC = b"MRU1"  # the digit is the format version
+_PREFIX = struct.Struct("<4sI")
+_ALIGNMENT = 64
+_HEADER_BYTES_MAX = 4096
+
+Count = Annotated[int, msgspec.Meta(ge=0, le=2**40)]
+
+
+class InvalidUpdateError(Exception):
+    """An update is malformed, does not fit the model, or is not finite."""
+
+
+class TrainingRecord(Message, frozen=True, array_like=True):
+    """What a box claims about its round. Tuples have one element per task."""
+
+    example_counts: tuple[Count, ...]
+    wrong_counts: tuple[Count, ...]
+    task_weights: tuple[Fraction, ...]  # the mean of the fleet's weights over the box's steps
+    step_count: Count
+    base_version: Count = 0  # makes the updates of different rounds differ, even if they are zero
+    variant: Annotated[int, msgspec.Meta(ge=0, le=VARIANT_COUNT_MAX)] = STABLE  # its base
+    # The `ErrorDetector.score` of that variant on the box, or empty if it has no detectors.
+    drift_scores: tuple[Annotated[int, msgspec.Meta(ge=0, le=int(SCORE_MAX))], ...] = ()
+    label_fractions: tuple[Fraction, ...] = ()  # as in `TaskGuidance`
+
+    @property
+    def is_novel(self) -> bool:
+        """Whether the box sees something that its variant was not trained for."""
+        return max(self.drift_scores, default=0) >= ALARM_SCORE
+
+
+class UpdateSummary(Message, frozen=True, array_like=True):
+    record: TrainingRecord
+    norm: float  # measured by the coordinator, not claimed
+    sketch: bytes = b""  # only of a novel update
+
+
+class _Header(Message, frozen=True, array_like=True):
+    record: TrainingRecord
+    quantized: bool
+
+
+_decode_header = msgspec.msgpack.Decoder(_Header).decode
+_decode_quantized = msgspec.msgpack.Decoder(QuantizedVector).decode
+
+
+def get_update_bytes_max(model: Model) -> int:
+    return _HEADER_BYTES_MAX + 4 * model.parameter_count + 16 * len(model.parameter_slices)
+
+
+def estimate_update_bytes(model: Model, bits: float) -> float:
+    return model.parameter_count * bits / 8
+
+
+def encode_update(
+    model: Model, record: TrainingRecord, delta: FloatArray, bits: float | None = None
+) -> bytes:
+    """Encode `delta` in about `bits` per parameter, or as float32 if `bits` is `None`."""
+    prefix = _encode_header(_Header(record, bits is not None))
+    if bits is None:
+        return prefix + np.ascontiguousarray(delta, "<f4").data
+    return prefix + msgspec.msgpack.encode(quantize_vector(model, delta, bits))
+
+
+def replace_record(payload: bytes, **changes: object) -> bytes:
+    """Return `payload`, which `encode_update` made, with `changes` to the fields of its record."""
+    header, body = _split_payload(payload)
+    record = msgspec.structs.replace(header.record, **changes)
+    return _encode_header(_Header(record, header.quantized)) + body
+
+
+def decode_update(model: Model, payload: Bytes) -> tuple[TrainingRecord, FloatArray]:
+    """Return the record and the delta, which may be a view of `payload` and may not be finite."""
+    try:
+        header, body = _split_payload(payload)
+        _check_record(model, header.record)
+        if header.quantized:
+            return header.record, dequantize_vector(model, _decode_quantized(body))
+        if len(body) != 4 * model.parameter_count:
+            raise ValueError(
+                f"the body has {len(body)} bytes, expected {4 * model.parameter_count}"
+            )
+        return header.record, np.frombuffer(body, "<f4")
+    except (struct.error, msgspec.DecodeError, ValueError, RecursionError) as error:
+        raise InvalidUpdateError(str(error)) from None
+
+
+def inspect_update(model: Model, payload: Bytes) -> UpdateSummary:
+    """Validate `payload`. If this returns, aggregation accepts the payload."""
+    record, delta = decode_update(model, payload)
+    with np.errstate(over="ignore", invalid="ignore"):
+        squared_norm = float(delta @ delta)
+    if not math.isfinite(squared_norm):
+        raise InvalidUpdateError(f"the squared norm is {squared_norm}, expected a finite value")
+    sketch = encode_sketch(delta[find_input_layer(model)]) if record.is_novel else b""
+    return UpdateSummary(record, math.sqrt(squared_norm), sketch)
+
+
+def scale_update(model: Model, payload: Bytes, factor: float) -> bytes:
+    """Return `payload` uncompressed and multiplied by `factor`, for fault injection."""
+    record, delta = decode_update(model, payload)
+    return encode_update(model, record, delta * np.float32(factor))
+
+
+def create_random_update(
+    model: Model, seed: int, bits: float | None = None, deviation: float = 1e-4
+) -> bytes:
+    """Return a valid update of Gaussian noise, for load generators and tests."""
+    count = model.task_count
+    record = TrainingRecord((100,) * count, (10,) * count, (1 / count,) * count, 10)
+    delta = np.random.default_rng(seed).standard_normal(model.parameter_count, np.float32)
+    return encode_update(model, record, deviation * delta, bits)
+
+
+def _encode_header(header: _Header) -> bytes:
+    content = msgspec.msgpack.encode(header)
+    prefix = _PREFIX.pack(_MAGIC, len(content)) + content
+    return prefix + bytes(-len(prefix) % _ALIGNMENT)
+
+
+def _split_payload(payload: Bytes) -> tuple[_Header, memoryview]:
+    view = memoryview(payload)
+    magic, header_length = _PREFIX.unpack_from(view)
+    if magic != _MAGIC:
+        raise ValueError(f"the magic number is {magic!r}, expected {_MAGIC!r}")
+    header_end = _PREFIX.size + header_length
+    if header_end > _HEADER_BYTES_MAX:
+        raise ValueError(f"the header has {header_end} bytes, at most {_HEADER_BYTES_MAX}")
+    header = _decode_header(view[_PREFIX.size : header_end])
+    return header, view[header_end + -header_end % _ALIGNMENT :]
+
+
+def _check_record(model: Model, record: TrainingRecord) -> None:
+    for name in ("example_counts", "wrong_counts", "task_weights"):
+        if (length := len(getattr(record, name))) != model.task_count:
+            raise ValueError(f"{name} has {length} elements, expected {model.task_count}")
+    if (length := len(record.drift_scores)) not in (0, model.task_count):
+        raise ValueError(f"drift_scores has {length} elements, expected 0 or {model.task_count}")

@@ -1,0 +1,1 @@
+"""Makes a model file from a user's dataset and weights."""

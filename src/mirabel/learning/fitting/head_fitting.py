@@ -1,0 +1,90 @@
+"""Fit a task's head on a fixed backbone's features, which takes one pass over the inputs."""
+
+import math
+
+import numpy as np
+
+from mirabel.common.progress import report_progress
+from mirabel.learning.model.backbone import Array, FloatArray
+from mirabel.learning.model.heads import HEAD_BIAS, HEAD_WEIGHT, TaskHeads
+from mirabel.learning.model.model import PreparedModel
+from mirabel.learning.model.spec import TaskSpec
+
+# Weight decay, relative to the features' mean variance. Held-out rows choose one.
+_PENALTIES = (1.0, 0.1, 0.01, 0.001)
+_HELD_OUT_PERIOD = 5
+_STEP_COUNT = 150
+_MOMENTUM = 0.9
+# Bounds a step's rows times classes, and so the time of a fit at any size.
+_BATCH_LOGIT_COUNT_MAX = 1 << 17
+_BATCH_ROW_COUNT_MIN = 256
+_BATCH_ROW_COUNT_MAX = 4096
+_COVARIANCE_ROW_COUNT_MAX = 20_000
+_FEATURE_BATCH_BYTES = 1 << 20
+
+
+def compute_all_features(prepared: PreparedModel, inputs: Array) -> FloatArray:
+    features = np.empty((len(inputs), prepared.model.feature_count), np.float32)
+    batch_size = max(_FEATURE_BATCH_BYTES // inputs[0].nbytes, 1)
+    with report_progress("Running the backbone", len(inputs)) as advance:
+        for start in range(0, len(inputs), batch_size):
+            rows = slice(start, start + batch_size)
+            features[rows] = prepared.compute_features(inputs[rows])
+            advance(batch_size)
+    return features
+
+
+def fit_head(
+    task: TaskSpec, features: FloatArray, labels: Array, seed: int
+) -> dict[str, FloatArray]:
+    """Return the head's tensors, for this task alone. Negative labels are ignored."""
+    heads, generator = TaskHeads((task,)), np.random.default_rng(seed)
+    rows = generator.permutation(np.flatnonzero(labels >= 0))
+    held_out_count = min(len(rows) // _HELD_OUT_PERIOD, _BATCH_ROW_COUNT_MAX)
+    held_out, training = rows[:held_out_count], rows[held_out_count:]
+    task_indices = np.zeros(held_out_count, np.intp)
+
+    def measure_error(penalty: float) -> float:
+        head = _minimize_loss(heads, features, labels, training, penalty)
+        probabilities = heads.classify_features(head, features[held_out], task_indices)
+        return float(
+            np.square(heads.compute_errors(probabilities, labels[held_out], task_indices)).sum()
+        )
+
+    return _minimize_loss(heads, features, labels, rows, min(_PENALTIES, key=measure_error))
+
+
+def _minimize_loss(
+    heads: TaskHeads, features: FloatArray, labels: Array, rows: Array, penalty: float
+) -> dict[str, FloatArray]:
+    """Nesterov's method, preconditioned by the features' covariance.
+
+    No loss curves more than that covariance, so a step of 1 is stable at any scale of features.
+    """
+    sample = features[rows[:_COVARIANCE_ROW_COUNT_MAX]].astype(np.float64)
+    mean = sample.mean(axis=0)
+    covariance = (sample - mean).T @ (sample - mean) / len(sample)
+    decay = np.float32(penalty * covariance.trace() / len(covariance) + 1e-12)
+    preconditioner = np.linalg.inv(covariance + decay * np.eye(len(covariance))).astype(np.float32)
+    center = mean.astype(np.float32)
+    batch_size = _BATCH_LOGIT_COUNT_MAX // heads.class_count_max
+    batch_size = min(max(batch_size, _BATCH_ROW_COUNT_MIN), _BATCH_ROW_COUNT_MAX, len(rows))
+    task_indices = np.zeros(batch_size, np.intp)
+    head = {
+        HEAD_WEIGHT: np.zeros((features.shape[1], heads.class_count_max), np.float32),
+        HEAD_BIAS: np.zeros(heads.class_count_max, np.float32),
+    }
+    velocities = {name: np.zeros_like(tensor) for name, tensor in head.items()}
+    for step in range(_STEP_COUNT):
+        batch = rows.take(np.arange(batch_size) + step * batch_size, mode="wrap")
+        centered = features[batch] - center
+        probabilities = heads.classify_features(head, centered, task_indices)
+        errors = heads.compute_errors(probabilities, labels[batch], task_indices) / batch_size
+        gradient = centered.T @ errors + decay * head[HEAD_WEIGHT]
+        directions = {HEAD_WEIGHT: preconditioner @ gradient, HEAD_BIAS: errors.sum(axis=0)}
+        rate = (1 + math.cos(math.pi * step / _STEP_COUNT)) / 2
+        for name, direction in directions.items():
+            velocities[name] = _MOMENTUM * velocities[name] + direction
+            head[name] -= rate * (direction + _MOMENTUM * velocities[name])
+    head[HEAD_BIAS] -= center @ head[HEAD_WEIGHT]
+    return head

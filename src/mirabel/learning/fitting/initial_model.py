@@ -1,0 +1,239 @@
+"""Make a model file and the gate's data from a user's dataset and weights."""
+
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from mirabel.common.errors import InputError
+from mirabel.common.progress import report_progress
+from mirabel.learning.datasets.datasets import (
+    DatasetOptions,
+    align_labels,
+    append_tasks,
+    read_dataset,
+    read_dataset_for_model,
+)
+from mirabel.learning.fitting.checkpoints import (
+    Checkpoint,
+    convert_tensor,
+    import_backbone,
+    read_checkpoint,
+)
+from mirabel.learning.fitting.head_fitting import compute_all_features, fit_head
+from mirabel.learning.fitting.initial_training import INITIAL_STEP_COUNT, train_initial_model
+from mirabel.learning.model.backbone import INT8_RANGES, Array, QuantizableBackbone, Weights
+from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.model.factories import (
+    create_probe_inputs,
+    find_row_dependence,
+    import_factory,
+)
+from mirabel.learning.model.heads import HEAD_BIAS, HEAD_WEIGHT, create_slices
+from mirabel.learning.model.model import Model, load_model
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
+
+# Without a validation file, the gate gets this share of each task's labels, up to a limit.
+_GATE_SHARE = 0.1
+_GATE_ROWS_PER_TASK_MAX = 1000
+_TASK_LABEL_COUNT_MIN = 10
+# By default a large model gets fewer steps, so that the largest reference model takes minutes.
+_TRAINING_PARAMETER_UPDATES_MAX = 6_000_000_000
+_TRAINING_STEP_COUNT_MIN = 500
+_CALIBRATION_ROW_COUNT = 128
+
+_Head = dict[str, Array]
+
+
+@dataclass(frozen=True, kw_only=True)
+class ModelSources:
+    """At least one of `dataset` and `weights_file` is set."""
+
+    dataset: Path | None = None
+    dataset_options: DatasetOptions = DatasetOptions()  # noqa: RUF009 (it is frozen)
+    validation: Path | None = None
+    weights_file: Path | None = None
+    factory: str | None = None
+    seed: int = 1
+    training_step_count: int | None = None  # the most, without `weights_file`
+    # INT8 serves ResNet-18 about twice as fast. It is off by default because it changes the
+    # features, and boxes train in float32; turn it on when a box refuses frames for lack of time
+    # and the accuracy that `fit` prints is acceptable. See journal/model-runtime.md.
+    precision: Literal["fp32", "int8"] | None = None  # None keeps that of `weights_file`
+
+
+@dataclass(frozen=True, kw_only=True)
+class ModelInputs:
+    """The checked content of `ModelSources`."""
+
+    model: Model
+    data: LabelledData | None  # the whole dataset
+    training: LabelledData | None
+    validation: LabelledData | None
+    # The rest is empty without a weights file.
+    backbone_weights: Weights | None
+    heads_by_task: dict[str, _Head]
+    unused_tensor_names: list[str]
+    int8_ranges: Array | None
+
+
+def read_model_inputs(sources: ModelSources) -> ModelInputs:
+    """Read and check every file, so that no error follows the slow steps."""
+    if sources.weights_file and sources.training_step_count:
+        raise InputError("--training-steps does not apply to --weights, which are not trained")
+    if sources.factory is not None:
+        import_factory(sources.factory)
+    checkpoint = read_checkpoint(sources.weights_file) if sources.weights_file else None
+    spec, data = _read_spec_and_data(sources, checkpoint)
+    model = load_model(msgspec.structs.replace(spec, factory=sources.factory or spec.factory))
+    backbone_weights, unused_names = (
+        import_backbone(model, checkpoint) if checkpoint else (None, [])
+    )
+    heads = _import_heads(model, checkpoint) if checkpoint else {}
+    training, validation = data, None
+    if sources.validation is not None:
+        validation = read_dataset_for_model(sources.validation, model.spec)
+    elif data is not None:
+        is_held_out = _select_gate_rows(model.spec, data, heads, sources.seed)
+        training, validation = data.select_rows(~is_held_out), data.select_rows(is_held_out)
+    for index, task in enumerate(model.spec.tasks):
+        label_count = len(training.get_labelled_rows(index)) if training else 0
+        if task.name not in heads and label_count < _TASK_LABEL_COUNT_MIN:
+            raise InputError(
+                f"{sources.dataset}: task {task.name} has {label_count} labels to train on, "
+                f"expected at least {_TASK_LABEL_COUNT_MIN}; a few hundred are better"
+            )
+    if sources.precision == "int8" and not isinstance(model.backbone, QuantizableBackbone):
+        raise InputError(f"--precision int8 needs a TorchBackbone, and {model.spec.factory} is not")
+    return ModelInputs(
+        model=model,
+        data=data,
+        training=training,
+        validation=validation,
+        backbone_weights=backbone_weights,
+        heads_by_task=heads,
+        unused_tensor_names=unused_names,
+        int8_ranges=checkpoint.tensors.get(INT8_RANGES) if checkpoint else None,
+    )
+
+
+def create_weights(sources: ModelSources, inputs: ModelInputs) -> Weights:
+    """Train the whole model if there are no weights, or else fit only the heads that they lack."""
+    model, training, seed = inputs.model, inputs.training, sources.seed
+    if inputs.backbone_weights is None:
+        if training is None:
+            raise InputError("pass --dataset or --weights")
+        step_count = sources.training_step_count or min(
+            max(_TRAINING_PARAMETER_UPDATES_MAX // model.parameter_count, _TRAINING_STEP_COUNT_MIN),
+            INITIAL_STEP_COUNT,
+        )
+        weights = train_initial_model(model, training, seed, step_count)
+    else:
+        heads = dict(inputs.heads_by_task)
+        if training is not None and len(heads) < model.task_count:
+            heads |= _fit_missing_heads(inputs, training, seed)
+        weights = dict(inputs.backbone_weights)
+        for name in (HEAD_WEIGHT, HEAD_BIAS):
+            columns = [heads[task_name][name] for task_name in model.spec.task_names]
+            weights[name] = np.concatenate(columns, axis=-1)
+    for name in model.parameter_shapes:
+        if not np.isfinite(weights[name]).all():
+            raise InputError(f"tensor {name!r} holds NaN or infinity")
+    if not np.isfinite(
+        model.backbone.compute_features(weights, create_probe_inputs(model.spec, 1))
+    ).all():
+        raise InputError(f"model {model.spec.factory!r} gives NaN or infinity with these weights")
+    # Initial weights can hide this, for example behind a scale that starts at zero.
+    if defect := find_row_dependence(model.spec, model.backbone, weights):
+        raise InputError(f"model {model.spec.factory!r}: {defect}")
+    if sources.precision == "int8" and isinstance(model.backbone, QuantizableBackbone):
+        if not (data := inputs.data or inputs.validation):
+            raise InputError("--precision int8 needs --dataset, to measure the activations' ranges")
+        rows = np.random.default_rng(seed).permutation(len(data))[:_CALIBRATION_ROW_COUNT]
+        return {**weights, INT8_RANGES: model.backbone.calibrate(weights, data.inputs[rows])}
+    if sources.precision is None and inputs.int8_ranges is not None:
+        return {**weights, INT8_RANGES: inputs.int8_ranges}
+    return weights
+
+
+def _read_spec_and_data(
+    sources: ModelSources, checkpoint: Checkpoint | None
+) -> tuple[ModelSpec, LabelledData | None]:
+    description = checkpoint.description if checkpoint else None
+    options = sources.dataset_options
+    if description is not None:
+        image_shape = options.image_shape or (description.input and description.input.shape)
+        options = replace(options, known_tasks=description.tasks, image_shape=image_shape)
+    if sources.dataset is not None:
+        spec, data = read_dataset(sources.dataset, options)
+        try:
+            tasks = append_tasks(options.known_tasks, spec.tasks)
+            data = align_labels(tasks, spec.tasks, data)
+            return msgspec.convert(msgspec.structs.asdict(spec) | {"tasks": tasks}, ModelSpec), data
+        except (InputError, msgspec.ValidationError) as error:
+            raise InputError(f"{sources.dataset}: {error}") from None
+    if description is None:
+        raise InputError(f"{sources.weights_file} does not describe its tasks; also pass --dataset")
+    spec = ModelSpec(description.tasks)
+    if description.input is not None:
+        name, _, datatype = description.input
+        spec = msgspec.structs.replace(spec, input_name=name, input_datatype=datatype)
+    elif sources.validation is not None:
+        spec, _ = read_dataset(sources.validation, replace(options, reads_only_known_tasks=True))
+    input_shape = options.image_shape or spec.input_shape
+    return msgspec.structs.replace(spec, tasks=description.tasks, input_shape=input_shape), None
+
+
+def _import_heads(model: Model, checkpoint: Checkpoint) -> dict[str, _Head]:
+    """Return the checkpoint's head of each task whose classes are unchanged."""
+    tensors = checkpoint.tensors
+    if checkpoint.description is None and HEAD_WEIGHT not in tensors:
+        return {}
+    tasks: tuple[TaskSpec, ...] = (checkpoint.description or model.spec).tasks
+    columns = create_slices(tuple(task.class_count for task in tasks))
+    shapes = {HEAD_WEIGHT: (model.feature_count, columns[-1].stop), HEAD_BIAS: (columns[-1].stop,)}
+    for name, shape in shapes.items():
+        if name not in tensors or tensors[name].shape != shape:
+            raise InputError(
+                f"{checkpoint.path}: expected a tensor {name!r} of shape {list(shape)} for the "
+                f"tasks {', '.join(task.name for task in tasks)}"
+            )
+    heads = {name: convert_tensor(checkpoint, name, np.dtype(np.float32)) for name in shapes}
+    return {
+        task.name: {name: tensor[..., task_columns] for name, tensor in heads.items()}
+        for task, task_columns in zip(tasks, columns, strict=True)
+        if task in model.spec.tasks
+    }
+
+
+def _select_gate_rows(
+    spec: ModelSpec, data: LabelledData, heads_by_task: dict[str, _Head], seed: int
+) -> Array:
+    """Tasks share the order of rows, so they share most of their held-out rows."""
+    share = 1 if len(heads_by_task) == len(spec.tasks) else _GATE_SHARE
+    order = np.random.default_rng(seed).permutation(len(data))
+    is_held_out = np.zeros(len(data), bool)
+    for labels in data.labels:
+        rows = order[labels[order] >= 0]
+        is_held_out[rows[: min(int(share * len(rows)), _GATE_ROWS_PER_TASK_MAX)]] = True
+    return is_held_out
+
+
+def _fit_missing_heads(inputs: ModelInputs, data: LabelledData, seed: int) -> dict[str, _Head]:
+    model = inputs.model
+    missing = {
+        task: labels
+        for task, labels in zip(model.spec.tasks, data.labels, strict=True)
+        if task.name not in inputs.heads_by_task
+    }
+    features = compute_all_features(model.prepare(inputs.backbone_weights or {}), data.inputs)
+    if not np.isfinite(features).all():
+        raise InputError(f"model {model.spec.factory!r} gives NaN or infinity with these weights")
+    heads: dict[str, _Head] = {}
+    with report_progress("Fitting heads", len(missing)) as advance:
+        for task, labels in missing.items():
+            heads[task.name] = fit_head(task, features, labels, seed)
+            advance(1)
+    return heads

@@ -1,0 +1,45 @@
+"""The recipe that trains version 1 from random weights. journal/measure.md has the search."""
+
+import msgspec
+import numpy as np
+
+from mirabel.common.progress import report_progress
+from mirabel.learning.fitting.head_fitting import compute_all_features, fit_head
+from mirabel.learning.model.backbone import Weights
+from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.model.heads import HEAD_BIAS, HEAD_WEIGHT
+from mirabel.learning.model.model import Model
+from mirabel.learning.policy.settings import CentralSettings
+from mirabel.learning.training.central import train_centrally
+
+INITIAL_STEP_COUNT = 4000  # twice as many gain nothing on the bundled data
+INITIAL_TRAINING = CentralSettings(INITIAL_STEP_COUNT, 128, learning_rate=0.003, weight_decay=0.2)
+# For a demonstration that must start within seconds. It leaves up to twice the error.
+QUICK_INITIAL_STEP_COUNT = 1200
+_EPOCH_COUNT_MAX = 20
+
+
+def train_initial_model(
+    model: Model, data: LabelledData, seed: int, step_count_max: int = INITIAL_STEP_COUNT
+) -> Weights:
+    """Return version 1. A small dataset gets fewer steps. With 0, only heads are fitted."""
+    if step_count_max == 0:
+        return _fit_heads(model, data, seed)
+    label_count = sum(int(np.count_nonzero(labels >= 0)) for labels in data.labels)
+    step_count = 100 + _EPOCH_COUNT_MAX * label_count // INITIAL_TRAINING.batch_size
+    settings = msgspec.structs.replace(INITIAL_TRAINING, step_count=min(step_count, step_count_max))
+    weights = model.initialize_weights(seed)
+    with report_progress("Training steps", settings.step_count) as advance:
+        return train_centrally(
+            model, weights, data, settings, seed, update_buffers=True, on_step=lambda: advance(1)
+        )
+
+
+def _fit_heads(model: Model, data: LabelledData, seed: int) -> Weights:
+    weights = dict(model.initialize_weights(seed))
+    features = compute_all_features(model.prepare(weights), data.inputs)
+    tasks = zip(model.spec.tasks, data.labels, strict=True)
+    heads = [fit_head(task, features, labels, seed) for task, labels in tasks]
+    for name in (HEAD_WEIGHT, HEAD_BIAS):
+        weights[name] = np.concatenate([head[name] for head in heads], axis=-1)
+    return weights

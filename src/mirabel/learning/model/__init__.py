@@ -1,0 +1,1 @@
+"""The model interface: backbones, task heads, model files and labelled examples."""

@@ -1,0 +1,43 @@
+"""Labelled examples, as a box collects them and as a dataset file holds them."""
+
+from dataclasses import dataclass, fields
+
+import numpy as np
+
+from mirabel.learning.model.backbone import Array
+
+
+@dataclass(frozen=True, slots=True)
+class Examples:
+    """Answered requests whose label has arrived. Every array has one row per example."""
+
+    inputs: Array
+    task_indices: Array
+    labels: Array
+    is_wrong: Array  # whether the box answered wrongly
+    # The model that answered.
+    versions: Array
+    variants: Array
+
+    def __len__(self) -> int:
+        return len(self.labels)
+
+    def select_rows(self, rows: Array | slice) -> "Examples":
+        return Examples(*(getattr(self, field.name)[rows] for field in fields(self)))
+
+
+@dataclass(frozen=True, slots=True)
+class LabelledData:
+    """Inputs with a label for each task. A negative label means that the task has none."""
+
+    inputs: Array
+    labels: tuple[Array, ...]  # one integer array per task, in the order of the model's tasks
+
+    def __len__(self) -> int:
+        return len(self.inputs)
+
+    def select_rows(self, rows: Array | slice) -> "LabelledData":
+        return LabelledData(self.inputs[rows], tuple(labels[rows] for labels in self.labels))
+
+    def get_labelled_rows(self, task_index: int) -> Array:
+        return np.flatnonzero(self.labels[task_index] >= 0)

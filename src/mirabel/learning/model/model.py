@@ -1,0 +1,232 @@
+"""A backbone with one head per task."""
+
+import functools
+import math
+from mmap import mmap
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from mirabel.common.cores import count_available_cores
+from mirabel.common.files import Bytes
+from mirabel.learning.model import factories, model_files
+from mirabel.learning.model.backbone import (
+    Array,
+    Backbone,
+    FloatArray,
+    PreparableBackbone,
+    PreparedBackbone,
+)
+from mirabel.learning.model.backbone import Weights as Weights
+from mirabel.learning.model.heads import HEAD_BIAS as HEAD_BIAS
+from mirabel.learning.model.heads import HEAD_WEIGHT as HEAD_WEIGHT
+from mirabel.learning.model.heads import TaskHeads, create_slices
+from mirabel.learning.model.model_files import InvalidModelError as InvalidModelError
+from mirabel.learning.model.model_files import TensorType
+from mirabel.learning.model.spec import ModelSpec, TaskSpec, find_task_conflict
+
+# More threads than this gain little on a batch of a few frames.
+RUNTIME_THREAD_COUNT_MAX = 8
+
+_BUILT_IN_FACTORY_PREFIX = "mirabel.learning.reference:"
+
+
+class Prediction(NamedTuple):
+    features: FloatArray  # [rows, feature_count]
+    probabilities: FloatArray  # as in `TaskHeads`
+
+
+class Model(TaskHeads):
+    """The architecture. It is immutable and holds no weights.
+
+    The backbone is created on first use. Until then only `spec`, `input_dtype` and the members of
+    `TaskHeads` are available without running the user's code.
+    """
+
+    def __init__(self, spec: ModelSpec, backbone_owner: "Model | None" = None) -> None:
+        super().__init__(spec.tasks)
+        self.spec = spec
+        self.input_dtype = np.dtype(factories.INPUT_DTYPES[spec.input_datatype])
+        self._backbone_owner = backbone_owner
+        self._models_by_tasks: dict[tuple[TaskSpec, ...], Model] = {spec.tasks: self}
+
+    @functools.cached_property
+    def _checked_backbone(self) -> factories.CheckedBackbone:
+        if self._backbone_owner is not None:
+            return self._backbone_owner._checked_backbone
+        return factories.create_checked_backbone(self.spec)
+
+    @functools.cached_property
+    def backbone(self) -> Backbone:
+        return self._checked_backbone.backbone
+
+    @functools.cached_property
+    def feature_count(self) -> int:
+        return self.backbone.feature_count
+
+    @functools.cached_property
+    def tensor_types(self) -> dict[str, TensorType]:
+        column_count, float32 = sum(self.class_counts), np.dtype(np.float32)
+        return self._checked_backbone.tensor_types | {
+            HEAD_WEIGHT: TensorType(float32, (self.feature_count, column_count)),
+            HEAD_BIAS: TensorType(float32, (column_count,)),
+        }
+
+    @functools.cached_property
+    def parameter_shapes(self) -> dict[str, tuple[int, ...]]:
+        names = sorted(self.tensor_types.keys() - self.backbone.buffer_names)
+        return {name: self.tensor_types[name].shape for name in names}
+
+    @functools.cached_property
+    def parameter_slices(self) -> dict[str, slice]:
+        sizes = tuple(math.prod(shape) for shape in self.parameter_shapes.values())
+        return dict(zip(self.parameter_shapes, create_slices(sizes), strict=True))
+
+    @functools.cached_property
+    def parameter_count(self) -> int:
+        return sum(math.prod(shape) for shape in self.parameter_shapes.values())
+
+    @functools.cached_property
+    def file_bytes(self) -> int:
+        types = self.tensor_types.items()
+        return len(self.serialize({name: np.zeros(shape, dtype) for name, (dtype, shape) in types}))
+
+    def initialize_weights(self, seed: int) -> Weights:
+        column_count = sum(self.class_counts)
+        generator = np.random.default_rng([seed, column_count])
+        head = generator.standard_normal((self.feature_count, column_count), np.float32)
+        return {
+            **self.backbone.initialize_weights(seed),
+            HEAD_WEIGHT: head / math.sqrt(self.feature_count),
+            HEAD_BIAS: np.zeros(column_count, np.float32),
+        }
+
+    def predict(self, weights: Weights, inputs: Array, task_indices: Array) -> Prediction:
+        """Answer row `i` of `inputs` for task `task_indices[i]`. `prepare` gives a faster way."""
+        features = self.backbone.compute_features(weights, inputs)
+        return Prediction(features, self.classify_features(weights, features, task_indices))
+
+    def prepare(self, weights: Weights, thread_count: int | None = None) -> "PreparedModel":
+        """Build what serves `weights` fastest, by default on the cores that this process has."""
+        backbone = self.backbone
+        if isinstance(backbone, PreparableBackbone):
+            thread_count = thread_count or min(count_available_cores(), RUNTIME_THREAD_COUNT_MAX)
+            prepared = backbone.prepare(weights, thread_count)
+        else:
+            compute_features = functools.partial(backbone.compute_features, weights)
+            prepared = PreparedBackbone(compute_features, "numpy")
+        return PreparedModel(self, weights, prepared)
+
+    def flatten_parameters(self, weights: Weights) -> FloatArray:
+        """Copy the parameters into one vector, in the order of `parameter_slices`."""
+        return np.concatenate([weights[name].ravel() for name in self.parameter_shapes])
+
+    def view_parameters(self, vector: FloatArray) -> dict[str, FloatArray]:
+        """Return the named tensors of `vector` as views."""
+        return {
+            name: vector[self.parameter_slices[name]].reshape(shape)
+            for name, shape in self.parameter_shapes.items()
+        }
+
+    def replace_parameters(self, weights: Weights, vector: FloatArray) -> Weights:
+        """Return the buffers of `weights` with views of `vector` as the parameters."""
+        return {**weights, **self.view_parameters(vector)}
+
+    def serialize(self, weights: Weights) -> bytes:
+        """Encode `weights` as a model file. Equal weights give equal bytes."""
+        return model_files.encode_model(self.spec, weights)
+
+    def deserialize(self, buffer: Bytes | mmap) -> Weights:
+        """Return views of the model file in `buffer`, which must have this model's tasks."""
+        try:
+            actual = model_files.decode_description(buffer)
+            expected = model_files.describe_model(self.spec)
+            if actual is None or actual.tasks != expected.tasks:
+                raise InvalidModelError("it describes other tasks or classes")
+            if actual.input != expected.input:
+                raise InvalidModelError(f"it is for {actual.input}, expected {expected.input}")
+            weights = model_files.decode_tensors(buffer)
+            if mismatch := model_files.find_tensor_mismatch(weights, self.tensor_types):
+                raise InvalidModelError(mismatch)
+        except InvalidModelError as error:
+            raise InvalidModelError(
+                f"the model file does not match {self.spec.factory} with tasks "
+                f"{', '.join(self.spec.task_names)}: {error}"
+            ) from None
+        return weights
+
+    def read_architecture(self, buffer: Bytes | mmap) -> "Model":
+        """Return the model of the file in `buffer`, which may append tasks and classes."""
+        description = model_files.decode_description(buffer)
+        if description is None:
+            raise InvalidModelError(
+                "the file does not describe its tasks; create a model file with `mirabel fit`"
+            )
+        if conflict := find_task_conflict(self.spec.tasks, description.tasks):
+            raise InvalidModelError(f"tasks and classes can only be appended: {conflict}")
+        return self.replace_tasks(description.tasks)
+
+    def replace_tasks(self, tasks: tuple[TaskSpec, ...]) -> "Model":
+        """Return a model that shares this one's backbone. Known tasks keep their importance."""
+        importances = {task.name: task.importance for task in self.spec.tasks}
+        tasks = tuple(
+            msgspec.structs.replace(task, importance=importances.get(task.name, task.importance))
+            for task in tasks
+        )
+        if tasks not in self._models_by_tasks:
+            spec = msgspec.structs.replace(self.spec, tasks=tasks)
+            self._models_by_tasks[tasks] = Model(spec, self)
+        return self._models_by_tasks[tasks]
+
+
+class PreparedModel:
+    """One version, ready to serve. Several threads may use it at once."""
+
+    def __init__(self, model: Model, weights: Weights, backbone: PreparedBackbone) -> None:
+        self.model = model
+        self.weights = weights
+        self.compute_features, self.runtime, self.precision = backbone
+
+    def predict(self, inputs: Array, task_indices: Array, rows: Array | None = None) -> FloatArray:
+        """Return the probabilities of `inputs[rows[i]]` for `task_indices[i]`, from one pass.
+
+        By default each input has one task.
+        """
+        features = self.compute_features(inputs)
+        if rows is not None:
+            features = features[rows]
+        return self.model.classify_features(self.weights, features, task_indices)
+
+    def replace_heads(self, heads: Weights) -> "PreparedModel":
+        backbone = PreparedBackbone(self.compute_features, self.runtime, self.precision)
+        return PreparedModel(self.model, {**self.weights, **heads}, backbone)
+
+    def predict_all(self, inputs: Array) -> FloatArray:
+        """Return probabilities as `[rows, task_count, class_count_max]`."""
+        shape = (len(inputs), self.model.task_count)
+        rows, task_indices = np.indices(shape).reshape(2, -1)
+        return self.predict(inputs, task_indices, rows).reshape(*shape, -1)
+
+
+@functools.cache
+def _get_model(spec: ModelSpec) -> Model:
+    return Model(spec)
+
+
+def load_model(spec: ModelSpec) -> Model:
+    """Import `spec.factory`, call it, and check the backbone that it returns."""
+    model = _get_model(spec)
+    _ = model.parameter_slices
+    return model
+
+
+def preload_model(spec: ModelSpec) -> Model:
+    """For a process that will fork: import `spec.factory`, and leave calling it to each child.
+
+    The children share the imported libraries, and inherit no thread pool of the user's model.
+    """
+    if spec.factory.startswith(_BUILT_IN_FACTORY_PREFIX):
+        return load_model(spec)
+    factories.import_factory_before_fork(spec.factory)
+    return _get_model(spec)

@@ -1,0 +1,171 @@
+"""The model file: safetensors, with a description of the tasks in the metadata key `mirabel`.
+
+Format 1 lists each task's class count. Format 2 adds kinds, class names and the input. A model is
+written in the lowest format that can hold its tasks, so that every release rebuilds the same bytes
+from a delta.
+"""
+
+import math
+from collections.abc import Mapping
+from mmap import mmap
+from typing import Any, Literal, NamedTuple
+
+import msgspec
+import numpy as np
+import safetensors.numpy
+
+from mirabel.common.errors import InputError
+from mirabel.common.files import Bytes
+from mirabel.common.structs import Identifier, NonNegativeInt, PositiveInt
+from mirabel.learning.model.backbone import INT8_RANGES, Array, Weights
+from mirabel.learning.model.spec import ModelSpec, Tasks, TaskSpec
+
+HEADER_BYTES_MAX = 64 << 20
+
+_LENGTH_BYTES = 8
+_METADATA_KEY = "mirabel"
+_DTYPES = {"BOOL": np.dtype(np.bool), "C64": np.dtype("<c8"), "BF16": np.dtype("<u2")} | {
+    f"{kind.upper()}{8 * size}": np.dtype(f"<{kind}{size}")
+    for kind, sizes in (("f", (2, 4, 8)), ("i", (1, 2, 4, 8)), ("u", (1, 2, 4, 8)))
+    for size in sizes
+}
+
+
+class InvalidModelError(InputError):
+    """A model file does not match the model's format, tasks or tensors."""
+
+
+class TensorType(NamedTuple):
+    dtype: np.dtype[Any]
+    shape: tuple[int, ...]
+
+    def __str__(self) -> str:
+        return f"{self.dtype} {list(self.shape)}"
+
+
+class InputType(NamedTuple):
+    name: Identifier
+    shape: tuple[PositiveInt, ...]
+    datatype: Literal["UINT8", "FP32"]
+
+
+class ModelDescription(NamedTuple):
+    tasks: tuple[TaskSpec, ...]
+    input: InputType | None  # None in format 1
+
+
+class _Format1(msgspec.Struct, tag_field="format", tag=1):
+    tasks: dict[Identifier, int]
+
+
+class _Format2(msgspec.Struct, tag_field="format", tag=2):
+    tasks: Tasks
+    input: InputType
+
+
+class _TensorEntry(msgspec.Struct):
+    dtype: str
+    shape: tuple[NonNegativeInt, ...]
+    data_offsets: tuple[NonNegativeInt, NonNegativeInt]
+
+
+def describe_model(spec: ModelSpec) -> ModelDescription:
+    """Return what a file says of `spec`. A task's importance is a setting of the fleet."""
+    tasks = tuple(msgspec.structs.replace(task, importance=1.0) for task in spec.tasks)
+    if all(
+        task.class_count > 1 and task == TaskSpec(task.name, task.class_count) for task in tasks
+    ):
+        return ModelDescription(tasks, None)
+    return ModelDescription(
+        tasks, InputType(spec.input_name, spec.input_shape, spec.input_datatype)
+    )
+
+
+def encode_model(spec: ModelSpec, weights: Weights) -> bytes:
+    """Equal specs and weights give equal bytes."""
+    tasks, input_type = describe_model(spec)
+    description: _Format1 | _Format2 = _Format1({task.name: task.class_count for task in tasks})
+    if input_type is not None:
+        description = _Format2(tasks, input_type)
+    # safetensors writes metadata keys in hash order, so there must be only one.
+    return safetensors.numpy.save(
+        {name: np.asarray(tensor, order="C") for name, tensor in weights.items()},
+        metadata={_METADATA_KEY: msgspec.json.encode(description).decode()},
+    )
+
+
+def decode_description(buffer: Bytes | mmap) -> ModelDescription | None:
+    """Return `None` for a safetensors file that another program wrote."""
+    entries, _ = _decode_header(buffer)
+    try:
+        metadata = msgspec.convert(entries.get("__metadata__"), dict[str, str] | None) or {}
+        if _METADATA_KEY not in metadata:
+            return None
+        description = msgspec.json.decode(metadata[_METADATA_KEY], type=_Format1 | _Format2)
+        if isinstance(description, _Format2):
+            if len({task.name for task in description.tasks}) < len(description.tasks):
+                raise InvalidModelError("the metadata names a task twice")
+            return ModelDescription(description.tasks, description.input)
+        tasks = [{"name": name, "class_count": count} for name, count in description.tasks.items()]
+        return ModelDescription(msgspec.convert(tasks, Tasks), None)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise InvalidModelError(
+            f"the metadata is not of model format 1 or 2: {str(error)[:200]}"
+        ) from None
+
+
+def decode_tensors(buffer: Bytes | mmap) -> dict[str, Array]:
+    """Return views of `buffer`. The safetensors library would copy, holding the GIL."""
+    entries, offset = _decode_header(buffer)
+    entries.pop("__metadata__", None)
+    try:
+        tensor_entries = msgspec.convert(entries, dict[str, _TensorEntry])
+    except msgspec.ValidationError as error:
+        raise InvalidModelError(f"not a safetensors file: {error}") from None
+    tensors, data_start = {}, offset
+    for name, entry in sorted(tensor_entries.items(), key=lambda item: item[1].data_offsets):
+        if (dtype := _DTYPES.get(entry.dtype)) is None:
+            raise InvalidModelError(
+                f"tensor {name[:80]!r} is {entry.dtype[:20]!r}; save it as float32"
+            )
+        count = math.prod(entry.shape)
+        end = offset + count * dtype.itemsize
+        if entry.data_offsets != (offset - data_start, end - data_start) or end > len(buffer):
+            raise InvalidModelError(f"the file is truncated or damaged at tensor {name[:80]!r}")
+        try:
+            tensors[name] = np.frombuffer(buffer, dtype, count, offset).reshape(entry.shape)
+        except ValueError as error:
+            raise InvalidModelError(f"tensor {name[:80]!r}: {error}") from None
+        if entry.dtype == "BF16":  # the upper half of a float32; only imported files have it
+            tensors[name] = np.asarray(tensors[name].astype(np.uint32) << 16).view(np.float32)
+        offset = end
+    if offset != len(buffer):
+        raise InvalidModelError(f"the file has {len(buffer) - offset} bytes after its last tensor")
+    return tensors
+
+
+def get_tensor_types(weights: Weights) -> dict[str, TensorType]:
+    return {name: TensorType(tensor.dtype, tensor.shape) for name, tensor in weights.items()}
+
+
+def find_tensor_mismatch(weights: Weights, expected: Mapping[str, TensorType]) -> str | None:
+    actual = get_tensor_types(weights)
+    for name, tensor_type in expected.items():
+        if actual.get(name) != tensor_type:
+            return f"tensor {name!r} is {actual.get(name, 'missing')}, expected {tensor_type}"
+    if unknown_names := actual.keys() - expected.keys() - {INT8_RANGES}:
+        return f"the model has no tensor {min(unknown_names)[:80]!r}"
+    return None
+
+
+def _decode_header(buffer: Bytes | mmap) -> tuple[dict[str, Any], int]:
+    """Return the header's entries, and the offset at which the tensors start."""
+    header_end = _LENGTH_BYTES + int.from_bytes(buffer[:_LENGTH_BYTES], "little")
+    if header_end <= min(len(buffer), HEADER_BYTES_MAX):
+        try:
+            header = msgspec.json.decode(buffer[_LENGTH_BYTES:header_end], type=dict[str, Any])
+        except (msgspec.DecodeError, ValueError, RecursionError):
+            pass
+        else:
+            return header, header_end
+    raise InvalidModelError(f"the file ({len(buffer)} bytes) has no safetensors header")

@@ -1,0 +1,1 @@
+"""The named policies and their learning settings."""

@@ -1,0 +1,1 @@
+"""PyTorch modules as backbones, and their ONNX Runtime sessions. Needs the `torch` extra."""

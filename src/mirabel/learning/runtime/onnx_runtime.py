@@ -1,0 +1,88 @@
+"""Serve an ONNX graph whose weights change at each version. It needs the `torch` extra."""
+
+import functools
+import os
+
+import numpy as np
+import onnx
+
+from mirabel.learning.model.backbone import Array, FloatArray, Weights
+
+# Unless this is set, importing the runtime starts a thread that sends usage events to Microsoft.
+os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
+
+import onnxruntime
+
+INPUT_NAME = "mirabel.inputs"
+
+_LOG_FATAL_ONLY = 4  # errors arrive as exceptions
+
+
+class OnnxGraph:
+    """A graph without weights. Its first input is the batch, and the others name tensors."""
+
+    def __init__(self, content: bytes) -> None:
+        self.proto = onnx.load_from_string(content)
+        self.tensor_names = [entry.name for entry in self.proto.graph.input[1:]]
+        del self.proto.graph.input[1:]
+
+    def create_session(self, weights: Weights, thread_count: int) -> "OnnxSession":
+        return OnnxSession(
+            self.proto, {name: weights[name] for name in self.tensor_names}, thread_count
+        )
+
+
+class OnnxSession:
+    """Building one folds and repacks the tensors for this CPU, without the GIL."""
+
+    def __init__(self, graph: onnx.ModelProto, tensors: Weights, thread_count: int) -> None:
+        options = onnxruntime.SessionOptions()
+        options.intra_op_num_threads = thread_count
+        options.log_severity_level = _LOG_FATAL_ONLY
+        # An idle worker that spins would take the CPU from the trainer and from other software.
+        options.add_session_config_entry("session.force_spinning_stop", "1")
+        if any(tensor.dtype == np.int8 for tensor in tensors.values()) and _check_saturation():
+            options.add_session_config_entry("session.x64quantprecision", "1")
+        # The tensors are passed by reference: protobuf would copy them while it holds the GIL.
+        proto = onnx.ModelProto()
+        proto.CopyFrom(graph)
+        for name, tensor in tensors.items():
+            entry = proto.graph.initializer.add(
+                name=name,
+                dims=tensor.shape,
+                data_type=onnx.helper.np_dtype_to_tensor_dtype(tensor.dtype),
+                data_location=onnx.TensorProto.EXTERNAL,
+            )
+            entry.external_data.add(key="location", value="memory")
+        arrays = [np.asarray(tensor, order="C") for tensor in tensors.values()]
+        self._values = [onnxruntime.OrtValue.ortvalue_from_numpy(array) for array in arrays]
+        options.add_external_initializers(list(tensors), self._values)
+        self._session = onnxruntime.InferenceSession(
+            proto.SerializeToString(), options, providers=["CPUExecutionProvider"]
+        )
+        self._session.disable_fallback()
+
+    def compute_outputs(self, inputs: Array) -> list[FloatArray]:
+        outputs: list[FloatArray] = self._session.run(None, {INPUT_NAME: inputs})
+        return outputs
+
+
+@functools.cache
+def _check_saturation() -> bool:
+    """Return whether 8-bit products overflow here, as they do on x86 without VNNI.
+
+    The runtime's remedy halves the speed, and it also applies it on some CPUs that need none.
+    """
+    graph = onnx.parser.parse_model(
+        """<ir_version: 8, opset_import: ["": 17]>
+        product (uint8[4, 64] left, int8[64, 16] right) => (int32[4, 16] sums) {
+            sums = MatMulInteger(left, right)
+        }"""
+    )
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads = 1
+    session = onnxruntime.InferenceSession(
+        graph.SerializeToString(), options, providers=["CPUExecutionProvider"]
+    )
+    operands = {"left": np.full((4, 64), 255, np.uint8), "right": np.full((64, 16), 127, np.int8)}
+    return bool((session.run(None, operands)[0] != 64 * 255 * 127).any())

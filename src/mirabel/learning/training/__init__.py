@@ -1,0 +1,1 @@
+"""Gradient training: a box's local learner and its optimisers, and central training."""

@@ -1,0 +1,70 @@
+"""The gradient of the tasks' losses."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from mirabel.learning.model.backbone import (
+    Array,
+    FactoredGradient,
+    FloatArray,
+    Gradient,
+    Gradients,
+    KernelGradient,
+    Weights,
+)
+from mirabel.learning.model.model import HEAD_BIAS, HEAD_WEIGHT, Model
+
+# A dense layer is updated in blocks, so that the temporary product stays in the cache.
+_BLOCK_BYTES = 120_000
+
+
+class Batch(NamedTuple):
+    inputs: Array
+    task_indices: Array
+    labels: Array
+
+
+class BatchGradient(NamedTuple):
+    gradients: Gradients
+    # Half the absolute gradient of a row's logits, on average. For a classifier that is the
+    # probability given to wrong classes. Unlike the loss, it is bounded.
+    error: float
+
+
+def compute_gradients(
+    model: Model,
+    weights: Weights,
+    batch: Batch,
+    update_buffers: bool = False,
+    temperature: float = 1.0,
+) -> BatchGradient:
+    """Return the gradient of the batch's mean loss."""
+    features, run_backward = model.backbone.run_forward(weights, batch.inputs, update_buffers)
+    probabilities = model.classify_features(weights, features, batch.task_indices)
+    if temperature != 1:
+        probabilities = model.soften_probabilities(probabilities, batch.task_indices, temperature)
+    errors = model.compute_errors(probabilities, batch.labels, batch.task_indices)
+    errors /= len(errors)
+    logit_gradients = model.scatter_logits(errors, batch.task_indices)
+    gradients = run_backward(logit_gradients @ weights[HEAD_WEIGHT].T)
+    gradients[HEAD_WEIGHT] = FactoredGradient(features, logit_gradients, HEAD_BIAS)
+    gradients[HEAD_BIAS] = logit_gradients.sum(axis=0)
+    return BatchGradient(gradients, float(np.abs(errors).sum()) / 2)
+
+
+def expand_gradient(gradient: Gradient) -> FloatArray:
+    if isinstance(gradient, KernelGradient):
+        return gradient.values
+    if not isinstance(gradient, FactoredGradient):
+        return gradient
+    if gradient.is_transposed:
+        return gradient.output_gradients.T @ gradient.inputs
+    return gradient.inputs.T @ gradient.output_gradients
+
+
+def subtract_product(matrix: FloatArray, left: FloatArray, right: FloatArray) -> None:
+    """Subtract `left.T @ right` from `matrix` in place."""
+    row_count = max(1, _BLOCK_BYTES // matrix[0].nbytes)
+    for start in range(0, len(matrix), row_count):
+        matrix[start : start + row_count] -= left.T[start : start + row_count] @ right

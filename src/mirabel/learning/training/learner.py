@@ -1,0 +1,180 @@
+"""Local training on one box. The caller owns the clock and charges each step's units."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from mirabel.learning.exchange.updates import TrainingRecord, encode_update
+from mirabel.learning.model.backbone import Array, FloatArray, Weights
+from mirabel.learning.model.examples import Examples
+from mirabel.learning.model.model import Model
+from mirabel.learning.policy.policies import Policy
+from mirabel.learning.policy.settings import FLOAT_BITS
+from mirabel.learning.training.baseline_optimizer import BaselineOptimizer
+from mirabel.learning.training.gradients import Batch, compute_gradients
+from mirabel.learning.training.operations import OperationCounter, compute_step_units
+from mirabel.learning.training.optimizer import WhitenedOptimizer
+from mirabel.learning.training.store import ExampleStore
+from mirabel.learning.training.trajectory import Trajectory
+from mirabel.scheduling.costs import ComputeCosts
+from mirabel.scheduling.demand import TaskGuidance
+
+# Bounds the priority of a task that has almost no labels.
+_LABEL_SHARE_MIN = 1e-3
+_PRIORITY_MIN = 1e-6
+# A drifted task's examples are used this many times as often as the others.
+_DRIFT_PRIORITY = 3.0
+# More new examples than this share the extra epochs, so that a round's steps last until its end.
+_DRIFT_EXAMPLE_COUNT = 40
+
+
+@dataclass(frozen=True, slots=True)
+class Step:
+    units: float
+    batch: Batch
+
+
+@dataclass(slots=True)
+class _Round:
+    base_version: int
+    trajectory: Trajectory
+    counts: Array  # by task: examples in row 0, wrong answers in row 1
+    task_weight_sums: Array
+
+
+class LocalLearner:
+    """Turns examples and idle compute into one update per round. Deterministic for a seed."""
+
+    def __init__(self, model: Model, policy: Policy, costs: ComputeCosts, seed: int) -> None:
+        self._model = model
+        self._policy = policy
+        self._settings = policy.training
+        self._costs = costs
+        self._unpaid_operations = OperationCounter()  # of the previous step
+        self._store = ExampleStore(model, self._settings, self._unpaid_operations, seed)
+        whitening = self._settings.whitening
+        self._temperature = whitening.temperature if whitening.enabled else 1.0
+        self._optimizer = (
+            WhitenedOptimizer(whitening, self._unpaid_operations, seed)
+            if whitening.enabled
+            else BaselineOptimizer(self._settings, self._unpaid_operations)
+        )
+        self._task_weights: Array = np.full(model.task_count, 1 / model.task_count)
+        self._task_priorities: Array = np.ones(model.task_count, np.float32)
+        self._epoch_counts = np.full(model.task_count, self._settings.epoch_count_max)
+        self._drift_priorities = np.ones(model.task_count, np.float32)
+        self._round: _Round | None = None
+        self._sample_credit = 0.0  # new labels earn it and steps spend it
+        # An example counts toward the round of the first step after its arrival.
+        self._pending_counts = np.zeros((2, model.task_count), np.int64)
+
+    def add_examples(self, examples: Examples, now_s: float, *, is_counted: bool = True) -> None:
+        """Without `is_counted`, the examples are trained on but add no weight to an update."""
+        model = self._model
+        examples = examples.select_rows(model.can_train(examples.labels, examples.task_indices))
+        if not self._settings.enabled or len(examples) == 0:
+            return
+        self._store.add_examples(examples, now_s)
+        self._update_drifted_tasks(now_s)
+        self._sample_credit += float(self._epoch_counts[examples.task_indices].sum())
+        if not is_counted:
+            return
+        tasks, task_count = examples.task_indices, self._model.task_count
+        self._pending_counts[0] += np.bincount(tasks, minlength=task_count)
+        self._pending_counts[1] += np.bincount(tasks[examples.is_wrong], minlength=task_count)
+
+    def start_round(self, base_weights: Weights, base_version: int) -> None:
+        """Train from `base_weights`, which must stay valid until the next call returns."""
+        model, previous = self._model, self._round
+        if previous and previous.trajectory.step_count == 0:
+            self._pending_counts[:] = 0  # they describe a model that is no longer the base
+        self._round = previous = None  # frees two copies of the model before the next are made
+        self._optimizer.start_round()
+        trajectory = Trajectory(model, base_weights, self._settings.extrapolation)
+        counts = np.zeros_like(self._pending_counts)
+        self._round = _Round(base_version, trajectory, counts, np.zeros(model.task_count))
+
+    def discard_examples(self, task_index: int, before_s: float) -> None:
+        """Declare that the task drifted at `before_s`. Its older examples are only restyled."""
+        self._store.discard_examples(task_index, before_s)
+
+    def set_guidance(self, guidance: TaskGuidance) -> None:
+        """Train on each task in proportion to its labels times its weight over the fleet's labels.
+
+        The fleet's labels of a task are its demand times the fraction that gets a label.
+        """
+        if not self._settings.use_task_weights:
+            return
+        self._task_weights = np.array(guidance.weights)
+        label_rates = np.array(guidance.demand_per_s)
+        if len(guidance.label_fractions) == len(label_rates):
+            label_rates *= guidance.label_fractions
+        if label_rates.any():
+            label_shares = np.maximum(label_rates / label_rates.sum(), _LABEL_SHARE_MIN)
+            priorities = np.maximum(self._task_weights / label_shares, _PRIORITY_MIN)
+            self._task_priorities = priorities.astype(np.float32)
+
+    def plan_step(self, now_s: float) -> Step | None:
+        """Return the next step, or `None` if there is nothing to train on until more arrives."""
+        settings, costs = self._settings, self._costs
+        if self._round is None or self._sample_credit < settings.batch_size:
+            return None
+        slots = self._store.find_recent_slots(now_s)
+        self._sample_credit = min(self._sample_credit, self._epoch_counts.max() * len(slots))
+        if len(slots) == 0 or self._round.trajectory.step_count >= settings.step_count_max:
+            return None
+        priorities = self._task_priorities * self._drift_priorities
+        batch = self._store.draw_batch(slots, priorities, now_s)
+        units = compute_step_units(self._model, costs, len(batch.labels), self._unpaid_operations)
+        self._unpaid_operations.total = 0.0
+        return Step(units, batch)
+
+    def run_step(self, step: Step) -> None:
+        if self._round is None:
+            raise RuntimeError("run_step was called before start_round")
+        trajectory, optimizer = self._round.trajectory, self._optimizer
+        with np.errstate(all="ignore"):
+            gradients, error = compute_gradients(
+                self._model, trajectory.weights, step.batch, temperature=self._temperature
+            )
+            optimizer.apply_step(trajectory.weights, gradients, error)
+        self._unpaid_operations.add_operations(element_count=trajectory.record_step())
+        self._sample_credit -= self._settings.batch_size
+        self._round.task_weight_sums += self._task_weights
+        self._round.counts += self._pending_counts
+        self._pending_counts[:] = 0
+
+    def build_update(self) -> bytes | None:
+        """Encode the progress so far, with no side effect. `None` if no new label was used."""
+        if self._round is None:
+            return None
+        trajectory = self._round.trajectory
+        example_counts, wrong_counts = map(tuple, self._round.counts.tolist())
+        if not any(example_counts):
+            return None
+        mean_weights = np.minimum(self._round.task_weight_sums / max(trajectory.step_count, 1), 1)
+        record = TrainingRecord(
+            example_counts,
+            wrong_counts,
+            tuple(mean_weights.tolist()),
+            trajectory.step_count,
+            self._round.base_version,
+        )
+        update_bits = self._policy.codec.update_bits
+        bits = update_bits if update_bits < FLOAT_BITS else None
+        return encode_update(self._model, record, self._compute_delta(self._round), bits)
+
+    def _update_drifted_tasks(self, now_s: float) -> None:
+        settings, is_drifted = self._settings, self._store.find_drifted_tasks(now_s)
+        example_counts = np.maximum(self._store.count_new_examples(), _DRIFT_EXAMPLE_COUNT)
+        extra_epoch_counts = settings.drift_epoch_count * _DRIFT_EXAMPLE_COUNT / example_counts
+        self._epoch_counts = settings.epoch_count_max + is_drifted * extra_epoch_counts
+        if settings.use_task_weights:
+            self._drift_priorities[:] = np.where(is_drifted, _DRIFT_PRIORITY, 1)
+
+    def _compute_delta(self, state: _Round) -> FloatArray:
+        # A box with no wrong answer has nothing new to teach. It sends zeros, which compress to a
+        # few bytes, and not nothing: its weight keeps a few other boxes from moving the model far.
+        if self._policy.aggregation.weighting == "errors" and not state.counts[1].any():
+            return np.zeros(self._model.parameter_count, np.float32)
+        return state.trajectory.compute_delta()

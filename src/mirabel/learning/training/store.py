@@ -1,0 +1,216 @@
+"""A box's bounded in-memory store of labelled examples, and the choice of training batches."""
+
+import math
+
+import numpy as np
+
+from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.examples import Examples
+from mirabel.learning.model.model import Model
+from mirabel.learning.policy.settings import TrainingSettings
+from mirabel.learning.training.gradients import Batch
+from mirabel.learning.training.operations import OperationCounter
+from mirabel.learning.training.restyling import Restyler
+
+_RING_CAPACITY_MIN = 64
+_CAPACITY_MAX = 1 << 14
+_ADMISSION_BURST = 16
+# After this many uses an example is drawn at random. Otherwise a box with many epochs would train
+# on its newest few examples alone, until they had caught up with the others.
+_ORDERED_USE_COUNT = 3
+_UNORDERED_SPREAD = 100
+
+# A row whose largest value is this multiple of the recent rows' median is a sensor fault.
+_OUTLIER_RATIO = 100.0
+_MAGNITUDE_ROW_COUNT = 63
+
+# Restyled rows have half of their fraction of a batch once a task has this many recent examples.
+_RESTYLING_HALF_ROW_COUNT = 30
+_RESTYLING_ROW_COUNT_MIN = 4
+_RESTYLING_ROW_COUNT_MAX = 64  # the statistics cover this many old and new rows
+
+
+class ExampleStore:
+    """Keeps the newest examples in a ring, and for replay a history that is uniform in time.
+
+    Each task enters the history at a bounded rate, so a surge cannot displace what came before it.
+    The history's rows from before a task's drift are outdated: they are used only once restyled.
+    """
+
+    def __init__(
+        self, model: Model, settings: TrainingSettings, counter: OperationCounter, seed: int
+    ) -> None:
+        self._counter = counter
+        self._task_count = model.task_count
+        self._settings = settings
+        self._input_dtype, self._input_shape = model.input_dtype, model.spec.input_shape
+        self._generator = np.random.default_rng(seed)
+        capacity = min(settings.count_store_rows(model.spec.input_bytes), _CAPACITY_MAX)
+        self._ring_capacity = max(capacity * 2 // 3, _RING_CAPACITY_MIN)
+        self._history_capacity = self._ring_capacity // 2
+        capacity = self._ring_capacity + self._history_capacity
+        self._admission_due_s = [-math.inf] * model.task_count
+        self._ring_count = self._history_count = 0
+        # By slot. The ring's expired rows are dropped, so a quiet box uses a fraction of the limit.
+        self._inputs: dict[int, bytes] = {}
+        self._labels = np.zeros(capacity, np.int64)
+        self._task_indices = np.zeros(capacity, np.int16)
+        self._use_counts = np.zeros(capacity, np.float32)
+        self._times_s = np.full(capacity, -np.inf)
+        self._is_outdated = np.zeros(capacity, np.bool)
+        self._restylers: dict[int, Restyler] = {}  # by task, until it gets new examples
+        self._magnitudes = np.zeros(capacity)  # of float inputs
+
+    def add_examples(self, examples: Examples, now_s: float) -> None:
+        for task_index in set(examples.task_indices.tolist()):
+            self._restylers.pop(task_index, None)
+        self._drop_rows(self._times_s[: self._ring_capacity] <= now_s - self._settings.window_s)
+        newest = examples.select_rows(slice(-self._ring_capacity, None))
+        slots = (self._ring_count + np.arange(len(newest))) % self._ring_capacity
+        self._ring_count += len(newest)
+        self._write_rows(slots, newest, now_s)
+        has_history = self._settings.replay_fraction or self._settings.restyled_fraction
+        if has_history and (rows := self._admit_rows(newest, now_s)):
+            slots = (self._history_count + np.arange(len(rows))) % self._history_capacity
+            self._history_count += len(rows)
+            self._write_rows(self._ring_capacity + slots, newest.select_rows(np.array(rows)), now_s)
+        if self._input_dtype.kind == "f":
+            self._drop_outliers()
+
+    def discard_examples(self, task_index: int, before_s: float) -> None:
+        mask = (self._task_indices == task_index) & (self._times_s < before_s)
+        self._drop_rows(mask[: self._ring_capacity])
+        mask[: self._ring_capacity] = False
+        self._is_outdated |= mask & (self._times_s > -np.inf)
+
+    def find_drifted_tasks(self, now_s: float) -> Array:
+        """Return, by task, whether it has outdated examples within the replay window."""
+        is_drifted = np.zeros(self._task_count, np.bool)
+        is_drifted[self._task_indices[self._find_outdated_slots(now_s)]] = True
+        return is_drifted
+
+    def count_new_examples(self) -> Array:
+        """Return, by task, how many examples arrived within the window of the last addition."""
+        ring = slice(self._ring_capacity)
+        task_indices = self._task_indices[ring][self._times_s[ring] > -np.inf]
+        return np.bincount(task_indices, minlength=self._task_count)
+
+    def find_recent_slots(self, now_s: float) -> Array:
+        """A drifted task's examples stay recent for as long as the history keeps them."""
+        settings, start = self._settings, self._ring_capacity
+        start_s = now_s - settings.window_s
+        slots = np.flatnonzero(self._times_s[: min(self._ring_count, start)] > start_s)
+        if not self._is_outdated.any():
+            return slots
+        is_kept = self.find_drifted_tasks(now_s)[self._task_indices[start:]]
+        is_kept &= ~self._is_outdated[start:]
+        is_kept &= (self._times_s[start:] <= start_s) & (self._times_s[start:] > -np.inf)
+        return np.concatenate([slots, start + np.flatnonzero(is_kept)])
+
+    def draw_batch(self, recent_slots: Array, task_priorities: Array, now_s: float) -> Batch:
+        replay_slots = self._draw_replay_slots(now_s)
+        old_slots = self._draw_outdated_slots(recent_slots, now_s)
+        count = max(self._settings.batch_size - len(replay_slots) - len(old_slots), 1)
+        slots = self._draw_recent_slots(recent_slots, task_priorities, count)
+        slots = np.concatenate([old_slots, slots, replay_slots])
+        inputs, task_indices = self._read_inputs(slots), self._task_indices[slots]
+        if count := len(old_slots):
+            inputs[:count] = self._restylers[task_indices[0]].restyle_inputs(inputs[:count])
+            self._counter.add_operations(0, 5 * inputs[:count].size, 15)
+        return Batch(inputs, task_indices, self._labels[slots])
+
+    def _read_inputs(self, slots: Array) -> Array:
+        content = bytearray().join([self._inputs[slot] for slot in slots.tolist()])
+        return np.frombuffer(content, self._input_dtype).reshape(-1, *self._input_shape)
+
+    def _drop_outliers(self) -> None:
+        """Dropped rows stay in the median, so that a lasting change of scale is accepted."""
+        indices = np.arange(max(self._ring_count - _MAGNITUDE_ROW_COUNT, 0), self._ring_count)
+        newest = self._magnitudes[indices % self._ring_capacity]
+        if newest.any():
+            self._drop_rows(self._magnitudes >= _OUTLIER_RATIO * np.median(newest[newest > 0]))
+
+    def _find_outdated_slots(self, now_s: float) -> Array:
+        slots = np.flatnonzero(self._is_outdated)
+        is_live = self._times_s[slots] > now_s - self._settings.replay_window_s
+        live_slots: Array = slots[is_live]
+        return live_slots
+
+    def _draw_outdated_slots(self, recent_slots: Array, now_s: float) -> Array:
+        """Return rows of one task that has a restyler. The fewer its recent rows, the more."""
+        settings, generator = self._settings, self._generator
+        slots: Array = self._find_outdated_slots(now_s)
+        if len(slots) == 0:
+            return slots
+        task_index = int(self._task_indices[slots[generator.integers(len(slots))]])
+        slots = slots[self._task_indices[slots] == task_index]
+        new_slots = recent_slots[self._task_indices[recent_slots] == task_index]
+        fraction = settings.restyled_fraction / (1 + len(new_slots) / _RESTYLING_HALF_ROW_COUNT)
+        count = int(settings.batch_size * fraction + generator.random())
+        if count == 0 or min(len(slots), len(new_slots)) < _RESTYLING_ROW_COUNT_MIN:
+            return np.zeros(0, np.intp)
+        if task_index not in self._restylers:
+            old, new = (
+                self._read_inputs(generator.permutation(candidates)[:_RESTYLING_ROW_COUNT_MAX])
+                for candidates in (slots, new_slots)
+            )
+            self._restylers[task_index] = Restyler(old, new)
+            self._counter.add_operations(0, 5 * (old.size + new.size), 30)
+        return generator.choice(slots, count if self._restylers[task_index].has_shift else 0)
+
+    def _drop_rows(self, mask: Array) -> None:
+        slots = np.flatnonzero(mask & (self._times_s[: len(mask)] > -np.inf))
+        self._times_s[slots] = -np.inf
+        for slot in slots.tolist():
+            del self._inputs[slot]
+
+    def _draw_recent_slots(self, slots: Array, task_priorities: Array, count: int) -> Array:
+        """Take the examples that have been used least, in proportion to their task's priority."""
+        if len(slots) > count:
+            use_counts = self._use_counts[slots]
+            spreads = np.where(use_counts < _ORDERED_USE_COUNT, 1, _UNORDERED_SPREAD)
+            keys = np.minimum(use_counts, _ORDERED_USE_COUNT)
+            keys += spreads * self._generator.random(len(slots), np.float32)
+            keys /= task_priorities.take(self._task_indices[slots])
+            slots = slots[keys.argpartition(count)[:count]]
+        self._use_counts[slots] += 1
+        return slots
+
+    def _draw_replay_slots(self, now_s: float) -> Array:
+        """Favour old examples, which are the likeliest to precede the current drift."""
+        settings = self._settings
+        start = self._ring_capacity
+        times_s = self._times_s[start : start + min(self._history_count, self._history_capacity)]
+        ages_s = np.clip(now_s - times_s, 0, settings.replay_window_s) + 1
+        weights = np.square(ages_s) * (ages_s < settings.replay_window_s)
+        weights[self._is_outdated[start : start + len(weights)]] = 0
+        cumulative = weights.cumsum()
+        if len(cumulative) == 0 or cumulative[-1] == 0:
+            return np.zeros(0, np.intp)
+        count = int(settings.batch_size * settings.replay_fraction + self._generator.random())
+        slots: Array = cumulative.searchsorted(self._generator.random(count) * cumulative[-1])
+        return start + slots
+
+    def _admit_rows(self, examples: Examples, now_s: float) -> list[int]:
+        """Return the rows that enter the history, by a token bucket per task."""
+        due_s = self._admission_due_s
+        interval_s = self._settings.replay_window_s * len(due_s) / self._history_capacity
+        rows = []
+        for row, task_index in enumerate(examples.task_indices.tolist()):
+            if due_s[task_index] <= now_s:
+                earliest_s = now_s - _ADMISSION_BURST * interval_s
+                due_s[task_index] = max(due_s[task_index], earliest_s) + interval_s
+                rows.append(row)
+        return rows
+
+    def _write_rows(self, slots: Array, examples: Examples, now_s: float) -> None:
+        rows = examples.inputs.astype(self._input_dtype, copy=False)
+        self._inputs.update(zip(slots.tolist(), (row.tobytes() for row in rows), strict=True))
+        self._labels[slots] = examples.labels
+        self._task_indices[slots] = examples.task_indices
+        self._use_counts[slots] = 0
+        if self._input_dtype.kind == "f":
+            magnitudes = np.abs(rows).reshape(len(rows), -1).max(axis=1)
+            self._magnitudes[slots] = np.where(np.isnan(magnitudes), np.inf, magnitudes)
+        self._is_outdated[slots] = False
+        self._times_s[slots] = now_s

@@ -1,0 +1,43 @@
+"""A box's weights during one round, and the update that they amount to."""
+
+from mirabel.learning.model.backbone import FloatArray, Weights
+from mirabel.learning.model.model import Model
+
+_MEAN_INTERVAL_STEPS = 12
+
+
+class Trajectory:
+    """The local iterate, and the mean of its past values.
+
+    Along directions that have converged the two agree. Their difference is therefore the progress
+    along directions that had too few steps, and only those are extrapolated. One box would also
+    amplify its noise, but the fleet's average removes that.
+    """
+
+    def __init__(self, model: Model, base_weights: Weights, extrapolation: float) -> None:
+        self._model = model
+        self._base_weights = base_weights
+        self._extrapolation = extrapolation
+        self._vector = model.flatten_parameters(base_weights)
+        self._mean = self._vector.copy() if extrapolation else self._vector
+        self.weights = model.replace_parameters(base_weights, self._vector)
+        self.step_count = 0
+
+    def record_step(self) -> int:
+        """Call this after each change to `weights`. Return the elements that it computed."""
+        self.step_count += 1
+        sample_count, remainder = divmod(self.step_count, _MEAN_INTERVAL_STEPS)
+        if remainder or not self._extrapolation:
+            return 0
+        self._mean -= self._vector
+        self._mean *= 1 - 1 / sample_count
+        self._mean += self._vector
+        return 3 * len(self._mean)
+
+    def compute_delta(self) -> FloatArray:
+        delta = self._vector - self._mean
+        delta *= self._extrapolation
+        delta += self._vector
+        for name, tensor in self._model.view_parameters(delta).items():
+            tensor -= self._base_weights[name]
+        return delta
