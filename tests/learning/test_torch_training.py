@@ -31,6 +31,18 @@ class SharedWeights(nn.Module):
         return self.tied(values) + values @ self.tied.weight
 
 
+class DiscardedResults(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.called_twice, self.read_directly = nn.Linear(48, 48), nn.Linear(48, 48)
+
+    def forward(self, images):
+        values = self.called_twice(images.flatten(1))
+        self.called_twice(values)
+        self.read_directly(values)
+        return values + values @ self.read_directly.weight
+
+
 class Attention(nn.Module):
     def __init__(self):
         super().__init__()
@@ -81,6 +93,7 @@ def create_partly_frozen_convnet():
 
 MODULE_FACTORIES = [
     SharedWeights,
+    DiscardedResults,
     Attention,
     Recurrent,
     create_convnet,

@@ -44,13 +44,13 @@ def run_traced_forward(
 ) -> ForwardPass:
     """`run_module` must call `module` with `parameters`, leaves that require gradients."""
     names = {id(tensor): name for name, tensor in parameters.items()}
-    calls: dict[str, _LayerCall] = {}
+    calls: list[tuple[str, _LayerCall]] = []
 
     def record_call(layer: Any, arguments: Sequence[Any], output: Any) -> None:
         if arguments and output.requires_grad and (name := names.get(id(layer.weight))):
             edge = torch.autograd.graph.get_gradient_edge(output)
             inputs = arguments[0].detach().float()  # under autocast it may be bfloat16
-            calls[name] = _LayerCall(layer, inputs, names.get(id(layer.bias)), edge)
+            calls.append((name, _LayerCall(layer, inputs, names.get(id(layer.bias)), edge)))
 
     handles = [
         layer.register_forward_hook(record_call, prepend=True)
@@ -67,13 +67,19 @@ def run_traced_forward(
 
 
 def _run_backward(
-    features: Any, parameters: Mapping[str, Any], calls: dict[str, _LayerCall], gradient: FloatArray
+    features: Any,
+    parameters: Mapping[str, Any],
+    all_calls: list[tuple[str, _LayerCall]],
+    gradient: FloatArray,
 ) -> Gradients:
-    use_counts = _count_leaf_uses(features)
+    nodes, use_counts = _traverse_graph(features)
+    # The output of a call that is not in the graph was discarded, or is a view that was modified.
+    used_calls = {name: call for name, call in all_calls if call.output_edge.node in nodes}
+    calls = dict(all_calls) | used_calls
     # A tied or repeated weight's gradient is not the product of one call's factors.
     factored = {
         name
-        for name, call in calls.items()
+        for name, call in used_calls.items()
         if type(call.module) is nn.Linear
         and call.inputs.ndim == 2
         and use_counts[id(parameters[name])] == 1
@@ -97,8 +103,8 @@ def _run_backward(
     return gradients
 
 
-def _count_leaf_uses(output: Any) -> Counter[int]:
-    """Return how many operations that `output` depends on read each leaf tensor, by its `id`."""
+def _traverse_graph(output: Any) -> tuple[set[Any], Counter[int]]:
+    """Return the operations that `output` depends on, and how many read each leaf, by its `id`."""
     counts: Counter[int] = Counter()
     pending = [] if output.grad_fn is None else [output.grad_fn]
     visited = set(pending)
@@ -109,7 +115,7 @@ def _count_leaf_uses(output: Any) -> Counter[int]:
             elif node is not None and node not in visited:
                 visited.add(node)
                 pending.append(node)
-    return counts
+    return visited, counts
 
 
 def _describe_kernel(values: FloatArray, call: _LayerCall) -> KernelGradient:
