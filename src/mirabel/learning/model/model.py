@@ -10,7 +10,7 @@ import numpy as np
 
 from mirabel.common.cores import count_available_cores
 from mirabel.common.files import Bytes
-from mirabel.learning.model import factories, model_files
+from mirabel.learning.model import factories, model_files, scales
 from mirabel.learning.model.backbone import (
     Array,
     Backbone,
@@ -24,6 +24,7 @@ from mirabel.learning.model.heads import HEAD_WEIGHT as HEAD_WEIGHT
 from mirabel.learning.model.heads import TaskHeads, create_slices
 from mirabel.learning.model.model_files import InvalidModelError as InvalidModelError
 from mirabel.learning.model.model_files import TensorType
+from mirabel.learning.model.scales import Anchoring
 from mirabel.learning.model.spec import ModelSpec, TaskSpec, find_task_conflict
 
 # More threads than this gain little on a batch of a few frames.
@@ -42,14 +43,31 @@ class Model(TaskHeads):
 
     The backbone is created on first use. Until then only `spec`, `input_dtype` and the members of
     `TaskHeads` are available without running the user's code.
+
+    The parameters are the tensors that rounds change. With `anchoring`, `backbone` takes the
+    result of `fold_weights`.
     """
 
-    def __init__(self, spec: ModelSpec, backbone_owner: "Model | None" = None) -> None:
+    def __init__(
+        self,
+        spec: ModelSpec,
+        backbone_owner: "Model | None" = None,
+        anchoring: Anchoring | None = None,
+    ) -> None:
         super().__init__(spec.tasks)
         self.spec = spec
         self.input_dtype = np.dtype(factories.INPUT_DTYPES[spec.input_datatype])
         self._backbone_owner = backbone_owner
-        self._models_by_tasks: dict[tuple[TaskSpec, ...], Model] = {spec.tasks: self}
+        self.anchoring = anchoring
+        # The models that share the backbone, by their tasks and anchoring.
+        self._models: dict[tuple[tuple[TaskSpec, ...], Anchoring | None], Model] = (
+            {(spec.tasks, anchoring): self} if backbone_owner is None else backbone_owner._models
+        )
+
+    @property
+    def trains_scales(self) -> bool:
+        """Whether rounds leave the base weights unchanged."""
+        return self.anchoring is not None and not self.anchoring.trains_base
 
     @functools.cached_property
     def _checked_backbone(self) -> factories.CheckedBackbone:
@@ -68,15 +86,33 @@ class Model(TaskHeads):
     @functools.cached_property
     def tensor_types(self) -> dict[str, TensorType]:
         column_count, float32 = sum(self.class_counts), np.dtype(np.float32)
-        return self._checked_backbone.tensor_types | {
+        types = self._checked_backbone.tensor_types | {
             HEAD_WEIGHT: TensorType(float32, (self.feature_count, column_count)),
             HEAD_BIAS: TensorType(float32, (column_count,)),
         }
+        if self.anchoring is None:
+            return types
+        for weight_name, bias_name, channel_count in self.anchoring.layers:
+            weight, bias = types.get(weight_name), types.get(bias_name)
+            if not (weight and bias and weight.shape[:1] == bias.shape == (channel_count,)):
+                raise InvalidModelError(
+                    f"the scaled layer {weight_name[:80]!r} is {weight} with the bias {bias}, "
+                    f"expected {channel_count} channels"
+                )
+        channels = TensorType(float32, (self.anchoring.channel_count,))
+        labels = TensorType(np.dtype(np.int64), (self.task_count, scales.ANCHOR_ROW_COUNT))
+        return (
+            types
+            | dict.fromkeys(scales.CHANNEL_TENSOR_NAMES, channels)
+            | {scales.ANCHOR_LABELS: labels}
+        )
 
     @functools.cached_property
     def parameter_shapes(self) -> dict[str, tuple[int, ...]]:
-        names = sorted(self.tensor_types.keys() - self.backbone.buffer_names)
-        return {name: self.tensor_types[name].shape for name in names}
+        names = {HEAD_WEIGHT, HEAD_BIAS, *(scales.PARAMETER_NAMES if self.anchoring else ())}
+        if not self.trains_scales:
+            names |= self._checked_backbone.tensor_types.keys() - self.backbone.buffer_names
+        return {name: self.tensor_types[name].shape for name in sorted(names)}
 
     @functools.cached_property
     def parameter_slices(self) -> dict[str, slice]:
@@ -102,19 +138,26 @@ class Model(TaskHeads):
             HEAD_BIAS: np.zeros(column_count, np.float32),
         }
 
+    def fold_weights(self, weights: Weights) -> Weights:
+        """Return the weights of `replace_anchoring(None)` that compute the same outputs."""
+        return weights if self.anchoring is None else scales.fold_scales(self.anchoring, weights)
+
+    def compute_features(self, weights: Weights, inputs: Array) -> FloatArray:
+        return self.backbone.compute_features(self.fold_weights(weights), inputs)
+
     def predict(self, weights: Weights, inputs: Array, task_indices: Array) -> Prediction:
         """Answer row `i` of `inputs` for task `task_indices[i]`. `prepare` gives a faster way."""
-        features = self.backbone.compute_features(weights, inputs)
+        features = self.compute_features(weights, inputs)
         return Prediction(features, self.classify_features(weights, features, task_indices))
 
     def prepare(self, weights: Weights, thread_count: int | None = None) -> "PreparedModel":
         """Build what serves `weights` fastest, by default on the cores that this process has."""
-        backbone = self.backbone
+        backbone, folded = self.backbone, self.fold_weights(weights)
         if isinstance(backbone, PreparableBackbone):
             thread_count = thread_count or min(count_available_cores(), RUNTIME_THREAD_COUNT_MAX)
-            prepared = backbone.prepare(weights, thread_count)
+            prepared = backbone.prepare(folded, thread_count)
         else:
-            compute_features = functools.partial(backbone.compute_features, weights)
+            compute_features = functools.partial(backbone.compute_features, folded)
             prepared = PreparedBackbone(compute_features, "numpy")
         return PreparedModel(self, weights, prepared)
 
@@ -135,15 +178,17 @@ class Model(TaskHeads):
 
     def serialize(self, weights: Weights) -> bytes:
         """Encode `weights` as a model file. Equal weights give equal bytes."""
-        return model_files.encode_model(self.spec, weights)
+        return model_files.encode_model(self.spec, weights, self.anchoring)
 
     def deserialize(self, buffer: Bytes | mmap) -> Weights:
         """Return views of the model file in `buffer`, which must have this model's tasks."""
         try:
             actual = model_files.decode_description(buffer)
-            expected = model_files.describe_model(self.spec)
+            expected = model_files.describe_model(self.spec, self.anchoring)
             if actual is None or actual.tasks != expected.tasks:
                 raise InvalidModelError("it describes other tasks or classes")
+            if actual.anchoring != expected.anchoring:
+                raise InvalidModelError("it has other scaled layers")
             if actual.input != expected.input:
                 raise InvalidModelError(f"it is for {actual.input}, expected {expected.input}")
             weights = model_files.decode_tensors(buffer)
@@ -165,7 +210,7 @@ class Model(TaskHeads):
             )
         if conflict := find_task_conflict(self.spec.tasks, description.tasks):
             raise InvalidModelError(f"tasks and classes can only be appended: {conflict}")
-        return self.replace_tasks(description.tasks)
+        return self.replace_tasks(description.tasks).replace_anchoring(description.anchoring)
 
     def replace_tasks(self, tasks: tuple[TaskSpec, ...]) -> "Model":
         """Return a model that shares this one's backbone. Known tasks keep their importance."""
@@ -174,10 +219,18 @@ class Model(TaskHeads):
             msgspec.structs.replace(task, importance=importances.get(task.name, task.importance))
             for task in tasks
         )
-        if tasks not in self._models_by_tasks:
+        return self._get_related_model(tasks, self.anchoring)
+
+    def replace_anchoring(self, anchoring: Anchoring | None) -> "Model":
+        return self._get_related_model(self.spec.tasks, anchoring)
+
+    def _get_related_model(
+        self, tasks: tuple[TaskSpec, ...], anchoring: Anchoring | None
+    ) -> "Model":
+        if (tasks, anchoring) not in self._models:
             spec = msgspec.structs.replace(self.spec, tasks=tasks)
-            self._models_by_tasks[tasks] = Model(spec, self)
-        return self._models_by_tasks[tasks]
+            self._models[tasks, anchoring] = Model(spec, self, anchoring)
+        return self._models[tasks, anchoring]
 
 
 class PreparedModel:

@@ -1,8 +1,8 @@
 """The model file: safetensors, with a description of the tasks in the metadata key `mirabel`.
 
-Format 1 lists each task's class count. Format 2 adds kinds, class names and the input. A model is
-written in the lowest format that can hold its tasks, so that every release rebuilds the same bytes
-from a delta.
+Format 1 lists each task's class count. Format 2 adds kinds, class names and the input. Format 3
+adds the scaled layers of an anchored model. A model is written in the lowest format that can hold
+it, so that every release rebuilds the same bytes from a delta.
 """
 
 import math
@@ -18,6 +18,7 @@ from mirabel.common.errors import InputError
 from mirabel.common.files import Bytes
 from mirabel.common.structs import Identifier, NonNegativeInt, PositiveInt
 from mirabel.learning.model.backbone import INT8_RANGES, Array, Weights
+from mirabel.learning.model.scales import Anchoring
 from mirabel.learning.model.spec import ModelSpec, Tasks, TaskSpec
 
 HEADER_BYTES_MAX = 64 << 20
@@ -52,6 +53,7 @@ class InputType(NamedTuple):
 class ModelDescription(NamedTuple):
     tasks: tuple[TaskSpec, ...]
     input: InputType | None  # None in format 1
+    anchoring: Anchoring | None = None
 
 
 class _Format1(msgspec.Struct, tag_field="format", tag=1):
@@ -63,30 +65,36 @@ class _Format2(msgspec.Struct, tag_field="format", tag=2):
     input: InputType
 
 
+class _Format3(_Format2, tag=3):
+    anchoring: Anchoring
+
+
 class _TensorEntry(msgspec.Struct):
     dtype: str
     shape: tuple[NonNegativeInt, ...]
     data_offsets: tuple[NonNegativeInt, NonNegativeInt]
 
 
-def describe_model(spec: ModelSpec) -> ModelDescription:
+def describe_model(spec: ModelSpec, anchoring: Anchoring | None = None) -> ModelDescription:
     """Return what a file says of `spec`. A task's importance is a setting of the fleet."""
     tasks = tuple(msgspec.structs.replace(task, importance=1.0) for task in spec.tasks)
-    if all(
+    if anchoring is None and all(
         task.class_count > 1 and task == TaskSpec(task.name, task.class_count) for task in tasks
     ):
         return ModelDescription(tasks, None)
     return ModelDescription(
-        tasks, InputType(spec.input_name, spec.input_shape, spec.input_datatype)
+        tasks, InputType(spec.input_name, spec.input_shape, spec.input_datatype), anchoring
     )
 
 
-def encode_model(spec: ModelSpec, weights: Weights) -> bytes:
+def encode_model(spec: ModelSpec, weights: Weights, anchoring: Anchoring | None = None) -> bytes:
     """Equal specs and weights give equal bytes."""
-    tasks, input_type = describe_model(spec)
+    tasks, input_type, _ = describe_model(spec, anchoring)
     description: _Format1 | _Format2 = _Format1({task.name: task.class_count for task in tasks})
     if input_type is not None:
-        description = _Format2(tasks, input_type)
+        description = (
+            _Format3(tasks, input_type, anchoring) if anchoring else _Format2(tasks, input_type)
+        )
     # safetensors writes metadata keys in hash order, so there must be only one.
     return safetensors.numpy.save(
         {name: np.asarray(tensor, order="C") for name, tensor in weights.items()},
@@ -101,16 +109,19 @@ def decode_description(buffer: Bytes | mmap) -> ModelDescription | None:
         metadata = msgspec.convert(entries.get("__metadata__"), dict[str, str] | None) or {}
         if _METADATA_KEY not in metadata:
             return None
-        description = msgspec.json.decode(metadata[_METADATA_KEY], type=_Format1 | _Format2)
+        description = msgspec.json.decode(
+            metadata[_METADATA_KEY], type=_Format1 | _Format2 | _Format3
+        )
         if isinstance(description, _Format2):
             if len({task.name for task in description.tasks}) < len(description.tasks):
                 raise InvalidModelError("the metadata names a task twice")
-            return ModelDescription(description.tasks, description.input)
+            anchoring = description.anchoring if isinstance(description, _Format3) else None
+            return ModelDescription(description.tasks, description.input, anchoring)
         tasks = [{"name": name, "class_count": count} for name, count in description.tasks.items()]
         return ModelDescription(msgspec.convert(tasks, Tasks), None)
     except (msgspec.DecodeError, RecursionError) as error:
         raise InvalidModelError(
-            f"the metadata is not of model format 1 or 2: {str(error)[:200]}"
+            f"the metadata is not of model format 1, 2 or 3: {str(error)[:200]}"
         ) from None
 
 

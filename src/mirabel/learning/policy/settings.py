@@ -28,6 +28,8 @@ class TrainingSettings(Settings, frozen=True):
     """How a box trains."""
 
     enabled: bool = True
+    # What rounds change. It applies when a model is created or published; see docs/learning.md.
+    parameters: Literal["auto", "scales", "all"] = "auto"
     batch_size: Annotated[int, msgspec.Meta(ge=1, le=1024)] = 8
     # These three apply only without whitening. Adam's state restarts with each round.
     optimizer: Literal["sgd", "adam"] = "sgd"

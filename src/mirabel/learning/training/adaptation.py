@@ -176,7 +176,7 @@ class HeadAdapter:
         model = self._model
         inputs, tasks, labels = map(np.array, zip(*step.rows, strict=True))
         with np.errstate(all="ignore"):
-            features = model.backbone.compute_features(self._weights, inputs)
+            features = model.compute_features(self._weights, inputs)
             heads = self._build_heads().get_tensors()
             probabilities = model.classify_features(heads, features, tasks)
             errors = model.compute_errors(probabilities, labels, tasks)

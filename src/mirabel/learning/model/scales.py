@@ -1,0 +1,74 @@
+"""An anchored model: rounds change one scale and one shift per channel, and not the base weights.
+
+An anchor is a channel's mean `m` and standard deviation `d` on the gate's data. With the running
+mean `u` and log deviation `v`, both in units of the anchor, a layer's output `y` becomes
+
+    m + d * ((1 + gain) * ((y - m) / d - u) / exp(v) + shift)
+
+which is `y` while all four are zero. It is affine in `y`, so it folds into the layer's weight and
+bias. One learning rate suits every layer in these units. See journal/scales.md.
+"""
+
+from typing import Annotated, NamedTuple
+
+import msgspec
+import numpy as np
+
+from mirabel.common.structs import PositiveInt
+from mirabel.learning.model.backbone import Array, Weights
+
+# Each of these has one element per channel, with the layers in order.
+GAIN = "scales.gain"
+SHIFT = "scales.shift"
+RUNNING_MEAN = "statistics.mean"
+RUNNING_LOG_DEVIATION = "statistics.log_deviation"
+ANCHOR_MEAN = "anchors.mean"
+ANCHOR_DEVIATION = "anchors.deviation"
+# `[task_count, ANCHOR_ROW_COUNT]`: the labels of the frames that the anchors were measured on.
+ANCHOR_LABELS = "anchors.labels"
+ANCHOR_ROW_COUNT = 256
+
+PARAMETER_NAMES = (GAIN, SHIFT, RUNNING_MEAN, RUNNING_LOG_DEVIATION)
+CHANNEL_TENSOR_NAMES = (*PARAMETER_NAMES, ANCHOR_MEAN, ANCHOR_DEVIATION)
+
+_LAYER_COUNT_MAX = 4096
+
+
+class ScaledLayer(NamedTuple):
+    """Two tensors whose first axis is the channel, and in which the layer's output is linear."""
+
+    weight_name: str
+    bias_name: str
+    channel_count: PositiveInt
+
+
+class Anchoring(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    layers: Annotated[
+        tuple[ScaledLayer, ...], msgspec.Meta(min_length=1, max_length=_LAYER_COUNT_MAX)
+    ]
+    # If true, rounds also change the base weights, as FedAvg with averaged statistics does.
+    trains_base: bool = False
+
+    @property
+    def channel_count(self) -> int:
+        return sum(layer.channel_count for layer in self.layers)
+
+
+def fold_scales(anchoring: Anchoring, weights: Weights) -> dict[str, Array]:
+    """Return ordinary weights. The tensors of other layers are the same objects as in `weights`."""
+    folded = {name: tensor for name, tensor in weights.items() if name != ANCHOR_LABELS}
+    gain, shift, mean, log_deviation, anchor_mean, anchor_deviation = (
+        folded.pop(name).astype(np.float64) for name in CHANNEL_TENSOR_NAMES
+    )
+    start = 0
+    with np.errstate(over="ignore", invalid="ignore"):  # the gate refuses what is not finite
+        factors = (1 + gain) * np.exp(-log_deviation)
+        offsets = anchor_mean * (1 - factors) + anchor_deviation * (shift - factors * mean)
+        for weight_name, bias_name, channel_count in anchoring.layers:
+            channels, weight = slice(start, start + channel_count), weights[weight_name]
+            column = factors[channels].astype(np.float32).reshape(-1, *[1] * (weight.ndim - 1))
+            folded[weight_name] = weight * column
+            bias = weights[bias_name] * factors[channels] + offsets[channels]
+            folded[bias_name] = bias.astype(np.float32)
+            start = channels.stop
+    return folded
