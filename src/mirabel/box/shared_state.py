@@ -158,6 +158,9 @@ class SharedState:
             _VERSION_FORMAT.pack(0, 0), _VERSION_FORMAT.size + _PATH_BYTES_MAX
         )
 
+        # The agent writes this: 1 while the box has a drift to learn.
+        self.has_drift = _allocate_counters(1)
+
         # The trainer writes these.
         self._training_us = _allocate_counters(1)
         self._heads = _Record(b"", _HEADS_FORMAT.size + HEAD_BYTES_MAX)

@@ -14,6 +14,8 @@ class DemandReport(Message, frozen=True):
     labelled: tuple[NonNegativeInt, ...]
     wrong: tuple[NonNegativeInt, ...]
     backlog: tuple[NonNegativeInt, ...]  # rows admitted and not yet answered; not cumulative
+    # The tasks whose error is clearly above what their served model should have; see `detection`.
+    alarm_task_indices: tuple[NonNegativeInt, ...] = ()
 
 
 class TaskGuidance(Message, frozen=True):

@@ -1,7 +1,7 @@
 """When a box sends its demand counters, and when it asks for the next round.
 
 A report and its reply cost about 1 kB on the wire. A box therefore reports twelve times a round
-while its traffic is steady, and within one tick when its rates change.
+while its traffic is steady, and within one tick when its rates change or an alarm begins.
 """
 
 import itertools
@@ -76,6 +76,8 @@ class ReportPlanner:
             return True
         elapsed_s = demand.uptime_s - self._last.uptime_s
         if elapsed_s >= self._interval_s - self._tick_interval_s / 2:
+            return True
+        if demand.alarm_task_indices and not self._last.alarm_task_indices:
             return True
         counts = _count_events(self._last, demand)
         return self._token_count >= 1 and any(

@@ -81,6 +81,16 @@ class Witness(Message, frozen=True, array_like=True):
         return self.version > current.version
 
 
+class DriftStatus(Message, frozen=True, array_like=True):
+    """A box's choice of a variant. The counts are since its agent started."""
+
+    variant_task_indices: tuple[NonNegativeInt, ...] = ()  # the tasks that need its variant
+    alarm_count: NonNegativeInt = 0
+    alarm_duration_s: NonNegativeFloat = 0.0  # of the oldest alarm that lasts, or 0
+    switch_count: NonNegativeInt = 0
+    switch_reason: Identifier | None = None  # of the last switch; docs/variants.md lists them
+
+
 class Report(Message, frozen=True, array_like=True):
     box_id: Identifier
     demand: DemandReport
@@ -101,6 +111,7 @@ class Report(Message, frozen=True, array_like=True):
     has_version_floor: bool = False  # whether it would serve after a boot with no coordinator
     witness: Witness | None = None  # sent after a directive that contradicts it
     witness_version: NonNegativeInt | None = None  # of the witness that the box holds, or 0
+    drift: DriftStatus = DriftStatus()
 
 
 class Directive(Message, frozen=True, array_like=True):
