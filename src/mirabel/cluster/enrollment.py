@@ -22,6 +22,10 @@ CA_FILE = Path("ca.pem")
 CREDENTIAL_FILE = Path("credential")
 LABEL_CREDENTIAL_FILE = Path("label-credential")
 PRIVATE_MODE = 0o600
+_UNKNOWN_BOX_MESSAGE = (
+    "no box with that id was enrolled, has reported or has files in the fleet's directory; "
+    "check the id"
+)
 _FLOOR_LINE_PATTERN = re.compile(r"^[ \t]*version_floor_file\s*=.*\n", re.MULTILINE)
 
 
@@ -87,18 +91,27 @@ def enroll_and_write_files(
 def revoke_and_check_id(client: OperatorClient, box_id: str) -> None:
     """Revoke `box_id`, and then raise `OperationError` if nothing shows that such a box exists.
 
-    Coordinators have no record of the boxes that `init` created. An unknown id is revoked anyway,
-    because it may be a stolen box that has been offline for a long time.
+    An unknown id is revoked anyway, because it may be a stolen box that has long been offline.
     """
-    was_enrolled = client.read_box_revision(box_id) != 0
+    is_known = _is_known_box(client, box_id)
     client.revoke_box(box_id)
-    if was_enrolled or _locate_config_file(client, box_id).exists():
-        return
-    if client.explain_box(box_id).last_report_age_s is None:
-        raise OperationError(
-            f"revoked {box_id}, but no box with that id was enrolled, has reported or has files "
-            "in the fleet's directory; check the id"
-        )
+    if not is_known:
+        raise OperationError(f"revoked {box_id}, but {_UNKNOWN_BOX_MESSAGE}")
+
+
+def tag_known_box(client: OperatorClient, box_id: str, tags: Sequence[str]) -> dict[str, str]:
+    if not _is_known_box(client, box_id):
+        raise InputError(f"cannot tag {box_id}: {_UNKNOWN_BOX_MESSAGE}")
+    return client.tag_box(box_id, tags)
+
+
+def _is_known_box(client: OperatorClient, box_id: str) -> bool:
+    """Coordinators have no record of a box that `init` created until it reports."""
+    return (
+        client.read_box_revision(box_id) != 0
+        or _locate_config_file(client, box_id).exists()
+        or client.explain_box(box_id).last_report_age_s is not None
+    )
 
 
 def _locate_config_file(client: OperatorClient, box_id: str) -> Path:

@@ -134,10 +134,12 @@ class OperatorClient:
         query = "" if round_number is None else f"?round={round_number}"
         return self._call("GET", f"/v1/boxes/{validate_box_id(box_id)}{query}", BoxExplanation)
 
-    def list_boxes(self, tags: Sequence[str] = (), states: Sequence[str] = ()) -> list[BoxSummary]:
-        """Return the boxes that have every one of `tags` and, if any are given, one of `states`."""
+    def list_boxes(
+        self, tags: Sequence[str] = (), states: Sequence[str] = (), variants: Sequence[int] = ()
+    ) -> list[BoxSummary]:
+        """Return the boxes with all of `tags`, and one each of any `states` and `variants`."""
         parse_tags(tags)
-        query = urlencode({"tag": tags, "state": states}, doseq=True)
+        query = urlencode({"tag": tags, "state": states, "variant": variants}, doseq=True)
         return self._call("GET", f"/v1/boxes?{query}", BoxPage).boxes
 
     def issue_viewer_credential(self) -> str:

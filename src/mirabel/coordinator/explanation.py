@@ -7,21 +7,20 @@ that learns its result only afterwards, as when its upload is cut off, is in the
 from collections import defaultdict
 from collections.abc import Collection, Mapping
 
-from mirabel.coordinator.monitoring.telemetry import BoxRecord
+from mirabel.coordinator.monitoring.telemetry import BoxRecord, FleetTelemetry
 from mirabel.coordinator.registry import BoxEntry
 from mirabel.wire.manifest import Manifest
 
 Absences = dict[str, tuple[str, ...]]  # box ids by reason
 
-# Without a report for this long, a box counts as offline.
-REPORT_AGE_MAX_S = 35.0
+_COMMANDS = ("rollback", "publish", "promote")  # each skips the open round, and is its reason
 
 _REASONS = {
     # The coordinator's own findings.
     "revoked": "its credential was revoked",
     "offline": "the box was offline when the round closed",
     "model_behind": "the box had not fetched the round's base version",
-    "no_attempt": "the box was online but reported no attempt; it may have been restarting",
+    "no_attempt": "its last report showed no attempt; it may have stopped as the round ended",
     # The results that boxes report.
     "no_compute": "serving left it too little compute to finish a training step",
     "model_not_downloaded": "it did not have the round's base version in time",
@@ -45,28 +44,32 @@ _REMARKS = {
 }
 
 
+def is_ended_by_command(manifest: Manifest) -> bool:
+    return manifest.status == "skipped" and manifest.reason in _COMMANDS
+
+
 def find_absences(
-    records: Mapping[str, BoxRecord],
+    telemetry: FleetTelemetry,
     entries: Mapping[str, BoxEntry],
     round_number: int,
     base_version: int,
     uploader_ids: Collection[str],
     now_s: float,
 ) -> Absences:
-    reasons = {}
+    records, reasons = telemetry.boxes, {}
     for box_id in (records.keys() | entries.keys()) - set(uploader_ids):
         record = records.get(box_id)
         if box_id in entries and entries[box_id].revoked:
             reasons[box_id] = "revoked"
         elif record is not None and round_number in record.upload_results:
             reasons[box_id] = record.upload_results[round_number]
-        elif record is None or now_s - record.received_s > REPORT_AGE_MAX_S:
+        elif record is None or not telemetry.is_reporting(record, now_s):
             reasons[box_id] = "offline"
         elif record.report.serving_version < base_version:
             reasons[box_id] = "model_behind"
         else:
             reasons[box_id] = "no_attempt"
-    return _group_by_reason(reasons)
+    return group_by_reason(reasons)
 
 
 def find_corrections(records: Mapping[str, BoxRecord], manifest: Manifest) -> Absences:
@@ -76,7 +79,7 @@ def find_corrections(records: Mapping[str, BoxRecord], manifest: Manifest) -> Ab
         for box_id in records.keys() & box_ids:
             if (result := records[box_id].upload_results.get(manifest.round, recorded)) != recorded:
                 reasons[box_id] = result
-    return _group_by_reason(reasons)
+    return group_by_reason(reasons)
 
 
 def explain_decided_round(
@@ -99,6 +102,8 @@ def explain_decided_round(
             return False, f"Its update arrived, but {cause}.{_REMARKS.get(rejected.reason, '')}"
     if manifest.status == "committed" and manifest.reason:
         return False, f"The round took no updates: {manifest.reason}."
+    if is_ended_by_command(manifest):
+        return False, f"No update was due: `mirabel {manifest.reason}` ended the round early."
     for reason, box_ids in (*corrections.items(), *manifest.absent.items()):
         if box_id in box_ids:
             text = _REASONS.get(reason, f"the box reported the result {reason!r}")
@@ -111,7 +116,7 @@ def explain_decided_round(
     )
 
 
-def _group_by_reason(reasons: Mapping[str, str]) -> Absences:
+def group_by_reason(reasons: Mapping[str, str]) -> Absences:
     groups = defaultdict(list)
     for box_id, reason in sorted(reasons.items()):
         groups[reason].append(box_id)

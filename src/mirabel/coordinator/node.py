@@ -229,6 +229,7 @@ class Node:
             logger.warning("rounds_blocked", extra={"reason": reason})
         self._blocked_reason = reason
         warnings = self.guidance.mismatches.list_warnings(asyncio.get_running_loop().time())
+        warnings += self.monitor.list_warnings()
         if failure := self.replica.catch_up_failures.get_lasting_failure():
             warnings += (failure,)
         if len(warnings) > len(self._warnings):

@@ -1,10 +1,11 @@
 """The operator's protocol. Any replica serves it, given the operator's credential.
 
 GET  /v1/status                      ReplicaStatus; answers in every state
+GET  /v1/credential                  204 if the credential is the valid operator's or viewer's
 GET  /v1/manifests?after=R&limit=N   list[Manifest]; one page, empty after the last. It starts
                                      at `since=UNIX_TIME`, or with `newest=N`, N before the end
 GET  /v1/versions/{version}          ModelPointer; the bytes are at /v1/models/{digest}
-GET  /v1/boxes                       BoxPage; takes `tag`, `state`, `search` and `limit`
+GET  /v1/boxes                       BoxPage; takes `tag`, `state`, `variant`, `search`, `limit`
 GET  /v1/boxes/{box_id}?round=ROUND  BoxExplanation
 POST /v1/admin/freeze                FleetState; no round closes until the fleet is resumed
 POST /v1/admin/resume                FleetState; the open round gets a full period
@@ -83,7 +84,15 @@ class ReplicaStatus(Message, frozen=True, kw_only=True):
 
 # In the order in which boxes are listed.
 BoxState = Literal[
-    "not_serving", "late", "silent", "behind", "refusing", "never_reported", "serving", "revoked"
+    "not_serving",
+    "late",
+    "silent",
+    "behind",
+    "not_learning",
+    "refusing",
+    "never_reported",
+    "serving",
+    "revoked",
 ]
 
 
@@ -98,6 +107,7 @@ class BoxSummary(Message, frozen=True, kw_only=True):
     offered_per_s: float | None = None
     refusal_rate: float | None = None
     error_rate: float | None = None  # of the model that the box serves
+    label_count: int | None = None  # behind `error_rate`
     late_count: int | None = None  # since its boot
     upload_result: str | None = None
     software_version: str | None = None

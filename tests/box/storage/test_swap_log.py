@@ -29,9 +29,23 @@ def test_swaps_before_a_clock_correction_get_their_true_date_once(tmp_path):
     state.set_serving_version(4, variant=2)
     recorder.record_swaps(NOON - time.monotonic())
     SwapRecorder(tmp_path, state).record_swaps(NOON - time.monotonic())  # a restarted agent
-    first, second = read_periods(tmp_path)
+    first, second = read_periods(tmp_path, NOON)
     assert first == (pytest.approx(NOON, abs=30), second.start_time, 4, 0)
     assert second == (pytest.approx(NOON, abs=30), None, 4, 2)
+
+
+def test_period_of_a_crashed_box_ends_when_it_was_last_alive(tmp_path):
+    def run_box(version, start_time):
+        state = SharedState(MODEL)
+        state.set_serving_version(version)
+        SwapRecorder(tmp_path, state).record_swaps(start_time - time.monotonic())
+
+    run_box(4, NOON)
+    assert read_periods(tmp_path, NOON + 1)[0].end_time is None
+    assert read_periods(tmp_path, NOON + 600)[0].end_time == pytest.approx(NOON, abs=30)
+    run_box(5, NOON + 3600)
+    first, second = read_periods(tmp_path, NOON + 3601)
+    assert (first.end_time, second.end_time) == (pytest.approx(NOON, abs=30), None)
 
 
 def test_log_is_bounded_and_a_torn_line_loses_only_itself(tmp_path, monkeypatch):
@@ -41,7 +55,7 @@ def test_log_is_bounded_and_a_torn_line_loses_only_itself(tmp_path, monkeypatch)
     path = tmp_path / "swaps.jsonl"
     path.write_bytes(path.read_bytes()[:-9] + b"\0\xff")
     append_boot(tmp_path, 2, (NOON + 300, 200, 0))
-    versions = [period.version for period in read_periods(tmp_path)]
+    versions = [period.version for period in read_periods(tmp_path, NOON)]
     assert versions == [*range(versions[0], 199), 200]
     assert 20 < len(versions) < 50
 

@@ -3,15 +3,17 @@
 import asyncio
 import json
 
+import pytest
 from msgspec.structs import replace
 
+from mirabel.common.errors import InputError
 from mirabel.coordinator import node
 from mirabel.coordinator.explanation import explain_decided_round
 from mirabel.coordinator.monitoring import last_reports
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import Report
 from mirabel.wire.manifest import CountedUpdate
-from tests.support.commands import run_command
+from tests.support.commands import invoke_command, run_command
 from tests.support.coordinators import run_embedded_replica, run_embedded_replicas
 from tests.support.histories import create_digest, create_manifest
 from tests.support.waiting import wait_until_async
@@ -61,6 +63,34 @@ async def test_the_reason_for_a_missed_round_stays_with_that_round(replica):
     for box_id, expected in (("box-a", "budget"), ("box-b", "too slow"), ("box-c", "revoked")):
         result = await asyncio.to_thread(replica.operator.explain_box, box_id, 1)
         assert expected in result.explanation
+
+
+async def test_a_round_that_a_rollback_ended_blames_no_box(replica):
+    await send_report(replica, "box-a")
+    await asyncio.to_thread(replica.operator.roll_back, 1)
+    result = await asyncio.to_thread(replica.operator.explain_box, "box-a", 1)
+    assert "`mirabel rollback` ended the round" in result.explanation
+
+
+async def test_tag_refuses_an_id_that_no_box_has(replica):
+    await send_report(replica, "box-a")
+    arguments = ("depot=north", "--data-dir", replica.layout.directory)
+    await asyncio.to_thread(invoke_command, "tag", "box-a", *arguments)
+    with pytest.raises(InputError, match="check the id"):
+        await asyncio.to_thread(invoke_command, "tag", "box-x", *arguments)
+    assert await list_box_ids(replica) == ["box-a"]
+
+
+async def test_status_warns_of_a_box_whose_updates_are_refused(replica):
+    for number in (1, 2):
+        await send_report(replica, "box-a", number, upload_round=number, upload_result="refused")
+
+    async def list_warnings():
+        status = await asyncio.to_thread(replica.operator.get_replica_status, replica.urls[0])
+        return status.warnings
+
+    (warning,) = await wait_until_async(list_warnings)
+    assert warning.endswith("(refused): box-a")
 
 
 def test_explanation_names_an_update_that_was_capped():

@@ -36,18 +36,8 @@ class MonitoredFleet:
             backlog=(0, 0),
         )
         demand = msgspec.structs.replace(demand, **changes)
-        self.monitor.observe_report(
-            Report(
-                box_id,
-                demand,
-                version,
-                0.25 * uptime_s,
-                0.5 * uptime_s,
-                1,
-                "uploaded",
-                **(fields or {}),
-            )
-        )
+        report = Report(box_id, demand, version, 0.25 * uptime_s, 0.5 * uptime_s, 1, "uploaded")
+        self.monitor.observe_report(msgspec.structs.replace(report, **(fields or {})))
 
     def send_status(self, replica_id="coordinator-0", **changes):
         status = ReplicaStatus(

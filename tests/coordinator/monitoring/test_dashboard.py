@@ -48,7 +48,9 @@ async def list_boxes(_):
 
 async def freeze_fleet(request):
     is_valid = request.method == "GET" or request.query["revision"] == "7"
-    return web.json_response(7, status=200 if is_valid else 409)
+    state = {"frozen": True, "model": {"version": 5}}
+    reply = 7 if request.method == "GET" else state
+    return web.json_response(reply, status=200 if is_valid else 409)
 
 
 async def test_dashboard_shows_a_fleet_of_6000_boxes(fleet, application, browser):
@@ -98,6 +100,10 @@ async def test_dashboard_shows_a_fleet_of_6000_boxes(fleet, application, browser
         browser.find_element("id", "freeze").click()
         browser.switch_to.alert.accept()
         wait_for_text(browser, "command-message", "Rounds are frozen")
+        # The fleet's own state is not frozen, as after `mirabel resume`.
+        WebDriverWait(browser, 20, 0.05).until(
+            lambda _: not browser.find_element("id", "command-message").text
+        )
 
         # A redraw keeps the pointer's value and the keyboard focus.
         button = browser.find_element("css selector", "#rounds button")

@@ -1,7 +1,12 @@
+import pytest
+
 from mirabel.coordinator.monitoring.monitor import ROUND_COUNT_MAX, SAMPLE_COUNT_MAX
-from mirabel.coordinator.monitoring.telemetry import REPORT_AGE_MAX_S, RETENTION_S
+from mirabel.coordinator.monitoring.telemetry import RETENTION_S
+from mirabel.wire.manifest import RejectedUpdate
 from tests.support.histories import create_manifest
 from tests.support.metrics import parse_metrics
+
+REPORT_AGE_MAX_S = 25
 
 
 async def read_metrics(client):
@@ -57,7 +62,7 @@ async def test_replica_without_a_majority_shows_no_old_rate_and_no_dead_fleet(fl
     fleet.now_s += 10 * REPORT_AGE_MAX_S
     snapshot, metrics = await read_snapshot(client), await read_metrics(client)
     assert snapshot["current"]["offered_per_s"] is None
-    assert (snapshot["figures_age_s"], snapshot["box_states"]["silent"]) == (600, 0)
+    assert (snapshot["figures_age_s"], snapshot["box_states"]["silent"]) == (250, 0)
     assert metrics["mirabel_rounds_blocked",] == 1
     assert ("mirabel_fleet_boxes", "silent") not in metrics
 
@@ -72,6 +77,64 @@ async def test_version_lag_counts_only_reporting_boxes(fleet, client):
     assert snapshot["version_lag"] == {"0": 2, "1": 1, "2": 1, "3+": 2, "not_serving": 1}
     assert snapshot["box_states"]["silent"] == 1
     assert fleet.monitor.get_last_report("silent")[1] == REPORT_AGE_MAX_S + 1
+
+
+async def test_late_requests_between_two_samples_appear_in_the_chart(fleet, client):
+    fleet.send_status()
+    for boot_id, uptime_s, late_count in ((1, 1, 0), (1, 2, 6), (1, 3, 6), (2, 1, 4)):
+        fleet.send_report("box-0", uptime_s, boot_id=boot_id, fields={"late_count": late_count})
+    fleet.now_s += 2
+    fleet.send_status()
+    assert (await read_snapshot(client))["series"]["late_per_s"] == [0, 5, 0]
+
+
+@pytest.mark.parametrize("has_newer_report", [False, True])
+def test_a_restarted_replica_remembers_late_boxes(fleet, has_newer_report):
+    for uptime_s, late_count in ((10, 0), (20, 1)):
+        fleet.send_report("box-0", uptime_s, fields={"late_count": late_count})
+    restarted = type(fleet)()
+    if has_newer_report:
+        restarted.send_report("box-0", 30, fields={"late_count": 1})
+    restarted.monitor.restore_reports(fleet.monitor.list_reports(), elapsed_s=10)
+    restarted.send_status()
+    assert restarted.monitor.classify_boxes() == {"box-0": "late"}
+
+
+async def test_a_box_that_missed_two_reports_adds_no_rate_and_is_offline(fleet, client):
+    for uptime_s in (10, 20):
+        fleet.send_report("box-0", uptime_s)
+    fleet.now_s += 28
+    fleet.send_status()
+    snapshot = await read_snapshot(client)
+    assert (snapshot["current"]["offered_per_s"], snapshot["box_states"]["silent"]) == (0, 1)
+    assert fleet.monitor.list_absences(2, 5, ())[0] == {"offline": ("box-0",)}
+
+
+def test_a_box_whose_last_two_rounds_were_lost_is_not_learning(fleet):
+    results = {
+        "box-0": ("trainer_late", "no_compute"),
+        "box-1": ("uploaded", "refused"),
+        "box-2": ("nothing_new", "nothing_new"),
+        "box-3": ("uploaded", "uploaded"),
+    }
+    for number in (1, 2):
+        for box_id, codes in results.items():
+            fields = {"upload_round": number, "upload_result": codes[number - 1]}
+            fleet.send_report(box_id, number, fields=fields, refused=(0, 0))
+        rejected = (RejectedUpdate("box-3", "validation_failed"),)
+        fleet.monitor.observe_manifest(create_manifest(number, rejected=rejected))
+    fleet.send_status()
+    states = fleet.monitor.classify_boxes()
+    assert [states[key] for key in results] == [
+        "not_learning",
+        "serving",
+        "serving",
+        "not_learning",
+    ]
+    assert [text.split("(")[1] for text in fleet.monitor.list_warnings()] == [
+        "no_compute): box-0",
+        "validation_failed): box-3",
+    ]
 
 
 async def test_follower_shows_the_weights_of_the_leader(fleet, client):

@@ -12,7 +12,7 @@ MARKUP = "</script><img src=x onerror=alert(1)>"
 TAP_CHART = """
 const svg = document.querySelector("svg");
 const { left, right, top } = svg.getBoundingClientRect();
-const [clientX, clientY] = [(left + right + 44) / 2, top + 9];
+const [clientX, clientY] = [(left + right + 44) / 2 + 1, top + 9];
 const tap = { bubbles: true, pointerType: "touch", clientX, clientY };
 for (const type of ["pointerdown", "pointerleave"]) svg.dispatchEvent(new PointerEvent(type, tap));
 const boxes = [...svg.querySelectorAll("rect + text")].map((text) => text.getBoundingClientRect());
@@ -55,9 +55,8 @@ def test_report_draws_every_series_and_keeps_text_as_text(tmp_path):
         metrics = {"width": 390, "height": 800, "deviceScaleFactor": 1, "mobile": True}
         browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
         browser.refresh()
-        assert browser.execute_script(TAP_CHART) in [
-            {"cut": 0, "time": t} for t in ("0:30", "0:31")
-        ]
+        assert browser.execute_script(TAP_CHART) == {"cut": 0, "time": "0:30"}
+        assert browser.find_element("css selector", "#promises td:last-child").size["width"] > 250
         assert list_console_errors(browser) == []
     for expected in (
         f"v2 surge: 1 box, crowding, 250/s drift: 1 box, crowding crash: {MARKUP}",

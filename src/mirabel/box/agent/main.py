@@ -80,6 +80,8 @@ class Agent:
                 elapsed_s = time.monotonic() - self._flush_time_s
                 if is_flush_due(period_s, self._labels.count_waiting_labels(), elapsed_s):
                     self._flush_state()
+                else:
+                    self._record_swaps()
                 await self._save_usage()
                 await asyncio.sleep(interval_s)
         finally:
@@ -97,9 +99,12 @@ class Agent:
         self._flush_time_s = now_s = time.monotonic()
         self._labels.save_labels(self._machine.get_label_round(now_s))
         self._channel.send_job(self._machine.get_job())
+        self._record_swaps()
+        self._count_traffic()
+
+    def _record_swaps(self) -> None:
         wall_time_s = time.time() + self._context.hooks.get_wall_clock_offset_s()
         self._swaps.record_swaps(wall_time_s - time.monotonic())
-        self._count_traffic()
 
     def _create_report(self, demand: DemandReport) -> Report:
         state = self._context.shared_state

@@ -3,10 +3,13 @@
 It is two files of JSON lines, the older of which is replaced when the newer is full. An entry is
 identified by its boot and uptime. When the wall clock is corrected, the agent writes the entries of
 this boot again, and the reader takes the last date of each.
+
+A box that crashes cannot log its end. So the agent keeps a provisional end, dated to the present,
+in a third file, and the next boot moves it into the log.
 """
 
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -14,6 +17,10 @@ import msgspec
 
 # At least 100,000 swaps: 135 days with a new version every two minutes.
 FILE_BYTES_MAX = 12 << 20
+# A provisional end that is younger than this, two of the agent's ticks, is of a running box.
+RUNNING_AGE_MAX_S = 5.0
+_END_FILE_NAME = "swaps.end.jsonl"
+_END_FILE_BYTES = 256
 
 
 class SwapEntry(msgspec.Struct, frozen=True):
@@ -27,7 +34,7 @@ class SwapEntry(msgspec.Struct, frozen=True):
 
 class ServingPeriod(NamedTuple):
     start_time: float
-    end_time: float | None  # `None` for the latest
+    end_time: float | None  # `None` while it lasts
     version: int
     variant: int
 
@@ -46,22 +53,36 @@ def append_swaps(data_dir: Path, entries: Sequence[SwapEntry]) -> None:
         file.write(b"".join(b"\n" + msgspec.json.encode(entry) for entry in entries))
 
 
-def read_periods(data_dir: Path) -> list[ServingPeriod]:
-    """Return the periods in which the box served, oldest first.
+def write_provisional_end(data_dir: Path, entry: SwapEntry) -> None:
+    """Overwrite in place, so that a power loss leaves this end or an earlier one."""
+    path = data_dir / _END_FILE_NAME
+    with path.open("r+b" if path.exists() else "wb") as file:
+        file.write(msgspec.json.encode(entry).ljust(_END_FILE_BYTES))
 
-    After a crash or a power loss, a period ends at the next boot.
-    """
+
+def read_provisional_ends(data_dir: Path) -> list[SwapEntry]:
+    """Return one entry, or none if the file is missing or damaged."""
+    return list(_read_entries(data_dir / _END_FILE_NAME))
+
+
+def _read_entries(path: Path) -> Iterator[SwapEntry]:
     decode = msgspec.json.Decoder(SwapEntry).decode
-    entries: dict[tuple[int, float], SwapEntry] = {}
-    for path in _get_paths(data_dir):
-        with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
-            for line in file:
-                with contextlib.suppress(ValueError):
-                    entry = decode(line)
-                    entries[entry.boot_id, entry.uptime_s] = entry
+    with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+        for line in file:
+            with contextlib.suppress(ValueError):
+                yield decode(line)
+
+
+def read_periods(data_dir: Path, now: float) -> list[ServingPeriod]:
+    """Return the periods in which the box is known to have served, oldest first."""
+    logged = [entry for path in _get_paths(data_dir) for entry in _read_entries(path)]
+    ends = [end for end in read_provisional_ends(data_dir) if now - end.time > RUNNING_AGE_MAX_S]
+    entries = {(entry.boot_id, entry.uptime_s): entry for entry in (*logged, *ends)}
     end_times = [*(entry.time for entry in entries.values()), None][1:]
     return [
-        ServingPeriod(entry.time, end_time, entry.version, entry.variant)
+        ServingPeriod(
+            entry.time, end_time and max(end_time, entry.time), entry.version, entry.variant
+        )
         for entry, end_time in zip(entries.values(), end_times, strict=True)
         if entry.version
     ]

@@ -51,6 +51,10 @@ def list_boxes(
         list[str] | None,
         typer.Option("--state", help=f"Repeatable. One of {', '.join(get_args(BoxState))}."),
     ] = None,
+    variants: Annotated[
+        list[int] | None,
+        typer.Option("--variant", min=0, help="Only boxes on this variant. Repeatable."),
+    ] = None,
     data_dir: FleetDirectoryOption = None,
     config: OperatorConfigOption = None,
     json: JsonOption = False,
@@ -60,7 +64,8 @@ def list_boxes(
 
     if unknown := set(states or ()) - set(get_args(BoxState)):
         raise InputError(f"--state {min(unknown)!r}: expected {', '.join(get_args(BoxState))}")
-    boxes = create_operator_client(data_dir, config).list_boxes(tags or (), states or ())
+    client = create_operator_client(data_dir, config)
+    boxes = client.list_boxes(tags or (), states or (), variants or ())
     (print_json if json else print_boxes)(boxes)
 
 
@@ -191,7 +196,9 @@ def tag_box(
     json: JsonOption = False,
 ) -> None:
     """Set tags of a box, which keeps its credential and its other tags."""
-    result = create_operator_client(data_dir, config).tag_box(box_id, tags)
+    from mirabel.cluster.enrollment import tag_known_box
+
+    result = tag_known_box(create_operator_client(data_dir, config), box_id, tags)
     if json:
         print_json({"box_id": box_id, "tags": result})
     else:

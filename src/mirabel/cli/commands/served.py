@@ -34,9 +34,9 @@ def print_served_models(
 
     query_time = None if time_text is None else _parse_time(time_text)
     config = read_toml(config_file, BoxConfig)
-    periods = read_periods(config.data_dir)
+    now = time.time()
+    periods = read_periods(config.data_dir, now)
     if query_time is not None:
-        now = time.time()
         periods = [
             item for item in periods if item.start_time <= query_time < (item.end_time or now)
         ]

@@ -5,7 +5,7 @@ from datetime import UTC, datetime
 
 from aiohttp import hdrs, web
 
-from mirabel.common.structs import Identifier, PositiveInt
+from mirabel.common.structs import Identifier, NonNegativeInt, PositiveInt
 from mirabel.coordinator.api.peer_client import encode_frame_header
 from mirabel.coordinator.api.replies import (
     RequestError,
@@ -29,6 +29,7 @@ class InventoryRoutes:
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
+            web.get("/v1/credential", self._check_credential),
             web.get("/v1/boxes", self._get_boxes),
             web.get("/v1/boxes/{box_id}", self._get_explanation),
             web.get("/v1/admin/{action:enroll|revoke|tag}/{box_id}", self._get_box_revision),
@@ -41,6 +42,11 @@ class InventoryRoutes:
             web.post(LAST_REPORTS_PATH, self._post_last_reports),
         ]
 
+    async def _check_credential(self, request: web.Request) -> web.Response:
+        header = request.headers.get(hdrs.AUTHORIZATION)
+        await self._node.access.authenticate(header, "operator", "viewer")
+        return web.Response(status=204)
+
     async def _get_boxes(self, request: web.Request) -> web.Response:
         await self._authenticate(request)
         self._node.check_ready()
@@ -49,6 +55,10 @@ class InventoryRoutes:
         states = {parse_parameter("state", text, BoxState) for text in query.getall("state", [])}
         limit = parse_parameter("limit", query["limit"], PositiveInt) if "limit" in query else None
         text = query.get("search", "").lower()
+        variants = {
+            parse_parameter("variant", item, NonNegativeInt) for item in query.getall("variant", [])
+        }
+        records = monitor.telemetry.boxes
         with contextlib.suppress(MetadataUnavailableError):
             await registry.refresh_cache()
         matches = sorted(
@@ -56,9 +66,13 @@ class InventoryRoutes:
             for box_id, state in monitor.classify_boxes().items()
             if (not states or state in states)
             and text in box_id.lower()
+            and (
+                not variants
+                or (box_id in records and records[box_id].report.serving_variant in variants)
+            )
             and all(registry.get_tags(box_id).get(key) == value for key, value in tags)
         )
-        records, now_s, wall_time = monitor.telemetry.boxes, monitor.clock(), datetime.now(UTC)
+        now_s, wall_time = monitor.clock(), datetime.now(UTC)
         boxes = [
             summarize_box(
                 box_id,

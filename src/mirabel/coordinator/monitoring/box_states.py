@@ -1,11 +1,11 @@
 """Each box's state, as `mirabel boxes` and the dashboard show it."""
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from datetime import datetime, timedelta
 from typing import get_args
 
-from mirabel.coordinator.monitoring.telemetry import REPORT_AGE_MAX_S, BoxRecord, split_usage
+from mirabel.coordinator.monitoring.telemetry import BoxRecord, FleetTelemetry, split_usage
 from mirabel.coordinator.registry import BoxEntry
 from mirabel.wire.operator import BoxState, BoxSummary
 
@@ -15,16 +15,47 @@ VERSION_LAG_MAX = 2
 
 BOX_STATES: tuple[BoxState, ...] = get_args(BoxState)
 _UNREGISTERED = BoxEntry()
+# The upload results after which a box has nothing left to teach.
+_HEALTHY_RESULTS = frozenset({"uploaded", "nothing_new", "canary"})
 
 
 def classify_boxes(
-    records: Mapping[str, BoxRecord], entries: Mapping[str, BoxEntry], version: int, now_s: float
+    telemetry: FleetTelemetry,
+    entries: Mapping[str, BoxEntry],
+    not_learning_ids: Collection[str],
+    version: int,
+    now_s: float,
 ) -> dict[str, BoxState]:
     """Return the state of every box that has reported or is in the registry."""
-    return {
-        box_id: _classify_box(records.get(box_id), entries.get(box_id), version, now_s)
-        for box_id in records.keys() | entries.keys()
-    }
+
+    def classify_box(box_id: str) -> BoxState:
+        record = telemetry.boxes.get(box_id)
+        if entries.get(box_id, _UNREGISTERED).revoked:
+            return "revoked"
+        if record is None:
+            return "never_reported"
+        if not telemetry.is_reporting(record, now_s):
+            return "silent"
+        return _classify_reporting_box(record, box_id in not_learning_ids, version, now_s)
+
+    return {box_id: classify_box(box_id) for box_id in telemetry.boxes.keys() | entries.keys()}
+
+
+def find_learning_failures(
+    records: Iterable[BoxRecord], rejections: Sequence[Mapping[str, str]]
+) -> dict[str, str]:
+    """Return the latest cause for each box whose training was lost in both of its last rounds.
+
+    `rejections` has the reasons by box of the last two decided rounds.
+    """
+    failures = {}
+    for record in records:
+        box_id, results = record.report.box_id, record.upload_results
+        if len(results) > 1 and _HEALTHY_RESULTS.isdisjoint(results.values()):
+            failures[box_id] = results[max(results)]
+        elif len(rejections) > 1 and all(box_id in reasons for reasons in rejections):
+            failures[box_id] = rejections[-1][box_id]
+    return failures
 
 
 def count_states(states: Mapping[str, BoxState]) -> dict[BoxState, int]:
@@ -32,21 +63,17 @@ def count_states(states: Mapping[str, BoxState]) -> dict[BoxState, int]:
     return {state: counts[state] for state in BOX_STATES}
 
 
-def _classify_box(
-    record: BoxRecord | None, entry: BoxEntry | None, version: int, now_s: float
+def _classify_reporting_box(
+    record: BoxRecord, is_not_learning: bool, version: int, now_s: float
 ) -> BoxState:
-    if entry is not None and entry.revoked:
-        return "revoked"
-    if record is None:
-        return "never_reported"
-    if now_s - record.received_s > REPORT_AGE_MAX_S:
-        return "silent"
     if record.report.serving_version == 0:
         return "not_serving"
     if now_s - record.last_late_s < LATE_DURATION_S:
         return "late"
     if version - record.report.serving_version > VERSION_LAG_MAX:
         return "behind"
+    if is_not_learning:
+        return "not_learning"
     rates = split_usage(record.rates)
     # Python's sum is several times faster than NumPy's for a few tasks.
     is_refusing = sum(rates.refused.tolist()) > REFUSAL_RATE_MAX * sum(rates.offered.tolist())
@@ -67,7 +94,7 @@ def summarize_box(
     report, age_s = record.report, now_s - record.received_s
     rates = split_usage(record.rates)
     offered_per_s, labelled = sum(rates.offered.tolist()), sum(report.model_labelled)
-    is_reporting = age_s <= REPORT_AGE_MAX_S
+    is_reporting = state not in ("silent", "revoked")
     return BoxSummary(
         id=box_id,
         state=state,
@@ -83,6 +110,7 @@ def summarize_box(
             else None
         ),
         error_rate=round(sum(report.model_wrong) / labelled, 4) if labelled else None,
+        label_count=labelled,
         late_count=report.late_count,
         upload_result=report.upload_result,
         software_version=report.software_version,

@@ -15,18 +15,18 @@ import msgspec
 from mirabel.common.files import write_atomically
 from mirabel.common.structs import Message
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
-from mirabel.wire.boxes import Report
+from mirabel.coordinator.monitoring.telemetry import AgedReport
 
 logger = logging.getLogger(__name__)
 
 LAST_REPORTS_PATH = "/v1/replica/last-reports"
 SAVE_INTERVAL_S = 30.0
 
-AgedReports = list[tuple[Report, float]]  # each with its age in seconds
+AgedReports = list[AgedReport]
 
 
 class _SavedReports(Message, frozen=True):
-    format: Literal[1]
+    format: Literal[1, 2]  # 2 added `AgedReport.late_age_s`
     saved_at: float  # Unix time
     reports: AgedReports
 
@@ -40,11 +40,10 @@ async def keep_last_reports(monitor: FleetMonitor, path: Path) -> None:
     except (OSError, msgspec.DecodeError) as error:
         logger.warning("last_reports_unreadable", extra={"error": str(error)})
     else:
-        elapsed_s = max(time.time() - saved.saved_at, 0.0)
-        monitor.restore_reports([(report, age_s + elapsed_s) for report, age_s in saved.reports])
+        monitor.restore_reports(saved.reports, elapsed_s=max(time.time() - saved.saved_at, 0.0))
     interval_s = min(SAVE_INTERVAL_S, monitor.fleet.round_period_s)
     while True:
         await asyncio.sleep(interval_s)
-        content = msgspec.msgpack.encode(_SavedReports(1, time.time(), monitor.list_reports()))
+        content = msgspec.msgpack.encode(_SavedReports(2, time.time(), monitor.list_reports()))
         with contextlib.suppress(OSError):  # the replica's health reports a failing disk
             await asyncio.to_thread(write_atomically, path, content, durable=False)

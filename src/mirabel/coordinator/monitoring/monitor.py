@@ -5,10 +5,17 @@ from collections import Counter, deque
 from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass
 
-from mirabel.coordinator.explanation import Absences, find_absences, find_corrections
-from mirabel.coordinator.monitoring.box_states import classify_boxes
+from mirabel.coordinator.explanation import (
+    Absences,
+    find_absences,
+    find_corrections,
+    group_by_reason,
+    is_ended_by_command,
+)
+from mirabel.coordinator.mismatches import format_ids
+from mirabel.coordinator.monitoring.box_states import classify_boxes, find_learning_failures
 from mirabel.coordinator.monitoring.live_errors import LiveErrors
-from mirabel.coordinator.monitoring.telemetry import FleetTelemetry, Usage
+from mirabel.coordinator.monitoring.telemetry import AgedReport, FleetTelemetry, Usage
 from mirabel.coordinator.registry import BoxEntry
 from mirabel.wire.boxes import Report
 from mirabel.wire.fleet import FleetSettings
@@ -25,6 +32,7 @@ class FleetSample:
     time_s: float
     box_count: int  # boxes that are reporting
     rates: Usage | None  # `None` while this replica takes no reports
+    late_total: float  # a short burst can fall between the two reports that `rates` compares
     task_weights: dict[str, float] | None
 
 
@@ -40,7 +48,6 @@ class RoundSummary:
     commit_delay_s: float
     observed_s: float
     absent_count: int
-    variant_count: int
     decided_at: str | None
     gate_accuracies: dict[str, float] | None
 
@@ -60,7 +67,7 @@ class FleetMonitor:
         self.clock = clock
         self.entries = entries  # the registry's cache
         self.task_names = fleet.model.task_names
-        self.telemetry = FleetTelemetry(len(self.task_names))
+        self.telemetry = FleetTelemetry(len(self.task_names), fleet.round_period_s)
         self.live_errors = LiveErrors()
         self.last_ready_s: float | None = None
         self.replicas: dict[str, ReplicaStatus | None] = {}
@@ -70,6 +77,8 @@ class FleetMonitor:
         self.round_counts: Counter[str] = Counter()
         self.upload_counts: Counter[str] = Counter()
         self.upload_bytes = 0
+        self._rejections: deque[dict[str, str]] = deque(maxlen=2)
+        self._learning_failures: dict[str, str] = {}  # the cause by box, as of the last sample
 
     def observe_report(self, report: Report) -> None:
         """Record a report that this replica received from a box or from another replica."""
@@ -78,15 +87,18 @@ class FleetMonitor:
             previous_report = previous.report if previous else None
             self.live_errors.observe_report(report, previous_report, self.get_version())
 
-    def list_reports(self) -> list[tuple[Report, float]]:
-        """Return each box's newest report and its age in seconds."""
+    def list_reports(self) -> list[AgedReport]:
         now_s = self.clock()
-        return [(item.report, now_s - item.received_s) for item in self.telemetry.boxes.values()]
+        return [
+            AgedReport(item.report, now_s - item.received_s, now_s - item.last_late_s)
+            for item in self.telemetry.boxes.values()
+        ]
 
-    def restore_reports(self, reports: Iterable[tuple[Report, float]]) -> None:
-        now_s = self.clock()
-        for report, age_s in reports:
-            self.telemetry.restore_report(report, now_s - age_s)
+    def restore_reports(self, reports: Iterable[AgedReport], elapsed_s: float = 0.0) -> None:
+        """Adopt what `list_reports` returned `elapsed_s` ago."""
+        listed_s = self.clock() - elapsed_s
+        for report in reports:
+            self.telemetry.restore_report(report, listed_s)
 
     def observe_manifest(self, manifest: Manifest) -> None:
         """Record a decided round. Pass rounds in ascending order; a repeat is ignored."""
@@ -94,6 +106,14 @@ class FleetMonitor:
             return
         self.last_manifest = manifest
         self.round_counts[manifest.status] += 1
+        if not is_ended_by_command(manifest):
+            self._rejections.append(
+                {
+                    item.box_id: item.reason
+                    for item in manifest.rejected
+                    if item.reason != "no_examples"
+                }
+            )
         self.rounds.append(
             RoundSummary(
                 round=manifest.round,
@@ -106,7 +126,6 @@ class FleetMonitor:
                 commit_delay_s=manifest.commit_delay_s,
                 observed_s=self.clock(),
                 absent_count=sum(map(len, manifest.absent.values())),
-                variant_count=len(manifest.variants),
                 decided_at=manifest.decided_at,
                 gate_accuracies=manifest.gate_accuracies,
             )
@@ -128,6 +147,8 @@ class FleetMonitor:
         if not self.samples or now_s - self.samples[-1].time_s >= SAMPLE_INTERVAL_S:
             self.telemetry.forget_old_boxes(now_s)
             self.samples.append(self.sample_fleet(now_s))
+            records = self.telemetry.list_reporting_boxes(now_s)
+            self._learning_failures = find_learning_failures(records, self._rejections)
 
     def observe_upload(self, result: str, byte_count: int) -> None:
         """Count one upload request. `result` is "stored" or the code of its `ErrorReply`."""
@@ -154,7 +175,15 @@ class FleetMonitor:
 
     def classify_boxes(self) -> dict[str, BoxState]:
         now_s = self.get_figures_time_s()
-        return classify_boxes(self.telemetry.boxes, self.entries, self.get_version(), now_s)
+        return classify_boxes(
+            self.telemetry, self.entries, self._learning_failures, self.get_version(), now_s
+        )
+
+    def list_warnings(self) -> tuple[str, ...]:
+        return tuple(
+            f"boxes added nothing to their last two rounds ({cause}): {format_ids(box_ids)}"
+            for cause, box_ids in group_by_reason(self._learning_failures).items()
+        )
 
     def list_canaries(self) -> list[int]:
         status = self.get_status()
@@ -173,7 +202,7 @@ class FleetMonitor:
         """Return `absent` and `previously_absent` for the manifest of `round_number`."""
         records, last = self.telemetry.boxes, self.last_manifest
         absent = find_absences(
-            records, self.entries, round_number, base_version, uploader_ids, self.clock()
+            self.telemetry, self.entries, round_number, base_version, uploader_ids, self.clock()
         )
         is_previous = last is not None and last.round == round_number - 1
         return absent, find_corrections(records, last) if last and is_previous else {}
@@ -198,4 +227,5 @@ class FleetMonitor:
     def sample_fleet(self, now_s: float) -> FleetSample:
         records = self.telemetry.list_reporting_boxes(now_s)
         rates = self.telemetry.sum_rates(records) if self.is_live else None
-        return FleetSample(now_s, len(records), rates, self.get_task_weights())
+        late_total = self.telemetry.get_totals().late
+        return FleetSample(now_s, len(records), rates, late_total, self.get_task_weights())

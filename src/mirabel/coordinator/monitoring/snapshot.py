@@ -9,8 +9,9 @@ import numpy as np
 from mirabel.coordinator.monitoring.assets import encode_series
 from mirabel.coordinator.monitoring.box_states import count_states
 from mirabel.coordinator.monitoring.metrics import count_boxes_by_lag
-from mirabel.coordinator.monitoring.monitor import FleetMonitor, FleetSample
+from mirabel.coordinator.monitoring.monitor import SAMPLE_INTERVAL_S, FleetMonitor, FleetSample
 from mirabel.coordinator.monitoring.telemetry import Usage, Vector, resize_counts
+from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX
 from mirabel.wire.operator import ReplicaStatus
 
 UPLOAD_RESULT_COUNT_MAX = 6
@@ -40,6 +41,9 @@ def build_snapshot(monitor: FleetMonitor) -> dict[str, Any]:
         "box_states": count_states(monitor.classify_boxes()),
         "version_lag": count_boxes_by_lag(counts_by_version, version),
         "upload_results": upload_results.most_common(UPLOAD_RESULT_COUNT_MAX),
+        "box_counts_by_variant": Counter(
+            min(record.report.serving_variant, VARIANT_COUNT_MAX) for record in records
+        ),
         "current": _describe_rates(current.rates),
         "series": _build_series([*monitor.samples, current], monitor.task_names),
         "rounds": [asdict(item) | {"age_s": now_s - item.observed_s} for item in monitor.rounds],
@@ -83,13 +87,15 @@ def _build_series(samples: list[FleetSample], names: tuple[str, ...]) -> dict[st
     offered, refused, labelled, wrong = map(
         collect_rates, ("offered", "refused", "labelled", "wrong")
     )
-    serving, training, late = (
-        collect_rates(field, 1)[:, 0] for field in ("serving_s", "training_s", "late")
-    )
+    serving, training = (collect_rates(field, 1)[:, 0] for field in ("serving_s", "training_s"))
+    times_s, late_totals = np.array([(item.time_s, item.late_total) for item in samples]).T
+    durations_s = np.maximum(np.diff(times_s, prepend=times_s[0]), SAMPLE_INTERVAL_S)
+    late = np.diff(late_totals, prepend=late_totals[0]) / durations_s
+    late[np.isnan(serving)] = np.nan
     weights = [[(s.task_weights or {}).get(name, np.nan) for name in names] for s in samples]
     box_counts = [sample.box_count for sample in samples]
     return {
-        "times_s": encode_series([sample.time_s - samples[-1].time_s for sample in samples]),
+        "times_s": encode_series(times_s - times_s[-1]),
         "offered_per_s": encode_series(offered.round(1)),
         "refusal_rate": encode_series(refused, offered),
         "late_per_s": encode_series(late),

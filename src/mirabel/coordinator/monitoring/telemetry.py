@@ -8,14 +8,19 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
+from mirabel.common.structs import Message
+from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.wire.boxes import Report
 
-REPORT_AGE_MAX_S = 60.0  # a box is silent after this long without a report
+# A box is silent once it has missed two reports, but not within the time that a failover takes.
+SILENCE_INTERVAL_COUNT = 2.5
+SILENCE_MIN_S = 5.0
 RETENTION_S = 45 * 86_400.0  # a silent box is forgotten after this long
 COUNTER_INCREMENT_MAX = 1e12  # keeps every sum finite, whatever a faulty box reports
 
 # A vector of counters has three for the box, then four for each task.
 _BOX_COUNTER_COUNT = 3
+_LATE_INDEX = 2
 _TASK_COUNTER_COUNT = 4
 
 Vector = NDArray[np.float64]
@@ -44,6 +49,12 @@ class BoxRecord:
     upload_results: dict[int, str] = field(default_factory=dict)  # of the last two rounds
 
 
+class AgedReport(Message, frozen=True, array_like=True):
+    report: Report
+    age_s: float
+    late_age_s: float = math.inf  # of `BoxRecord.last_late_s`
+
+
 def resize_counts(counts: Sequence[float] | Vector, length: int) -> Vector:
     """Return `counts` cut or padded with zeros. A box may serve more or fewer tasks."""
     resized = np.zeros(length)
@@ -54,8 +65,11 @@ def resize_counts(counts: Sequence[float] | Vector, length: int) -> Vector:
 class FleetTelemetry:
     """Accepts reports that are late, repeated, reordered or lost."""
 
-    def __init__(self, task_count: int) -> None:
+    def __init__(self, task_count: int, round_period_s: float) -> None:
         self.boxes: dict[str, BoxRecord] = {}
+        self._silence_s = max(
+            SILENCE_INTERVAL_COUNT * get_report_interval_s(round_period_s), SILENCE_MIN_S
+        )
         self.task_count = 0
         self._totals = np.zeros(0)
         self.set_task_count(task_count)
@@ -94,18 +108,22 @@ class FleetTelemetry:
                 record.rates = increments / elapsed_s
             if report.late_count > previous.report.late_count:
                 record.last_late_s = now_s
+        elif previous is not None and report.late_count:
+            # The late requests of a new boot are new too.
+            self._totals[_LATE_INDEX] += min(report.late_count, COUNTER_INCREMENT_MAX)
+            record.last_late_s = now_s
         if report.upload_result is not None:
             record.upload_results[report.upload_round] = report.upload_result
         self.boxes[report.box_id] = record
         return True
 
-    def restore_report(self, report: Report, received_s: float) -> None:
+    def restore_report(self, aged: AgedReport, now_s: float) -> None:
         """Adopt a report that was received before this replica started, unless one is newer."""
-        known = self.boxes.get(report.box_id)
-        if known is None or known.received_s < received_s:
-            counters = self._read_counters(report)
-            record = BoxRecord(report, received_s, counters, np.zeros_like(counters))
-            self.boxes[report.box_id] = record
+        report, counters = aged.report, self._read_counters(aged.report)
+        restored = BoxRecord(report, now_s - aged.age_s, counters, np.zeros_like(counters))
+        known = self.boxes.get(report.box_id, restored)
+        record = self.boxes[report.box_id] = max(known, restored, key=lambda item: item.received_s)
+        record.last_late_s = max(known.last_late_s, now_s - aged.late_age_s)
 
     def forget_old_boxes(self, now_s: float) -> None:
         self.boxes = {
@@ -115,8 +133,10 @@ class FleetTelemetry:
         }
 
     def list_reporting_boxes(self, now_s: float) -> list[BoxRecord]:
-        oldest_s = now_s - REPORT_AGE_MAX_S
-        return [record for record in self.boxes.values() if record.received_s >= oldest_s]
+        return [record for record in self.boxes.values() if self.is_reporting(record, now_s)]
+
+    def is_reporting(self, record: BoxRecord, now_s: float) -> bool:
+        return now_s - record.received_s <= self._silence_s
 
     def count_boxes_by_version(self, now_s: float) -> dict[int, int]:
         records = self.list_reporting_boxes(now_s)

@@ -218,8 +218,8 @@ class TimeAxis {
       const { left, top, width, height } = svg.getBoundingClientRect();
       const [x, y] = [pointerPosition.x - scrollX - left, pointerPosition.y - scrollY - top];
       if (x < 0 || x > width || y < 0 || y > height) continue;
-      index = this.times.findIndex((time) => scaleX(time) >= x);
-      if (index < 0) index = this.times.length - 1;
+      const distances = this.times.map((time) => Math.abs(scaleX(time) - x));
+      index = distances.indexOf(Math.min(...distances));
     }
     for (const listener of this.cursorListeners) listener(index < 0 ? this.restingIndex : index, index >= 0);
   }

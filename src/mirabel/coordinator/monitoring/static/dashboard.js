@@ -11,7 +11,7 @@ const LAG_STYLES = {
   "3+": ["3 or more", "bad"],
   not_serving: ["not serving", "series-3"],
 };
-const TROUBLE_STATES = ["not_serving", "late", "behind", "refusing"];
+const TROUBLE_STATES = ["not_serving", "late", "silent", "behind", "not_learning", "refusing"];
 const REPLICA_COLORS = { ready: "good", waiting: "warning", faulty: "bad", unreachable: "bad", unknown: "muted" };
 
 let snapshot = null;
@@ -26,7 +26,7 @@ function showHealth(text, kind) {
 function drawHealth() {
   const isAnswering = !failure && Date.now() - receivedAt < STALE_AFTER_MS;
   let notice = "";
-  if (failure?.status === 401 || failure?.status === 403) {
+  if (isRefusal(failure)) {
     showHealth("Not signed in", "muted");
     notice = credential ? `The credential was refused: ${failure.message}.` : "Sign in with the operator's or the viewer's credential.";
   } else if (!isAnswering) {
@@ -66,7 +66,7 @@ function drawTiles({ state, is_live, current, reporting_count, box_states, versi
   const currentShare = formatOptional(is_live && reporting_count ? version_lag[0] / reporting_count : null);
   const troubleCount = sumValues(TROUBLE_STATES.map((name) => box_states[name]));
   const tiles = [
-    ["Boxes reporting", formatLiveCount(reporting_count), `${formatLiveCount(box_states.silent)} silent, ${formatLiveCount(troubleCount)} in trouble`],
+    ["Boxes reporting", formatLiveCount(reporting_count), `${formatLiveCount(troubleCount)} in trouble, ${formatLiveCount(box_states.silent)} of them silent`],
     ["Requests a second", formatOptional(current.offered_per_s, formatCount), "all tasks"],
     ["Refused", formatOptional(current.refusal_rate), "at admission"],
     ["Late a second", formatOptional(current.late_per_s, formatCompact), `${formatLiveCount(box_states.late)} boxes in 5 minutes`, is_live && box_states.late],
@@ -115,17 +115,16 @@ function drawFleet({ version_lag, box_states, upload_results }) {
   drawDistribution("uploads", uploads);
 }
 
-const formatError = (wrong, labelled) => (labelled >= LABEL_COUNT_MIN ? formatPercent(wrong / labelled) : "–");
+const formatError = (wrong, labelled) => (labelled >= LABEL_COUNT_MIN ? `${formatPercent(wrong / labelled)} of ${formatCompact(labelled)}` : "–");
 
-function drawModels({ state, task_names, variant_errors }) {
+function drawModels({ state, task_names, variant_errors, box_counts_by_variant }) {
   const describeVariant = (variant) => {
     const isCanary = state.model.variants.some((item) => item.variant === variant && item.canary);
     return variant ? `${isCanary ? "canary" : "variant"} ${variant}` : "stable";
   };
-  const sumTasks = (counts) => sumValues(Object.values(counts));
   const rows = [
     ...task_names.map((task) => [task, ...variant_errors.map(({ wrong, labelled }) => formatError(wrong[task], labelled[task]))]),
-    ["Labels", ...variant_errors.map(({ labelled }) => formatCount(sumTasks(labelled)))],
+    ["Boxes", ...variant_errors.map(({ variant }) => formatCount(box_counts_by_variant[variant] ?? 0))],
     ["Since version", ...variant_errors.map(({ version }) => `${version}`)],
   ];
   fillTable("models", ["Task", ...variant_errors.map(({ variant }) => describeVariant(variant))], state ? rows : []);
@@ -166,6 +165,7 @@ function drawPage() {
 }
 
 async function refreshPage() {
+  const requestedAt = Date.now();
   try {
     snapshot = await fetchJson("dashboard/data.json");
     [failure, receivedAt] = [null, Date.now()];
@@ -174,7 +174,8 @@ async function refreshPage() {
   }
   if (!failure) drawPage();
   drawHealth();
-  await refreshBoxes();
+  expireCommandMessage(snapshot?.state, requestedAt);
+  await Promise.all([checkCredential(), refreshBoxes()]);
 }
 
 async function pollSnapshot() {
@@ -204,18 +205,19 @@ function signIn() {
   }
   credential = text;
   getElement("credential").value = "";
-  showMessage("sign-in-message", `Using the ${text.split(".")[1]}'s credential until this page is closed.`, "muted");
+  showMessage("sign-in-message", "Checking the credential…", "muted");
+  for (const id of ["command-message", "lookup-message"]) showMessage(id, "");
   refreshPage();
 }
 
-for (const [id, handleSubmit] of Object.entries({ "sign-in": signIn, lookup: lookUp, "box-filter": refreshBoxes })) {
+for (const [id, handleSubmit] of Object.entries({ "sign-in": signIn, lookup: lookUp, "box-filter": refreshBoxes, "roll-back": rollBackToTypedVersion })) {
   getElement(id).onsubmit = (event) => {
     event.preventDefault();
     handleSubmit();
   };
 }
 getElement("state").append(...Object.keys(BOX_STATE_COLORS).map((value) => createElement("option", { value }, formatCode(value))));
-getElement("search").oninput = getElement("box-filter").onchange = refreshBoxes;
+getElement("search").oninput = getElement("variant").oninput = getElement("box-filter").onchange = refreshBoxes;
 getElement("freeze").onclick = () => (snapshot.state?.frozen ? resumeRounds() : freezeRounds());
 addEventListener("click", ({ target }) => ACTIONS[target.dataset?.action]?.(target.value));
 addEventListener("resize", () => snapshot && drawPage());

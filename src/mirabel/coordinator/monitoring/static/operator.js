@@ -3,7 +3,10 @@
 
 const REQUEST_TIMEOUT_MS = 5000;
 const COMMAND_TIMEOUT_MS = 30000;
+const MESSAGE_DURATION_MS = 30000;
+const FIGURES_AGE_MAX_MS = 1500; // of a replica's cached figures
 const TABLE_ROWS_MAX = 100;
+const NUMBER_PATTERN = /^[1-9][0-9]{0,14}$/;
 const BOX_ID_PATTERN = /^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$/;
 
 let credential = ""; // kept in memory only
@@ -21,7 +24,7 @@ async function fetchJson(path, method = "GET") {
   let response, reply;
   try {
     response = await fetch(path, { method, headers, signal });
-    reply = await response.json().catch((error) => (response.ok ? Promise.reject(error) : {}));
+    reply = await response.json().catch((error) => (response.status === 200 ? Promise.reject(error) : {}));
   } catch {
     throw new ReplyError("this replica does not answer");
   }
@@ -29,10 +32,24 @@ async function fetchJson(path, method = "GET") {
   return reply;
 }
 
+const isRefusal = (error) => error?.status === 401 || error?.status === 403;
 const isOperator = () => credential.startsWith("v1.operator.");
 
 function requireOperator() {
   if (!isOperator()) throw new Error("sign in with the operator's credential");
+}
+
+// The figures may need no credential, so their arrival says nothing about it.
+async function checkCredential() {
+  const checked = credential;
+  if (!checked) return;
+  let message = [`Using the ${checked.split(".")[1]}'s credential until this page is closed.`, "muted"];
+  try {
+    await fetchJson("v1/credential");
+  } catch (error) {
+    message = [`The credential was ${isRefusal(error) ? "refused" : "not checked"}: ${error.message}.`, "bad"];
+  }
+  if (checked === credential) showMessage("sign-in-message", ...message);
 }
 
 let boxRequestCount = 0;
@@ -40,7 +57,7 @@ let boxRequestCount = 0;
 async function refreshBoxes() {
   const requestNumber = ++boxRequestCount;
   const query = new URLSearchParams({ limit: TABLE_ROWS_MAX });
-  for (const name of ["search", "tag", "state"]) {
+  for (const name of ["search", "tag", "state", "variant"]) {
     const value = getElement(name).value.trim();
     if (value) query.set(name, value);
   }
@@ -65,7 +82,7 @@ async function refreshBoxes() {
     formatOptional(box.offered_per_s, formatCount),
     formatOptional(box.refusal_rate),
     formatOptional(box.late_count, formatCount),
-    formatOptional(box.error_rate),
+    box.label_count ? `${formatPercent(box.error_rate)} of ${formatCount(box.label_count)}` : "–",
     formatOptional(box.upload_result, formatCode),
     Object.entries(box.tags).map(([key, value]) => `${key}=${value}`).join(" "),
   ]);
@@ -80,11 +97,11 @@ async function lookUpRound(lastRound) {
   try {
     requireOperator();
     if (round === undefined) throw new Error("no round has been decided yet");
-    if (!/^[1-9][0-9]{0,14}$/.test(round)) throw new Error("a round is a whole number from 1");
+    if (!NUMBER_PATTERN.test(round)) throw new Error("a round is a whole number from 1");
     if (boxId && !BOX_ID_PATTERN.test(boxId)) throw new Error("a box id has 1 to 64 letters, digits, '_' or '-'");
     if (boxId) {
       const reply = await fetchJson(`v1/boxes/${boxId}?round=${round}`);
-      showMessage("lookup-message", `Round ${round}, ${reply.box_id}: ${reply.explanation}`);
+      showMessage("lookup-message", `Round ${round}, ${reply.box_id}: ${reply.explanation} (As of ${new Date().toLocaleTimeString()}.)`);
     } else {
       const [manifest] = await fetchJson(`v1/manifests?after=${round - 1}&limit=1`);
       if (manifest?.round !== Number(round)) throw new Error(`round ${round} is not decided or no longer stored`);
@@ -109,18 +126,31 @@ function drawParticipants({ round, updates, rejected, absent = {} }) {
   showMessage("lookup-message", `Round ${round}: ${counts.join(", ")}${suffix}`);
 }
 
+let lastCommand = null; // when it ended, and the fleet's state after it if it succeeded
+
+// Removes the last command's message once it is old, or figures requested after it contradict it.
+function expireCommandMessage(state, requestedAt) {
+  if (!lastCommand || requestedAt < lastCommand.endedAt + FIGURES_AGE_MAX_MS) return;
+  const { endedAt, result } = lastCommand;
+  const isOutdated = result && (result.frozen !== state?.frozen || result.model.version !== state?.model.version);
+  if (isOutdated || requestedAt > endedAt + MESSAGE_DURATION_MS) showMessage("command-message", "");
+}
+
 // The revision keeps a request that timed out from taking effect after a later command.
 async function runCommand(path, question, describeResult) {
+  let result = null;
   try {
     requireOperator();
     if (!confirm(question)) return;
+    lastCommand = null;
     showMessage("command-message", "Working…", "muted");
     const revision = await fetchJson(`v1/admin/${path}`);
-    const state = await fetchJson(`v1/admin/${path}?revision=${revision}`, "POST");
-    showMessage("command-message", describeResult(state), "good");
+    result = await fetchJson(`v1/admin/${path}?revision=${revision}`, "POST");
+    showMessage("command-message", describeResult(result), "good");
   } catch (error) {
     showMessage("command-message", `Not confirmed: ${error.message}`, "bad");
   }
+  lastCommand = { endedAt: Date.now(), result };
 }
 
 const freezeRounds = () =>
@@ -134,3 +164,9 @@ const rollBack = (version) =>
     `Serve the weights of version ${version} on every box? Training continues from them unless rounds are frozen.`,
     (state) => `Version ${state.model.version} has the weights of version ${version}.`,
   );
+
+function rollBackToTypedVersion() {
+  const input = getElement("version");
+  input.setCustomValidity(NUMBER_PATTERN.test(input.value.trim()) ? "" : "A version is a whole number from 1.");
+  if (input.reportValidity()) rollBack(input.value.trim());
+}

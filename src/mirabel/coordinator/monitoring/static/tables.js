@@ -6,6 +6,7 @@ const BOX_STATE_COLORS = {
   late: "series-4",
   silent: "series-3",
   behind: "warning",
+  not_learning: "series-1",
   refusing: "series-0",
   never_reported: "neutral",
   serving: "good",
