@@ -37,6 +37,8 @@ def declare_png_size(width, height):
 
 def encode_base64_request(files, shape=None, **fields):
     data = [base64.b64encode(file).decode() for file in files]
+    if shape and len(shape) == 2:
+        data = [[element] for element in data]
     tensor = {"name": "encoded_image", "datatype": "BYTES", "shape": shape or [len(files)]}
     return encode_request(INFER_PATH, {"inputs": [tensor | {"data": data}], **fields})
 
@@ -66,8 +68,9 @@ def test_triton_client_gets_answers_and_labels_train_the_resized_frames(server, 
     np.testing.assert_array_equal(server.shared_state.read_examples().inputs, rows)
 
 
-def test_json_carries_a_file_as_base64(server):
-    outputs = server.send_request(encode_base64_request([JPEG])).document["outputs"]
+@pytest.mark.parametrize("shape", [[1], [1, 1]])
+def test_json_carries_a_file_as_base64(server, shape):
+    outputs = server.send_request(encode_base64_request([JPEG], shape)).document["outputs"]
     expected = server.predict_probabilities(1, decode_image(JPEG, SHAPE)[None])
     assert outputs[1]["data"] == pytest.approx(expected[0], abs=1e-5)
 

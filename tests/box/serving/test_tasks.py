@@ -92,7 +92,10 @@ def test_configuration_route(client):
         ("image", "TYPE_UINT8", [28, 28]),
         ("encoded_image", "TYPE_STRING", [1]),
     ]
-    assert config["output"][1] == {"name": "probabilities", "data_type": "TYPE_FP32", "dims": [2]}
+    assert config["output"] == [
+        {"name": "label", "data_type": "TYPE_INT64", "dims": []},
+        {"name": "probabilities", "data_type": "TYPE_FP32", "dims": [2]},
+    ]
 
 
 def test_tasks_and_classes_follow_the_served_version(server, client):

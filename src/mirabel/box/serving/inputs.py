@@ -25,7 +25,7 @@ _REFERENCE_SCAN_S_PER_BYTE = 7e-9
 _NESTED_START = re.compile(rb"\[\s*\[")
 _NOT_STRUCTURE = bytes(set(range(256)) - set(b"[],"))
 _decode_integers = msgspec.json.Decoder(list[int]).decode
-_BASE64_DECODER = msgspec.json.Decoder(list[bytes])
+_BASE64_DECODER = msgspec.json.Decoder(list[bytes | tuple[bytes]])  # flat, or nested as [n, 1]
 _decode_floats = msgspec.json.Decoder(list[float]).decode
 
 
@@ -92,7 +92,8 @@ def split_files(data: msgspec.Raw | None, binary: Body, file_count: int) -> Step
     if data is not None:
         yield predict_scan_duration(len(data))
         if bytes(data).count(b",") == file_count - 1:
-            files = decode_json(_BASE64_DECODER, data, "base64 input")
+            elements = decode_json(_BASE64_DECODER, data, "base64 input")
+            files = [item[0] if isinstance(item, tuple) else item for item in elements]
     while offset < len(binary) and len(files) < file_count:
         start = offset + 4
         offset = start + int.from_bytes(binary[offset:start], "little")

@@ -135,7 +135,7 @@ class Router:
         if action == "/config":
             document["max_batch_size"] = self._inference.row_count_max
             if accepts_encoded_images(spec):
-                inputs.append({"name": ENCODED_INPUT, "datatype": "BYTES", "shape": [-1]})
+                inputs.append({"name": ENCODED_INPUT, "datatype": "BYTES", "shape": [-1, 1]})
             optional = {"optional": len(inputs) > 1}
             document["input"] = [_convert_to_config(tensor) | optional for tensor in inputs]
             document["output"] = [_convert_to_config(tensor) for tensor in outputs]
@@ -178,10 +178,9 @@ def _create_handler(head: RequestHead, create_reply: Callable[[], bytes]) -> Han
 
 
 def _convert_to_config(tensor: dict[str, Any]) -> dict[str, object]:
-    """Triton's configuration omits the batch dimension, and writes a scalar as a reshaped [1]."""
+    """Triton's configuration omits the batch dimension."""
     datatype = "STRING" if tensor["datatype"] == "BYTES" else tensor["datatype"]
-    config = {"name": tensor["name"], "data_type": f"TYPE_{datatype}", "dims": tensor["shape"][1:]}
-    return config if config["dims"] else config | {"dims": [1], "reshape": {"shape": []}}
+    return {"name": tensor["name"], "data_type": f"TYPE_{datatype}", "dims": tensor["shape"][1:]}
 
 
 def _check_method(head: RequestHead, *methods: str) -> None:
