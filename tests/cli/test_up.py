@@ -77,6 +77,16 @@ def test_restart_and_resume_keep_addresses_and_versions(tmp_path, model_options)
         assert box.url in run_command("restart", box.id, *target).stdout
 
 
+def test_native_box_has_its_cores_to_itself(tmp_path, model_options):
+    options = ("--boxes", 1, "--coordinators", 1, "--device", "native", *model_options)
+    with start_up_command(tmp_path, *options):
+        nodes = FleetLayout(tmp_path).read_nodes()
+        shared_cores = os.sched_getaffinity(nodes.coordinators[0].pids[0])
+        box_cores = os.sched_getaffinity(0) - shared_cores
+        assert len(box_cores) == len(os.sched_getaffinity(0)) // 2
+        assert all(os.sched_getaffinity(pid) == box_cores for pid in nodes.boxes[0].pids)
+
+
 def test_replicas_without_etcd_are_an_error(tmp_path):
     arguments = ("up", "--data-dir", tmp_path, "--coordinators", 3)
     result = run_command(*arguments, expected_status=2, env=os.environ | {"PATH": str(tmp_path)})

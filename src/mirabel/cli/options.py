@@ -98,6 +98,15 @@ DeviceOption = Annotated[
     Literal["metered", "native"],
     typer.Option("--device", help="metered: 350 work units/s. native: the CPU's own speed."),
 ]
+CoresPerBoxOption = Annotated[
+    int | None,
+    typer.Option(
+        "--cores-per-box",
+        min=0,
+        help="Cores that each box has to itself; 0 shares all. "
+        "Default: an equal part for native boxes, if there are more cores than boxes.",
+    ),
+]
 
 
 def create_operator_client(data_dir: Path | None, config_file: Path | None) -> "OperatorClient":

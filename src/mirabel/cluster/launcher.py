@@ -1,10 +1,11 @@
-"""The parent of every node in a local cluster: `python -m mirabel.cluster.launcher DIR [HOOKS]`.
+"""The parent of every node in a local cluster: `python -m mirabel.cluster.launcher DIR`.
 
 Nodes are forked from this process, so they share its imported code. It prints one line when the
 cluster is ready or has failed, keeps `cluster.json` current, and restarts a dead node on request.
 It stops the cluster on SIGTERM, or when its standard input closes.
 """
 
+import argparse
 import contextlib
 import os
 import pkgutil
@@ -22,6 +23,7 @@ from mirabel.box.hooks import BoxHooks
 from mirabel.box.serving.priority import SERVER_REAL_TIME_PRIORITY, raise_priority
 from mirabel.box.supervisor import run_box
 from mirabel.cluster import control
+from mirabel.cluster.cores import assign_cores
 from mirabel.cluster.forking import NodeForker
 from mirabel.cluster.hooks import ClusterHooks
 from mirabel.cluster.layout import BoxNode, ClusterNodes, FleetLayout, Node
@@ -46,7 +48,9 @@ _BOX_PIDS = struct.Struct("4i")
 
 
 class Launcher:
-    def __init__(self, layout: FleetLayout, hooks_class: str | None = None) -> None:
+    def __init__(
+        self, layout: FleetLayout, hooks_class: str | None, cores_per_box: int | None
+    ) -> None:
         self._layout = layout
         create_hooks = pkgutil.resolve_name(hooks_class) if hooks_class else ClusterHooks
         self._hooks: ClusterHooks = create_hooks(layout.directory)
@@ -54,6 +58,7 @@ class Launcher:
         self._configs: dict[str, BoxConfig | CoordinatorConfig] = {}
         self._cluster = ClusterNodes(coordinators=[], boxes=[])
         self._read_configs()
+        self._box_cores = self._assign_cores(cores_per_box)
         self._nodes = {node.id: node for node in self._cluster.coordinators + self._cluster.boxes}
         self._nodes_by_pid: dict[int, Node] = {}
         self._lock = lock_directory(layout.directory)
@@ -103,6 +108,15 @@ class Launcher:
         if not self._cluster.coordinators:
             raise InputError(f"{self._layout.directory} holds no coordinator configuration")
 
+    def _assign_cores(self, cores_per_box: int | None) -> dict[str, list[int]]:
+        """Move this process, and so the coordinators, off the cores that are returned by box id."""
+        boxes = [config for config in self._configs.values() if isinstance(config, BoxConfig)]
+        if cores_per_box is None and any(box.device.kind == "metered" for box in boxes):
+            cores_per_box = 0
+        assignment = assign_cores(os.sched_getaffinity(0), len(boxes), cores_per_box)
+        os.sched_setaffinity(0, assignment.shared_cores)
+        return {box.id: cores for box, cores in zip(boxes, assignment.box_cores, strict=True)}
+
     def _start_nodes(self, nodes: list[Node] | list[BoxNode]) -> None:
         """Start `nodes` and wait until all are ready."""
         for node in nodes:
@@ -148,6 +162,7 @@ class Launcher:
                 os.dup2(source.fileno(), target)
         configure_logging(config.id, config.log_level)
         if isinstance(config, BoxConfig):
+            os.sched_setaffinity(0, self._box_cores[config.id])
             run_box(config, self._box_hooks[config.id], self._send_box_pids)
         else:
             self._hooks.on_coordinator_started(config)
@@ -255,12 +270,16 @@ def _raise_coordinator_priority(box_count: int) -> None:
 
 
 def main() -> None:
-    directory, *hooks_class = sys.argv[1:]
+    parser = argparse.ArgumentParser()
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("--hooks-class")
+    parser.add_argument("--cores-per-box", type=int)
+    options = parser.parse_args()
     sys.path.append(str(Path.cwd()))  # the model's module may be in the working directory
     adopt_orphans()
     raise_open_file_limit()
     try:
-        Launcher(FleetLayout(Path(directory)), *hooks_class).run()
+        Launcher(FleetLayout(options.directory), options.hooks_class, options.cores_per_box).run()
     except (InputError, OperationError, OSError) as error:
         with contextlib.suppress(BrokenPipeError):
             print(error, flush=True)

@@ -1,9 +1,11 @@
 """Start, inspect and stop a cluster of real processes on this machine."""
 
+import contextlib
 import os
 import signal
 import subprocess
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Self
 
@@ -52,15 +54,20 @@ class LocalCluster:
     """A context manager that runs the fleet in `directory`.
 
     With a `plan`, the fleet is provisioned first; without one, it resumes. `hooks_class` names a
-    subclass of `ClusterHooks`, as "module:class".
+    subclass of `ClusterHooks`, as "module:class". Each box gets `cores_per_box` cores to itself,
+    or shares all with 0. With None, native boxes get their own if the machine has enough.
     """
 
     def __init__(
-        self, directory: Path, plan: FleetPlan | None = None, hooks_class: str | None = None
+        self,
+        directory: Path,
+        plan: FleetPlan | None = None,
+        hooks_class: str | None = None,
+        cores_per_box: int | None = 0,
     ) -> None:
         self.layout = FleetLayout(directory.absolute())
         self._plan = plan
-        self._hooks_class = hooks_class
+        self._launcher_options = {"--hooks-class": hooks_class, "--cores-per-box": cores_per_box}
         self._launcher: subprocess.Popen[bytes] | None = None
 
     def start(self) -> None:
@@ -71,9 +78,17 @@ class LocalCluster:
             self._plan = None
         # A fresh interpreter, so that the nodes inherit none of this process's memory or sockets.
         # Its own process group keeps Ctrl-C from reaching the nodes out of order.
-        arguments = [str(self.layout.directory), *filter(None, [self._hooks_class])]
+        options = self._launcher_options.items()
+        arguments = [f"{name}={value}" for name, value in options if value is not None]
         self._launcher = subprocess.Popen(
-            [sys.executable, "-P", "-m", "mirabel.cluster.launcher", *arguments],
+            [
+                sys.executable,
+                "-P",
+                "-m",
+                "mirabel.cluster.launcher",
+                self.layout.directory,
+                *arguments,
+            ],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             process_group=0,
@@ -101,6 +116,18 @@ class LocalCluster:
             self._launcher = None
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
+
+    @contextlib.contextmanager
+    def use_shared_cores(self) -> Iterator[None]:
+        """Keep the calling thread, and whatever it starts in the block, off the boxes' cores."""
+        if self._launcher is None:
+            raise OperationError("the cluster is not running")
+        previous_cores = os.sched_getaffinity(0)
+        os.sched_setaffinity(0, os.sched_getaffinity(self._launcher.pid))
+        try:
+            yield
+        finally:
+            os.sched_setaffinity(0, previous_cores)
 
     def read_nodes(self) -> ClusterNodes:
         return self.layout.read_nodes()

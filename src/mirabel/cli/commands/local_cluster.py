@@ -1,6 +1,7 @@
 """Commands that run a cluster on this machine."""
 
 import contextlib
+import os
 import signal
 import time
 from pathlib import Path
@@ -42,6 +43,7 @@ def run_cluster(
     training_steps: options.TrainingStepsOption = None,
     policy: options.FleetPolicyOption = "dpp",
     device: options.DeviceOption = "metered",
+    cores_per_box: options.CoresPerBoxOption = None,
     seed: options.ModelSeedOption = 1,
     tls: Annotated[bool, typer.Option("--tls", help="Use TLS although on loopback.")] = False,
 ) -> None:
@@ -51,6 +53,7 @@ def run_cluster(
     from mirabel.box.config import DeviceSettings
     from mirabel.cli.fleet_setup import FleetOptions, plan_fleet
     from mirabel.cli.model_setup import parse_dataset_options
+    from mirabel.cluster.cores import assign_cores
     from mirabel.cluster.local import LocalCluster, plan_local_coordinator, reserve_stored_ports
     from mirabel.cluster.plan import LOCAL_RECORD_ROOT
     from mirabel.cluster.ports import PortReservation
@@ -72,6 +75,7 @@ def run_cluster(
             _check_resume_options(context, layout)
             reserve_stored_ports(layout, ports)
         else:
+            assign_cores(os.sched_getaffinity(0), boxes, cores_per_box)  # fails before training
             fleet_options = FleetOptions(
                 sources=ModelSources(
                     dataset=dataset,
@@ -99,7 +103,7 @@ def run_cluster(
                 stack.enter_context(planning), tls=tls, record_root=LOCAL_RECORD_ROOT
             )
         print_step("Starting the cluster")
-        cluster = stack.enter_context(LocalCluster(data_dir, plan))
+        cluster = stack.enter_context(LocalCluster(data_dir, plan, cores_per_box=cores_per_box))
         nodes = cluster.read_nodes()
         print(f"Ready. Every node is listed in {layout.nodes_file}. Ctrl-C stops the cluster.")
         for node in nodes.coordinators + nodes.boxes[:4]:
@@ -144,7 +148,7 @@ def _check_resume_options(context: typer.Context, layout: FleetLayout) -> None:
         stored_values["device"] = read_toml(box_files[0], BoxConfig).device.kind
     for name, value in context.params.items():
         source = context.get_parameter_source(name)
-        if name == "data_dir" or source is None or source.name == "DEFAULT":
+        if name in ("data_dir", "cores_per_box") or source is None or source.name == "DEFAULT":
             continue
         option = "--task" if name == "tasks" else f"--{name.replace('_', '-')}"
         if name not in stored_values:

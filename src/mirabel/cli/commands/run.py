@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from mirabel.cli.options import (
+    CoresPerBoxOption,
     DatasetOption,
     DeviceOption,
     FleetPolicyOption,
@@ -40,6 +41,7 @@ def run_scenario(
     validation_file: ValidationOption = None,
     model_factory: ModelOption = None,
     device: DeviceOption = "metered",
+    cores_per_box: CoresPerBoxOption = None,
     tls: Annotated[bool, typer.Option("--tls", help="Use TLS to and among coordinators.")] = False,
     chaos_seed: Annotated[
         int | None,
@@ -71,6 +73,7 @@ def run_scenario(
         policy=policy,
         tls=tls,
         device=device,
+        cores_per_box=cores_per_box,
         has_second_record=has_second_record,
         validation_file=validation_file,
         keeps_data=keeps_data,

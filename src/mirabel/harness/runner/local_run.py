@@ -14,6 +14,7 @@ from typing import Literal
 import msgspec
 from rich.console import Console
 
+from mirabel.cluster.cores import assign_cores
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.local import LocalCluster
 from mirabel.cluster.plan import LOCAL_RECORD_ROOT
@@ -58,6 +59,7 @@ class RunOptions:
     policy: str = "dpp"
     tls: bool = False
     device: Literal["metered", "native"] = "metered"
+    cores_per_box: int | None = None  # see `LocalCluster`
     validation_file: Path | None = None
     has_second_record: bool = False
     keeps_data: bool = False  # whether the nodes' disks and keys remain after the run
@@ -78,6 +80,7 @@ def run_scenario(
             f"box_count = {scenario.box_count}: the available memory holds at most "
             f"{box_count_max} boxes; pass --boxes, or use `mirabel simulate`"
         )
+    assign_cores(os.sched_getaffinity(0), scenario.box_count, options.cores_per_box)  # fails early
     if policy[1].get(TARGET_LATENCY_KEY):
         console.print(f"The boxes share few cores, so quiet boxes batch too ({TARGET_LATENCY_KEY})")
     playback.interrupt_on_termination()
@@ -145,7 +148,11 @@ def _record_run(
         for routes in plan_proxies(scenario, plan, workload.clock, partitions):
             proxies.fork_worker("a proxy", functools.partial(prepare_proxy, routes))
         proxies.wait_until_ready()
-        with LocalCluster(cluster_directory, plan, HOOKS_CLASS) as cluster, Workers() as shards:
+        with (
+            LocalCluster(cluster_directory, plan, HOOKS_CLASS, options.cores_per_box) as cluster,
+            cluster.use_shared_cores(),
+            Workers() as shards,
+        ):
             nodes = cluster.read_nodes()
             console.print(
                 f"Ready after {time.monotonic() - start_s:.1f} s. "
