@@ -12,7 +12,7 @@ MARKUP = "</script><img src=x onerror=alert(1)>"
 TAP_CHART = """
 const svg = document.querySelector("svg");
 const { left, right, top } = svg.getBoundingClientRect();
-const [clientX, clientY] = [(left + right + 44) / 2 + 1, top + 9];
+const [clientX, clientY] = [(left + right + 44) / 2 - 1, top + 9]; // nearer 29.5 than 30.5 s
 const tap = { bubbles: true, pointerType: "touch", clientX, clientY };
 for (const type of ["pointerdown", "pointerleave"]) svg.dispatchEvent(new PointerEvent(type, tap));
 const boxes = [...svg.querySelectorAll("rect + text")].map((text) => text.getBoundingClientRect());
