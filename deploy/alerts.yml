@@ -80,6 +80,15 @@ groups:
         annotations:
           summary: "{{ $labels.task }} is wrong on {{ $value | humanizePercentage }} of labels."
 
+      - alert: MirabelDriftNotLearned
+        expr: max(mirabel_fleet_unrecovered_boxes) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: >
+            The error on {{ $value }} boxes is high, and two rounds have not lowered it.
+            `mirabel status` names them, and any cause.
+
       - alert: MirabelModelWorse
         expr: >
           max by (variant, task) (

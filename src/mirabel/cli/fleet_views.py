@@ -131,12 +131,15 @@ def print_status(summary: StatusSummary) -> None:
 
 def print_boxes(boxes: list[BoxSummary]) -> None:
     """Print aligned plain lines, which stay quick and searchable over thousands of boxes."""
-    rows = [("id", "state", "version", "variant", "late", "last_contact", "tags")]
+    rows: list[tuple[str, ...]] = [
+        ("id", "state", "version", "variant", "late", "last_contact", "alarm", "switch", "tags")
+    ]
     for item in boxes:
         tags = ", ".join(f"{key}={value}" for key, value in item.tags.items())
         cells = (item.version, item.variant, item.late_count, item.last_contact)
-        version, variant, late, contact = ("-" if cell is None else str(cell) for cell in cells)
-        rows.append((item.id, item.state, version, variant, late, contact, tags))
+        drift_cells = (",".join(item.alarm_tasks) or None, item.switch_reason)
+        texts = ("-" if cell is None else str(cell) for cell in (*cells, *drift_cells))
+        rows.append((item.id, item.state, *texts, tags))
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     for row in rows:
         print("  ".join(map(str.ljust, row, widths)).rstrip())

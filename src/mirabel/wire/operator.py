@@ -89,6 +89,7 @@ BoxState = Literal[
     "silent",
     "behind",
     "not_learning",
+    "drifting",
     "refusing",
     "never_reported",
     "serving",
@@ -108,6 +109,10 @@ class BoxSummary(Message, frozen=True, kw_only=True):
     refusal_rate: float | None = None
     error_rate: float | None = None  # of the model that the box serves
     label_count: int | None = None  # behind `error_rate`
+    alarm_tasks: tuple[str, ...] = ()  # those whose error shows a drift now
+    alarm_count: int | None = None  # this and the switches are since its agent started
+    switch_count: int | None = None
+    switch_reason: str | None = None  # of the last
     late_count: int | None = None  # since its boot
     upload_result: str | None = None
     software_version: str | None = None

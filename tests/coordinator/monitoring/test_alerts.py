@@ -20,6 +20,7 @@ THREE_REPLICAS = {UP % name: "1+0" for name in "abc"} | {READY % name: "1+0" for
 HEALTHY = THREE_REPLICAS | {
     "mirabel_round_remaining_seconds": "60+0",
     "mirabel_frozen": "0+0",
+    "mirabel_fleet_unrecovered_boxes": "0+0",
     "mirabel_rounds_blocked": "0+0",
     "mirabel_coordinator_fault": "0+0",
     "mirabel_fleet_late_total": "3+0",
@@ -45,6 +46,7 @@ FAULTS = {
     "MirabelRoundStalled": {"mirabel_round_remaining_seconds": "0-60"},
     "MirabelRoundsBlocked": {"mirabel_rounds_blocked": "1+0"},
     "MirabelReplicaFault": {"mirabel_coordinator_fault": "1+0"},
+    "MirabelDriftNotLearned": {"mirabel_fleet_unrecovered_boxes": "3+0"},
     "MirabelFleetLate": {"mirabel_fleet_late_total": "0+1"},
     "MirabelModelWorse": {'mirabel_model_wrong{period="current"}': "350+0"},
     "MirabelNoCommit": {'mirabel_rounds_total{status="committed"}': "7+0"},

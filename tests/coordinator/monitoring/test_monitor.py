@@ -2,6 +2,7 @@ import pytest
 
 from mirabel.coordinator.monitoring.monitor import ROUND_COUNT_MAX, SAMPLE_COUNT_MAX
 from mirabel.coordinator.monitoring.telemetry import RETENTION_S
+from mirabel.wire.boxes import DriftStatus
 from mirabel.wire.manifest import RejectedUpdate
 from tests.support.histories import create_manifest
 from tests.support.metrics import parse_metrics
@@ -135,6 +136,17 @@ def test_a_box_whose_last_two_rounds_were_lost_is_not_learning(fleet):
         "no_compute): box-0",
         "validation_failed): box-3",
     ]
+
+
+async def test_a_drift_alarm_that_outlasts_two_rounds_is_a_warning(fleet, client):
+    for box_id, duration_s in (("box-0", 230), ("box-1", 250)):
+        fields = {"drift": DriftStatus(alarm_duration_s=duration_s)}
+        fleet.send_report(box_id, 10, fields=fields, alarm_task_indices=(1,))
+    fleet.send_status()
+    metrics = await read_metrics(client)
+    assert metrics["mirabel_fleet_box_states", "drifting"] == 2
+    assert metrics["mirabel_fleet_unrecovered_boxes",] == 1
+    assert [text.split(": ")[1] for text in fleet.monitor.list_warnings()] == ["box-1"]
 
 
 async def test_follower_shows_the_weights_of_the_leader(fleet, client):

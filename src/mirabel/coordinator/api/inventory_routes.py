@@ -79,6 +79,7 @@ class InventoryRoutes:
                 BOX_STATES[state_index],
                 records.get(box_id),
                 registry.entries.get(box_id),
+                monitor.task_names,
                 now_s,
                 wall_time,
             )

@@ -74,6 +74,8 @@ def _classify_reporting_box(
         return "behind"
     if is_not_learning:
         return "not_learning"
+    if record.report.demand.alarm_task_indices:
+        return "drifting"
     rates = split_usage(record.rates)
     # Python's sum is several times faster than NumPy's for a few tasks.
     is_refusing = sum(rates.refused.tolist()) > REFUSAL_RATE_MAX * sum(rates.offered.tolist())
@@ -85,6 +87,7 @@ def summarize_box(
     state: BoxState,
     record: BoxRecord | None,
     entry: BoxEntry | None,
+    task_names: Sequence[str],
     now_s: float,
     wall_time: datetime,
 ) -> BoxSummary:
@@ -111,6 +114,14 @@ def summarize_box(
         ),
         error_rate=round(sum(report.model_wrong) / labelled, 4) if labelled else None,
         label_count=labelled,
+        alarm_tasks=tuple(
+            name
+            for index, name in enumerate(task_names)
+            if index in report.demand.alarm_task_indices
+        ),
+        alarm_count=report.drift.alarm_count,
+        switch_count=report.drift.switch_count,
+        switch_reason=report.drift.switch_reason,
         late_count=report.late_count,
         upload_result=report.upload_result,
         software_version=report.software_version,

@@ -135,6 +135,11 @@ class FleetCollector(Collector):
             "state",
             count_states(monitor.classify_boxes()).items(),
         )
+        yield _create_gauge(
+            "fleet_unrecovered_boxes",
+            "Boxes whose drift alarm has lasted for over two round periods.",
+            len(monitor.unrecovered_box_ids),
+        )
         yield create_family(
             "fleet_version_lag_boxes",
             "Reporting boxes, by the number of versions that they are behind.",

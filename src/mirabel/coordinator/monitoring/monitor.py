@@ -2,7 +2,7 @@
 
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from mirabel.coordinator.explanation import (
@@ -25,6 +25,9 @@ from mirabel.wire.operator import BoxState, LiveError, ReplicaStatus
 SAMPLE_INTERVAL_S = 2.0
 SAMPLE_COUNT_MAX = 600
 ROUND_COUNT_MAX = 30
+# In a quiet fleet with a good model, these follow from having little to teach.
+_ROUTINE_REJECTIONS = ("no_examples", "too_few_contributors")
+RECOVERY_ROUND_COUNT = 2  # learning should end a drift alarm within this many round periods
 
 
 @dataclass(frozen=True, slots=True)
@@ -79,6 +82,7 @@ class FleetMonitor:
         self.upload_bytes = 0
         self._rejections: deque[dict[str, str]] = deque(maxlen=2)
         self._learning_failures: dict[str, str] = {}  # the cause by box, as of the last sample
+        self.unrecovered_box_ids: list[str] = []  # those whose drift alarm outlasts the recovery
 
     def observe_report(self, report: Report) -> None:
         """Record a report that this replica received from a box or from another replica."""
@@ -111,7 +115,7 @@ class FleetMonitor:
                 {
                     item.box_id: item.reason
                     for item in manifest.rejected
-                    if item.reason != "no_examples"
+                    if item.reason not in _ROUTINE_REJECTIONS
                 }
             )
         self.rounds.append(
@@ -149,6 +153,12 @@ class FleetMonitor:
             self.samples.append(self.sample_fleet(now_s))
             records = self.telemetry.list_reporting_boxes(now_s)
             self._learning_failures = find_learning_failures(records, self._rejections)
+            recovery_s = RECOVERY_ROUND_COUNT * self.fleet.round_period_s
+            self.unrecovered_box_ids = [
+                item.report.box_id
+                for item in records
+                if item.report.drift.alarm_duration_s > recovery_s
+            ]
 
     def observe_upload(self, result: str, byte_count: int) -> None:
         """Count one upload request. `result` is "stored" or the code of its `ErrorReply`."""
@@ -180,10 +190,12 @@ class FleetMonitor:
         )
 
     def list_warnings(self) -> tuple[str, ...]:
-        return tuple(
-            f"boxes added nothing to their last two rounds ({cause}): {format_ids(box_ids)}"
+        causes: dict[str, Sequence[str]] = {
+            f"boxes added nothing to their last two rounds ({cause})": box_ids
             for cause, box_ids in group_by_reason(self._learning_failures).items()
-        )
+        }
+        causes["the error is high, and two rounds have not lowered it"] = self.unrecovered_box_ids
+        return tuple(f"{text}: {format_ids(ids)}" for text, ids in causes.items() if ids)
 
     def list_canaries(self) -> list[int]:
         status = self.get_status()

@@ -11,7 +11,7 @@ const LAG_STYLES = {
   "3+": ["3 or more", "bad"],
   not_serving: ["not serving", "series-3"],
 };
-const TROUBLE_STATES = ["not_serving", "late", "silent", "behind", "not_learning", "refusing"];
+const TROUBLE_STATES = ["not_serving", "late", "silent", "behind", "not_learning", "drifting", "refusing"];
 const REPLICA_COLORS = { ready: "good", waiting: "warning", faulty: "bad", unreachable: "bad", unknown: "muted" };
 
 let snapshot = null;

@@ -83,10 +83,12 @@ async function refreshBoxes() {
     formatOptional(box.refusal_rate),
     formatOptional(box.late_count, formatCount),
     box.label_count ? `${formatPercent(box.error_rate)} of ${formatCount(box.label_count)}` : "–",
+    (box.alarm_tasks ?? []).join(", ") || "–",
+    formatOptional(box.switch_reason, formatCode),
     formatOptional(box.upload_result, formatCode),
     Object.entries(box.tags).map(([key, value]) => `${key}=${value}`).join(" "),
   ]);
-  const headings = ["Box", "State", "Last contact", "Version", "Requests a second", "Refused", "Late since boot", "Error", "Last upload", "Tags"];
+  const headings = ["Box", "State", "Last contact", "Version", "Requests a second", "Refused", "Late since boot", "Error", "Drift alarm", "Last switch", "Last upload", "Tags"];
   fillTable("boxes", headings, rows);
 }
 

@@ -7,6 +7,7 @@ const BOX_STATE_COLORS = {
   silent: "series-3",
   behind: "warning",
   not_learning: "series-1",
+  drifting: "series-5",
   refusing: "series-0",
   never_reported: "neutral",
   serving: "good",
