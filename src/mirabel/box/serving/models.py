@@ -12,7 +12,7 @@ from mirabel.box.serving.background import BackgroundWorker
 from mirabel.box.serving.batches import LoadedModel
 from mirabel.box.serving.priority import lock_buffer
 from mirabel.box.shared_state import Announcement, SharedState
-from mirabel.learning.model.model import InvalidModelError, Model
+from mirabel.learning.model.model import Model
 
 logger = logging.getLogger(__name__)
 
@@ -47,8 +47,8 @@ class ModelLoader:
             try:
                 loaded = future.result()
                 self._loaded_version, self._loaded_variant = loaded.version, loaded.variant
-            except (OSError, ValueError, InvalidModelError) as error:
-                # The agent may have pruned the file after announcing a newer one.
+            except Exception as error:
+                # The agent may have pruned the file, and the user's backbone may raise anything.
                 logger.warning(
                     "model_load_failed",
                     extra={"version": announcement.version, "error": str(error)},

@@ -1,5 +1,6 @@
 """Weights that a user brings: a Mirabel model file, or any safetensors file of the backbone."""
 
+from collections.abc import Container, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -46,20 +47,33 @@ def read_checkpoint(path: Path) -> Checkpoint:
 def import_backbone(model: Model, checkpoint: Checkpoint) -> tuple[dict[str, Array], list[str]]:
     """Return the backbone's tensors, and the names of the checkpoint's other tensors but heads.
 
-    The checkpoint's names may all have a prefix, such as "backbone." or "module.".
+    The checkpoint's names may all have a prefix, such as "module.". Or they may lack one, such as
+    "net.", if the backbone wraps the saved network; the wrapper's own buffers then stay unchanged.
     """
-    weights = dict(model.backbone.initialize_weights(0))
-    tensors = checkpoint.tensors
-    prefixes = {""} | {
-        key.removesuffix(name)
-        for name in sorted(weights)[:8]
-        for key in tensors
-        if key.endswith(f".{name}")
+    backbone, tensors = model.backbone, checkpoint.tensors
+    weights = dict(backbone.initialize_weights(0))
+    names = {name: name for name in weights} | getattr(backbone, "tied_names", {})
+    prefixes = [("", key_prefix) for key_prefix in sorted(_find_prefixes(tensors, names) | {""})]
+    prefixes += [(name_prefix, "") for name_prefix in sorted(_find_prefixes(names, tensors))]
+
+    def match_keys(name_prefix: str, key_prefix: str) -> dict[str, str]:
+        return {
+            key: name
+            for alias, name in names.items()
+            if alias.startswith(name_prefix)
+            and (key := key_prefix + alias.removeprefix(name_prefix)) in tensors
+        }
+
+    name_prefix, key_prefix = max(prefixes, key=lambda pair: len(match_keys(*pair)))
+    names_by_key = match_keys(name_prefix, key_prefix)
+    keys_by_name = {name: key for key, name in names_by_key.items()}
+    optional_names = set(getattr(backbone, "unsaved_names", ())) | {
+        name
+        for name in getattr(backbone, "module_buffer_names", ())
+        if not name.startswith(name_prefix)
     }
-    prefix = max(sorted(prefixes), key=lambda item: sum(item + name in tensors for name in weights))
-    optional_names = getattr(model.backbone, "unsaved_names", ())
     for name, initial in weights.items():
-        tensor = tensors.get(prefix + name)
+        tensor = tensors[keys_by_name[name]] if name in keys_by_name else None
         if tensor is None and name in optional_names:
             continue
         if tensor is None or tensor.shape != initial.shape:
@@ -68,9 +82,19 @@ def import_backbone(model: Model, checkpoint: Checkpoint) -> tuple[dict[str, Arr
                 f"{checkpoint.path}: tensor {name!r} is {actual}, but {model.spec.factory} has "
                 f"{model.tensor_types[name]}; check --model"
             )
-        weights[name] = convert_tensor(checkpoint, prefix + name, initial.dtype)
-    used_names = {prefix + name for name in weights} | {HEAD_WEIGHT, HEAD_BIAS, INT8_RANGES}
+        weights[name] = convert_tensor(checkpoint, keys_by_name[name], initial.dtype)
+    used_names = names_by_key.keys() | {HEAD_WEIGHT, HEAD_BIAS, INT8_RANGES}
     return weights, sorted(tensors.keys() - used_names)
+
+
+def _find_prefixes(names: Iterable[str], suffixes: Container[str]) -> set[str]:
+    """Return each prefix of whole components whose removal turns one of `names` into a suffix."""
+    return {
+        name[: index + 1]
+        for name in names
+        for index, character in enumerate(name)
+        if character == "." and name[index + 1 :] in suffixes
+    }
 
 
 def convert_tensor(checkpoint: Checkpoint, name: str, dtype: np.dtype[np.generic]) -> Array:

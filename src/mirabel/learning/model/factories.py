@@ -89,11 +89,19 @@ def _find_defects(spec: ModelSpec, backbone: Backbone, weights: Weights) -> Iter
             yield f"the tensor name {name!r} is reserved for the heads"
         if name not in backbone.buffer_names and tensor.dtype != np.float32:
             yield f"parameter {name!r} is {tensor.dtype}, expected float32"
-    features = backbone.compute_features(weights, create_probe_inputs(spec, 2))
-    if features.shape != (2, backbone.feature_count) or features.dtype != np.float32:
-        yield (
-            f"the features of 2 rows are {features.dtype} {features.shape}, "
-            f"expected float32 {(2, backbone.feature_count)}"
-        )
+    for row_count in (2, 1):
+        expected_shape = (row_count, backbone.feature_count)
+        try:
+            features = backbone.compute_features(weights, create_probe_inputs(spec, row_count))
+        except (RuntimeError, ValueError, IndexError) as error:
+            yield find_row_dependence(spec, backbone, weights) or (
+                f"a batch of {row_count} raised {type(error).__name__}: {error}"
+            )
+            return
+        if features.shape != expected_shape or features.dtype != np.float32:
+            yield (
+                f"the features of a batch of {row_count} are {features.dtype} {features.shape}, "
+                f"expected float32 {expected_shape}"
+            )
     if defect := find_row_dependence(spec, backbone, weights):
         yield defect

@@ -50,9 +50,8 @@ def calibrate_graph(graph: OnnxGraph, weights: Weights, batches: list[Array]) ->
     (expected,) = graph.create_session(weights, 1).compute_outputs(batches[0])
 
     def measure_error(layers: list[str]) -> float:
-        session = _Int8Graph(graph, layers).create_session(weights, ranges, 1)
-        (actual,) = session.compute_outputs(batches[0])
-        return float(np.linalg.norm(actual - expected) / np.linalg.norm(expected))
+        session = OnnxSession(*_Int8Graph(graph, layers).quantize(weights, ranges), 1)
+        return _compute_error(session.compute_outputs(batches[0])[0], expected)
 
     if measure_error(names) > FEATURE_ERROR_MAX:
         errors = {name: measure_error([name]) for name in track_progress("Rounding layers", names)}
@@ -65,14 +64,25 @@ def calibrate_graph(graph: OnnxGraph, weights: Weights, batches: list[Array]) ->
 
 
 def create_int8_session(
-    graph: OnnxGraph, weights: Weights, calibration_json: bytes, thread_count: int
+    graph: OnnxGraph, weights: Weights, calibration_json: bytes, thread_count: int, probe: Array
 ) -> OnnxSession:
-    """Raise `ValueError` if the calibration is that of another graph."""
+    """Raise `ValueError` if the calibration is that of another graph, or if this CPU's integer
+    kernels do not compute the quantised model on `probe`."""
     calibration = msgspec.json.decode(calibration_json, type=_Calibration)
     int8_graph = _Int8Graph(graph, calibration.layers)
     if set(int8_graph.layer_names) != set(calibration.layers):
         raise ValueError("the INT8 ranges were measured with another module or PyTorch version")
-    return int8_graph.create_session(weights, calibration.ranges, thread_count)
+    proto, tensors = int8_graph.quantize(weights, calibration.ranges)
+    session = OnnxSession(proto, tensors, thread_count)
+    (expected,) = OnnxSession(proto, tensors, 1, is_optimized=False).compute_outputs(probe)
+    error = _compute_error(session.compute_outputs(probe)[0], expected)
+    if not error <= FEATURE_ERROR_MAX:
+        raise ValueError(f"the integer kernels differ from the quantised model by {error:.0%}")
+    return session
+
+
+def _compute_error(actual: Array, expected: Array) -> float:
+    return float(np.linalg.norm(actual - expected) / (np.linalg.norm(expected) or 1))
 
 
 class _Int8Graph:
@@ -109,7 +119,7 @@ class _Int8Graph:
         ]
         return dict(zip(names, np.mean(ranges, axis=0).tolist(), strict=True))
 
-    def create_session(self, weights: Weights, ranges: _Ranges, thread_count: int) -> OnnxSession:
+    def quantize(self, weights: Weights, ranges: _Ranges) -> tuple[onnx.ModelProto, Weights]:
         if missing := set(self._range_names.values()) - ranges.keys():
             raise ValueError(f"the INT8 ranges lack the activation {min(missing)}")
         builder = _GraphBuilder(
@@ -132,7 +142,7 @@ class _Int8Graph:
         proto.graph.initializer.extend(builder.constants)
         used_names = {name for node in builder.nodes for name in node.input}
         tensors = {name: weights[name] for name in self._graph.tensor_names if name in used_names}
-        return OnnxSession(proto, tensors | builder.tensors, thread_count)
+        return proto, tensors | builder.tensors
 
     def _plan_node(self, node: onnx.NodeProto) -> None:
         rounded, output = self._range_names, node.output[0]

@@ -26,17 +26,26 @@ class OnnxGraph:
         self.tensor_names = [entry.name for entry in self.proto.graph.input[1:]]
         del self.proto.graph.input[1:]
 
-    def create_session(self, weights: Weights, thread_count: int) -> "OnnxSession":
-        return OnnxSession(
-            self.proto, {name: weights[name] for name in self.tensor_names}, thread_count
-        )
+    def create_session(
+        self, weights: Weights, thread_count: int, is_optimized: bool = True
+    ) -> "OnnxSession":
+        tensors = {name: weights[name] for name in self.tensor_names}
+        return OnnxSession(self.proto, tensors, thread_count, is_optimized)
 
 
 class OnnxSession:
-    """Building one folds and repacks the tensors for this CPU, without the GIL."""
+    """Building one folds and repacks the tensors for this CPU, without the GIL.
 
-    def __init__(self, graph: onnx.ModelProto, tensors: Weights, thread_count: int) -> None:
+    Without `is_optimized` it runs each node as written, and is quick to build for a single run.
+    """
+
+    def __init__(
+        self, graph: onnx.ModelProto, tensors: Weights, thread_count: int, is_optimized: bool = True
+    ) -> None:
         options = onnxruntime.SessionOptions()
+        if not is_optimized:
+            options.graph_optimization_level = onnxruntime.GraphOptimizationLevel.ORT_DISABLE_ALL
+            options.add_session_config_entry("session.disable_prepacking", "1")
         options.intra_op_num_threads = thread_count
         options.log_severity_level = _LOG_FATAL_ONLY
         # An idle worker that spins would take the CPU from the trainer and from other software.

@@ -1,12 +1,11 @@
 """A PyTorch module as a backbone. It needs the `torch` extra."""
 
-import copy
 import functools
-import io
 import logging
 import math
 import threading
 import warnings
+import weakref
 from collections.abc import Callable
 from typing import Any
 
@@ -27,8 +26,10 @@ from mirabel.learning.model.spec import ModelSpec
 try:
     import torch
 
+    from mirabel.learning.runtime import torch_modules
     from mirabel.learning.runtime.onnx_int8 import calibrate_graph, create_int8_session
-    from mirabel.learning.runtime.onnx_runtime import INPUT_NAME, OnnxGraph, OnnxSession
+    from mirabel.learning.runtime.onnx_runtime import OnnxGraph, OnnxSession
+    from mirabel.learning.runtime.torch_export import export_module
     from mirabel.learning.runtime.torch_training import (
         CALL_COUNT_PER_MODULE,
         count_multiply_adds,
@@ -41,10 +42,8 @@ logger = logging.getLogger(__name__)
 
 # Served weights are views of a read-only mapping. Modules run in evaluation mode there, which
 # writes to no tensor.
-warnings.filterwarnings("ignore", "The given NumPy array is not writable", module=__name__)
+warnings.filterwarnings("ignore", "The given NumPy array is not writable", module=r"mirabel\.")
 
-_SCRIPT_MODULE_TYPE = getattr(torch.jit, "ScriptModule", ())  # PyTorch is removing TorchScript
-_ONNX_OPSET = 17
 _PASS_VALUE_COUNT_MAX = 1 << 20  # input values; a larger pass is no faster per row
 _CALIBRATION_BATCH_SIZE = 8
 
@@ -56,99 +55,90 @@ class TorchBackbone:
     trained. Afterwards batch-norm statistics are constant and dropout is off, and parameters with
     `requires_grad=False` are treated as buffers throughout.
 
-    It trains in PyTorch, and is served by ONNX Runtime if it can be exported.
+    It trains in PyTorch. A version is served by ONNX Runtime if that computes the same features
+    as a fresh module with its weights.
     """
 
     def __init__(self, create_module: Callable[[], Any], spec: ModelSpec) -> None:
-        self._create_module = create_module
+        self._module_factory = create_module
         self._spec = spec
         self._input_scale = 1 / 255 if spec.input_datatype == "UINT8" else 1.0
-        module = self._create_seeded_module(0)
-        if not isinstance(module, torch.nn.Module):
-            raise InputError(
-                f"model {spec.factory!r}: create_module returned "
-                f"{type(module).__name__}, expected a torch.nn.Module"
-            )
-        for name, tensor in _get_tensors(module).items():
-            if (
-                torch.nn.parameter.is_lazy(tensor)
-                or tensor.dtype == torch.bfloat16
-                or not tensor.is_cpu
-            ):
-                raise InputError(
-                    f"model {spec.factory!r}: tensor {name!r} is uninitialised, bfloat16 or not on "
-                    "the CPU; run a lazy module once, and return module.float().cpu()"
-                )
-        self._template = _copy_structure(module)
-        self._is_script = isinstance(module, _SCRIPT_MODULE_TYPE)
-        self._thread_state = threading.local()
         self._export_lock = threading.Lock()
         self._export: OnnxGraph | str | None = None  # a string says why there is no graph
-        weights = _get_arrays(module)
+        module = self._create_seeded_module(0)
+        _check_module(module, spec)
+        weights = {name: array.copy() for name, array in torch_modules.get_arrays(module).items()}
         self._weights_by_seed = {0: weights}  # saves the first caller a second module
         self._parameter_names = [
-            name for name, tensor in self._template.named_parameters() if tensor.requires_grad
+            name for name, tensor in module.named_parameters() if tensor.requires_grad
         ]
         self.buffer_names = frozenset(weights.keys() - self._parameter_names)
+        self.module_buffer_names = frozenset(dict(module.named_buffers()))  # no frozen parameter
+        self._zero_weights = {
+            name: np.broadcast_to(np.zeros((), array.dtype), array.shape)
+            for name, array in weights.items()
+        }
+        self.call_count = CALL_COUNT_PER_MODULE * len(list(module.modules()))
+        saved_tensors = module.state_dict(keep_vars=True)
         # A checkpoint may lack these: buffers that are not persistent, and unused counters.
-        self.unsaved_names = (weights.keys() - self._template.state_dict().keys()) | {
+        self.unsaved_names = (weights.keys() - saved_tensors.keys()) | {
             name for name in weights if name.endswith("num_batches_tracked")
         }
-        try:
-            features = self.compute_features(weights, create_probe_inputs(spec, 2))
-        except (RuntimeError, ValueError, TypeError, AttributeError, IndexError) as error:
-            raise InputError(
-                f"model {spec.factory!r} must map float32 {[2, *spec.input_shape]} to one tensor "
-                f"of features, but raised {type(error).__name__}: {error}"
-            ) from None
-        self.feature_count = features.shape[-1]
+        # A checkpoint may hold a tied tensor under any one of its names.
+        names = {id(tensor): name for name, tensor in torch_modules.get_tensors(module).items()}
+        self.tied_names = {
+            alias: name
+            for alias, tensor in saved_tensors.items()
+            if (name := names.get(id(tensor), alias)) != alias
+        }
+        self._template, self.feature_count = self._probe_module(module)
 
     def initialize_weights(self, seed: int) -> Weights:
-        return self._weights_by_seed.pop(seed, None) or _get_arrays(
+        return self._weights_by_seed.pop(seed, None) or torch_modules.get_arrays(
             self._create_seeded_module(seed)
         )
 
+    def create_module(self, weights: Weights) -> Any:
+        """Return a fresh module in evaluation mode. Its tensors may be views of `weights`."""
+        if self._template is None:
+            return torch_modules.rebuild_module(lambda: self._create_seeded_module(0), weights)
+        return torch_modules.copy_template(self._template, weights)
+
+    def call_module(self, module: Any, inputs: Array) -> Any:
+        features = module(torch.from_numpy(self._scale_inputs(inputs)))
+        # A module that ends in `squeeze()` drops the axis of a single row.
+        return features[None] if len(inputs) == features.ndim == 1 else features
+
     def compute_features(self, weights: Weights, inputs: Array) -> FloatArray:
-        module, tensors = self._bind_weights(weights, training=False)
-        with torch.no_grad():
-            features: FloatArray = self._call_module(module, tensors, inputs).numpy()
+        module = self.create_module(weights)
+        features = self._run_module(module, inputs)
+        torch_modules.release_module(module)
         return features
 
     def run_forward(self, weights: Weights, inputs: Array, update_buffers: bool) -> ForwardPass:
-        module, tensors = self._bind_weights(weights, training=update_buffers)
-        parameters = {name: tensors[name].requires_grad_() for name in self._parameter_names}
-        run_module = functools.partial(self._call_module, module, tensors, inputs)
-        return run_traced_forward(module, parameters, run_module)
+        module = self.create_module(weights)
+        tensors = torch_modules.get_tensors(module)
+        if update_buffers:
+            module.train()
+            for name in self.buffer_names:
+                tensors[name].data = torch.from_numpy(weights[name])
+        parameters = {name: tensors[name] for name in self._parameter_names}
+        return run_traced_forward(module, parameters, lambda: self.call_module(module, inputs))
 
     @functools.cached_property
     def multiply_add_count(self) -> int:
-        weights, inputs = _get_arrays(self._template), create_probe_inputs(self._spec, 2)
+        weights, inputs = self._zero_weights, create_probe_inputs(self._spec, 2)
         return count_multiply_adds(lambda: self.compute_features(weights, inputs)) // len(inputs)
-
-    @functools.cached_property
-    def call_count(self) -> int:
-        return CALL_COUNT_PER_MODULE * len(list(self._template.modules()))
 
     def prepare(self, weights: Weights, thread_count: int) -> PreparedBackbone:
         """The first call also exports the module, which holds the GIL for tens of milliseconds."""
         graph = self._get_export(weights)
         if isinstance(graph, str):
-            torch.set_num_threads(thread_count)
-            run_module = functools.partial(self.compute_features, weights)
-            return PreparedBackbone(functools.partial(_run_in_passes, run_module), "pytorch")
-        session, precision = None, "fp32"
-        if INT8_RANGES in weights:
-            try:
-                ranges = weights[INT8_RANGES].tobytes()
-                session = create_int8_session(graph, weights, ranges, thread_count)
-                precision = "int8"
-            except ValueError as error:
-                logger.warning("serving_in_fp32", extra={"reason": str(error)})
-        session = session or graph.create_session(weights, thread_count)
-        run_session = functools.partial(self._run_session, session)
-        return PreparedBackbone(
-            functools.partial(_run_in_passes, run_session), "onnxruntime", precision
-        )
+            return self._prepare_module(weights, thread_count, graph)
+        try:
+            return self._prepare_session(graph, weights, thread_count)
+        except Exception as error:  # the runtime's exceptions share no narrower base class
+            return self._prepare_module(weights, thread_count, _describe_error(error))
 
     def calibrate(self, weights: Weights, inputs: Array) -> Array:
         graph = self._get_export(weights)
@@ -161,61 +151,139 @@ class TorchBackbone:
         except ValueError as error:
             raise InputError(f"model {self._spec.factory!r} cannot use INT8: {error}") from None
 
+    def _probe_module(self, module: Any) -> tuple[Any, int]:
+        """Return a template, or `None` if its copies differ from `module`, and the feature count.
+
+        A copy misses what reaches a tensor through a closure or an alias. Only other weights than
+        the initial ones show that, so this modifies `module`.
+        """
+        weights = _perturb_weights(torch_modules.get_arrays(module))
+        inputs = create_probe_inputs(self._spec, 2)
+        try:
+            template = torch_modules.create_template(module)
+            actual = self._run_module(torch_modules.copy_template(template, weights), inputs)
+        except Exception:  # a fault of the module itself is raised again below
+            template, actual = None, np.empty(0, np.float32)
+        try:
+            expected = self._run_module(
+                torch_modules.rebuild_module(lambda: module, weights), inputs
+            )
+        except (RuntimeError, ValueError, TypeError, AttributeError, IndexError) as error:
+            raise InputError(
+                f"model {self._spec.factory!r} must map float32 {list(inputs.shape)} to one tensor "
+                f"of features, but raised {type(error).__name__}: {error}"
+            ) from None
+        return template if are_features_close(actual, expected) else None, expected.shape[-1]
+
+    def _prepare_module(self, weights: Weights, thread_count: int, reason: str) -> PreparedBackbone:
+        logger.warning("serving_with_pytorch", extra={"onnx_export_error": reason})
+        torch.set_num_threads(thread_count)
+        module = self.create_module(weights)
+        run_module = functools.partial(self._run_module, module)
+        weakref.finalize(run_module, torch_modules.release_module, module)
+        run_module(create_probe_inputs(self._spec, 1))  # fills its caches before threads share it
+        return PreparedBackbone(functools.partial(_run_in_passes, run_module), "pytorch")
+
+    def _prepare_session(
+        self, graph: OnnxGraph, weights: Weights, thread_count: int
+    ) -> PreparedBackbone:
+        """Raise an exception if `graph` does not compute the module's features with `weights`.
+
+        A trace keeps as a constant what the module reads through `.data`, and may miss an
+        in-place write through a view, so a graph that suits one version need not suit the next.
+        """
+        inputs = create_probe_inputs(self._spec, 1)
+        session, precision = None, "fp32"
+        if INT8_RANGES in weights:
+            calibration = weights[INT8_RANGES].tobytes()
+            try:
+                session = create_int8_session(
+                    graph, weights, calibration, thread_count, self._scale_inputs(inputs)
+                )
+                precision = "int8"
+            except Exception as error:
+                logger.warning("serving_in_fp32", extra={"reason": _describe_error(error)})
+        float_session = graph.create_session(weights, thread_count, is_optimized=session is None)
+        self._check_session(float_session, inputs, self.compute_features(weights, inputs))
+        run_session = functools.partial(self._run_session, session or float_session)
+        return PreparedBackbone(
+            functools.partial(_run_in_passes, run_session), "onnxruntime", precision
+        )
+
     def _get_export(self, weights: Weights) -> OnnxGraph | str:
         with self._export_lock:
             if self._export is None:
                 self._export = self._export_module(weights)
             return self._export
 
+    def _export_module(self, weights: Weights) -> OnnxGraph | str:
+        """Return a graph that agrees with PyTorch at another batch size than the traced one."""
+        inputs = create_probe_inputs(self._spec, 3)
+        try:
+            graph = export_module(self.create_module(weights), self._scale_inputs(inputs[:2]))
+            session = graph.create_session(weights, 1, is_optimized=False)
+            self._check_session(session, inputs, self.compute_features(weights, inputs))
+        except Exception as error:  # the exporter and the runtime share no narrower base class
+            return _describe_error(error)
+        return graph
+
+    def _check_session(self, session: OnnxSession, inputs: Array, expected: FloatArray) -> None:
+        if not are_features_close(self._run_session(session, inputs), expected):
+            raise ValueError("the exported graph computes other features than the module")
+
+    def _run_module(self, module: Any, inputs: Array) -> FloatArray:
+        with torch.no_grad():
+            features: FloatArray = self.call_module(module, inputs).numpy()
+        return features
+
     def _run_session(self, session: OnnxSession, inputs: Array) -> FloatArray:
-        return session.compute_outputs(self._scale_inputs(inputs))[0]
+        return session.compute_outputs(self._scale_inputs(inputs))[0].reshape(len(inputs), -1)
 
     def _scale_inputs(self, inputs: Array) -> FloatArray:
         scaled: FloatArray = np.multiply(inputs, self._input_scale, dtype=np.float32)
         return scaled
 
-    def _export_module(self, weights: Weights) -> OnnxGraph | str:
-        """Return a graph that agrees with PyTorch at other batch sizes than the traced one."""
-        inputs = create_probe_inputs(self._spec, 3)
-        try:
-            graph = OnnxGraph(_trace_module(self._template, self._scale_inputs(inputs[:2])))
-            session = graph.create_session(weights, 1)
-            expected = self.compute_features(weights, inputs)
-            for count in (1, 3):
-                actual = self._run_session(session, inputs[:count])
-                if not are_features_close(actual, expected[:count]):
-                    raise ValueError("the exported graph computes other features than the module")
-        except Exception as error:  # the exporter and the runtime share no narrower base class
-            reason = f"{type(error).__name__}: {str(error)[:300]}"
-            logger.warning("serving_with_pytorch", extra={"onnx_export_error": reason})
-            return reason
-        return graph
-
-    def _bind_weights(self, weights: Weights, training: bool) -> tuple[Any, dict[str, Any]]:
-        """Return this thread's module, and the tensors to call it with."""
-        # functional_call swaps the module's attributes while it runs, so threads cannot share one.
-        if not hasattr(self._thread_state, "module"):
-            self._thread_state.module = _copy_structure(self._template).eval()
-        module = self._thread_state.module
-        if module.training != training:
-            module.train(training)
-        names = (*self._parameter_names, *self.buffer_names)
-        tensors = {name: torch.from_numpy(weights[name]) for name in names}
-        if self._is_script:  # functional_call refuses TorchScript
-            for name, own_tensor in _get_tensors(module).items():
-                own_tensor.data, tensors[name] = tensors[name], own_tensor
-        return module, tensors
-
-    def _call_module(self, module: Any, tensors: dict[str, Any], inputs: Array) -> Any:
-        batch = torch.from_numpy(self._scale_inputs(inputs))
-        if self._is_script:
-            return module(batch)
-        return torch.func.functional_call(module, tensors, (batch,))
-
     def _create_seeded_module(self, seed: int) -> Any:
         with torch.random.fork_rng(devices=[]):
             torch.manual_seed(seed)
-            return self._create_module()
+            return self._module_factory()
+
+
+def _check_module(module: Any, spec: ModelSpec) -> None:
+    if not isinstance(module, torch.nn.Module):
+        raise InputError(
+            f"model {spec.factory!r}: create_module returned "
+            f"{type(module).__name__}, expected a torch.nn.Module"
+        )
+    for name, tensor in torch_modules.get_tensors(module).items():
+        if (
+            torch.nn.parameter.is_lazy(tensor)
+            or tensor.dtype == torch.bfloat16
+            or not tensor.is_cpu
+        ):
+            raise InputError(
+                f"model {spec.factory!r}: tensor {name!r} is uninitialised, bfloat16 or not on "
+                "the CPU; run a lazy module once, and return module.float().cpu()"
+            )
+
+
+def _perturb_weights(weights: Weights) -> Weights:
+    """Change every floating-point tensor, zeros included, and keep variances positive."""
+    generator = np.random.default_rng(0)
+
+    def perturb_tensor(tensor: Array) -> Array:
+        offsets = generator.standard_normal(tensor.shape[-1:]) / 100
+        offsets = np.abs(offsets) if tensor.ndim < 2 else offsets
+        return np.asarray(tensor + offsets.astype(tensor.dtype))
+
+    return {
+        name: perturb_tensor(tensor) if tensor.dtype.kind == "f" else tensor
+        for name, tensor in weights.items()
+    }
+
+
+def _describe_error(error: Exception) -> str:
+    return f"{type(error).__name__}: {str(error)[:300]}"
 
 
 def _run_in_passes(compute_features: Callable[[Array], FloatArray], inputs: Array) -> FloatArray:
@@ -225,64 +293,3 @@ def _run_in_passes(compute_features: Callable[[Array], FloatArray], inputs: Arra
         return compute_features(inputs)
     starts = range(0, len(inputs), row_count)
     return np.concatenate([compute_features(inputs[start : start + row_count]) for start in starts])
-
-
-def _trace_module(template: Any, inputs: FloatArray) -> bytes:
-    """Return an ONNX graph in which every parameter and buffer is an input."""
-    module = _copy_structure(template).eval()
-    if not isinstance(module, _SCRIPT_MODULE_TYPE):
-        # A buffer that is not persistent would become a constant of the graph.
-        for child in module.modules():
-            for name, buffer in list(child.named_buffers(recurse=False)):
-                child.register_buffer(name, buffer, persistent=True)
-    output = io.BytesIO()
-    with warnings.catch_warnings(record=True) as conversions:
-        warnings.simplefilter("ignore")
-        warnings.filterwarnings("always", "Converting a tensor to")
-        torch.onnx.export(
-            module,
-            (torch.from_numpy(inputs),),
-            output,
-            input_names=[INPUT_NAME],
-            dynamic_axes={INPUT_NAME: {0: "rows"}},
-            opset_version=_ONNX_OPSET,
-            export_params=False,
-            keep_initializers_as_inputs=True,
-            do_constant_folding=False,
-            dynamo=False,
-        )
-    # A trace keeps one branch of each condition. That is right for a check of a shape.
-    if conversions and not _can_run_without_values(module, inputs.shape):
-        raise ValueError("the module's control flow depends on the values of a tensor")
-    return output.getvalue()
-
-
-def _can_run_without_values(module: Any, input_shape: tuple[int, ...]) -> bool:
-    tensors = {name: tensor.to("meta") for name, tensor in _get_tensors(module).items()}
-    try:
-        with torch.device("meta"), torch.no_grad():
-            torch.func.functional_call(module, tensors, (torch.empty(input_shape),))
-    except (RuntimeError, TypeError):
-        return False
-    return True
-
-
-def _copy_structure(module: Any) -> Any:
-    """Copy `module` with parameters that take no memory, since every call brings its own."""
-    placeholders = {
-        id(tensor): torch.nn.Parameter(
-            tensor.new_zeros(()).expand(tensor.shape), tensor.requires_grad
-        )
-        for tensor in module.parameters()
-    }
-    return copy.deepcopy(module, placeholders)
-
-
-def _get_tensors(module: Any) -> dict[str, Any]:
-    return dict((*module.named_parameters(), *module.named_buffers()))
-
-
-def _get_arrays(module: Any) -> dict[str, Array]:
-    return {
-        name: tensor.detach().contiguous().numpy() for name, tensor in _get_tensors(module).items()
-    }

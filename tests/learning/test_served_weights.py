@@ -1,0 +1,241 @@
+"""A prepared version computes what a new module computes after `load_state_dict`."""
+
+import gc
+import weakref
+
+import numpy as np
+import pytest
+import safetensors.torch
+import torch
+from torch import nn
+
+import mirabel
+from mirabel.common.errors import InputError
+from mirabel.learning.fitting.checkpoints import import_backbone, read_checkpoint
+from mirabel.learning.model.backbone import INT8_RANGES
+from mirabel.learning.runtime.onnx_runtime import OnnxSession
+from mirabel.learning.training.gradients import expand_gradient
+
+INPUTS = np.random.default_rng(1).integers(256, size=(4, 4, 6), dtype=np.uint8)
+
+
+class Dense(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.layer = nn.Linear(24, 8)
+        self.adapter = nn.Parameter(torch.zeros(8))
+
+    def forward(self, images):
+        return self.adapt(self.layer(images.flatten(1)))
+
+    def adapt(self, values):
+        return values + self.adapter
+
+
+class CachedTensor(Dense):
+    """Caches in evaluation mode, as timm's LeViT does with its attention biases."""
+
+    cache = None
+
+    def adapt(self, values):
+        if self.cache is None:
+            self.cache = 2 * self.adapter
+        return values + self.cache
+
+
+class InPlaceView(Dense):
+    def adapt(self, values):
+        values.view(-1, 2, 4)[:, 0].add_(self.adapter[:4])
+        return values
+
+
+class DataAttribute(Dense):
+    def adapt(self, values):
+        return values + self.adapter.data
+
+
+class Closure(Dense):
+    def __init__(self):
+        super().__init__()
+        self.adapt = lambda values: values + self.adapter
+
+
+class Alias(Dense):
+    def __init__(self):
+        super().__init__()
+        self.alias = self.adapter.data[:1]
+
+    def adapt(self, values):
+        return values + self.alias
+
+
+class Squeeze(Dense):
+    def adapt(self, values):
+        return values[:, :, None].squeeze()
+
+
+class SqueezeBeforeNormalization(Dense):
+    def __init__(self):
+        super().__init__()
+        self.normalization = nn.BatchNorm1d(8)
+
+    def adapt(self, values):
+        return self.normalization(values.squeeze())
+
+
+class Tied(Dense):
+    def __init__(self):
+        super().__init__()
+        self.another = self.layer  # sorts first, so safetensors keeps this name
+
+
+class Wrapper(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("mean", torch.tensor(0.5))
+        self.net = Dense()
+
+    def forward(self, images):
+        return self.net(images - self.mean)
+
+
+class WrapperWithParameter(Wrapper):
+    def __init__(self):
+        super().__init__()
+        self.gain = nn.Parameter(torch.ones(()), requires_grad=False)
+
+
+def create_backbone(spec):
+    return mirabel.TorchBackbone(globals()[spec.input_name], spec)
+
+
+def load_model(module_type):
+    tasks, factory = (mirabel.TaskSpec("task", 2),), f"{__name__}:create_backbone"
+    model = mirabel.Model(mirabel.ModelSpec(tasks, factory, module_type.__name__, (4, 6)))
+    assert model.feature_count == 8
+    return model
+
+
+def draw_weights(model, seed):
+    generator = np.random.default_rng(seed)
+    return {
+        name: generator.standard_normal(tensor.shape, np.float32)
+        for name, tensor in model.initialize_weights(0).items()
+    }
+
+
+def compute_expected_features(module_type, weights):
+    module = module_type().eval()
+    module.load_state_dict({name: torch.tensor(weights[name]) for name in module.state_dict()})
+    return module(torch.tensor(INPUTS) / 255).detach().numpy()
+
+
+@pytest.mark.parametrize(
+    ("module_type", "runtime"),
+    [
+        (CachedTensor, "onnxruntime"),
+        (InPlaceView, "pytorch"),
+        (DataAttribute, "pytorch"),
+        (Closure, "onnxruntime"),
+        (Alias, "pytorch"),
+        (Squeeze, "onnxruntime"),
+    ],
+)
+def test_every_version_is_served_and_trained_with_its_own_weights(module_type, runtime, caplog):
+    model = load_model(module_type)
+    for weights in (model.initialize_weights(0), draw_weights(model, 1), draw_weights(model, 2)):
+        expected, prepared = compute_expected_features(module_type, weights), model.prepare(weights)
+        for actual in (
+            prepared.compute_features(INPUTS),
+            np.concatenate([prepared.compute_features(row[None]) for row in INPUTS]),
+            model.backbone.compute_features(weights, INPUTS),
+            model.backbone.run_forward(weights, INPUTS, update_buffers=False).features,
+        ):
+            np.testing.assert_allclose(actual, expected, atol=1e-5, strict=True)
+    assert prepared.runtime == runtime
+    assert ("serving_with_pytorch" in caplog.messages) == (runtime == "pytorch")
+
+
+@pytest.mark.parametrize("module_type", [CachedTensor, Closure])
+def test_a_cached_or_captured_parameter_has_a_gradient_at_every_step(module_type):
+    model = load_model(module_type)
+    for seed in range(2):
+        features, run_backward = model.backbone.run_forward(
+            draw_weights(model, seed), INPUTS, update_buffers=False
+        )
+        assert expand_gradient(run_backward(np.ones_like(features))["adapter"]).min() >= 4
+
+
+def test_an_int8_version_whose_graph_is_stale_is_served_by_pytorch():
+    model = load_model(DataAttribute)
+    weights = model.initialize_weights(0)
+    weights = {**weights, INT8_RANGES: model.backbone.calibrate(weights, INPUTS)}
+    assert model.prepare(weights).precision == "int8"
+    weights["adapter"] = np.full(8, 0.002, np.float32)  # less than the rounding error
+    prepared = model.prepare(weights)
+    assert (prepared.runtime, prepared.precision) == ("pytorch", "fp32")
+
+
+def test_integer_kernels_that_differ_from_the_quantized_model_are_not_used(monkeypatch, caplog):
+    model = load_model(Dense)
+    weights = model.initialize_weights(0)
+    weights = {**weights, INT8_RANGES: model.backbone.calibrate(weights, INPUTS)}
+    create_session = OnnxSession.__init__
+
+    def create_saturating_session(self, graph, tensors, thread_count, is_optimized=True):
+        if is_optimized:
+            tensors = {name: tensor.clip(-40, 40) for name, tensor in tensors.items()}
+        create_session(self, graph, tensors, thread_count, is_optimized)
+
+    monkeypatch.setattr(OnnxSession, "__init__", create_saturating_session)
+    prepared = model.prepare(weights)
+    assert (prepared.runtime, prepared.precision) == ("onnxruntime", "fp32")
+    assert "integer kernels differ" in caplog.records[0].reason
+
+
+def test_a_module_that_fails_on_one_row_is_refused():
+    with pytest.raises(InputError, match="a batch of 1 raised ValueError"):
+        load_model(SqueezeBeforeNormalization)
+
+
+def test_modules_with_reference_cycles_are_freed_without_a_collection(monkeypatch):
+    class Cyclic(Alias):
+        def __init__(self):
+            super().__init__()
+            self.cycle = lambda: self
+            modules.add(self)
+
+    modules = weakref.WeakSet()
+    monkeypatch.setitem(globals(), "Cyclic", Cyclic)
+    model = load_model(Cyclic)
+    model.prepare(model.initialize_weights(0))
+    weights = draw_weights(model, 1)
+    gc.disable()
+    try:
+        modules.clear()
+        prepared = model.prepare(weights)
+        assert (prepared.runtime, len(modules)) == ("pytorch", 1)
+        del prepared
+        assert not modules
+    finally:
+        gc.enable()
+
+
+@pytest.mark.parametrize(
+    ("module_type", "saved_type", "prefix"), [(Wrapper, Dense, "net."), (Tied, Tied, "")]
+)
+def test_a_checkpoint_of_a_wrapped_or_tied_network_is_read(
+    tmp_path, module_type, saved_type, prefix
+):
+    saved = saved_type()
+    safetensors.torch.save_model(saved, tmp_path / "checkpoint")
+    checkpoint = read_checkpoint(tmp_path / "checkpoint")
+    weights, unused_names = import_backbone(load_model(module_type), checkpoint)
+    np.testing.assert_array_equal(weights[f"{prefix}layer.weight"], saved.layer.weight.detach())
+    assert unused_names == []
+
+
+def test_a_wrappers_own_parameter_must_be_in_the_checkpoint(tmp_path):
+    safetensors.torch.save_model(Dense(), tmp_path / "checkpoint")
+    with pytest.raises(InputError, match="'gain' is missing"):
+        import_backbone(load_model(WrapperWithParameter), read_checkpoint(tmp_path / "checkpoint"))
