@@ -58,6 +58,10 @@ class InferenceEngine:
         if self.closed_reason == "no_model":
             self.closed_reason = None
 
+    def stop_serving(self) -> None:
+        """Refuse every request until `start_serving`. None may be pending."""
+        self.core, self.closed_reason = None, self.closed_reason or "no_model"
+
     def start_draining(self) -> None:
         self.closed_reason = "draining"
         if self.core:
@@ -65,7 +69,7 @@ class InferenceEngine:
 
     def can_swap_model(self) -> bool:
         """Return whether no admitted request depends on the current version."""
-        if self._is_changing_tasks():
+        if self._needs_empty_queue():
             return not self.pending_count
         return self._running is None and not self._pinned_count
 
@@ -76,7 +80,8 @@ class InferenceEngine:
             self.core.budget.record_swap([task.importance for task in loaded.model.spec.tasks])
             task_count = loaded.model.task_count
             self._shared_state.set_serving_version(loaded.version, loaded.variant, task_count)
-            details = {"variant": loaded.variant, "runtime": loaded.prepared.runtime}
+            runtime, precision = loaded.prepared.runtime, loaded.prepared.precision
+            details = {"variant": loaded.variant, "runtime": runtime, "precision": precision}
             logger.info("model_swapped", extra={"version": loaded.version, **details})
 
     def check_arrival(
@@ -100,7 +105,7 @@ class InferenceEngine:
     def submit(self, request: Inference, now_s: float) -> str | None:
         """Admit `request`, or return why not."""
         core, task_indices, row_count = self.core, request.task_indices, request.row_count
-        if self.closed_reason or not core or (self.next_loaded and self._is_changing_tasks()):
+        if self.closed_reason or not core or (self.next_loaded and self._needs_empty_queue()):
             return self.count_refusal(self.closed_reason or "no_model", task_indices, row_count)
         if reason := core.submit(
             request, task_indices, row_count, request.arrival_s, request.deadline_s, now_s
@@ -193,9 +198,17 @@ class InferenceEngine:
             logger.warning("deadline_missed", extra=details)
         return cause
 
-    def _is_changing_tasks(self) -> bool:
+    def is_changing_runtime(self) -> bool:
+        """Return whether the next model runs at another speed than the latency model predicts."""
+        if not (self.loaded and self.next_loaded):
+            return False
+        old, new = self.loaded.prepared, self.next_loaded.prepared
+        return (old.runtime, old.precision) != (new.runtime, new.precision)
+
+    def _needs_empty_queue(self) -> bool:
         loaded, next_loaded = self.loaded, self.next_loaded
-        return bool(next_loaded and loaded and next_loaded.model is not loaded.model)
+        is_changing_tasks = next_loaded and loaded and next_loaded.model is not loaded.model
+        return bool(is_changing_tasks) or self.is_changing_runtime()
 
     def _remove_requests(self, requests: list[Inference]) -> None:
         backlog = self._shared_state.backlog

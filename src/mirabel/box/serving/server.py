@@ -206,8 +206,7 @@ class _Server:
             self._swap_by_s = min(self._swap_by_s, now_s + _SWAP_TIMEOUT_S)
             self._check_at_s = min(self._check_at_s, self._swap_by_s)
             if self._calibration is None:
-                calibrate = functools.partial(self._calibrate_device, loaded)
-                self._calibration = self._worker.submit(calibrate)
+                self._start_calibration(loaded)
         if core := self._engine.core:
             if self._loader.is_loading and not was_loading and not self._device.is_metered:
                 # The load takes its CPU time from the batches, at most half of theirs.
@@ -217,6 +216,10 @@ class _Server:
             gc.freeze()  # the backbone's objects, which a collection would take long to visit
             latency = self._calibration.result()
             self._engine.start_serving(ServingCore(self._serving, self._deadline_s, latency))
+
+    def _start_calibration(self, loaded: LoadedModel) -> None:
+        self._engine.stop_serving()
+        self._calibration = self._worker.submit(functools.partial(self._calibrate_device, loaded))
 
     def _calibrate_device(self, loaded: LoadedModel) -> LatencyModel:
         """Measure and warm the device. This runs in a thread while the loop refuses requests."""
@@ -248,7 +251,10 @@ class _Server:
         for connection in unsent:
             connection.close()
         self._swap_by_s = math.inf
-        self._engine.swap_model()
+        if self._engine.next_loaded and self._engine.is_changing_runtime():
+            self._start_calibration(self._engine.next_loaded)
+        else:
+            self._engine.swap_model()
 
     def _enforce_timeouts(self, now_s: float) -> bool:
         """Enforce the timeouts, and return whether to keep running."""

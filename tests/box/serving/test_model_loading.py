@@ -1,0 +1,62 @@
+"""A real server with a backbone whose runtime differs between versions."""
+
+import time
+
+import numpy as np
+import pytest
+
+from mirabel.learning.model.backbone import PreparedBackbone
+from mirabel.learning.model.spec import ModelSpec
+from mirabel.learning.reference import Perceptron
+from tests.support.serving import SPEC, create_images, encode_inference, run_server_process
+from tests.support.waiting import wait_until
+
+FAST_VERSION, SLOW_VERSION, FAILING_VERSION = 1, 2, 3
+SLOW_ROW_S = 0.03
+
+
+class VersionedBackbone(Perceptron):
+    """The test server seeds each version's weights with its number."""
+
+    def initialize_weights(self, seed):
+        weights = dict(super().initialize_weights(seed))
+        weights["layers.0.bias"] = np.full_like(weights["layers.0.bias"], seed)
+        return weights
+
+    def prepare(self, weights, thread_count):
+        version = weights["layers.0.bias"][0]
+        if version == FAILING_VERSION:
+            raise type("Fail", (Exception,), {})("as ONNX Runtime's exceptions are")
+
+        def compute_features(inputs):
+            time.sleep(SLOW_ROW_S * len(inputs) * (version == SLOW_VERSION))
+            return self.compute_features(weights, inputs)
+
+        precision = "fp32" if version == SLOW_VERSION else "int8"
+        return PreparedBackbone(compute_features, "test", precision)
+
+
+def create_backbone(spec):
+    return VersionedBackbone(spec, (8,))
+
+
+VERSIONED_SPEC = ModelSpec(SPEC.tasks, f"{__name__}:create_backbone")
+
+
+@pytest.mark.cluster
+def test_latency_is_calibrated_again_when_the_precision_changes(tmp_path):
+    request = encode_inference(create_images(32))  # takes 0.96 s on the slow version
+    with run_server_process(tmp_path, spec=VERSIONED_SPEC, deadline_ms=500) as server:
+        assert server.send_request(request).status == 200
+        server.serve_model(SLOW_VERSION)
+        assert server.send_request(request).status == 503
+        wait_until(lambda: server.send_request(encode_inference(create_images(1))).status == 200)
+
+
+def test_box_keeps_its_version_if_the_runtime_raises(tmp_path):
+    with run_server_process(tmp_path, spec=VERSIONED_SPEC) as server:
+        server.announce_model(FAILING_VERSION)
+        wait_until(lambda: "model_load_failed" in server.read_log())
+        reply = server.send_request(encode_inference(create_images(1)))
+        assert reply.document["model_version"] == str(FAST_VERSION)
+        server.serve_model(FAILING_VERSION + 1)
