@@ -11,7 +11,8 @@ from pathlib import Path
 
 import numpy as np
 
-from mirabel.box.storage.frames import AnsweredRequest, FrameSettings, FrameStore
+from mirabel.box.storage.frames import FrameSettings, FrameStore
+from mirabel.box.storage.recent_answers import AnsweredRequest
 from mirabel.learning.model.spec import ModelSpec
 from tests.support.serving import SPEC, encode_inference, encode_request, run_server_process
 

@@ -70,7 +70,7 @@ def test_only_a_count_has_a_tolerance(task_index, answer, label, expected):
 def test_labels_are_encoded_from_indices_and_names():
     assert [WEATHER.encode_label("wet"), PEOPLE.encode_label(17)] == [1, 17]
     assert OBJECTS.encode_label(["dog", 0, "dog"]) == 0b101
-    assert [OBJECTS.decode_label(0b101), OBJECTS.encode_label([])] == [[0, 2], 0]
+    assert [OBJECTS.decode_label(0b101), OBJECTS.encode_label([])] == [["pram", "dog"], 0]
     for task, value in [
         (WEATHER, 2),
         (WEATHER, True),
@@ -80,6 +80,37 @@ def test_labels_are_encoded_from_indices_and_names():
     ]:
         with pytest.raises(ValueError, match="is not a"):
             task.encode_label(value)
+
+
+RIDERS = TaskSpec("riders", 3, class_names=("1", "2", "3+"))
+
+
+@pytest.mark.parametrize(
+    ("task", "value"),
+    [
+        (OBJECTS, [0, 0, 1]),
+        (OBJECTS, [0, 0]),  # the mask of a version that had two classes
+        (TaskSpec("pair", 2, kind="multi_label"), [0, 1]),
+        (RIDERS, 1),
+        (TaskSpec("routes", 2, kind="multi_label", class_names=("1", "x")), [1]),
+    ],
+)
+def test_label_with_two_meanings_is_refused(task, value):
+    with pytest.raises(ValueError, match="could be"):
+        task.encode_label(value)
+
+
+@pytest.mark.parametrize("task", [WEATHER, OBJECTS, RIDERS, TaskSpec("a", 2, kind="multi_label")])
+def test_every_label_has_a_value_with_one_meaning(task):
+    for label in range(task.label_max + 1):
+        assert task.encode_label(task.decode_label(label)) == label
+
+
+def test_class_name_is_matched_in_any_spelling_that_fits_one_class():
+    task = TaskSpec("place", 3, class_names=("Caf\u00e9 stop", "US", "us"))
+    assert [task.encode_label(name) for name in (" cafe\u0301\u00a0STOP", "US", "us")] == [0, 1, 2]
+    with pytest.raises(ValueError, match="expected 3 booleans"):
+        OBJECTS.encode_label([True, False])
 
 
 def test_a_label_of_an_unknown_task_or_class_cannot_be_trained_on():

@@ -104,11 +104,15 @@ class _ExampleRing:
         self._write_offset = _allocate_counters(1)
         self._read_offset = _allocate_counters(1)
 
+    def has_capacity(self, row_count: int) -> bool:
+        stop = self._write_offset[0] + row_count * self._record_bytes
+        return stop - _round_down_to_page(self._read_offset[0]) <= len(self._memory)
+
     def append_row(self, row: tuple[object, ...]) -> bool:
+        if not self.has_capacity(1):
+            return False
         start = self._write_offset[0]
         stop = start + self._record_bytes
-        if stop - _round_down_to_page(self._read_offset[0]) > len(self._memory):
-            return False
         content = np.array(row, self._dtype).tobytes()
         record = memoryview(_RECORD_HEADER.pack(zlib.crc32(content), len(content)) + content)
         for part in self._split_range(start, stop):
@@ -295,6 +299,9 @@ class SharedState:
 
     def publish_device(self, serving_s: float, idle_account: IdleAccount) -> None:
         self._device.write(_DEVICE_FORMAT.pack(serving_s, *idle_account))
+
+    def can_record_labels(self, row_count: int) -> bool:
+        return self._examples.has_capacity(row_count)
 
     def record_label(
         self,

@@ -3,7 +3,6 @@ import time
 import numpy as np
 import pytest
 
-from mirabel.box.storage.recent_answers import RecentAnswers
 from mirabel.security.label_credentials import generate_label_credential
 from tests.support.serving import (
     create_images,
@@ -42,12 +41,65 @@ def test_label_for_an_id_of_several_tasks_needs_its_task(tmp_path, model_names):
         assert post_labels(server, ("frame", answers, "doors")).document["unknown"] == 1
 
 
-def test_id_stays_ambiguous_when_one_of_its_answers_is_evicted():
-    answers = RecentAnswers(bytes_max=100_000, timeout_s=60)
-    for task_index in (0, 1):
-        answers.get_newest_tables(0.0)[task_index]["frame"] = "answer"
-        answers.record_batch(1, 60_000)
-    assert answers.find_answers("frame") == {0: None, 1: "answer"}
+def test_id_stays_ambiguous_when_one_of_its_answers_is_evicted(tmp_path):
+    with run_server_process(tmp_path, label_store_bytes_max=1500) as server:
+        for name in ("crowding", "doors"):
+            path = f"/v2/models/{name}/infer"
+            server.send_request(encode_inference(create_images(1), path, id="frame"))
+        reply = post_labels(server, ("frame", 0), ("frame", 0, "crowding"), ("frame", 0, "doors"))
+        assert reply.document == {"accepted": 1, "unknown": 1, "ambiguous": 1}
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        {"stored_frames": {"sample_fraction": 1e-9}},
+        {"stored_frames": {}, "label_store_bytes_max": 1500},
+        {"stored_frames": {}, "label_store_bytes_max": 1},
+    ],
+    ids=["memory", "ids_on_disk", "memory_and_disk", "disk"],
+)
+def test_repeated_id_is_ambiguous_unless_its_frames_are_equal(tmp_path, options):
+    first, second = create_images(2)[:, None]
+    ambiguous = {"accepted": 0, "unknown": 0, "ambiguous": 1}
+    with run_server_process(tmp_path, **options) as server:
+        for request_id, frames in (("cameras", (first, second)), ("retry", (second, second))):
+            for frame in frames:
+                server.send_request(encode_inference(frame, id=request_id))
+            if request_id == "cameras":
+                assert post_labels(server, ("cameras", 1)).document == ambiguous
+        assert post_labels(server, ("retry", 1), ("retry", 2)).document["ambiguous"] == 2
+        assert post_labels(server, ("retry", 1)).document == {"accepted": 1, "unknown": 0}
+        assert post_labels(server, ("retry", 1)).document == {"accepted": 0, "unknown": 1}
+
+        # A repeated label must not move on to a later frame with its id.
+        server.send_request(encode_inference(first, id="retry"))
+        assert post_labels(server, ("retry", 1)).document == ambiguous
+        np.testing.assert_array_equal(server.shared_state.read_examples().inputs, second)
+
+
+def test_id_with_too_many_answers_to_compare_is_ambiguous(tmp_path):
+    first, second = create_images(2)[:, None]
+    with run_server_process(tmp_path) as server:
+        client = server.connect()
+        for frame in [first] + [second] * 300:
+            assert client.send_request(encode_inference(frame, id="frame")).status == 200
+        assert post_labels(server, ("frame", 1)).document["ambiguous"] == 1
+
+
+@pytest.mark.parametrize("options", [{}, {"stored_frames": {}, "label_store_bytes_max": 1}])
+def test_dropped_label_is_applied_whole_by_a_retry(tmp_path, monkeypatch, options):
+    monkeypatch.setattr("mirabel.box.shared_state.RING_ROW_COUNT", 20)
+    entries = [(request_id, [1] * 20) for request_id in "ab"]
+    with run_server_process(tmp_path, **options) as server:
+        for request_id, _ in entries:
+            server.send_request(encode_inference(create_images(20), id=request_id))
+        assert post_labels(server, *entries).document == {"accepted": 1, "unknown": 0, "dropped": 1}
+        assert len(server.shared_state.read_examples()) == 20
+        assert post_labels(server, *entries).document == {"accepted": 1, "unknown": 1}
+        assert len(server.shared_state.read_examples()) == 20
+        assert server.shared_state.read_demand(0).labelled[0] == 40
 
 
 @pytest.mark.parametrize("setting", [None, "label_credential_file", "allow_anonymous_labels"])

@@ -1,5 +1,7 @@
 """Every kind of task, all tasks at once, and tasks that a later version appends or removes."""
 
+import json
+
 import numpy as np
 import pytest
 import tritonclient.http as triton
@@ -76,6 +78,8 @@ def test_outputs_select_the_tasks_that_are_answered_and_can_be_labelled(server, 
         ("riders", 1, 41, [41]),
         ("hazards", 1, ["spill", 0], [0b101]),
         ("hazards", 2, [[], ["litter"]], [0, 0b010]),
+        ("hazards", 1, [False, False, True], [0b100]),
+        ("hazards", 2, [[True, True, False], [0]], [0b011, 0b001]),
     ],
 )
 def test_label_of_each_kind(server, client, task, row_count, label, expected):
@@ -83,6 +87,13 @@ def test_label_of_each_kind(server, client, task, row_count, label, expected):
     assert "no label was accepted" in post_label(server, id="a", task=task, label="x")["error"]
     assert post_label(server, id="a", task=task, label=label)["accepted"] == 1
     assert server.shared_state.read_examples().labels.tolist() == expected
+
+
+def test_metadata_routes_show_class_names(client):
+    expected = {"doors": ["open", "shut"], "hazards": ["ice", "litter", "spill"]}
+    assert client.get_model_metadata("_all")["class_names"] == expected
+    text = client.get_model_config("doors")["parameters"]["class_names"]["string_value"]
+    assert json.loads(text) == {"doors": expected["doors"]}
 
 
 def test_configuration_route(client):

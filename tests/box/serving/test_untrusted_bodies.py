@@ -19,7 +19,7 @@ from mirabel.box.serving.http import HeadCache, HttpError, RequestReader
 from mirabel.box.serving.inputs import JSON_STEP_BYTES, predict_scan_duration
 from mirabel.box.serving.jobs import Job, JobRunner
 from mirabel.box.serving.protocol import RequestDecoder
-from mirabel.box.storage.recent_answers import RecentAnswers
+from mirabel.box.storage.recent_answers import AnsweredRequest, RecentAnswers
 from mirabel.learning.model.model import load_model
 from mirabel.learning.model.spec import ModelSpec
 from tests.support.serving import (
@@ -79,7 +79,7 @@ def list_steps(request):
     head, _, body = parsed
     model, answers = load_model(SPEC), RecentAnswers(1 << 20, 60)
     if head.path == LABELS_PATH:
-        answers.get_newest_tables(0.0)[0]["answered"] = (None, 0, 0, 2)
+        answers.add_request(AnsweredRequest("answered", (0,), b"rows", [0, 0], 1, 0), 0.0)
         endpoint = labels.LabelEndpoint(
             model, lambda: dict(enumerate(SPEC.tasks)), answers, None, Mock()
         )

@@ -1,12 +1,16 @@
+import errno
 import os
 import signal
 import threading
+import time
 
 import numpy as np
 import pytest
 
 from mirabel.box.storage import frame_queue
-from mirabel.box.storage.frames import AnsweredRequest, FrameSettings, FrameStore
+from mirabel.box.storage.frames import FrameSettings, FrameStore
+from mirabel.box.storage.hash_index import HashIndex
+from mirabel.box.storage.recent_answers import AnsweredRequest
 from tests.support.serving import (
     create_images,
     encode_inference,
@@ -128,6 +132,75 @@ def test_frames_expire_also_if_the_clock_restarts_at_1970(tmp_path, wall_step_s)
         store.delete_segments()
         assert list_kept_numbers(store, 1) == expected
     assert count_file_bytes(tmp_path) == 0
+
+
+@pytest.mark.parametrize("is_set_before_reboot", [True, False])
+def test_boot_at_1970_does_not_expire_the_frames(tmp_path, is_set_before_reboot):
+    clock = Clock()
+    open_store(tmp_path, clock, expiry_s=7200).add_requests([create_request(0)])
+    clock.wall_s = 0.0
+    store = open_store(tmp_path, clock, expiry_s=7200)
+    store.add_requests([create_request(1)])
+    clock.wall_s = 1e9 + 3600
+    if is_set_before_reboot:
+        store.delete_segments()
+    for expected in ([0, 1], [1] if is_set_before_reboot else [], []):
+        assert list_kept_numbers(open_store(tmp_path, clock, expiry_s=7200), 2) == expected
+        clock.advance(3600)
+
+
+@pytest.mark.parametrize("damaged_byte", [1, 15], ids=["version", "time"])
+def test_frames_with_a_damaged_header_are_read_and_expire(tmp_path, damaged_byte):
+    clock = Clock()
+    clock.wall_s = time.time() + 1
+    for number in range(2):
+        open_store(tmp_path, clock).add_requests([create_request(number)])
+    index = min((tmp_path / "frames").glob("*.index"))
+    content = bytearray(index.read_bytes())
+    content[damaged_byte] ^= 2
+    index.write_bytes(content)
+    for expected in ([0, 1], []):
+        assert list_kept_numbers(open_store(tmp_path, clock), 2) == expected
+        clock.advance(86_400)
+    assert count_file_bytes(tmp_path) == 0
+
+
+@pytest.mark.parametrize("is_unreadable", [False, True], ids=["missing", "unreadable"])
+def test_frames_without_an_index_are_deleted(tmp_path, is_unreadable):
+    open_store(tmp_path).add_requests([create_request(0)])
+    (index,) = (tmp_path / "frames").glob("*.index")
+    index.unlink()
+    if is_unreadable:
+        index.mkdir()
+    assert open_store(tmp_path).count_bytes() == count_file_bytes(tmp_path) == 0
+
+
+def test_store_opens_once_a_full_disk_has_space(tmp_path):
+    has_space = threading.Event()
+
+    def create_store():
+        if not has_space.is_set():
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return open_store(tmp_path)
+
+    queue = frame_queue.FrameQueue(create_store, lambda: None)
+    assert queue.submit(lambda store: True).result() is None
+    has_space.set()
+    assert queue.submit(lambda store: True).result()
+    queue.add_request(create_request(0))
+    assert queue.submit(lambda store: list_kept_numbers(store, 1)).result() == [0]
+
+
+def test_hash_index_finds_every_position():
+    hashes = np.random.default_rng(0).integers(2**64 - 3000, 2**64, 12_000, np.uint64)
+    index = HashIndex(hashes[:1000])
+    for value in hashes[1000:].tolist():
+        index.append_hash(value)
+    queries = np.unique(np.array([5, *hashes[::100].tolist()], np.uint64))
+    actual = {row: list(positions) for row, positions in index.find_positions(queries).items()}
+    assert actual == {
+        row: np.flatnonzero(hashes == queries[row]).tolist() for row in range(1, len(queries))
+    }
 
 
 def test_torn_and_damaged_files_lose_only_their_frames(tmp_path):

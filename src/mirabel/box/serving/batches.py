@@ -45,10 +45,6 @@ class BatchResult(msgspec.Struct, frozen=True, gc=False):
     is_adapted: bool
 
 
-# One request's answer for one task: the batch, the first row, the first pair and the row count.
-Answer = tuple[BatchResult, int, int, int]
-
-
 def compute_batch(loaded: LoadedModel, requests: Sequence[Inference]) -> BatchResult | None:
     """Return None if the model raises an exception."""
     adapted = loaded.adaptation.read_model()

@@ -8,7 +8,6 @@ from mirabel.box.config import BoxConfig
 from mirabel.box.serving.acceptor import Acceptor
 from mirabel.box.serving.arrival import ArrivalClock
 from mirabel.box.serving.background import BackgroundWorker
-from mirabel.box.serving.batches import Answer
 from mirabel.box.serving.connection import ConnectionPool
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.event_loop import EventLoop
@@ -38,7 +37,7 @@ class HttpFrontend:
         row_count_max: int,
     ) -> None:
         settings = config.server
-        self._answers = answers = RecentAnswers[Answer](
+        self._answers = answers = RecentAnswers(
             settings.label_store_bytes_max or compute_default_bytes(model), settings.label_timeout_s
         )
         self._frames = frames = _open_frames(config, model, shared_state)

@@ -11,7 +11,7 @@ import numpy as np
 
 from mirabel.box.encoded_images import decode_images, open_images
 from mirabel.box.serving.background import BackgroundWorker
-from mirabel.box.serving.batches import Answer, BatchResult, Inference
+from mirabel.box.serving.batches import BatchResult, Inference
 from mirabel.box.serving.connection import Connection
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.http import Body, HttpError, RequestHead, decompress_body
@@ -27,8 +27,7 @@ from mirabel.box.serving.protocol import (
 )
 from mirabel.box.serving.refusals import LATE_REPLIES, REFUSAL_REPLIES
 from mirabel.box.storage.frame_queue import FrameQueue
-from mirabel.box.storage.frames import AnsweredRequest
-from mirabel.box.storage.recent_answers import RecentAnswers
+from mirabel.box.storage.recent_answers import AnsweredRequest, RecentAnswers
 from mirabel.common.errors import InputError
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import TaskSpec
@@ -60,7 +59,7 @@ class InferenceEndpoint:
         self,
         model: Model,
         engine: InferenceEngine,
-        answers: RecentAnswers[Answer],
+        answers: RecentAnswers,
         frames: FrameQueue | None,
         image_worker: BackgroundWorker,
         deadline_s: float,
@@ -137,8 +136,7 @@ class InferenceEndpoint:
             return 0
         counters, version, variant = self._engine.counters, result.version, result.variant
         provenance = encode_provenance(version, variant, result.precision, result.is_adapted)
-        late_count = first_row = first_pair = id_bytes = stored_count = 0
-        tables = self._answers.get_newest_tables(time.monotonic())
+        late_count = first_pair = 0
         connection, frames = exchanges[0].connection, self._frames
         for exchange in exchanges:
             if exchange.connection is not connection:
@@ -154,32 +152,26 @@ class InferenceEndpoint:
                 latency_s = now_s - exchange.arrival_s
                 counters.latency_counts[bisect_left(LATENCY_BOUNDS_S, latency_s)] += 1
                 counters.latency_sum_s += latency_s
-                if frames and request_id:
-                    answered = (exchange.inputs, result.labels[first_pair:end_pair])
-                    frames.add_request(
-                        AnsweredRequest(
-                            request_id,
-                            exchange.task_indices,
-                            *answered,
-                            version,
-                            variant,
-                        )
+                if request_id:
+                    answers = result.labels[first_pair:end_pair]
+                    answered = AnsweredRequest(
+                        request_id,
+                        exchange.task_indices,
+                        exchange.inputs,
+                        answers,
+                        version,
+                        variant,
                     )
-                for task_index in exchange.task_indices if request_id else ():
-                    tables[task_index][request_id] = (result, first_row, first_pair, row_count)
-                    first_pair += row_count
-                    id_bytes += len(request_id)
-                    stored_count += 1
+                    if frames:
+                        frames.add_request(answered)
+                    self._answers.add_request(answered, now_s)
             else:
                 content = _NOT_FINITE_REPLY
             exchange.content = content
-            first_row, first_pair = first_row + row_count, end_pair
+            first_pair = end_pair
         connection.flush()
-        if stored_count:
-            byte_count = id_bytes + result.inputs.nbytes + result.probabilities.nbytes
-            self._answers.record_batch(stored_count, byte_count)
-            if frames:
-                frames.flush()
+        if frames:
+            frames.flush()
         return late_count
 
     def send_late(self, exchanges: Sequence[Any]) -> None:

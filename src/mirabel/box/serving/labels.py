@@ -1,13 +1,12 @@
 """The `/v1/labels` route: match each label to its answer, and queue the example for training."""
 
-import functools
 import reprlib
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping
 
 import msgspec
 import numpy as np
 
-from mirabel.box.serving.batches import Answer
 from mirabel.box.serving.connection import Connection
 from mirabel.box.serving.http import Body, HttpError, RequestHead, decompress_body, encode_reply
 from mirabel.box.serving.inputs import JSON_STEP_BYTES, decode_json, predict_scan_duration
@@ -15,14 +14,20 @@ from mirabel.box.serving.jobs import Job, Reply, Steps, wait_for
 from mirabel.box.serving.protocol import RequestId
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.frame_queue import FrameQueue
-from mirabel.box.storage.frames import FrameStore, StoredAnswer
-from mirabel.box.storage.recent_answers import RecentAnswers
+from mirabel.box.storage.frames import StoredAnswer
+from mirabel.box.storage.recent_answers import (
+    ANSWER_COUNT_MAX_PER_ID,
+    AnsweredRequest,
+    RecentAnswers,
+)
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import TaskSpec
 
 _LOOKUP_COUNT = 256  # ids per search of the stored frames
-# A step with a duration waits for the jobs before it, whose marks the search must see.
+# A step with a duration waits for the jobs before it, so it sees their marks and their rows.
 _EXCLUSIVE_STEP_S = 1e-9
+
+_Answer = AnsweredRequest | StoredAnswer
 
 
 class _Label(msgspec.Struct, gc=False):
@@ -36,7 +41,7 @@ class _LabelsRequest(msgspec.Struct, gc=False):
 
 
 _REQUEST_DECODER = msgspec.json.Decoder(_LabelsRequest)
-_VALUE_DECODER = msgspec.json.Decoder(int | str | list[int | str | list[int | str]])
+_VALUE_DECODER = msgspec.json.Decoder(int | str | list[bool | int | str | list[bool | int | str]])
 
 
 class LabelEndpoint:
@@ -44,7 +49,7 @@ class LabelEndpoint:
         self,
         model: Model,
         get_tasks: Callable[[], Mapping[int, TaskSpec]],
-        answers: RecentAnswers[Answer],
+        answers: RecentAnswers,
         frames: FrameQueue | None,
         shared_state: SharedState,
     ) -> None:
@@ -70,34 +75,36 @@ class LabelEndpoint:
     def _apply_labels(self, head: RequestHead, body: Body) -> Steps[Reply]:
         """Check every label before applying any, so that an error leaves nothing half done."""
         body = yield from decompress_body(head, body)
-        yield predict_scan_duration(len(body)) + (_EXCLUSIVE_STEP_S if self._frames else 0.0)
+        yield predict_scan_duration(len(body)) + _EXCLUSIVE_STEP_S
         entries = decode_json(_REQUEST_DECODER, body, "labels").labels
         counts, tasks = dict.fromkeys(self.counts, 0), self._get_tasks()
         task_indices = {task.name: index for index, task in tasks.items()}
-        matches: dict[tuple[str, int], tuple[Answer | StoredAnswer, list[int]]] = {}
+        matches: dict[tuple[str, int], tuple[_Answer, list[list[int]]]] = {}
         entries.reverse()
         while entries:  # a part at a time, which also frees them in small steps
             part = [entries.pop() for _ in range(min(len(entries), _LOOKUP_COUNT))]
-            stored = yield from self._find_stored_answers([entry.id for entry in part])
+            answers_by_id = yield from self._find_answers({entry.id for entry in part})
             for entry in part:
                 yield 0.0
                 if entry.task is not None and entry.task not in task_indices:
                     name = reprlib.repr(entry.task)
                     raise _create_error(entry, f"task {name} is not one of {list(task_indices)}")
-                match = self._match_label(
-                    entry.id, task_indices.get(entry.task or ""), stored.get(entry.id, [])
-                )
+                task_index = task_indices.get(entry.task or "")
+                match = yield from self._match_label(answers_by_id[entry.id], task_index)
                 if isinstance(match, str) or match[0] not in tasks:
                     counts[match if isinstance(match, str) else "unknown"] += 1
                     continue
-                task_index, answer, row_count = match
-                labels = _encode_labels(entry, tasks[task_index], row_count)
-                counts["unknown"] += (entry.id, task_index) in matches
-                matches.setdefault((entry.id, task_index), (answer, labels))
-        for (request_id, task_index), (answer, labels) in matches.items():
+                task_index, answer = match
+                labels = _encode_labels(entry, tasks[task_index], answer.row_count)
+                matches.setdefault((entry.id, task_index), (answer, []))[1].append(labels)
+        for (request_id, task_index), (answer, (labels, *repeats)) in matches.items():
             yield 0.0
+            if any(other != labels for other in repeats):
+                counts["ambiguous"] += 1 + len(repeats)
+                continue
             outcome = yield from self._apply_label(request_id, task_index, answer, labels)
             counts[outcome] += 1
+            counts["unknown" if outcome == "accepted" else outcome] += len(repeats)
         if self._frames and matches:
             yield self._frames.submit(lambda store: None)  # the marks precede the reply
         for name, count in counts.items():
@@ -105,61 +112,95 @@ class LabelEndpoint:
         fields = {name: n for name, n in counts.items() if n or name in ("accepted", "unknown")}
         return encode_reply(200, msgspec.json.encode(fields))
 
-    def _find_stored_answers(self, request_ids: list[str]) -> Steps[dict[str, list[StoredAnswer]]]:
-        if self._frames is None:
-            return {}
-        future = self._frames.submit(lambda store: store.find_answers(request_ids))
-        return (yield from wait_for(future)) or {}
+    def _find_answers(self, request_ids: set[str]) -> Steps[dict[str, dict[int, list[_Answer]]]]:
+        """Return the answers by id and task, newest first, from memory and then from the disk."""
+        # No step ends between these two searches, so they cover the same requests.
+        recent = {request_id: self._answers.find_requests(request_id) for request_id in request_ids}
+        stored: dict[str, list[StoredAnswer]] = {}
+        if self._frames:
+            future = self._frames.submit(lambda store: store.find_answers(list(request_ids)))
+            stored = (yield from wait_for(future)) or {}
+        found = {}
+        for request_id, requests in recent.items():
+            yield 0.0
+            found[request_id] = _merge_answers(requests, stored.get(request_id, []))
+        return found
 
     def _match_label(
-        self, request_id: str, task_index: int | None, stored: list[StoredAnswer]
-    ) -> tuple[int, Answer | StoredAnswer, int] | str:
-        """Return the task, the answer and its row count, or how the label is counted."""
-        recent = self._answers.find_answers(request_id)
-        if task_index is None:
-            task_indices = recent.keys() | {answer.record.task_index for answer in stored}
-            if len(task_indices) != 1:
-                return "ambiguous" if task_indices else "unknown"
-            (task_index,) = task_indices
-        stored = [answer for answer in stored if answer.record.task_index == task_index]
-        answered = [answer for answer in stored if answer.record.row_count]
-        if len(answered) > 1:
+        self, answers_by_task: dict[int, list[_Answer]], task_index: int | None
+    ) -> Steps[tuple[int, _Answer] | str]:
+        """Return the task and its newest answer, or how the label is counted.
+
+        An id may repeat, as in a client's retry, only if all of its frames are known to be equal.
+        """
+        if sum(map(len, answers_by_task.values())) >= ANSWER_COUNT_MAX_PER_ID:
             return "ambiguous"
-        if len(stored) > len(answered):
-            return "unknown"  # it is marked as labelled
-        if answer := recent.get(task_index):
-            return task_index, answer, answer[3]
-        if answered and answered[0].record.inputs_offset >= 0:
-            return task_index, answered[0], answered[0].record.row_count
-        return "unknown"
+        if task_index is None:
+            if len(answers_by_task) != 1:
+                return "ambiguous" if answers_by_task else "unknown"
+            (task_index,) = answers_by_task
+        if task_index not in answers_by_task:
+            return "unknown"
+        newest, *earlier = answers_by_task[task_index]
+        if earlier:
+            inputs, _ = yield from self._read_rows(newest, task_index)
+            if not inputs:
+                return "ambiguous"
+            for answer in earlier:
+                if (yield from self._read_rows(answer, task_index))[0] != inputs:
+                    return "ambiguous"
+        return "unknown" if newest.labelled_tasks >> task_index & 1 else (task_index, newest)
+
+    def _read_rows(
+        self, answer: _Answer, task_index: int
+    ) -> Steps[tuple[bytes | bytearray, list[int]]]:
+        """Return the inputs and the box's answers. The inputs are empty if they are gone."""
+        yield 0.0
+        if isinstance(answer, AnsweredRequest):
+            return answer.inputs, answer.get_answers(task_index)
+        future = self._frames and self._frames.submit(lambda store: store.read_rows(answer))
+        return (future and (yield from wait_for(future))) or (b"", [])
 
     def _apply_label(
-        self, request_id: str, task_index: int, answer: Answer | StoredAnswer, labels: list[int]
+        self, request_id: str, task_index: int, answer: _Answer, labels: list[int]
     ) -> Steps[str]:
-        """Return how the label is counted."""
-        frames, model = self._frames, self._model
-        if isinstance(answer, StoredAnswer):
-            read = functools.partial(FrameStore.read_rows, answer=answer)
-            if not frames or not (rows := (yield from wait_for(frames.submit(read)))):
-                return "unknown"
-            inputs = np.frombuffer(rows[0], model.input_dtype).reshape(-1, *model.spec.input_shape)
-            answers, version, variant = rows[1], answer.record.version, answer.record.variant
-        elif self._answers.take_answer(request_id, task_index, answer):
-            result, first_row, first_pair, row_count = answer
-            inputs, version, variant = result.inputs[first_row:], result.version, result.variant
-            answers = result.labels[first_pair : first_pair + row_count]
-        else:
+        """Return how the label is counted. Only `accepted` consumes the answer."""
+        content, answers = yield from self._read_rows(answer, task_index)
+        if not content:
             return "unknown"
-        if frames:
-            frames.submit(lambda store: store.mark_labelled(request_id, task_index))
-        task, has_room = self._get_tasks()[task_index], True
+        if not self._shared_state.can_record_labels(len(labels)):
+            return "dropped"
+        if isinstance(answer, AnsweredRequest):
+            answer.labelled_tasks |= 1 << task_index
+        if self._frames:
+            self._frames.submit(lambda store: store.mark_labelled(request_id, task_index))
+        model, task = self._model, self._get_tasks()[task_index]
+        inputs = np.frombuffer(content, model.input_dtype).reshape(-1, *model.spec.input_shape)
         for row, label in enumerate(labels):
             is_wrong = task.is_wrong(answers[row], label)
-            has_room &= self._shared_state.record_label(
-                inputs[row], task_index, label, is_wrong, version, variant
+            self._shared_state.record_label(
+                inputs[row], task_index, label, is_wrong, answer.version, answer.variant
             )
             yield 0.0
-        return "accepted" if has_room else "dropped"
+        return "accepted"
+
+
+def _merge_answers(
+    recent: list[AnsweredRequest], stored: list[StoredAnswer]
+) -> dict[int, list[_Answer]]:
+    """Both stores drop their oldest requests first, so their i-th newest are the same request."""
+    merged = defaultdict[int, list[_Answer]](list)
+    for request in recent[:ANSWER_COUNT_MAX_PER_ID]:
+        for task_index in request.task_indices:
+            merged[task_index].append(request)
+    stored_counts = Counter[int]()
+    for answer in stored:
+        answers, index = merged[answer.task_index], stored_counts[answer.task_index]
+        stored_counts[answer.task_index] += 1
+        twin = answers[index] if index < len(answers) else None
+        if not (isinstance(twin, AnsweredRequest) and twin.inputs):
+            answers[index : index + 1] = [answer]
+    return merged
 
 
 def _encode_labels(entry: _Label, task: TaskSpec, row_count: int) -> list[int]:

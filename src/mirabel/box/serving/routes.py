@@ -19,7 +19,7 @@ from mirabel.box.serving.http import Body, HttpError, RequestHead, encode_reply
 from mirabel.box.serving.inference import InferenceEndpoint, InferenceRoute
 from mirabel.box.serving.labels import LabelEndpoint
 from mirabel.box.serving.metrics import encode_metrics
-from mirabel.box.serving.outputs import list_outputs
+from mirabel.box.serving.outputs import ALL_TASKS, list_outputs
 from mirabel.box.serving.protocol import ENCODED_INPUT, JSON_LENGTH_HEADER, accepts_encoded_images
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.shared_state import SharedState
@@ -124,6 +124,11 @@ class Router:
     def _describe_model(self, name: str, version: str | None, action: str | None) -> bytes:
         spec, loaded = self._inference.get_model().spec, self._engine.loaded
         outputs = [output.describe_tensor(-1) for output in list_outputs(spec, name)]
+        class_names = {
+            task.name: task.class_names
+            for task in spec.tasks
+            if task.class_names and name in (task.name, ALL_TASKS)
+        }
         if version is not None:
             self._inference.check_version(version)
         if action == "/ready":
@@ -139,7 +144,10 @@ class Router:
             optional = {"optional": len(inputs) > 1}
             document["input"] = [_convert_to_config(tensor) | optional for tensor in inputs]
             document["output"] = [_convert_to_config(tensor) for tensor in outputs]
+            text = msgspec.json.encode(class_names).decode()
+            document["parameters"] = {"class_names": {"string_value": text}}
         else:
+            document["class_names"] = class_names
             versions = [str(loaded.version)] if loaded else []
             document |= {"versions": versions, "inputs": inputs, "outputs": outputs}
         return _encode_json_reply(document)

@@ -6,7 +6,10 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
-from mirabel.box.storage.frames import AnsweredRequest, FrameStore
+import msgspec
+
+from mirabel.box.storage.frames import FrameStore
+from mirabel.box.storage.recent_answers import AnsweredRequest
 
 logger = logging.getLogger(__name__)
 
@@ -28,7 +31,8 @@ class FrameQueue:
         """`wake` is called when a future from `submit` is done."""
         self._wake = wake
         self._executor = ThreadPoolExecutor(max_workers=1)
-        self._store = self._executor.submit(create_store)
+        self._create_store = create_store
+        self._store: FrameStore | None = None
         self._requests: deque[AnsweredRequest] = deque()
         self._writing: Future[object] | None = None
         # Each of these has one writer: the loop the first of a pair, and the thread the second.
@@ -36,6 +40,7 @@ class FrameQueue:
         self._lost_count = self._handled_lost_count = 0
         self._submitted_count = self._done_count = 0
         self._is_failing = False
+        self.submit(lambda store: None)
 
     @property
     def is_busy(self) -> bool:
@@ -43,26 +48,28 @@ class FrameQueue:
 
     def get_store(self) -> FrameStore | None:
         """Return the store, for reading its counters, once it has opened."""
-        is_open = self._store.done() and self._store.exception() is None
-        return self._store.result() if is_open else None
+        return self._store
 
     def add_request(self, request: AnsweredRequest) -> None:
         if len(self._requests) >= _QUEUED_COUNT_MAX:
             self._lost_count += 1
             return
-        if self._added_bytes - self._removed_bytes > _QUEUED_BYTES_MAX:
-            request = request._replace(inputs=b"")
+        is_full = self._added_bytes - self._removed_bytes > _QUEUED_BYTES_MAX
+        # A copy, because the memory's eviction clears the inputs of `request`.
+        request = msgspec.structs.replace(request, inputs=b"" if is_full else request.inputs)
         self._added_bytes += len(request.inputs)
         self._requests.append(request)
 
     def flush(self) -> None:
         """Start writing what was added."""
-        if self._writing is None or self._writing.running() or self._writing.done():
+        writing = self._writing
+        if self._requests and (writing is None or writing.running() or writing.done()):
             self._submitted_count += 1
             self._writing = self._executor.submit(self._run_operation, lambda store: None)
 
     def delete_expired(self) -> None:
-        self._executor.submit(lambda: self._store.result().delete_segments())
+        if self._store:
+            self._executor.submit(self._store.delete_segments)
 
     def submit(self, operation: Callable[[FrameStore], T]) -> Future[T | None]:
         """Run `operation` after writing what was added. If the disk fails, give None."""
@@ -75,11 +82,11 @@ class FrameQueue:
         requests = [self._requests.popleft() for _ in range(len(self._requests))]
         byte_count = sum(len(request.inputs) for request in requests)
         try:
-            store = self._store.result()
+            store = self._store = self._store or self._create_store()
             if self._is_failing or self._handled_lost_count != self._lost_count:
                 self._handled_lost_count = self._lost_count
                 store.delete_all()
-                requests = [request._replace(inputs=b"") for request in requests]
+                requests = [msgspec.structs.replace(request, inputs=b"") for request in requests]
             store.delete_segments()
             store.add_requests(requests)
             result = operation(store)

@@ -8,13 +8,12 @@ frame with the same id. As in the label log, nothing is fsynced, and checksums e
 
 import contextlib
 import hashlib
+import logging
 import os
 import shutil
 import struct
 import time
 import zlib
-from array import array
-from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -23,9 +22,11 @@ from typing import Annotated, NamedTuple
 import msgspec
 import numpy as np
 
-from mirabel.common.errors import InputError
+from mirabel.box.storage.hash_index import HashIndex
+from mirabel.box.storage.recent_answers import ANSWER_COUNT_MAX_PER_ID, AnsweredRequest
 from mirabel.common.structs import PositiveFloat, PositiveInt, Settings
-from mirabel.learning.model.spec import TASK_COUNT_MAX
+
+logger = logging.getLogger(__name__)
 
 FORMAT_VERSION = 1
 
@@ -36,7 +37,7 @@ _RECORD = struct.Struct("<QBbHqqqI")
 # Against `bytes_max` a record counts as this much, which bounds the memory of the ids' hashes.
 _RECORD_CHARGE_BYTES = 256
 _BURST_S = 60.0  # of `write_bytes_per_s_max`
-_RECORD_COUNT_MAX_PER_ID = 2 * TASK_COUNT_MAX + 1  # so many include a repeated answer
+_CLOCK_STEP_MIN_S = 60.0  # a smaller change of the wall clock is not worth a write
 
 
 class FrameSettings(Settings, frozen=True):
@@ -46,15 +47,6 @@ class FrameSettings(Settings, frozen=True):
     expiry_s: PositiveFloat = 86_400.0
     bytes_max: Annotated[int, msgspec.Meta(ge=1 << 16, le=1 << 40)] = 1 << 30
     write_bytes_per_s_max: PositiveInt = 256 << 10
-
-
-class AnsweredRequest(NamedTuple):
-    id: str
-    task_indices: tuple[int, ...]
-    inputs: bytes | bytearray  # empty if the frame is not to be kept
-    answers: list[int]  # by task, then by row
-    version: int
-    variant: int
 
 
 class Record(NamedTuple):
@@ -76,7 +68,8 @@ class _Segment:
     index_path: Path
     started_at_s: float  # wall time
     opened_at_s: float  # monotonic time
-    id_hashes: "array[int]"
+    id_hashes: HashIndex
+    is_from_earlier_boot: bool
     data_bytes: int = 0
 
     @property
@@ -88,8 +81,27 @@ class _Segment:
 
 
 class StoredAnswer(NamedTuple):
+    """One task's answer, without its rows."""
+
     record: Record
     data_path: Path
+    labelled_tasks: int  # a bitmask, as in `AnsweredRequest`
+
+    @property
+    def task_index(self) -> int:
+        return self.record.task_index
+
+    @property
+    def row_count(self) -> int:
+        return self.record.row_count
+
+    @property
+    def version(self) -> int:
+        return self.record.version
+
+    @property
+    def variant(self) -> int:
+        return self.record.variant
 
 
 def _hash_id(request_id: str) -> int:
@@ -120,9 +132,16 @@ class FrameStore:
         self._allowed_at_s = read_monotonic_clock()
         self._open_segment: _Segment | None = None
         self.stored_count = self.skipped_count = 0  # requests
+        try:
+            paths = sorted(self._directory.glob("[0-9]" * 12 + ".index"))
+            self._segments = [_load_segment(path, self._allowed_at_s) for path in paths]
+        except OSError as error:  # an id that cannot be read might be one that repeats
+            logger.warning("stored_frames_failed", extra={"error": str(error)})
+            remove_frames(data_dir)
+            self._segments = []
         self._directory.mkdir(mode=0o700, exist_ok=True)
-        paths = sorted(self._directory.glob("[0-9]" * 12 + ".index"))
-        self._segments = [self._load_segment(path) for path in paths]
+        for path in set(self._directory.glob("*.data")) - {s.data_path for s in self._segments}:
+            path.unlink()
         self.delete_segments()
 
     def count_bytes(self) -> int:
@@ -144,10 +163,26 @@ class FrameStore:
             self.skipped_count += not is_kept
 
     def find_answers(self, request_ids: Sequence[str]) -> dict[str, list[StoredAnswer]]:
-        """Return the records of each id that has any, the marks of labelled answers included."""
-        ids_by_hash = {_hash_id(request_id): request_id for request_id in request_ids}
-        found = self._find_records(np.array(sorted(ids_by_hash), np.uint64))
-        return {ids_by_hash[id_hash]: answers for id_hash, answers in found.items()}
+        """Return the answers of each id that has any, newest first."""
+        hashes = np.array([_hash_id(request_id) for request_id in request_ids], np.uint64)
+        found: dict[str, list[StoredAnswer]] = {}
+        marks = dict.fromkeys(request_ids, 0)  # the tasks whose newest answer is labelled
+        for segment in reversed(self._segments):
+            for index, positions in segment.id_hashes.find_positions(hashes).items():
+                request_id = request_ids[index]
+                answers = found.setdefault(request_id, [])
+                with segment.index_path.open("rb", buffering=0) as file:
+                    for position in reversed(positions):
+                        if len(answers) == ANSWER_COUNT_MAX_PER_ID:
+                            break
+                        offset = _HEADER.size + int(position) * _RECORD.size
+                        content = os.pread(file.fileno(), _RECORD.size, offset)
+                        if (record := Record(*_RECORD.unpack(content))).row_count:
+                            answer = StoredAnswer(record, segment.data_path, marks[request_id])
+                            answers.append(answer)
+                        else:
+                            marks[request_id] |= 1 << record.task_index
+        return found
 
     def mark_labelled(self, request_id: str, task_index: int) -> None:
         mark = Record(_hash_id(request_id), task_index)
@@ -156,6 +191,8 @@ class FrameStore:
     def read_rows(self, answer: StoredAnswer) -> tuple[bytes, list[int]] | None:
         """Return the inputs and the box's answers, or None if they have expired or are damaged."""
         record = answer.record
+        if record.inputs_offset < 0:
+            return None
         try:
             with answer.data_path.open("rb", buffering=0) as file:
                 input_bytes = record.row_count * self._row_bytes
@@ -170,8 +207,9 @@ class FrameStore:
     def delete_segments(self, extra_bytes: int = 0) -> None:
         """Enforce the expiry and the size limit, leaving room for `extra_bytes`."""
         segments, settings = self._segments, self._settings
+        self._follow_wall_clock()
         while segments and (
-            max(map(self._get_age_s, segments)) >= settings.expiry_s
+            self._get_oldest_age_s() >= settings.expiry_s
             or self.count_bytes() + extra_bytes > settings.bytes_max
             or len(segments) > _SEGMENT_COUNT_MAX
         ):
@@ -188,53 +226,54 @@ class FrameStore:
         segment.data_path.unlink(missing_ok=True)
         segment.index_path.unlink(missing_ok=True)
 
-    def _get_age_s(self, segment: _Segment) -> float:
-        """A wall clock that was set back, or that starts at 1970, does not stop the ageing."""
-        wall_age_s = self._read_wall_clock() - segment.started_at_s
-        return max(wall_age_s, self._read_monotonic_clock() - segment.opened_at_s)
+    def _follow_wall_clock(self) -> None:
+        """When the clock is set, correct the times that this boot wrote before."""
+        offset_s = self._read_wall_clock() - self._read_monotonic_clock()
+        for segment in reversed(self._segments):
+            if segment.is_from_earlier_boot:
+                break
+            started_at_s = segment.opened_at_s + offset_s
+            if abs(started_at_s - segment.started_at_s) >= _CLOCK_STEP_MIN_S:
+                segment.started_at_s = started_at_s
+                with segment.index_path.open("r+b") as file:
+                    file.write(_HEADER.pack(FORMAT_VERSION, started_at_s))
 
-    def _load_segment(self, index_path: Path) -> _Segment:
-        content = index_path.read_bytes().ljust(_HEADER.size, b"\0")
-        version, started_at_s = _HEADER.unpack_from(content)
-        if version > FORMAT_VERSION:
-            raise InputError(f"{index_path} has format {version}, expected {FORMAT_VERSION}")
-        count = (len(content) - _HEADER.size) // _RECORD.size
-        words = np.frombuffer(content, "<u8", count * _RECORD.size // 8, _HEADER.size)
-        id_hashes = array("Q", words[:: _RECORD.size // 8].astype(np.uint64).tobytes())
-        # A header that a power loss has zeroed says nothing of the segment's age.
-        started_at_s = started_at_s if version else self._read_wall_clock()
-        segment = _Segment(index_path, started_at_s, self._read_monotonic_clock(), id_hashes)
-        with contextlib.suppress(FileNotFoundError):
-            segment.data_bytes = segment.data_path.stat().st_size
-        return segment
+    def _get_oldest_age_s(self) -> float:
+        """Segments are in order of age, so a wrong time in a later one cannot expire the oldest.
+
+        A time in the future is wrong too, and the next segment's is a lower bound of the age.
+        """
+        now_s = self._read_wall_clock()
+        ages_s = (now_s - segment.started_at_s for segment in self._segments)
+        wall_age_s = next((age_s for age_s in ages_s if age_s >= 0), 0.0)
+        return max(wall_age_s, self._read_monotonic_clock() - self._segments[0].opened_at_s)
 
     def _get_open_segment(self) -> _Segment:
-        segment, settings = self._open_segment, self._settings
+        segment, settings, now_s = self._open_segment, self._settings, self._read_monotonic_clock()
         if (
             segment is None
             or segment.count_bytes() * _SEGMENT_COUNT >= settings.bytes_max
-            or self._get_age_s(segment) * _SEGMENT_COUNT >= settings.expiry_s
+            or (now_s - segment.opened_at_s) * _SEGMENT_COUNT >= settings.expiry_s
         ):
             number = int(self._segments[-1].index_path.stem) + 1 if self._segments else 1
             path = self._directory / f"{number:012d}.index"
             started_at_s = self._read_wall_clock()
             path.write_bytes(_HEADER.pack(FORMAT_VERSION, started_at_s))
-            segment = _Segment(path, started_at_s, self._read_monotonic_clock(), array("Q"))
+            segment = _Segment(path, started_at_s, now_s, HashIndex(), is_from_earlier_boot=False)
             segment.data_path.write_bytes(b"")
             self._segments.append(segment)
             self._open_segment = segment
         return segment
 
     def _append_request(self, id_hash: int, request: AnsweredRequest, is_kept: bool) -> None:
-        task_count = len(request.task_indices)
-        row_count = len(request.answers) // task_count
+        task_count, row_count = len(request.task_indices), request.row_count
         data = bytearray(request.inputs if is_kept else b"")
         self.delete_segments(len(data) + task_count * (8 * row_count + _RECORD_CHARGE_BYTES))
         segment, records, inputs_checksum = self._get_open_segment(), [], zlib.crc32(data)
-        for position, task_index in enumerate(request.task_indices):
+        for task_index in request.task_indices:
             record = Record(id_hash, task_index, request.variant, row_count, request.version)
             if is_kept:
-                values = request.answers[position * row_count : (position + 1) * row_count]
+                values = request.get_answers(task_index)
                 answers, start = struct.pack(f"<{row_count}q", *values), segment.data_bytes
                 record = record._replace(inputs_offset=start, answers_offset=start + len(data))
                 record = record._replace(checksum=record.compute_checksum(inputs_checksum, answers))
@@ -253,22 +292,22 @@ class FrameStore:
                     file.write(content)
         self._open_segment = segment
         segment.data_bytes += len(data)
-        segment.id_hashes.extend(record.id_hash for record in records)
+        for record in records:
+            segment.id_hashes.append_hash(record.id_hash)
         self._allowed_bytes -= len(data) + len(index)
 
-    def _find_records(self, sorted_hashes: np.ndarray) -> defaultdict[int, list[StoredAnswer]]:
-        found = defaultdict[int, list[StoredAnswer]](list)
-        for segment in reversed(self._segments):
-            hashes = np.array(segment.id_hashes, np.uint64)
-            nearest = sorted_hashes.searchsorted(hashes)
-            positions = np.flatnonzero(sorted_hashes.take(nearest, mode="clip") == hashes)
-            if not len(positions):
-                continue
-            with segment.index_path.open("rb", buffering=0) as file:
-                for id_hash in sorted_hashes[np.bincount(nearest[positions]).nonzero()].tolist():
-                    room = _RECORD_COUNT_MAX_PER_ID - len(found[id_hash])
-                    for position in positions[hashes[positions] == id_hash][:room].tolist():
-                        offset = _HEADER.size + position * _RECORD.size
-                        fields = _RECORD.unpack(os.pread(file.fileno(), _RECORD.size, offset))
-                        found[id_hash].append(StoredAnswer(Record(*fields), segment.data_path))
-        return found
+
+def _load_segment(index_path: Path, now_s: float) -> _Segment:
+    content = index_path.read_bytes().ljust(_HEADER.size, b"\0")
+    version, started_at_s = _HEADER.unpack_from(content)
+    if version != FORMAT_VERSION:
+        # Its frames must still expire, and their checksums decide whether they can be read.
+        logger.warning("stored_frames_damaged", extra={"path": str(index_path), "format": version})
+        started_at_s = index_path.stat().st_mtime
+    count = (len(content) - _HEADER.size) // _RECORD.size
+    words = np.frombuffer(content, "<u8", count * _RECORD.size // 8, _HEADER.size)
+    id_hashes = HashIndex(words[:: _RECORD.size // 8])
+    segment = _Segment(index_path, started_at_s, now_s, id_hashes, is_from_earlier_boot=True)
+    with contextlib.suppress(FileNotFoundError):
+        segment.data_bytes = segment.data_path.stat().st_size
+    return segment

@@ -1,20 +1,39 @@
 """Answered requests that wait in memory for their labels."""
 
-from collections import defaultdict, deque
+from collections import deque
 from dataclasses import dataclass, field
-from typing import Generic, TypeVar
+
+import msgspec
 
 from mirabel.learning.model.model import Model
 
-T = TypeVar("T")
+# Bounds the work of one label. An id with so many answers, over all tasks, is ambiguous.
+ANSWER_COUNT_MAX_PER_ID = 256
 
 _GENERATION_COUNT = 8
-_BATCH_OVERHEAD_BYTES = 800
-_ENTRY_OVERHEAD_BYTES = 200
+_REQUEST_OVERHEAD_BYTES = 320
 # By default the store holds two minutes at 20 frames a second, within these bounds.
 _DEFAULT_ROW_COUNT = 2400
 _DEFAULT_BYTES_MIN = 16 << 20
 _DEFAULT_BYTES_MAX = 256 << 20
+
+
+class AnsweredRequest(msgspec.Struct, gc=False):
+    id: str
+    task_indices: tuple[int, ...]
+    inputs: bytes | bytearray  # empty if the frame is not kept
+    answers: list[int]  # by task, then by row
+    version: int
+    variant: int
+    labelled_tasks: int = 0  # a bitmask
+
+    @property
+    def row_count(self) -> int:
+        return len(self.answers) // len(self.task_indices)
+
+    def get_answers(self, task_index: int) -> list[int]:
+        start = self.task_indices.index(task_index) * self.row_count
+        return self.answers[start : start + self.row_count]
 
 
 def compute_default_bytes(model: Model) -> int:
@@ -23,29 +42,27 @@ def compute_default_bytes(model: Model) -> int:
 
 
 @dataclass(slots=True)
-class _Generation(Generic[T]):
+class _Generation:
     started_at_s: float
     byte_count: int = 0
-    # By task index, then by id. None marks an answer that was labelled or evicted.
-    tables: defaultdict[int, dict[str, T | None]] = field(default_factory=lambda: defaultdict(dict))
+    requests: dict[str, tuple[AnsweredRequest, ...]] = field(default_factory=dict)  # newest first
 
 
-class RecentAnswers(Generic[T]):
+class RecentAnswers:
     """Eviction drops the oldest generation, so it costs nothing per request.
 
-    The ids of the last evicted generation stay. Otherwise an id that was answered for two tasks,
-    one on each side of that boundary, would look as if it had only one.
+    The last evicted generation stays, without its frames. Otherwise an id with one request on each
+    side of that boundary would look as if it had only one.
     """
 
     def __init__(self, bytes_max: int, timeout_s: float) -> None:
         self._bytes_max = bytes_max
         self._timeout_s = timeout_s
-        self._generations: deque[_Generation[T]] = deque()  # newest first
-        self._evicted: _Generation[T] = _Generation(0.0)
+        self._generations: deque[_Generation] = deque()  # newest first
+        self._evicted = _Generation(0.0)
         self.byte_count = 0
 
-    def get_newest_tables(self, now_s: float) -> defaultdict[int, dict[str, T | None]]:
-        """Return where to add one batch's answers. Call `record_batch` after adding them."""
+    def add_request(self, request: AnsweredRequest, now_s: float) -> None:
         generations = self._generations
         if (
             not generations
@@ -54,12 +71,11 @@ class RecentAnswers(Generic[T]):
         ):
             self.evict_expired(now_s)
             generations.appendleft(_Generation(now_s))
-        return generations[0].tables
-
-    def record_batch(self, entry_count: int, content_bytes: int) -> None:
-        byte_count = _BATCH_OVERHEAD_BYTES + _ENTRY_OVERHEAD_BYTES * entry_count + content_bytes
-        self._generations[0].byte_count += byte_count
-        self.byte_count += byte_count
+        requests = generations[0].requests
+        requests[request.id] = (request, *requests.get(request.id, ())[:ANSWER_COUNT_MAX_PER_ID])
+        byte_count = len(request.id) + len(request.inputs) + 8 * len(request.answers)
+        generations[0].byte_count += _REQUEST_OVERHEAD_BYTES + byte_count
+        self.byte_count += _REQUEST_OVERHEAD_BYTES + byte_count
         while self.byte_count > self._bytes_max:
             self._evict_generation()
 
@@ -68,26 +84,17 @@ class RecentAnswers(Generic[T]):
         while self._generations and self._generations[-1].started_at_s < expired_before_s:
             self._evict_generation()
 
-    def find_answers(self, request_id: str) -> dict[int, T | None]:
-        """Return the newest answer with `request_id` for each task that has one."""
-        answers: dict[int, T | None] = {}
-        for generation in (*self._generations, self._evicted):
-            for task_index, table in generation.tables.items():
-                if request_id in table:
-                    answers.setdefault(task_index, table[request_id])
-        return answers
-
-    def take_answer(self, request_id: str, task_index: int, answer: T) -> bool:
-        """Mark `answer` as labelled. Return False if it already is, or was evicted or replaced."""
-        for generation in self._generations:
-            table = generation.tables.get(task_index, {})
-            if table.get(request_id) is answer:
-                table[request_id] = None
-                return True
-        return False
+    def find_requests(self, request_id: str) -> list[AnsweredRequest]:
+        """Return the requests with `request_id`, newest first."""
+        return [
+            request
+            for generation in (*self._generations, self._evicted)
+            for request in generation.requests.get(request_id, ())
+        ]
 
     def _evict_generation(self) -> None:
         evicted = self._evicted = self._generations.pop()
         self.byte_count -= evicted.byte_count
-        for task_index, table in evicted.tables.items():
-            evicted.tables[task_index] = dict.fromkeys(table)
+        for requests in evicted.requests.values():
+            for request in requests:
+                request.inputs = b""

@@ -16,7 +16,7 @@ _DEVICE_TIME_PATTERN = re.compile(
     rb"^mirabel_box_(serving|training)_seconds_total (\S+)", re.MULTILINE
 )
 
-LabelEntry = tuple[int, int | list[int]]  # a request's id and its label
+LabelEntry = tuple[int, object]  # a request's id and its label
 
 
 class _Output(msgspec.Struct, gc=False):

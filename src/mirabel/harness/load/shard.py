@@ -156,7 +156,7 @@ class Shard:
         if sent_label != NO_LABEL and predicted_label is not None:
             self._queue_label(box_index, request_id, task.decode_label(sent_label))
 
-    def _queue_label(self, box_index: int, request_id: int, label: int | list[int]) -> None:
+    def _queue_label(self, box_index: int, request_id: int, label: object) -> None:
         now_ns = time.monotonic_ns()
         batch = self._last_label_batches.get(box_index)
         if batch is None or now_ns >= batch[0] + _LABEL_BATCH_NS:

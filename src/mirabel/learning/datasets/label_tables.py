@@ -196,7 +196,7 @@ def _convert_column(table: LabelTable, name: str, kind: TaskKind | None) -> tupl
         raise InputError(f"the column {name[:80]!r} is not a valid task: {error}") from None
     labels_by_value = {}
     for value in values:
-        label = [indices[item] for item in items[value]]
+        label = [indices[item] if is_numeric else item for item in items[value]]
         try:
             labels_by_value[value] = task.encode_label(label if kind == "multi_label" else label[0])
         except ValueError as error:

@@ -4,8 +4,13 @@ A label of any kind of task is one non-negative 64-bit integer: a class index, a
 multi-label task a bitmask in which bit `i` is class `i`. An answer is encoded in the same way.
 """
 
+import functools
+import itertools
 import math
 import reprlib
+import unicodedata
+from collections import Counter
+from collections.abc import Sequence
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -22,6 +27,7 @@ NO_LABEL = -1
 TaskKind = Literal["classification", "count", "multi_label"]
 ClassName = Annotated[str, msgspec.Meta(min_length=1, max_length=CLASS_NAME_LENGTH_MAX)]
 
+_INVISIBLE_CHARACTERS = dict.fromkeys(map(ord, "\u00ad\u200b\u200e\u200f\u2060\ufeff"))
 _CLASS_COUNT_RANGES = {
     "classification": (2, CLASS_COUNT_MAX),
     "count": (1, 1),
@@ -35,6 +41,21 @@ def is_wrong(answers: Any, labels: Any, tolerances: Any) -> Any:
     Only a count has a tolerance above 0, so a class or a set of classes must equal its label.
     """
     return abs(answers - labels) > tolerances * labels
+
+
+def normalize_class_name(name: str) -> str:
+    """Letter case, Unicode composition, and invisible or repeated spaces do not make a class."""
+    visible = name.translate(_INVISIBLE_CHARACTERS)
+    return " ".join(unicodedata.normalize("NFC", visible).lower().split())
+
+
+@functools.lru_cache(maxsize=4 * TASK_COUNT_MAX)
+def _index_class_names(names: tuple[str, ...]) -> dict[str, int]:
+    """Map each name to its index, and each normalized name that only one class has."""
+    normalized = list(map(normalize_class_name, names))
+    counts = Counter(normalized)
+    indices = {name: index for index, name in enumerate(normalized) if counts[name] == 1}
+    return indices | {name: index for index, name in enumerate(names)}
 
 
 class TaskSpec(Settings, frozen=True, omit_defaults=True):
@@ -74,9 +95,10 @@ class TaskSpec(Settings, frozen=True, omit_defaults=True):
         return bool(is_wrong(answer, label, self.tolerance))
 
     def encode_label(self, value: object) -> int:
-        """Encode a count, a class or a list of classes, or raise `ValueError`.
+        """Encode a count, a class or a set of classes, or raise `ValueError`.
 
-        A class is its index or its name.
+        A class is its index or its name. A set is a list of classes, or one boolean per class.
+        Files and requests share this reader, and it refuses a value that has two meanings.
         """
         if self.kind == "count":
             if type(value) is int and 0 <= value <= COUNT_MAX:
@@ -86,21 +108,48 @@ class TaskSpec(Settings, frozen=True, omit_defaults=True):
             return self._find_class_index(value)
         if not isinstance(value, list | tuple) or len(value) > MULTI_LABEL_CLASS_COUNT_MAX:
             raise ValueError(f"{reprlib.repr(value)} is not a list of classes of {self.name}")
-        return sum({1 << self._find_class_index(item) for item in value})
+        return self._encode_class_set(value)
 
-    def decode_label(self, label: int) -> int | list[int]:
-        """Return the count, the class index, or the list of class indices."""
-        if self.kind == "multi_label":
-            return [index for index in range(self.class_count) if label >> index & 1]
-        return label
+    def decode_label(self, label: int) -> int | str | list[str] | list[bool]:
+        """Return a value that `encode_label` accepts for `label`."""
+        if self.kind != "multi_label":
+            return self.class_names[label] if self.class_names else label
+        mask = [bool(label >> index & 1) for index in range(self.class_count)]
+        return list(itertools.compress(self.class_names, mask)) if self.class_names else mask
+
+    def find_class_name(self, name: str) -> int | None:
+        """Return the index of the class with this name."""
+        indices = _index_class_names(self.class_names)
+        return indices[name] if name in indices else indices.get(normalize_class_name(name))
+
+    def _encode_class_set(self, items: Sequence[object]) -> int:
+        types = set(map(type, items))
+        if types == {bool} and len(items) == self.class_count:
+            return sum(1 << index for index, is_present in enumerate(items) if is_present)
+        if bool in types:
+            raise ValueError(
+                f"{reprlib.repr(items)} is not a mask of {self.name}, "
+                f"expected {self.class_count} booleans"
+            )
+        is_binary = types == {int} and set(items) <= {0, 1}
+        if is_binary and (len(items) == self.class_count or len(set(items)) < len(items)):
+            raise ValueError(
+                f"{reprlib.repr(items)} could be a mask or class indices of {self.name}; "
+                "write class names, or true or false for each class"
+            )
+        return sum({1 << self._find_class_index(item) for item in items})
 
     def _find_class_index(self, value: object) -> int:
+        named = self.find_class_name(str(value)) if type(value) in (int, str) else None
         if type(value) is int and 0 <= value < self.class_count:
+            if named is not None and named != value:
+                raise ValueError(
+                    f"{value} could be the class {self.class_names[named]!r} of {self.name}, or "
+                    f"the index of {self.class_names[value]!r}; write the class name as a string"
+                )
             return value
-        if isinstance(value, str):
-            for name in (value, value.lower()):  # the classes of a CSV file are in lower case
-                if name in self.class_names:
-                    return self.class_names.index(name)
+        if named is not None:
+            return named
         names = f" or one of {reprlib.repr(list(self.class_names))}" if self.class_names else ""
         raise ValueError(
             f"{reprlib.repr(value)} is not a class of {self.name}, "
