@@ -75,6 +75,26 @@ async def test_health_and_status_say_why_no_round_can_commit(tmp_path, monkeypat
             await wait_for_health(replica, 200)
 
 
+@pytest.mark.parametrize("method", ["plan_round", "_load_closer"])
+async def test_an_error_in_a_close_shows_in_the_status_and_commands_still_work(
+    tmp_path, monkeypatch, method
+):
+    with monkeypatch.context() as patch:
+        patch.setattr(ModelAggregator, method, lambda *_: [][0])
+        async with run_embedded_replica(tmp_path) as replica:
+            await replica.send_upload(replica.create_upload("box-a"))
+            with pytest.raises((AssertionError, TimeoutError)):
+                await replica.decide_round(1, timeout_s=0.1)
+            await wait_for_health(replica, 503, "cannot close round 1: IndexError")
+            with pytest.raises(OperationError, match=r"no round can commit.*IndexError"):
+                await asyncio.to_thread(invoke_command, "status", "--data-dir", tmp_path)
+            state = await asyncio.to_thread(replica.operator.roll_back, 1)
+            await wait_for_health(replica, 200)
+            patch.undo()
+            await replica.send_upload(replica.create_upload("box-a", state.round, 2))
+            assert (await replica.decide_round(state.round)).version == 3
+
+
 @pytest.mark.parametrize("kind", ["catalog", "model"])
 async def test_health_names_a_corrupt_file_that_the_next_close_needs(tmp_path, kind):
     async with run_embedded_replica(tmp_path) as replica:

@@ -142,11 +142,11 @@ async def run_embedded_replica(directory, round_period_s=1000.0, **options):
         yield replica
 
 
-async def restore_replica(replica, backup_file):
+async def restore_replica(replica, backup_file, first_version=None):
     """Replace a single replica's data by the backup, and return the new version."""
     await replica.stop()
     shutil.rmtree(replica.config.data_dir)
-    version = prepare_restore(replica.layout, backup_file, None)
+    version = prepare_restore(replica.layout, backup_file, first_version)
     replica.config = read_toml(replica.layout.get_config_file("coordinator-0"), CoordinatorConfig)
     await replica.start()
     return version

@@ -151,8 +151,9 @@ class OperatorClient:
     def resume_fleet(self) -> FleetState:
         return self._call("POST", "/v1/admin/resume", FleetState)
 
-    def roll_back(self, version: int) -> FleetState:
-        return self._call("POST", f"/v1/admin/rollback/{version}", FleetState)
+    def roll_back(self, version: int, force: bool = False) -> FleetState:
+        query = "?force=true" if force else ""
+        return self._call("POST", f"/v1/admin/rollback/{version}{query}", FleetState)
 
     def enroll_box(self, box_id: str, tags: Sequence[str] = ()) -> Enrollment:
         """Each tag is `KEY=VALUE`. The box keeps its other tags."""

@@ -11,7 +11,7 @@ import numpy as np
 from mirabel.common.errors import InputError
 from mirabel.common.files import Bytes, compute_digest, write_atomically
 from mirabel.coordinator.config import CoordinatorConfig
-from mirabel.coordinator.protocol.aggregator import RoundBase
+from mirabel.coordinator.protocol.aggregator import Comparison, RoundBase
 from mirabel.coordinator.protocol.messages import Sum, SumTerm
 from mirabel.coordinator.protocol.records import Tasks
 from mirabel.coordinator.running_sums import RunningSums
@@ -25,7 +25,7 @@ from mirabel.learning.exchange.updates import (
     estimate_update_bytes,
     inspect_update,
 )
-from mirabel.learning.exchange.variants import GateReference
+from mirabel.learning.exchange.variants import STABLE, GateReference
 from mirabel.learning.model.backbone import FloatArray
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.model import (
@@ -36,6 +36,7 @@ from mirabel.learning.model.model import (
     load_model,
 )
 from mirabel.learning.model.model_files import decode_description, decode_tensors
+from mirabel.learning.model.quality import Assessment, assess_model
 from mirabel.learning.policy.policies import get_policy
 
 _SUMMARY_DECODER = msgspec.msgpack.Decoder(UpdateSummary)
@@ -67,7 +68,7 @@ class ModelAggregator:
         self._gate_lock = threading.Lock()
         self._gate_file = config.validation_file
         self.gate_data_digest: str | None = None
-        self._closer: tuple[Model, RoundCloser] | None = None
+        self._closer: tuple[tuple[Tasks, Tasks], RoundCloser] | None = None
 
     def get_model(self, tasks: Tasks) -> Model:
         return self._model.replace_tasks(tasks) if tasks else self._model
@@ -79,19 +80,18 @@ class ModelAggregator:
         """Return the `UploadEntry.summary` of `payload`, or raise `InvalidUpdateError`."""
         return msgspec.msgpack.encode(inspect_update(self.get_model(tasks), payload))
 
-    def read_gate_data(self, tasks: Tasks, content: bytes) -> LabelledData:
-        """Decode a dataset archive, or raise `InputError`."""
+    def count_gate_labels(self, known_tasks: Tasks, content: bytes) -> dict[str, int]:
         with tempfile.NamedTemporaryFile(
             dir=self._config.data_dir, prefix=".", suffix=".tmp"
         ) as file:
             file.write(content)
             file.flush()
-            try:
-                return read_dataset_for_model(
-                    Path(file.name), self.get_model(tasks).spec, exact=False
-                )
-            except InputError as error:
-                raise InputError(str(error).replace(file.name, "the gate's data")) from None
+            data = self._read_gate_data(Path(file.name), known_tasks)
+        names = self.list_task_names(known_tasks)
+        counts = {name: len(data.get_labelled_rows(index)) for index, name in enumerate(names)}
+        if not any(counts.values()):
+            raise InputError(f"the data has no label for any of the tasks {', '.join(names)}")
+        return counts
 
     def load_gate_data(self, content: bytes) -> None:
         with self._gate_lock:
@@ -107,17 +107,29 @@ class ModelAggregator:
             return content
         return self.get_model(tasks).serialize(decode_tensors(content))
 
-    def measure_model(self, content: bytes) -> tuple[Tasks, GateReference]:
+    def read_tasks(self, content: bytes) -> Tasks:
         model = self._model.read_architecture(content)
-        tasks, weights = (
-            None if model is self._model else model.spec.tasks,
-            model.deserialize(content),
-        )
+        return None if model is self._model else model.spec.tasks
+
+    def measure_stable_model(self, base: RoundBase) -> GateReference:
+        weights = self._decode_base(base).weights[STABLE]
         with self._gate_lock:
-            gate = self._load_closer(tasks).gate
+            gate = self._load_closer(base.details.tasks, base.known_tasks).gate
+            return gate.create_reference(weights, base.details.table.gate_reference)
+
+    def compare_model(self, base: RoundBase, content: bytes) -> Comparison:
+        tasks = self.read_tasks(content)
+        model = self.get_model(tasks)
+        weights = model.deserialize(content)
+        with self._gate_lock:
+            gate = self._load_closer(tasks, base.known_tasks).gate
             if defect := gate.check_finite(weights).defect:
                 raise InvalidModelError(f"the model cannot serve: {defect}")
-            return tasks, gate.create_reference(weights, None)
+            reference, data = gate.create_reference(weights, None), gate.get_data()
+        if len(data) == 0:
+            return Comparison(reference, Assessment({}, {}, []))
+        stable = self.get_model(base.details.tasks).prepare(self._decode_base(base).weights[STABLE])
+        return Comparison(reference, assess_model(model.prepare(weights), data, stable))
 
     def plan_round(self, base: RoundBase, summaries: Mapping[str, bytes]) -> RoundPlan:
         decoded = {box_id: _SUMMARY_DECODER.decode(item) for box_id, item in summaries.items()}
@@ -170,7 +182,7 @@ class ModelAggregator:
     ) -> RoundResult:
         vectors = {variant: np.frombuffer(total, np.float32) for variant, total in totals.items()}
         with self._gate_lock:
-            closer = self._load_closer(base.details.tasks)
+            closer = self._load_closer(base.details.tasks, base.known_tasks)
             return closer.finish_round(self._decode_base(base), plan, vectors)
 
     def _decode_base(self, base: RoundBase) -> BaseVersion:
@@ -178,15 +190,25 @@ class ModelAggregator:
         weights = {variant: model.deserialize(content) for variant, content in base.models.items()}
         return BaseVersion(base.version, base.details.table, weights)
 
-    def _load_closer(self, tasks: Tasks) -> RoundCloser:
-        model, path = self.get_model(tasks), self._gate_file
-        if self._closer is None or self._closer[0] is not model:
-            self._closer = validation = None  # it holds a copy of the inputs
-            if path is not None:
-                is_exact = tasks is None and self.gate_data_digest is None
-                validation = read_dataset_for_model(path, model.spec, exact=is_exact)
-            self._closer = (model, RoundCloser(model, self.policy, validation))
+    def _load_closer(self, tasks: Tasks, known_tasks: Tasks) -> RoundCloser:
+        if self._closer is None or self._closer[0] != (tasks, known_tasks):
+            self._closer = None  # it holds a copy of the inputs
+            data = self._read_gate_data(self._gate_file, known_tasks) if self._gate_file else None
+            closer = RoundCloser(self.get_model(tasks), self.policy, data)
+            self._closer = ((tasks, known_tasks), closer)
         return self._closer[1]
+
+    def _read_gate_data(self, path: Path, known_tasks: Tasks) -> LabelledData:
+        """Names are matched against every known task and class, whose indices hold in each
+        version. Data that one version can read therefore suits any that a rollback brings back."""
+        is_configured = path == self._config.validation_file
+        try:
+            return read_dataset_for_model(
+                path, self.get_model(known_tasks).spec, exact=is_configured and not known_tasks
+            )
+        except InputError as error:
+            name = f"validation_file = '{path}'" if is_configured else "the gate's data"
+            raise InputError(str(error).replace(str(path), name)) from None
 
 
 def _add_head_corrections(

@@ -3,6 +3,8 @@
 import asyncio
 import logging
 
+from mirabel.common.backoff import generate_backoffs
+from mirabel.common.errors import InputError
 from mirabel.coordinator.health import is_close_overdue, select_closer
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
@@ -16,6 +18,8 @@ GRACE_POLL_INTERVAL_S = 0.02
 BOX_FAILOVER_S = 3.0
 CHECK_INTERVAL_S = 0.25
 RETRY_INTERVAL_S = 0.05
+# A close that raised is likely to raise again, and its gate delays the operator's commands.
+ERROR_BACKOFF_RANGE_S = (1.0, 30.0)
 
 
 class RoundTimer:
@@ -37,6 +41,7 @@ class RoundTimer:
             self._node.close_failures.record_success()
 
     async def _close_when_due(self, head: Head) -> None:
+        backoffs_s = generate_backoffs(*ERROR_BACKOFF_RANGE_S)
         while not head.frozen:
             remaining_s = self._view.get_remaining_s()
             if remaining_s > 0 and not self._is_fenced(head):
@@ -45,7 +50,11 @@ class RoundTimer:
             if self._should_close():
                 await self._wait_for_uploads(head)
             if self._should_close():  # the leader may have changed during the grace period
-                await self._close_round(head)
+                try:
+                    await self._close_round(head)
+                except Exception as error:  # a close may stop at any point, so nothing is corrupt
+                    self._record_failure(head, error)
+                    await asyncio.sleep(next(backoffs_s))
             await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _close_round(self, head: Head) -> None:
@@ -54,11 +63,20 @@ class RoundTimer:
         try:
             await node.replica.rounds.close_round(head)
         except UnavailableError as error:
-            message = f"cannot close round {head.round}: {error}"
-            if self._view.head is head and node.close_failures.record_failure(message):
-                logger.warning("close_failed", extra={"round": head.round, "error": str(error)})
+            self._record_failure(head, error)
         finally:
             node.is_closing = False
+
+    def _record_failure(self, head: Head, error: Exception) -> None:
+        is_expected = isinstance(error, UnavailableError | InputError)
+        cause = str(error) if is_expected else repr(error)
+        message = f"cannot close round {head.round}: {cause}"
+        if self._view.head is head and self._node.close_failures.record_failure(message):
+            logger.warning(
+                "close_failed",
+                extra={"round": head.round, "error": cause},
+                exc_info=None if is_expected else error,
+            )
 
     def _is_fenced(self, head: Head) -> bool:
         """After an interrupted close the round takes no uploads, so it is due at once."""

@@ -43,6 +43,8 @@ class Manifest(Message, frozen=True, kw_only=True):
     variants: tuple[VariantRecord, ...] = ()  # all that `version` holds
     # The stable candidate's accuracy on the gate's data, by task, also if the gate refused it.
     gate_accuracies: dict[str, float] | None = None
+    # In a publish or a promotion: the accuracy of the stable model before it, on the same data.
+    previous_gate_accuracies: dict[str, float] | None = None
     # The known boxes that sent no update, by reason.
     absent: dict[str, tuple[str, ...]] = {}  # noqa: RUF012 (msgspec copies empty defaults)
     # The reasons for the previous round that boxes reported only after it was decided.

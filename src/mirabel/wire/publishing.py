@@ -5,7 +5,7 @@ POST /v1/admin/publish?canary=KEY=VALUE      a model file -> Publication; `canar
 POST /v1/admin/promote                       Publication
 POST /v1/admin/gate-data                     an .npz dataset -> GateData
 
-Publish and promote take `force=true`. Revisions are as in `mirabel.wire.operator`.
+Publish, promote and rollback take `force=true`. Revisions are as in `mirabel.wire.operator`.
 """
 
 from mirabel.common.structs import Message

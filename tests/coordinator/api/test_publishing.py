@@ -32,6 +32,15 @@ def write_model(replica, name, *added_tasks):
     return model, path
 
 
+def label_random_inputs(model, weights):
+    """Return data on which `weights` are always right."""
+    random = np.random.default_rng(0)
+    inputs = random.integers(256, size=(200, *model.spec.input_shape), dtype=np.uint8)
+    inputs *= random.random(inputs.shape) < 0.1
+    answers = model.prepare(weights).predict_all(inputs).argmax(axis=2)
+    return LabelledData(inputs, tuple(answers.T))
+
+
 async def run_command(replica, *arguments):
     arguments += ("--data-dir", replica.layout.directory, "--json")
     output = await asyncio.to_thread(invoke_command, *arguments)
@@ -94,6 +103,7 @@ async def test_a_variant_with_one_contributor_goes_only_to_that_box(replica, tmp
 
 async def test_a_model_with_a_new_task_goes_to_a_canary_then_to_all_and_back(replica, tmp_path):
     model, path = write_model(replica, "wider", TaskSpec("doors", 2000))
+    await read_directive(replica, "north-1")
     await run_command(replica, "tag", "north-1", "depot=north", "route=7")
     await run_command(replica, "enroll", "north-2", "--tag", "depot=north")
     await read_directive(replica, "old-box", software_version=None)
@@ -167,10 +177,70 @@ async def test_new_gate_data_applies_to_the_next_round_and_outlives_a_restart(re
     manifest = await commit_updates(replica, {"box-a": create_random_update(replica.model, 0)})
     assert list(manifest.gate_accuracies) == ["crowding"]
     publication = await asyncio.to_thread(
-        publishing.publish_model, replica.operator, write_model(replica, "m")[1]
+        publishing.publish_model, replica.operator, write_model(replica, "m")[1], force=True
     )
-    assert publication.previous_gate_accuracies == manifest.gate_accuracies
+    assert publication.previous_gate_accuracies == pytest.approx(manifest.gate_accuracies)
     assert list(publication.gate_accuracies) == ["crowding"]
+
+
+async def test_named_gate_data_suits_a_version_with_numbered_classes(replica, tmp_path):
+    tasks = tuple(
+        replace(task, class_names=tuple("abcd"[: task.class_count]))
+        for task in replica.model.spec.tasks
+    )
+    model = replica.model.replace_tasks(tasks)
+    weights = model.initialize_weights(7)
+    (tmp_path / "named").write_bytes(model.serialize(weights))
+    data = label_random_inputs(model, weights)
+    reversed_tasks = tuple(replace(task, class_names=task.class_names[::-1]) for task in tasks)
+    labels = tuple(
+        task.class_count - 1 - item for task, item in zip(tasks, data.labels, strict=True)
+    )
+    spec = replace(model.spec, tasks=reversed_tasks)
+    write_dataset(tmp_path / "gate.npz", spec, LabelledData(data.inputs, labels))
+    update = {"box-a": create_random_update(model, 0, deviation=1e-9)}
+
+    await run_command(replica, "publish", tmp_path / "named", "--canary", "depot=north")
+    await run_command(replica, "gate-data", tmp_path / "gate.npz")
+    numbered_accuracies = (await commit_updates(replica, update)).gate_accuracies
+    promotion = await run_command(replica, "promote")
+    await run_command(replica, "rollback", 1)
+
+    assert promotion["gate_accuracies"] == {"crowding": 1, "hazards": 1}
+    assert promotion["previous_gate_accuracies"] == pytest.approx(numbered_accuracies)
+    assert (await commit_updates(replica, update)).gate_accuracies == numbered_accuracies
+
+
+async def test_publish_compares_on_the_present_data_and_a_bad_model_needs_force(replica, tmp_path):
+    model, path = write_model(replica, "good")
+    weights = model.initialize_weights(7)
+    first = model.deserialize(replica.config.initial_model_file.read_bytes())
+    write_dataset(tmp_path / "old.npz", model.spec, label_random_inputs(model, first))
+    write_dataset(tmp_path / "new.npz", model.spec, label_random_inputs(model, weights))
+    await run_command(replica, "gate-data", tmp_path / "old.npz")
+    await commit_updates(replica, {"box-a": create_random_update(model, 0, deviation=1e-9)})
+
+    for options in ([], ["--canary", "depot=north"]):
+        with pytest.raises(OperationError, match=r"near chance.*worse than.*--force"):
+            await run_command(replica, "publish", path, *options)
+    await run_command(replica, "publish", path, "--canary", "depot=north", "--force")
+    with pytest.raises(OperationError, match="worse than"):
+        await run_command(replica, "promote")
+    await run_command(replica, "gate-data", tmp_path / "new.npz")
+    publication = await run_command(replica, "publish", path)
+
+    assert (publication["version"], publication["gate_accuracies"]["crowding"]) == (4, 1)
+    assert publication["previous_gate_accuracies"]["crowding"] < 0.7
+
+
+async def test_a_rollback_to_tasks_that_an_old_box_cannot_load_needs_force(replica):
+    await run_command(replica, "publish", write_model(replica, "wider", TaskSpec("doors", 2))[1])
+    await read_directive(replica, "old-box", software_version=None)
+    await run_command(replica, "rollback", 1)  # every release loads the tasks of version 1
+
+    with pytest.raises(OperationError, match=r"cannot load: old-box.*after a reboot"):
+        await run_command(replica, "rollback", 2)
+    assert (await run_command(replica, "rollback", 2, "--force"))["model"]["version"] == 4
 
 
 async def test_variants_and_publish_stay_off_while_a_replica_is_not_upgraded(replica, monkeypatch):

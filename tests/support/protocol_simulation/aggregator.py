@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 import msgspec
 
 from mirabel.common.files import compute_digest
+from mirabel.coordinator.protocol.aggregator import Comparison
 from mirabel.coordinator.protocol.messages import SumTerm
 from mirabel.learning.aggregation.closing import (
     Contribution,
@@ -14,6 +15,7 @@ from mirabel.learning.aggregation.closing import (
     TargetPlan,
 )
 from mirabel.learning.exchange.variants import STABLE, GateReference, Variant, VariantTable
+from mirabel.learning.model.quality import Assessment
 
 
 class ListingAggregator:
@@ -30,8 +32,17 @@ class ListingAggregator:
     def load_gate_data(self, content):
         self.gate_data_digest = compute_digest(content)
 
-    def measure_model(self, content):
-        return None, GateReference(self.gate_data_digest or "", (1.0,), (1.0,))
+    def count_gate_labels(self, known_tasks, content):
+        return {"task": 1}
+
+    def read_tasks(self, content):
+        return None
+
+    def measure_stable_model(self, base):
+        return GateReference(self.gate_data_digest or "", (1.0,), (1.0,))
+
+    def compare_model(self, base, content):
+        return Comparison(self.measure_stable_model(base), Assessment({}, {}, []))
 
     def plan_round(self, base, summaries):
         canaries = {item.variant for item in base.details.table.variants if item.canary_tag}

@@ -108,6 +108,8 @@ PLANTED_BUGS = {
 
 # These need a rare pair of faults, so the search uses only this replica count and these kinds.
 FOCUSED_SEARCHES = {
+    # An upload must be stored and registered between the fence and the seal.
+    "append_ignores_fence": (3, ["partition"], "Fence reply"),
     "commit_omits_lost_update": (3, ["damaged_trusted_disk"]),
     "receipt_ignores_seal": (3, ["damaged_trusted_disk", "pause"]),
     "commit_omits_unreadable_update": (3, ["corrupt_file", "kill"]),

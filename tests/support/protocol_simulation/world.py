@@ -30,11 +30,13 @@ class World:
     With `single_fault`, a pair of a step's index and a fault kind, only that fault is injected,
     between the bootstrap and the first commit.
     Otherwise the seed chooses the default `fault_kinds`, their rate, and how uneven the delays are.
+    Each message with `slow_label` takes up to half a round longer.
     """
 
-    def __init__(self, seed, replica_count, fault_kinds=None, single_fault=None):
+    def __init__(self, seed, replica_count, fault_kinds=None, slow_label=None, single_fault=None):
         self.random = random = Random(seed)
         self._single_fault = single_fault
+        self._slow_label = slow_label
         self._fault_kinds = random.sample(FAULT_KINDS, random.randint(1, 4))
         self._fault_kinds = fault_kinds or self._fault_kinds
         self._fault_probability = 0 if single_fault else random.choice([0.002, 0.006, 0.02])
@@ -107,6 +109,8 @@ class World:
         async def carry_message(source, destination, kind):
             is_lost = source is not None and self.reach_step(source, f"send {label} {kind}")
             await asyncio.sleep(self.draw_delay())
+            if self.is_faulty and f"{label} {kind}" == self._slow_label:
+                await asyncio.sleep(self.random.uniform(0, ROUND_PERIOD_S / 2))
             if destination is not None:
                 is_lost |= self.reach_step(destination, f"receive {label} {kind}")
             return not (is_lost or any(end and end.is_isolated for end in (source, destination)))

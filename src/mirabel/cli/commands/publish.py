@@ -19,7 +19,10 @@ application = typer.Typer()
 _PANEL = "Operate a fleet"
 ForceOption = Annotated[
     bool,
-    typer.Option("--force", help="Change the tasks or classes although some boxes run 0.1.0."),
+    typer.Option(
+        "--force",
+        help="Accept a model that is near chance, worse than the stable one, or too new for a box.",
+    ),
 ]
 
 

@@ -36,7 +36,6 @@ class OperatorRoutes:
             ),
             web.get("/v1/admin/rollback/{version}", self._get_fleet_revision),
             web.post("/v1/admin/{action:freeze|resume}", self._post_freeze_or_resume),
-            web.post("/v1/admin/rollback/{version}", self._post_rollback),
         ]
 
     async def _get_health(self, _: web.Request) -> web.Response:
@@ -95,12 +94,6 @@ class OperatorRoutes:
         await self._authorize_change(request)
         frozen = request.match_info["action"] == "freeze"
         await self._replica.operations.set_frozen(frozen, parse_precondition(request))
-        return create_json_reply(self._node.get_fleet_state())
-
-    async def _post_rollback(self, request: web.Request) -> web.Response:
-        await self._authorize_change(request)
-        version = parse_parameter("version", request.match_info["version"], PositiveInt)
-        await self._replica.operations.roll_back(version, parse_precondition(request))
         return create_json_reply(self._node.get_fleet_state())
 
     async def _authenticate(self, request: web.Request) -> Identity:

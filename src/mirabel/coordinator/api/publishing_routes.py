@@ -6,15 +6,15 @@ import functools
 from aiohttp import hdrs, web
 
 from mirabel.common.errors import InputError
+from mirabel.common.structs import PositiveInt
 from mirabel.coordinator.api.bodies import read_large_body
 from mirabel.coordinator.api.replies import create_json_reply, parse_parameter, parse_precondition
 from mirabel.coordinator.commands import CommandRefusedError
 from mirabel.coordinator.mismatches import format_ids
 from mirabel.coordinator.node import Node
-from mirabel.coordinator.protocol.commits import name_accuracies
 from mirabel.coordinator.protocol.messages import UnavailableError
-from mirabel.coordinator.protocol.operations import CheckTaskChange
-from mirabel.coordinator.protocol.records import Tasks, VersionDetails
+from mirabel.coordinator.protocol.operations import CheckChange, ModelChange
+from mirabel.coordinator.protocol.records import Tasks
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.model_files import describe_model
 from mirabel.wire.operator import parse_tags
@@ -31,6 +31,7 @@ class PublishingRoutes:
             web.get("/v1/architecture", self._get_architecture),
             web.post("/v1/admin/publish", self._post_model),
             web.post("/v1/admin/promote", self._post_promotion),
+            web.post("/v1/admin/rollback/{version}", self._post_rollback),
             web.post("/v1/admin/gate-data", self._post_gate_data),
         ]
 
@@ -44,39 +45,37 @@ class PublishingRoutes:
         await self._authorize_change(request)
         content = await read_large_body(request, BODY_BYTES_MAX)
         tag = _parse_canary_tag(request)
-        previous = await self._read_current_details()
-        content = await asyncio.to_thread(
-            self._node.aggregator.add_task_metadata, previous.tasks, content
-        )
+        head, _ = await self._replica.head_store.read_existing_head()
+        tasks = (await self._replica.versions.read_details(head.current)).tasks
+        content = await asyncio.to_thread(self._node.aggregator.add_task_metadata, tasks, content)
         await self._replica.operations.publish_model(
-            content, tag, parse_precondition(request), self._create_task_check(request)
+            content, tag, parse_precondition(request), self._create_check(request)
         )
-        return await self._describe_publication("publish", previous, tag)
+        return await self._describe_publication("publish", tag)
 
     async def _post_promotion(self, request: web.Request) -> web.Response:
         await self._authorize_change(request)
-        previous = await self._read_current_details()
         await self._replica.operations.promote_canary(
-            parse_precondition(request), self._create_task_check(request)
+            parse_precondition(request), self._create_check(request)
         )
-        return await self._describe_publication("promote", previous, None)
+        return await self._describe_publication("promote", None)
+
+    async def _post_rollback(self, request: web.Request) -> web.Response:
+        await self._authorize_change(request)
+        version = parse_parameter("version", request.match_info["version"], PositiveInt)
+        await self._replica.operations.roll_back(
+            version, parse_precondition(request), self._create_check(request)
+        )
+        return create_json_reply(self._node.get_fleet_state())
 
     async def _post_gate_data(self, request: web.Request) -> web.Response:
         await self._authorize_change(request)
         content = await read_large_body(request, BODY_BYTES_MAX)
-        aggregator, tasks = self._node.aggregator, await self._read_known_tasks()
-        data = await asyncio.to_thread(aggregator.read_gate_data, tasks, content)
-        names = aggregator.list_task_names(tasks)
-        counts = {name: len(data.get_labelled_rows(index)) for index, name in enumerate(names)}
-        del data
-        if not any(counts.values()):
-            raise InputError(f"the data has no label for any of the tasks {', '.join(names)}")
-        await self._replica.operations.replace_gate_data(content, parse_precondition(request))
+        operations = self._replica.operations
+        counts = await operations.replace_gate_data(content, parse_precondition(request))
         return create_json_reply(GateData(counts))
 
-    async def _describe_publication(
-        self, command: str, previous: VersionDetails, tag: str | None
-    ) -> web.Response:
+    async def _describe_publication(self, command: str, tag: str | None) -> web.Response:
         """Read the outcome from its manifest, since an earlier attempt may have committed it."""
         node, archive = self._node, self._replica.archive
         for key in reversed((await archive.read_catalog(self._replica.view.get_head())).manifests):
@@ -89,7 +88,6 @@ class PublishingRoutes:
         await node.registry.refresh_cache()
         name, _, value = (tag or "").partition("=")
         entries = node.registry.entries.values()
-        previous_names = node.aggregator.list_task_names(previous.tasks)
         publication = Publication(
             fleet=node.get_fleet_state(),
             version=manifest.version,
@@ -97,36 +95,41 @@ class PublishingRoutes:
             digest=(canary or manifest).model_digest,
             tagged_box_count=sum(item.tags.get(name) == value for item in entries) if tag else None,
             gate_accuracies=(canary or manifest).gate_accuracies or {},
-            previous_gate_accuracies=name_accuracies(previous_names, previous.table.gate_reference)
-            or {},
+            previous_gate_accuracies=manifest.previous_gate_accuracies or {},
         )
         return create_json_reply(publication)
 
-    def _create_task_check(self, request: web.Request) -> CheckTaskChange:
+    def _create_check(self, request: web.Request) -> CheckChange:
         is_forced = parse_parameter("force", request.query.get("force", "false"), bool)
-        return functools.partial(self._check_task_change, is_forced)
+        return functools.partial(self._check_change, is_forced)
 
-    def _check_task_change(self, is_forced: bool, old: Tasks, new: Tasks) -> None:
+    def _check_change(self, is_forced: bool, change: ModelChange) -> None:
+        """One refusal lists every cause, because `force` overrides them all."""
+        causes = list(change.defects)
+        if box_ids := self._list_incompatible_boxes(change):
+            causes.append(
+                "the model has other tasks or classes than version 1, which a box that runs 0.1.0 "
+                f"cannot load: {format_ids(box_ids)}. Upgrade or revoke them: they would stay on "
+                "their version, and after a reboot refuse every request unless they have a "
+                "version_floor_file"
+            )
+        if causes and not is_forced:
+            raise CommandRefusedError(f"{'; '.join(causes)}; pass --force to go ahead")
+
+    def _list_incompatible_boxes(self, change: ModelChange) -> list[str]:
         node = self._node
-        old, new = (
-            describe_model(node.aggregator.get_model(item).spec).tasks for item in (old, new)
+        first, old, new = (
+            describe_model(node.aggregator.get_model(item).spec).tasks
+            for item in (None, change.old_tasks, change.new_tasks)
         )
+        if change.canary_tag is not None or new in (first, old):
+            return []
         revoked_ids = {box_id for box_id, entry in node.registry.entries.items() if entry.revoked}
-        box_ids = [
+        return [
             box_id
             for box_id, record in node.monitor.telemetry.boxes.items()
             if record.report.software_version is None and box_id not in revoked_ids
         ]
-        if old != new and box_ids and not is_forced:
-            raise CommandRefusedError(
-                "the model changes the tasks or classes, which a box that runs 0.1.0 cannot load: "
-                f"{format_ids(box_ids)}; upgrade or revoke them, or pass --force to leave them on "
-                "the version that they have"
-            )
-
-    async def _read_current_details(self) -> VersionDetails:
-        head, _ = await self._replica.head_store.read_existing_head()
-        return await self._replica.versions.read_details(head.current)
 
     async def _read_known_tasks(self) -> Tasks:
         head, _ = await self._replica.head_store.read_existing_head()

@@ -9,6 +9,7 @@ from mirabel.coordinator.protocol.records import Tasks, VersionDetails
 from mirabel.coordinator.storage.segments import UploadEntry
 from mirabel.learning.aggregation.closing import RoundPlan, RoundResult
 from mirabel.learning.exchange.variants import GateReference
+from mirabel.learning.model.quality import Assessment
 
 
 class RoundBase(NamedTuple):
@@ -16,6 +17,14 @@ class RoundBase(NamedTuple):
     details: VersionDetails
     models: Mapping[int, bytes]  # by variant, without a canary
     allows_variants: bool
+    known_tasks: Tasks = None  # as in `Catalog`; the gate's data is read for these
+
+
+class Comparison(NamedTuple):
+    """A model that the operator offers, and the stable model, on the gate's present data."""
+
+    reference: GateReference
+    assessment: Assessment
 
 
 class Aggregator(Protocol):
@@ -27,8 +36,19 @@ class Aggregator(Protocol):
     def load_gate_data(self, content: bytes) -> None:
         """Use this dataset in place of the configured one."""
 
-    def measure_model(self, content: bytes) -> tuple[Tasks, GateReference]:
-        """Return a model file's tasks and accuracies, or raise `InputError` if it cannot serve."""
+    def count_gate_labels(self, known_tasks: Tasks, content: bytes) -> dict[str, int]:
+        """Read a dataset as a close would. Return its label counts, or raise `InputError`."""
+
+    def read_tasks(self, content: bytes) -> Tasks:
+        """Return a model file's tasks, or raise `InputError`."""
+
+    def measure_stable_model(self, base: RoundBase) -> GateReference: ...
+
+    def compare_model(self, base: RoundBase, content: bytes) -> Comparison:
+        """Raise `InputError` if the model cannot serve, or a close could not gate it.
+
+        `base.known_tasks` must include the model's.
+        """
 
     def plan_round(self, base: RoundBase, summaries: Mapping[str, bytes]) -> RoundPlan:
         """Weight the updates, given each box's `UploadEntry.summary`."""

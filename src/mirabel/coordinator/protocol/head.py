@@ -49,7 +49,7 @@ class HeadView:
         elif head.sequence == self.head.sequence:
             self._deadline = min(self._deadline, deadline)
 
-    async def wait_for_change(self, known: Head | None, timeout_s: float) -> None:
+    async def wait_for_change(self, known: Head | None, timeout_s: float | None) -> None:
         """Return once the head is not `known`, or after `timeout_s`."""
         if self.head is known:
             with contextlib.suppress(TimeoutError):

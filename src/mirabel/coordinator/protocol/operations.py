@@ -1,14 +1,16 @@
 """The operator's changes of the head. Each takes effect by one compare-and-swap."""
 
-from collections.abc import Awaitable, Callable
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
+from mirabel.common.files import compute_digest
 from mirabel.coordinator.commands import NO_PRECONDITION, CommandRefusedError, Precondition
-from mirabel.coordinator.protocol.aggregator import Aggregator
+from mirabel.coordinator.protocol.aggregator import Aggregator, Comparison
 from mirabel.coordinator.protocol.archive import NewBlobs
 from mirabel.coordinator.protocol.commits import (
     Committer,
@@ -23,27 +25,43 @@ from mirabel.coordinator.protocol.quorum import ReplicaSet
 from mirabel.coordinator.protocol.receipts import ReceiptRegister
 from mirabel.coordinator.protocol.records import Head, StoredModel, Tasks, VersionDetails
 from mirabel.coordinator.protocol.versions import VersionReader
-from mirabel.learning.exchange.variants import STABLE, GateReference, VariantTable
+from mirabel.learning.exchange.variants import STABLE, VariantTable
+from mirabel.wire.manifest import Manifest
 
 SWAP_CONFLICTS_MAX = 5
-
-# Raises `CommandRefusedError` if the fleet must not go from the first tasks to the second.
-CheckTaskChange = Callable[[Tasks, Tasks], None]
 
 
 class UnknownVersionError(Exception):
     """The version was never committed, or it has been pruned."""
 
 
+class ModelChange(NamedTuple):
+    """What a command is about to give to boxes in place of the stable model."""
+
+    old_tasks: Tasks
+    new_tasks: Tasks
+    canary_tag: str | None = None
+    defects: Sequence[str] = ()  # as in `Assessment`
+
+
+CheckChange = Callable[[ModelChange], None]  # may raise `CommandRefusedError`
+
+
+class _Candidate(NamedTuple):
+    tasks: Tasks
+    known_tasks: Tasks  # of the catalog, once it is committed
+    comparison: Comparison
+
+
 class _NewVersion(NamedTuple):
     reason: str  # for its manifest; the first word is the reason of the skipped round
     models: dict[int, StoredModel]
     details: VersionDetails
-    new_tasks: Tasks = None  # of a published model
-    canary_accuracies: dict[str, float] | None = None
+    candidate: _Candidate | None = None  # a rollback has none
+    canary_tag: str | None = None  # set if `candidate` becomes a canary
 
 
-def _allow_task_change(_old: Tasks, _new: Tasks) -> None:
+def _allow_change(_: ModelChange) -> None:
     return
 
 
@@ -71,11 +89,21 @@ class Operations:
 
     async def replace_gate_data(
         self, content: bytes, precondition: Precondition = NO_PRECONDITION
-    ) -> None:
-        """The caller has checked `content`. The next close measures its reference again."""
+    ) -> dict[str, int]:
+        """Return the label counts by task. The next close measures its reference again."""
+        counts: dict[Tasks, dict[str, int]] = {}
+
+        async def count_labels(head: Head) -> dict[str, int]:
+            tasks = (await self.committer.archive.read_catalog(head)).known_tasks
+            if tasks not in counts:
+                counts[tasks] = await asyncio.to_thread(
+                    self.aggregator.count_gate_labels, tasks, content
+                )
+            return counts[tasks]
 
         async def swap_catalog(head: Head, revision: int) -> bool:
             await self._require_format_2(head)
+            await count_labels(head)
             blobs = NewBlobs(head.round)
             catalog = replace(
                 await self.committer.archive.read_catalog(head),
@@ -87,9 +115,13 @@ class Operations:
             return await self._swap_within_round(replace(head, catalog=key), revision)
 
         await self._run_command(precondition, swap_catalog)
+        return await count_labels(self.committer.view.get_head())
 
     async def roll_back(
-        self, old_version: int, precondition: Precondition = NO_PRECONDITION
+        self,
+        old_version: int,
+        precondition: Precondition = NO_PRECONDITION,
+        check_change: CheckChange = _allow_change,
     ) -> None:
         """Commit the models of `old_version` under a new version."""
 
@@ -109,47 +141,43 @@ class Operations:
                 replace(details, table=table),
             )
 
-        await self._commit_version(precondition, plan_version)
+        await self._commit_version(precondition, check_change, plan_version)
 
     async def publish_model(
         self,
         content: bytes,
         canary_tag: str | None = None,
         precondition: Precondition = NO_PRECONDITION,
-        check_task_change: CheckTaskChange = _allow_task_change,
+        check_change: CheckChange = _allow_change,
     ) -> None:
         """Commit a model as the only one of a new version, or as a canary beside the others."""
-        measurements: list[tuple[Tasks, GateReference]] = []
+        measure_candidate = self._create_measurer()
 
         async def plan_version(head: Head, blobs: NewBlobs) -> _NewVersion:
             await self._require_format_2(head)
-            if not measurements:
-                measurements.append(await self.versions.measure_model(head, content))
-            tasks, reference = measurements[0]
-            current = await self.versions.read_details(head.current)
+            candidate = await measure_candidate(head, content)
             model = StoredModel(model=blobs.add_blob("model", content))
             if canary_tag is None:
-                check_task_change(current.tasks, tasks)
-                details = VersionDetails(VariantTable(gate_reference=reference), tasks)
-                return _NewVersion("publish", {STABLE: model}, details, tasks)
+                return _replace_models("publish", model, candidate)
+            current = await self.versions.read_details(head.current)
             variant, table = add_canary(current.table, canary_tag, head.current.version + 1)
             return _NewVersion(
                 f"publish of variant {variant} for {canary_tag}",
                 head.current.models | {variant: model},
                 replace(current, table=table),
-                tasks,
-                name_accuracies(self.aggregator.list_task_names(tasks), reference),
+                candidate,
+                canary_tag,
             )
 
-        await self._commit_version(precondition, plan_version)
+        await self._commit_version(precondition, check_change, plan_version)
 
     async def promote_canary(
         self,
         precondition: Precondition = NO_PRECONDITION,
-        check_task_change: CheckTaskChange = _allow_task_change,
+        check_change: CheckChange = _allow_change,
     ) -> None:
         """Commit the canary's bytes as the only model of a new version."""
-        measurements: list[tuple[Tasks, GateReference]] = []
+        measure_candidate = self._create_measurer()
 
         async def plan_version(head: Head, _: NewBlobs) -> _NewVersion:
             canary = next((item for item in head.current.variants if item.canary_tag), None)
@@ -157,22 +185,37 @@ class Operations:
                 raise CommandRefusedError(
                     f"version {head.current.version} has no canary; publish one with --canary"
                 )
-            if not measurements:
-                content = await self.committer.archive.read_blob(canary.model)
-                measurements.append(await self.versions.measure_model(head, content))
-            tasks, reference = measurements[0]
-            check_task_change((await self.versions.read_details(head.current)).tasks, tasks)
-            return _NewVersion(
+            content = await self.committer.archive.read_blob(canary.model)
+            return _replace_models(
                 f"promote of variant {canary.variant}",
-                {STABLE: StoredModel(model=canary.model)},
-                VersionDetails(VariantTable(gate_reference=reference), tasks),
+                StoredModel(model=canary.model),
+                await measure_candidate(head, content),
             )
 
-        await self._commit_version(precondition, plan_version)
+        await self._commit_version(precondition, check_change, plan_version)
+
+    def _create_measurer(self) -> Callable[[Head, bytes], Awaitable[_Candidate]]:
+        """Return a function for one command's attempts. It repeats no measurement merely because
+        a round has committed, since rounds may be shorter than a measurement."""
+        candidates: dict[object, _Candidate] = {}
+
+        async def measure_candidate(head: Head, content: bytes) -> _Candidate:
+            catalog = await self.committer.archive.read_catalog(head)
+            key = (compute_digest(content), catalog.gate_data, catalog.known_tasks)
+            if key not in candidates:
+                tasks = self.aggregator.read_tasks(content)
+                known_tasks = merge_tasks(catalog.known_tasks, tasks)
+                base = (await self.versions.read_base(head))._replace(known_tasks=known_tasks)
+                comparison = await asyncio.to_thread(self.aggregator.compare_model, base, content)
+                candidates[key] = _Candidate(tasks, known_tasks, comparison)
+            return candidates[key]
+
+        return measure_candidate
 
     async def _commit_version(
         self,
         precondition: Precondition,
+        check_change: CheckChange,
         plan_version: Callable[[Head, NewBlobs], Awaitable[_NewVersion]],
     ) -> None:
         """Skip the open round, whose updates were trained on other weights.
@@ -186,9 +229,14 @@ class Operations:
             catalog = await committer.archive.read_catalog(head)
             old_tasks = (await self.versions.read_details(head.current)).tasks
             new = await plan_version(head, blobs)
+            change = ModelChange(old_tasks, new.details.tasks)
+            if candidate := new.candidate:
+                defects = candidate.comparison.assessment.defects
+                change = ModelChange(old_tasks, candidate.tasks, new.canary_tag, defects)
+                catalog = replace(catalog, known_tasks=candidate.known_tasks)
+            check_change(change)
             version = create_version(head, blobs, new.models, new.details)
-            known_tasks = merge_tasks(catalog.known_tasks, new.new_tasks)
-            catalog = replace(catalog.add_version(version), known_tasks=known_tasks)
+            catalog = catalog.add_version(version)
             # The fence starts a competing close, so everything slow comes before it.
             await committer.archive.replicate_blobs(blobs.contents)
             inventory = await collect_inventory(self.replicas, self.receipts, head.round)
@@ -199,18 +247,11 @@ class Operations:
                 skipped, version, new.details, list_task_names(new.details.tasks)
             )
             committed = replace(
-                committed,
-                round=head.round + 1,
-                reason=new.reason,
-                absent={},
-                previously_absent={},
-                variants=tuple(
-                    replace(item, gate_accuracies=new.canary_accuracies)
-                    if item.canary_tag
-                    else item
-                    for item in committed.variants
-                ),
+                committed, round=head.round + 1, reason=new.reason, absent={}, previously_absent={}
             )
+            if candidate:
+                names = list_task_names(candidate.known_tasks)
+                committed = _record_comparison(committed, names, candidate.comparison)
             manifests, period_s = [skipped, committed], committer.round_period_s
             return await committer.commit_rounds(
                 head, revision, catalog, manifests, NewBlobs(head.round + 1), period_s
@@ -245,3 +286,22 @@ class Operations:
         if head.format == 1:
             old_ids = ", ".join(await self.committer.formats.list_old_replicas())
             raise CommandRefusedError(f"upgrade and start every replica first: {old_ids} did not")
+
+
+def _replace_models(reason: str, model: StoredModel, candidate: _Candidate) -> _NewVersion:
+    table = VariantTable(gate_reference=candidate.comparison.reference)
+    return _NewVersion(reason, {STABLE: model}, VersionDetails(table, candidate.tasks), candidate)
+
+
+def _record_comparison(
+    manifest: Manifest, task_names: Sequence[str], comparison: Comparison
+) -> Manifest:
+    accuracies = name_accuracies(task_names, comparison.reference)
+    return replace(
+        manifest,
+        previous_gate_accuracies=comparison.assessment.previous_accuracies or None,
+        variants=tuple(
+            replace(item, gate_accuracies=accuracies) if item.canary_tag else item
+            for item in manifest.variants
+        ),
+    )

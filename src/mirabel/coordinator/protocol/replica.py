@@ -173,9 +173,15 @@ class Replica:
         """Forever. The gate can take a minute, so neither the start nor catch-up waits for it."""
         while True:
             head = self.view.get_head()
-            with contextlib.suppress(UnavailableError):
+            timeout_s: float | None = POLL_INTERVAL_S
+            try:
                 await self.versions.prepare_gate(head)
-            await self.view.wait_for_change(head, POLL_INTERVAL_S)
+            except UnavailableError:
+                pass
+            except Exception:  # the close fails likewise, and shows the cause in the status
+                logger.exception("gate_preparation_failed")
+                timeout_s = None
+            await self.view.wait_for_change(head, timeout_s)
 
     async def _poll_head(self) -> None:
         """The replica that changed the head may have crashed before it told anyone."""

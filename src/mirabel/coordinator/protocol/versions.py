@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from mirabel.coordinator.protocol.aggregator import Aggregator, RoundBase
 from mirabel.coordinator.protocol.archive import Archive
 from mirabel.coordinator.protocol.messages import UnavailableError
-from mirabel.coordinator.protocol.records import Head, StoredVersion, Tasks, VersionDetails
+from mirabel.coordinator.protocol.records import Head, StoredVersion, VersionDetails
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.learning.exchange.variants import GateReference
 
@@ -45,7 +45,8 @@ class VersionReader:
             if variant not in canaries
         }
         details = await self.read_details(current)
-        return RoundBase(current.version, details, models, allows_variants=head.format > 1)
+        known_tasks = (await self._archive.read_catalog(head)).known_tasks
+        return RoundBase(current.version, details, models, head.format > 1, known_tasks)
 
     async def prepare_gate(self, head: Head) -> None:
         """Measure a stable model that was committed unmeasured, as version 1 is.
@@ -53,12 +54,9 @@ class VersionReader:
         Boxes need its error rates to recognise a drift, and the close is then one pass shorter.
         """
         if (await self.read_details(head.current)).table.gate_reference is None:
-            content = await self._archive.read_blob(head.current.model)
-            self._measured = (head.current.model, (await self.measure_model(head, content))[1])
-
-    async def measure_model(self, head: Head, content: bytes) -> tuple[Tasks, GateReference]:
-        await self._load_gate_data(head)
-        return await asyncio.to_thread(self._aggregator.measure_model, content)
+            base = await self.read_base(head)
+            reference = await asyncio.to_thread(self._aggregator.measure_stable_model, base)
+            self._measured = (head.current.model, reference)
 
     async def _load_gate_data(self, head: Head) -> None:
         key = (await self._archive.read_catalog(head)).gate_data

@@ -9,6 +9,7 @@ from mirabel.learning.exchange.variants import GateReference
 from mirabel.learning.model.backbone import Array, FloatArray, Weights
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.model import Model
+from mirabel.learning.model.spec import NO_LABEL
 
 # Bounds the time that the gate adds to a commit. The standard error is at most 1.1 points.
 ROWS_PER_TASK_MAX = 2000
@@ -63,6 +64,12 @@ class ValidationGate:
         right_counts = np.bincount(self._task_indices[is_right], minlength=model.task_count)
         pairs = zip(right_counts.tolist(), self._row_counts.tolist(), strict=True)
         return tuple(right / count if count else None for right, count in pairs)
+
+    def get_data(self) -> LabelledData:
+        """Return the rows that the gate measures."""
+        labels = np.full((self._model.task_count, len(self._inputs)), NO_LABEL)
+        labels[self._task_indices, self._rows] = self._labels
+        return LabelledData(self._inputs, tuple(labels))
 
     def get_rows(self, task_index: int) -> Array:
         """Return the ascending indices of the inputs that have a label for the task."""
