@@ -15,7 +15,7 @@ from matplotlib.image import imsave
 from mirabel.harness.data.assets import prepare_assets
 from mirabel.harness.data.drifts import DRIFT_FAMILIES
 from mirabel.harness.data.pools import drift_images
-from mirabel.harness.data.sources import SYNTHETIC_SOURCE, Part, Source, open_source
+from mirabel.harness.data.sources import SYNTHETIC_SOURCE, DataSettings, Part, Source, open_source
 from mirabel.harness.scenario import Distribution
 from mirabel.learning.aggregation.gate import ValidationGate
 from mirabel.learning.model.examples import LabelledData
@@ -32,7 +32,7 @@ def draw_examples(source: Source, part: Part, task_index: int, count: int, drift
     if drift is not None:
         generator = np.random.default_rng(part)
         images = drift_images(images, source, Distribution(drift, 1.0), SEED, generator)
-    return images, labels
+    return images, labels[:, task_index]
 
 
 def measure_best_head(model, weights, training, test) -> float:
@@ -67,7 +67,8 @@ def main() -> None:
     parser.add_argument("--dataset", default=SYNTHETIC_SOURCE)
     parser.add_argument("--picture", type=Path, help="also save sample images")
     arguments = parser.parse_args()
-    assets, source = prepare_assets(arguments.dataset, SEED), open_source(arguments.dataset, SEED)
+    settings = DataSettings(str(arguments.dataset))
+    assets, source = prepare_assets(settings, SEED), open_source(settings, SEED)
     model = load_model(assets.spec)
     weights = model.deserialize(assets.initial_model_file.read_bytes())
     tasks, drifts = range(model.task_count), (None, *DRIFT_FAMILIES)

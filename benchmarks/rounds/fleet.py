@@ -23,6 +23,7 @@ from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.protocol.aggregator import RoundBase
 from mirabel.coordinator.protocol.records import VersionDetails
 from mirabel.harness.data.assets import prepare_assets
+from mirabel.harness.data.sources import DataSettings
 from mirabel.learning.exchange.updates import create_random_update, decode_update
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.model import load_model
@@ -169,7 +170,7 @@ def summarize_outcomes(outcomes, ends_at):
 
 @contextlib.contextmanager
 def run_fleet(options, box_count, round_period_s, traffic, replica_count=3):
-    assets = prepare_assets("synthetic", seed=1)
+    assets = prepare_assets(DataSettings(), seed=1)
     with contextlib.ExitStack() as stack:
         directory = stack.enter_context(tempfile.TemporaryDirectory(dir=options.directory))
         ports = stack.enter_context(PortReservation())

@@ -100,7 +100,7 @@ def build_workload(box_count, duration_s, seed, directory):
     images = np.random.default_rng(seed).integers(0, 256, (ROW_COUNT, 28, 28), np.uint8)
     keys = [PoolKey(task, None, flag) for task in range(len(SPEC.tasks)) for flag in (False, True)]
     pools = ScenePools(
-        SPEC, images, np.arange(ROW_COUNT) % 3, dict.fromkeys(keys, range(ROW_COUNT))
+        SPEC, images, np.indices((ROW_COUNT, 3))[0] % 3, dict.fromkeys(keys, range(ROW_COUNT))
     )
     scenario = convert_settings(document, Scenario, "pauses")
     return create_workload(scenario, pools, directory, RunClock())

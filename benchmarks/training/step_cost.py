@@ -49,6 +49,7 @@ def measure_model(factory):
     model = load_model(msgspec.structs.replace(source.spec, factory=factory))
     weights = model.initialize_weights(0)
     inputs, labels = source.draw_examples(Part.LABELLED_REQUESTS, 0, ROW_COUNT)
+    labels = labels[:, 0]
     tasks = np.zeros(ROW_COUNT, np.intp)
     is_wrong = model.predict(weights, inputs, tasks).probabilities.argmax(axis=1) != labels
     learners = [LocalLearner(model, policy, ComputeCosts(), 0) for policy in POLICIES.values()]

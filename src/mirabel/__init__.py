@@ -8,6 +8,7 @@ import importlib
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
+    from mirabel.learning.datasets.datasets import read_dataset as read_dataset
     from mirabel.learning.model.backbone import Backbone as Backbone
     from mirabel.learning.model.backbone import FactoredGradient as FactoredGradient
     from mirabel.learning.model.backbone import ForwardPass as ForwardPass
@@ -27,6 +28,7 @@ _MODULES_BY_NAME = {
     "load_model": "model.model",
     "ModelSpec": "model.spec",
     "TaskSpec": "model.spec",
+    "read_dataset": "datasets.datasets",
     "TorchBackbone": "runtime.torch_adapter",
 }
 

@@ -114,9 +114,10 @@ def test_failures_are_told_apart(exchange):
         (200, b'{"id":"8","model_version":"3","outputs":[{"data":[2]}]}', (502, 0, None)),
         (200, b'{"id":"7","outputs":[{"data":[2]}]}', (502, 0, None)),
         (200, b'{"id":"7","model_version":"new","outputs":[{"data":[2]}]}', (502, 0, None)),
+        (200, b'{"id":"7","model_version":"3","outputs":[]}', (502, 0, None)),
         (503, b'{"error":"refused: overload"}', (503, 0, None)),
         (503, b'{"error":"internal"}', (502, 0, None)),
     ],
 )
 def test_reply_must_echo_the_id_and_name_a_version(status, body, expected):
-    assert parse_reply(status, body, 7) == expected
+    assert parse_reply(status, body, 7, 1) == (*expected[:2], [expected[2]])

@@ -27,7 +27,7 @@ ROW_COUNT = 200
 POOLS = ScenePools(
     SPEC,
     create_images(ROW_COUNT),
-    np.arange(ROW_COUNT) % 3,
+    np.indices((ROW_COUNT, 3))[0] % 3,
     {PoolKey(task, None, flag): range(ROW_COUNT) for task in range(3) for flag in (False, True)},
 )
 

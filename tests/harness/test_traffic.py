@@ -13,14 +13,14 @@ from tests.support.scenarios import create_event, create_scenario
 SPEC = ModelSpec(tuple(TaskSpec(name, 4) for name in DEFAULT_TASK_MIX))
 
 
-def get_rows(task_index, distribution, labelled):
+def get_rows(task_index, distribution, labelled, box_index):
     """The thousands digit of a row is its distribution; the hundreds digit is odd if labelled."""
     thousands = 0 if distribution is None else {"rain": 1, "night": 2}[distribution.name]
     start = 1000 * thousands + 200 * task_index + 100 * labelled
     return range(start, start + 100)
 
 
-POOLS = SimpleNamespace(spec=SPEC, labels=np.arange(3000) % 4, get_rows=get_rows)
+POOLS = SimpleNamespace(spec=SPEC, labels=np.indices((3000, 3))[0] % 4, get_rows=get_rows)
 
 
 def test_arrivals_do_not_depend_on_how_time_is_divided():

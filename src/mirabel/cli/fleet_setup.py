@@ -82,16 +82,12 @@ def _prepare_demonstration(
 ) -> tuple[ModelSpec, Path, Path]:
     """A trial with neither data nor weights uses the scenes that the bundled scenarios send."""
     from mirabel.harness.data.assets import prepare_assets
-    from mirabel.harness.data.sources import SYNTHETIC_SOURCE
+    from mirabel.harness.data.sources import DataSettings
 
     if sources.dataset_options != DatasetOptions() or sources.precision == "int8":
         raise InputError("--task, --image-size and --precision need --dataset")
     print_line("Version 1 is trained on synthetic scenes; --dataset and --weights bring your own")
-    assets = prepare_assets(
-        SYNTHETIC_SOURCE,
-        sources.seed,
-        sources.factory,
-        sources.validation,
-        sources.training_step_count or QUICK_INITIAL_STEP_COUNT,
-    )
+    step_count = sources.training_step_count or QUICK_INITIAL_STEP_COUNT
+    settings = DataSettings(model=sources.factory, initial_step_count=step_count)
+    assets = prepare_assets(settings, sources.seed, sources.validation)
     return assets.spec, assets.initial_model_file, assets.validation_file

@@ -2,13 +2,15 @@
 
 import math
 import re
+from collections.abc import Sequence
 from typing import Annotated, Literal, get_args
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from mirabel.common.structs import Fraction, Identifier, PrintableText, Settings
+from mirabel.box.serving.outputs import ALL_TASKS as ALL_TASKS
+from mirabel.common.structs import Fraction, PrintableText, Settings
 
 DURATION_S_MAX = 7 * 86_400
 
@@ -19,6 +21,10 @@ LinkRate = Annotated[float, msgspec.Meta(ge=0, le=100_000)]  # Mbit/s; 0 is unli
 
 ALL_BOXES = (0.0, 1.0)
 _TARGET_PATTERN = re.compile(r"coordinator:([0-9]{1,9}|leader|all)|box|trainer")
+
+
+def select_task_indices(task: str, task_names: Sequence[str]) -> list[int]:
+    return list(range(len(task_names))) if task == ALL_TASKS else [task_names.index(task)]
 
 
 class BaseEvent(Settings, frozen=True, kw_only=True, tag_field="kind"):
@@ -55,7 +61,7 @@ class BoxEvent(BaseEvent, frozen=True, kw_only=True):
 
 
 class TaskEvent(BoxEvent, frozen=True, kw_only=True):
-    task: Identifier
+    task: PrintableText  # a task, or ALL_TASKS
     ramp_s: Seconds = 0.0
 
     def compute_strength(self, times_s: NDArray[np.float64]) -> NDArray[np.float64]:
@@ -95,6 +101,9 @@ class Surge(TaskEvent, frozen=True, kw_only=True, tag="surge"):
 class Drift(TaskEvent, frozen=True, kw_only=True, tag="drift"):
     severity: Fraction = 1.0
     name: PrintableText | None = None
+
+    def affects_route(self, route_name: str) -> bool:
+        return self.task in (route_name, ALL_TASKS)
 
 
 class Throttle(BoxEvent, frozen=True, kw_only=True, tag="throttle"):

@@ -13,8 +13,9 @@ from mirabel.cluster.plan import COORDINATOR_COUNTS
 from mirabel.common.errors import InputError
 from mirabel.common.structs import Fraction, NonNegativeInt, PrintableText, Settings
 from mirabel.common.toml_files import convert_settings, read_toml
-from mirabel.harness.data.sources import SYNTHETIC_SOURCE
+from mirabel.harness.data.sources import SYNTHETIC_SOURCE, DataSettings
 from mirabel.harness.events import (
+    ALL_TASKS,
     DURATION_S_MAX,
     EVENT_KINDS,
     BaseEvent,
@@ -27,10 +28,10 @@ from mirabel.harness.events import (
     Seconds,
     TaskEvent,
 )
-from mirabel.learning.fitting.initial_training import INITIAL_STEP_COUNT
 from mirabel.scheduling.costs import ComputeCosts
 
 E = TypeVar("E", bound=BaseEvent)
+FrameSide = Annotated[int, msgspec.Meta(ge=8, le=4096)]
 
 BUNDLED_DIRECTORY = Path(__file__).with_name("scenarios")
 DEFAULT_TASK_MIX = {"stop_crowding": 0.4, "door_counting": 0.4, "road_hazards": 0.2}
@@ -67,6 +68,8 @@ class TrafficSettings(Settings, frozen=True):
     task_mix: dict[str, Annotated[float, msgspec.Meta(ge=0, le=1e9)]] | None = None
     box_rate_sigma: Annotated[float, msgspec.Meta(ge=0, le=5)] = 0.5
     clump_size: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 1
+    shot_length: Annotated[float, msgspec.Meta(ge=1, le=1e6)] = 1.0
+    jpeg_size: tuple[FrameSide, FrameSide] | None = None  # width and height; None sends tensors
     label_fraction: Fraction | dict[str, Fraction] = DEFAULT_LABEL_FRACTION
     label_delay_s: Seconds = 5.0
     label_noise: Fraction = 0.0
@@ -86,13 +89,6 @@ class TrafficSettings(Settings, frozen=True):
 class NetworkSettings(Settings, frozen=True):
     uplink_mbit_s: LinkRate = 0.0
     downlink_mbit_s: LinkRate = 0.0
-
-
-class DataSettings(Settings, frozen=True):
-    source: str = SYNTHETIC_SOURCE
-    model: str | None = None  # MODULE:FACTORY; the reference model by default
-    # 0 keeps the factory's weights, such as pretrained ones, and only fits the heads.
-    initial_step_count: Annotated[int, msgspec.Meta(ge=0, le=1_000_000)] = INITIAL_STEP_COUNT
 
 
 class Distribution(msgspec.Struct, frozen=True, order=True):
@@ -161,13 +157,13 @@ class Scenario(Settings, frozen=True, kw_only=True):
         drifts = self.select_events(Drift)
         return sorted({(drift.task, self.get_distribution(drift)) for drift in drifts})
 
-    def get_task_mix(self, task_names: Sequence[str]) -> list[float]:
-        """Return the share of each task. Tasks other than the default three share equally."""
+    def get_route_mix(self, task_names: Sequence[str]) -> list[float]:
+        """Return the share of each task, then of `_all`. By default other tasks share equally."""
         mix = self.traffic.task_mix
         if mix is None:
             is_default = set(task_names) == set(DEFAULT_TASK_MIX)
             mix = DEFAULT_TASK_MIX if is_default else dict.fromkeys(task_names, 1.0)
-        return [mix.get(name, 0.0) / sum(mix.values()) for name in task_names]
+        return [mix.get(name, 0.0) / sum(mix.values()) for name in (*task_names, ALL_TASKS)]
 
     def check_tasks(self, task_names: Sequence[str], source: str) -> None:
         """Raise an `InputError` that names `source` if a task is not in `task_names`."""
@@ -180,9 +176,10 @@ class Scenario(Settings, frozen=True, kw_only=True):
             if isinstance(event, TaskEvent)
         ]
         for key, name in uses:
-            if name not in task_names:
+            if name not in (*task_names, ALL_TASKS):
                 raise InputError(
-                    f"{source}: {key} = {name!r}: expected one of {', '.join(task_names)}"
+                    f"{source}: {key} = {name!r}: expected one of {', '.join(task_names)}, "
+                    f"or {ALL_TASKS}"
                 )
 
 
@@ -196,10 +193,11 @@ def load_scenario(
     box_count: int | None = None,
     dataset: Path | None = None,
     model: str | None = None,
+    weights_file: Path | None = None,
 ) -> Scenario:
     """Read a scenario file or a bundled scenario. The other arguments override its keys.
 
-    In the result, `data.source` is "synthetic" or an absolute path.
+    In the result, `data.source` is "synthetic" or an absolute path, and so is `data.weights`.
     """
     path = _find_scenario(name_or_path)
     try:
@@ -213,15 +211,20 @@ def load_scenario(
         source = str(dataset.absolute())
     elif source != SYNTHETIC_SOURCE:
         source = str(path.absolute().parent / os.path.expanduser(source))  # noqa: PTH111
+    weights = scenario.data.weights
+    if weights_file is not None:
+        weights = str(weights_file.absolute())
+    elif weights is not None:
+        weights = str(path.absolute().parent / os.path.expanduser(weights))  # noqa: PTH111
     if source == SYNTHETIC_SOURCE:
         scenario.check_tasks(list(DEFAULT_TASK_MIX), str(path))
-    elif not os.path.isfile(source):  # noqa: PTH113 (pathlib raises on some invalid paths)
+    elif not os.path.exists(source):  # noqa: PTH110 (pathlib raises on some invalid paths)
         raise InputError(f"{path}: data.source = {source!r}: no such file")
     overrides = {
         "seed": scenario.seed if seed is None else seed,
         "box_count": scenario.box_count if box_count is None else box_count,
         "data": msgspec.structs.asdict(scenario.data)
-        | {"source": source, "model": model or scenario.data.model},
+        | {"source": source, "model": model or scenario.data.model, "weights": weights},
     }
     return convert_settings(msgspec.to_builtins(scenario) | overrides, Scenario, "command line")
 

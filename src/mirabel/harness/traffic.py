@@ -12,7 +12,8 @@ from typing import NamedTuple, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from mirabel.harness.events import BadUpdate, Drift, Surge, TaskEvent
+from mirabel.harness.data.sources import list_route_tasks
+from mirabel.harness.events import ALL_TASKS, BadUpdate, Drift, Surge, TaskEvent
 from mirabel.harness.scenario import Distribution, RandomStream, Scenario
 from mirabel.learning.model.spec import NO_LABEL as NO_LABEL
 from mirabel.learning.model.spec import ModelSpec
@@ -27,21 +28,29 @@ class Pools(Protocol):
     def spec(self) -> ModelSpec: ...
 
     @property
-    def labels(self) -> NDArray[np.integer]: ...
+    def labels(self) -> NDArray[np.integer]: ...  # [rows, tasks]
 
     def get_rows(
-        self, task_index: int, distribution: Distribution | None, labelled: bool
+        self, route: int, distribution: Distribution | None, labelled: bool, box_index: int
     ) -> range: ...
 
 
 class Arrivals(NamedTuple):
-    """One box's requests in order of time, as parallel arrays."""
+    """One box's requests in order of time, as parallel arrays with an entry for each answer.
+
+    A request to `_all` has consecutive entries, one for each task in order.
+    """
 
     time_s: NDArray[np.float64]
     task_indices: NDArray[np.int64]
     rows: NDArray[np.int64]  # indices into the pools' inputs
     labels: NDArray[np.int64]  # the true labels
     sent_labels: NDArray[np.int64]  # what is sent if the request is answered, or NO_LABEL
+    routes: NDArray[np.int64]  # the task's index, or the task count for `_all`
+
+    def find_request_starts(self) -> NDArray[np.intp]:
+        """Return the index of each request's first entry."""
+        return np.flatnonzero((self.routes == self.task_indices) | (self.task_indices == 0))
 
 
 @dataclass(frozen=True, slots=True)
@@ -64,11 +73,12 @@ class _ClassIndex:
 
 
 @dataclass(frozen=True, slots=True)
-class _TaskProfile:
-    """One task on one box."""
+class _RouteProfile:
+    """One route on one box. The class mix of `_all` is that of the first task."""
 
     box_index: int
-    task_index: int
+    route: int
+    task_indices: range
     base_rate_per_s: float
     label_fraction: float
     class_mix: NDArray[np.float64]  # the first, if it moves
@@ -86,9 +96,9 @@ class Traffic:
         self._class_labels = [
             self._list_class_labels(index) for index in range(len(pools.spec.tasks))
         ]
-        self._task_mix = scenario.get_task_mix(pools.spec.task_names)
-        self._class_indices: dict[tuple[int, Distribution | None, bool], _ClassIndex] = {}
-        self._profiles: dict[int, list[_TaskProfile]] = {}
+        self._route_mix = scenario.get_route_mix(pools.spec.task_names)
+        self._class_indices: dict[tuple[int, range], _ClassIndex] = {}
+        self._profiles: dict[int, list[_RouteProfile]] = {}
         generator = scenario.create_generator(RandomStream.BOX_RATES)
         factors = generator.lognormal(0, scenario.traffic.box_rate_sigma, scenario.box_count)
         self.base_rates_per_s = scenario.traffic.rate_per_s * factors / factors.mean()
@@ -103,7 +113,7 @@ class Traffic:
                 RandomStream.ARRIVALS, box_index, window_index
             )
             parts += [
-                self._generate_task(profile, window_index * WINDOW_S, generator)
+                self._generate_route(profile, window_index * WINDOW_S, generator)
                 for profile in self._get_profiles(box_index)
             ]
         columns = [np.concatenate(column) for column in zip(*parts, strict=True)]
@@ -119,26 +129,29 @@ class Traffic:
             for profile in self._get_profiles(box_index)
         )
 
-    def _get_profiles(self, box_index: int) -> list[_TaskProfile]:
+    def _get_profiles(self, box_index: int) -> list[_RouteProfile]:
         if box_index not in self._profiles:
             scenario = self._scenario
             generator = scenario.create_generator(RandomStream.CLASS_MIX, box_index)
             surges = scenario.select_events(Surge, box_index)
             drifts = scenario.select_events(Drift, box_index)
             bad_updates = scenario.select_events(BadUpdate, box_index)
-            self._profiles[box_index] = [
-                _TaskProfile(
+            spec, profiles = self._pools.spec, []
+            for route, name in enumerate((*spec.task_names, ALL_TASKS)):
+                task_indices = list_route_tasks(route, len(spec.tasks))
+                profile = _RouteProfile(
                     box_index,
-                    task_index,
-                    float(self.base_rates_per_s[box_index]) * self._task_mix[task_index],
-                    scenario.traffic.get_label_fraction(task.name),
-                    self._draw_class_mix(len(self._class_labels[task_index]), generator),
-                    [surge for surge in surges if surge.task == task.name],
-                    [drift for drift in drifts if drift.task == task.name],
+                    route,
+                    task_indices,
+                    float(self.base_rates_per_s[box_index]) * self._route_mix[route],
+                    scenario.traffic.get_label_fraction(name),
+                    self._draw_class_mix(len(self._class_labels[task_indices[0]]), generator),
+                    [surge for surge in surges if surge.task == name],
+                    [drift for drift in drifts if drift.affects_route(name)],
                     [event for event in bad_updates if event.mode == "mislabel"],
                 )
-                for task_index, task in enumerate(self._pools.spec.tasks)
-            ]
+                profiles.append(profile)
+            self._profiles[box_index] = profiles
         return self._profiles[box_index]
 
     def _list_class_labels(self, task_index: int) -> NDArray[np.int64]:
@@ -146,16 +159,9 @@ class Traffic:
         task = self._pools.spec.tasks[task_index]
         if task.kind == "classification":
             return np.arange(task.class_count)
-        distributions = [
-            item for name, item in self._scenario.list_distributions() if name == task.name
-        ]
-        pools = [
-            self._pools.get_rows(task_index, distribution, labelled)
-            for distribution in (None, *distributions)
-            for labelled in (False, True)
-        ]
+        labels = self._labels[:, task_index]
         # Label noise needs two labels to choose from.
-        return np.unique(np.concatenate([[0, 1], *(self._labels[rows] for rows in pools)]))
+        return np.unique(np.concatenate([[0, 1], labels[labels >= 0]]))
 
     def _draw_class_mix(
         self, class_count: int, generator: np.random.Generator
@@ -163,7 +169,7 @@ class Traffic:
         return generator.dirichlet([self._scenario.traffic.class_skew_alpha] * class_count)
 
     def _list_class_mixes(
-        self, profile: _TaskProfile, times_s: NDArray[np.float64]
+        self, profile: _RouteProfile, times_s: NDArray[np.float64]
     ) -> list[tuple[NDArray[np.float64], NDArray[np.bool_]]]:
         """Return each class mix that is in force at some of `times_s`, with a mask of those."""
         scenario, stream = self._scenario, RandomStream.MOVING_CLASS_MIX
@@ -176,36 +182,57 @@ class Traffic:
         for period in np.unique(periods).tolist():
             mix = profile.class_mix
             if period > 0:
-                indices = (profile.box_index, profile.task_index, period)
+                indices = (profile.box_index, profile.route, period)
                 mix = self._draw_class_mix(len(mix), scenario.create_generator(stream, *indices))
             mixes.append((mix, periods == period))
         return mixes
 
-    def _generate_task(
-        self, profile: _TaskProfile, start_s: float, generator: np.random.Generator
+    def _generate_route(
+        self, profile: _RouteProfile, start_s: float, generator: np.random.Generator
     ) -> Arrivals:
-        settings = self._scenario.traffic
+        settings, task_indices = self._scenario.traffic, profile.task_indices
         times_s = _draw_times(profile, start_s, settings.clump_size, generator)
         is_labelled = generator.random(len(times_s)) < profile.label_fraction
         rows = self._draw_rows(profile, start_s, times_s, is_labelled, generator)
-        labels = self._labels[rows].astype(np.int64)
-        class_labels = self._class_labels[profile.task_index]
+        if settings.shot_length > 1:
+            rows = rows[_draw_repeats(times_s, is_labelled, settings.shot_length, generator)]
+        labels = self._labels[rows][:, task_indices].astype(np.int64)
+        sent_labels = [
+            self._corrupt_labels(profile, task_index, task_labels, times_s, generator)
+            for task_index, task_labels in zip(task_indices, labels.T, strict=True)
+        ]
+        return Arrivals(
+            times_s.repeat(len(task_indices)),
+            np.tile(task_indices, len(rows)),
+            rows.repeat(len(task_indices)),
+            labels.ravel(),
+            np.where(is_labelled, sent_labels, NO_LABEL).T.ravel(),
+            np.full(labels.size, profile.route),
+        )
+
+    def _corrupt_labels(
+        self,
+        profile: _RouteProfile,
+        task_index: int,
+        labels: NDArray[np.int64],
+        times_s: NDArray[np.float64],
+        generator: np.random.Generator,
+    ) -> NDArray[np.int64]:
+        """Apply `label_noise` and the box's mislabelling events."""
+        noise, class_labels = self._scenario.traffic.label_noise, self._class_labels[task_index]
         class_count = len(class_labels)
         classes = class_labels.searchsorted(labels)
-        if settings.label_noise > 0:
-            wrong_classes = (classes + generator.integers(1, class_count, len(rows))) % class_count
-            is_noisy = generator.random(len(rows)) < settings.label_noise
-            classes = np.where(is_noisy, wrong_classes, classes)
+        if noise > 0:
+            offsets = generator.integers(1, class_count, len(labels))
+            classes = (classes + offsets * (generator.random(len(labels)) < noise)) % class_count
         if profile.mislabellings:
             masks = [(e.start_s <= times_s) & (times_s < e.end_s) for e in profile.mislabellings]
             classes = (classes + np.any(masks, axis=0)) % class_count
-        task_indices = np.full(len(rows), profile.task_index, np.int64)
-        sent_labels = np.where(is_labelled, class_labels[classes], NO_LABEL)
-        return Arrivals(times_s, task_indices, rows, labels, sent_labels)
+        return class_labels[classes]
 
     def _draw_rows(
         self,
-        profile: _TaskProfile,
+        profile: _RouteProfile,
         start_s: float,
         times_s: NDArray[np.float64],
         is_labelled: NDArray[np.bool_],
@@ -226,18 +253,18 @@ class Traffic:
         ):
             selected = np.flatnonzero(mask & has_mix & (is_labelled == labelled))
             if len(selected):
-                index = self._get_class_index(profile.task_index, distribution, labelled)
+                pool = self._pools.get_rows(
+                    profile.route, distribution, labelled, profile.box_index
+                )
+                index = self._get_class_index(profile.task_indices[0], pool)
                 rows[selected] = index.draw_rows(class_mix, len(selected), generator)
         return rows
 
-    def _get_class_index(
-        self, task_index: int, distribution: Distribution | None, labelled: bool
-    ) -> _ClassIndex:
-        key = (task_index, distribution, labelled)
+    def _get_class_index(self, task_index: int, rows: range) -> _ClassIndex:
+        key = (task_index, rows)
         if key not in self._class_indices:
-            rows = self._pools.get_rows(*key)
             class_labels = self._class_labels[task_index]
-            classes = class_labels.searchsorted(self._labels[rows.start : rows.stop])
+            classes = class_labels.searchsorted(self._labels[rows.start : rows.stop, task_index])
             counts = np.bincount(classes, minlength=len(class_labels))
             sorted_rows = rows.start + np.argsort(classes, kind="stable")
             self._class_indices[key] = _ClassIndex(sorted_rows, np.cumsum(counts) - counts, counts)
@@ -248,8 +275,27 @@ def _overlaps_window(event: TaskEvent, start_s: float) -> bool:
     return event.start_s < start_s + WINDOW_S and start_s < event.end_s
 
 
+def _draw_repeats(
+    times_s: NDArray[np.float64],
+    is_labelled: NDArray[np.bool_],
+    shot_length: float,
+    generator: np.random.Generator,
+) -> NDArray[np.intp]:
+    """Divide the requests into shots, and return the request whose input each one repeats.
+
+    A shot's labelled requests share one input and its other requests another, so a model that
+    memorises its labels gains nothing on the latter.
+    """
+    order = np.argsort(times_s, kind="stable")
+    shots = np.cumsum(generator.random(len(order)) < 1 / shot_length)
+    _, firsts, groups = np.unique(2 * shots + is_labelled[order], True, True)
+    repeated = np.empty_like(order)
+    repeated[order] = order[firsts[groups]]
+    return repeated
+
+
 def _draw_times(
-    profile: _TaskProfile, start_s: float, clump_size: int, generator: np.random.Generator
+    profile: _RouteProfile, start_s: float, clump_size: int, generator: np.random.Generator
 ) -> NDArray[np.float64]:
     """Draw Poisson clumps at the window's peak rate, then thin them to the rate at each time."""
     surges = [surge for surge in profile.surges if _overlaps_window(surge, start_s)]

@@ -12,9 +12,9 @@ from mirabel.harness.data.assets import prepare_assets
 from mirabel.harness.data.drifts import DRIFT_FAMILIES
 from mirabel.harness.data.fashion_mnist import read_fashion_mnist
 from mirabel.harness.data.pools import drift_images, load_pools
-from mirabel.harness.data.sources import Part, open_source
+from mirabel.harness.data.sources import DataSettings, Part, open_source
 from mirabel.harness.events import Drift
-from mirabel.harness.scenario import DataSettings, Distribution, Scenario
+from mirabel.harness.scenario import Distribution, Scenario
 from mirabel.learning.datasets.datasets import read_dataset
 from mirabel.learning.fitting.initial_training import QUICK_INITIAL_STEP_COUNT
 from mirabel.learning.model.model import load_model
@@ -38,11 +38,12 @@ def measure_accuracy(model, weights, task_index, inputs, labels):
 
 
 def test_version_1_is_good_but_imperfect_and_every_drift_defeats_it():
-    assets = prepare_assets("synthetic", 1, step_count=QUICK_INITIAL_STEP_COUNT)
-    model, source = load_model(assets.spec), open_source("synthetic", 1)
+    assets = prepare_assets(DataSettings(initial_step_count=QUICK_INITIAL_STEP_COUNT), 1)
+    model, source = load_model(assets.spec), open_source(DataSettings(), 1)
     weights = model.deserialize(assets.initial_model_file.read_bytes())
     for task_index in range(model.task_count):
         images, labels = source.draw_examples(Part.UNLABELLED_REQUESTS, task_index, 900)
+        labels = labels[:, task_index]
         assert 0.75 < measure_accuracy(model, weights, task_index, images, labels) < 0.98
         for name in (*DRIFT_FAMILIES, "unnamed"):
             drifted = drift_images(
@@ -53,9 +54,10 @@ def test_version_1_is_good_but_imperfect_and_every_drift_defeats_it():
 
 @pytest.mark.parametrize("task_index", range(3))
 def test_random_features_do_not_solve_the_scenes(task_index):
-    source = open_source("synthetic", 1)
+    source = open_source(DataSettings(), 1)
     model = load_model(source.spec)
     images, labels = source.draw_examples(Part.VERSION_1, task_index, 4000)
+    labels = labels[:, task_index]
     features = model.backbone.compute_features(model.initialize_weights(1), images)
     head = np.linalg.lstsq(features[:3000], np.eye(6)[labels[:3000]])[0]
     assert np.mean((features[3000:] @ head).argmax(axis=1) == labels[3000:]) < 0.65
@@ -65,7 +67,7 @@ def test_random_features_do_not_solve_the_scenes(task_index):
 def test_a_drift_grows_with_severity_and_depends_on_name_and_seed(tmp_path, shape):
     images = np.random.default_rng(0).integers(256, size=(200, *shape), dtype=np.uint8)
     np.savez(tmp_path / "data.npz", images=images, labels_a=np.arange(200) % 2)
-    source = open_source(tmp_path / "data.npz", 1)
+    source = open_source(DataSettings(str(tmp_path / "data.npz")), 1)
 
     def apply(name, severity, seed=1):
         distribution, generator = Distribution(name, severity), np.random.default_rng(0)
@@ -79,7 +81,7 @@ def test_a_drift_grows_with_severity_and_depends_on_name_and_seed(tmp_path, shap
 
 
 def test_a_tilt_only_rotates_the_image():
-    source = open_source("synthetic", 1)
+    source = open_source(DataSettings(), 1)
     images = np.zeros((1, 21, 31, 3), np.uint8)
     images[0, 10, 23] = 255  # 8 pixels right of the centre
     for name, expected in (("tilt_left", (6, 22)), ("tilt_right", (14, 22))):
@@ -97,13 +99,15 @@ def test_no_image_of_a_dataset_is_in_two_parts(tmp_path, cache_directory):
         pools.inputs[[row for task in (0, 1) for row in pools.get_rows(task, None, labelled)]]
         for labelled in (False, True)
     ]
-    assets = prepare_assets(path, 1, "mirabel.learning.reference:create_small_backbone")
+    assets = prepare_assets(
+        DataSettings(str(path), model="mirabel.learning.reference:create_small_backbone"), 1
+    )
     parts.append(read_dataset(assets.validation_file)[1].inputs)
-    parts.append(open_source(path, 1).draw_examples(Part.VERSION_1, 0, 400)[0])
+    parts.append(open_source(DataSettings(str(path)), 1).draw_examples(Part.VERSION_1, 0, 400)[0])
     distinct = [{image.tobytes() for image in part} for part in parts]
     assert sum(map(len, distinct)) == len(set().union(*distinct)) == 400
     rows = pools.get_rows(0, None, False)
-    assert np.array_equal(pools.labels[rows], pools.inputs[rows, 0, 0] % 3)
+    assert np.array_equal(pools.labels[rows, 0], pools.inputs[rows, 0, 0] % 3)
 
 
 def test_pools_depend_only_on_the_scenario(cache_directory, tmp_path, monkeypatch):

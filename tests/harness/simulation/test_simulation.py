@@ -183,3 +183,22 @@ def test_adaptation_lowers_the_error_before_the_first_commit(write_scenario):
         for value in ("false", "true")
     )
     assert adapted < 0.75 * plain
+
+
+def test_the_oracle_keeps_the_promises(write_scenario, tmp_path):
+    path = write_scenario(DRIFT, duration_s=20, box_count=2)
+    policy = "oracle,central.step_count=5"
+    assert "PASSED" in invoke_command(
+        "simulate", path, "--policy", policy, "--output-dir", tmp_path
+    )
+    assert json.loads((tmp_path / "summary.json").read_text())["rounds_committed"] == 2
+
+
+def test_a_request_to_all_tasks_costs_one_pass_and_scores_each_task(write_scenario, tmp_path):
+    traffic = {"task_mix": {"_all": 1}, "label_fraction": 0.3, "label_delay_s": 0.5}
+    events = [event | {"task": "_all"} for event in (SURGE, DRIFT)]
+    path = write_scenario(*events, traffic=traffic, box_count=4)
+    assert "PASSED" in invoke_command("simulate", path, "--output-dir", tmp_path)
+    summary = json.loads((tmp_path / "summary.json").read_text())
+    assert summary["surges"][0]["answered_per_box_per_s"] == pytest.approx(250, rel=0.05)
+    assert [drift["task"] for drift in summary["drifts"]] == ["hot", "cold"]

@@ -12,6 +12,7 @@ from mirabel.cli.options import (
     FleetPolicyOption,
     ModelOption,
     ValidationOption,
+    WeightsOption,
 )
 
 if TYPE_CHECKING:
@@ -40,6 +41,7 @@ def run_scenario(
     dataset_file: DatasetOption = None,
     validation_file: ValidationOption = None,
     model_factory: ModelOption = None,
+    weights_file: WeightsOption = None,
     device: DeviceOption = "metered",
     cores_per_box: CoresPerBoxOption = None,
     tls: Annotated[bool, typer.Option("--tls", help="Use TLS to and among coordinators.")] = False,
@@ -63,9 +65,11 @@ def run_scenario(
     from mirabel.harness.runner.local_run import RunOptions
     from mirabel.harness.scenario import load_scenario
 
-    scenario = load_scenario(scenario_name, seed, box_count, dataset_file, model_factory)
+    scenario = load_scenario(
+        scenario_name, seed, box_count, dataset_file, model_factory, weights_file
+    )
     if chaos_seed is not None:
-        task_names = open_source(scenario.data.source, scenario.seed).spec.task_names
+        task_names = open_source(scenario.data, scenario.seed).spec.task_names
         scenario = add_chaos(scenario, chaos_seed, task_names)
     if pauses_trainers:
         scenario = add_trainer_pauses(scenario)

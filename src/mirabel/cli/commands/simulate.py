@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from mirabel.cli.commands.run import BoxCountOption, OutputOption, ScenarioArgument, SeedOption
-from mirabel.cli.options import DatasetOption, ModelOption
+from mirabel.cli.options import DatasetOption, ModelOption, WeightsOption
 from mirabel.common.progress import report_progress
 
 application = typer.Typer()
@@ -28,6 +28,7 @@ def simulate_policy(
     box_count: BoxCountOption = None,
     dataset_file: DatasetOption = None,
     model_factory: ModelOption = None,
+    weights_file: WeightsOption = None,
     worker_count: WorkerCountOption = None,
 ) -> None:
     """Play a scenario in virtual time. The results are deterministic for a seed."""
@@ -37,7 +38,9 @@ def simulate_policy(
     from mirabel.harness.scenario import load_scenario
     from mirabel.harness.simulation.simulation import simulate_scenario
 
-    scenario = load_scenario(scenario_name, seed, box_count, dataset_file, model_factory)
+    scenario = load_scenario(
+        scenario_name, seed, box_count, dataset_file, model_factory, weights_file
+    )
     policy = parse_policy(policy_text)
     output_directory.mkdir(parents=True, exist_ok=True)
     with report_progress("Simulated seconds", scenario.duration_s) as advance:
@@ -67,6 +70,7 @@ def compare_policies(
     box_count: BoxCountOption = None,
     dataset_file: DatasetOption = None,
     model_factory: ModelOption = None,
+    weights_file: WeightsOption = None,
     worker_count: WorkerCountOption = None,
 ) -> None:
     """Simulate several policies on several seeds, and write a table and plots."""
@@ -79,7 +83,12 @@ def compare_policies(
 
     first_seed = load_scenario(scenario_name, dataset=dataset_file).seed
     experiments = [
-        Experiment(load_scenario(scenario_name, seed, box_count, dataset_file, model_factory), text)
+        Experiment(
+            load_scenario(
+                scenario_name, seed, box_count, dataset_file, model_factory, weights_file
+            ),
+            text,
+        )
         for text in dict.fromkeys(policy_texts or POLICY_NAMES)
         for seed in dict.fromkeys(seeds or range(first_seed, first_seed + _DEFAULT_SEED_COUNT))
     ]
@@ -113,3 +122,25 @@ def convert_fashion_mnist(
     output_file.parent.mkdir(parents=True, exist_ok=True)
     write_dataset(output_file, spec, data)
     typer.echo(f"Wrote {len(data):,} images to {output_file}")
+
+
+@application.command("compose-frames")
+def compose_frames(
+    dataset_file: Annotated[
+        Path, typer.Argument(metavar="PHOTOGRAPHS", help="A dataset of classified photographs.")
+    ],
+    output_file: Annotated[Path, typer.Argument(metavar="FILE", help="The .npz file to write.")],
+    frame_count: Annotated[int, typer.Option("--count", min=1, max=1_000_000)] = 10_000,
+    side: Annotated[int, typer.Option("--mosaic-size", min=24, max=512)] = 96,
+    is_for_validation: Annotated[
+        bool, typer.Option("--for-validation", help="Use the photographs of the gate.")
+    ] = False,
+) -> None:
+    """Write mosaics to train version 1 on. No scenario's request shows their photographs."""
+    from mirabel.harness.data.sources import MosaicSource, Part, draw_part
+    from mirabel.learning.datasets.datasets import write_dataset
+
+    source = MosaicSource(dataset_file, side, seed=0)
+    data = draw_part(source, Part.VALIDATION if is_for_validation else Part.VERSION_1, frame_count)
+    write_dataset(output_file, source.spec, data)
+    typer.echo(f"Wrote {len(data):,} frames to {output_file}")

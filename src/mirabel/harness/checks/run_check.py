@@ -11,6 +11,7 @@ from mirabel.harness.checks.generator import GeneratorChecker
 from mirabel.harness.checks.isolation import Comparison, check_isolation, compare_trainer_states
 from mirabel.harness.checks.updates import check_updates
 from mirabel.harness.checks.version_order import VersionOrderChecker
+from mirabel.harness.events import ALL_TASKS
 from mirabel.harness.history.events import ComputeSample, EventLog, Injection, read_events
 from mirabel.harness.history.histogram import DurationHistogram
 from mirabel.harness.history.requests import (
@@ -81,7 +82,7 @@ def _validate_events(directory: Path, run: RunInfo, events: EventLog) -> None:
             f"{directory}: an event has box index {max(indices)}, expected below {run.box_count}"
         )
     for injection in injections:
-        if injection.task not in (None, *run.task_names):
+        if injection.task not in (None, ALL_TASKS, *run.task_names):
             raise InputError(f"{directory}: an event has the unknown task {injection.task!r}")
 
 

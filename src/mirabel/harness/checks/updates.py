@@ -7,6 +7,7 @@ from collections.abc import Iterator, Sequence
 from mirabel.harness.checks.findings import Case, Finding, collect_violations, format_count
 from mirabel.harness.history.events import EventLog, ReceiptObservation
 from mirabel.harness.history.run import RunInfo
+from mirabel.learning.policy.policies import split_policy
 from mirabel.wire.boxes import Receipt
 from mirabel.wire.manifest import Manifest
 
@@ -25,10 +26,12 @@ _VARIANT_REASONS = {
 def check_updates(run: RunInfo, events: EventLog) -> Finding:
     manifests = [event.manifest for event in events.get_first_manifests().values()]
     receipts = list(dict.fromkeys(event.receipt for event in events.get_events(ReceiptObservation)))
+    # The simulator's oracle trains centrally, so its versions change with no update.
+    is_central = run.mode == "simulated" and split_policy(run.policy)[0] == "oracle"
     cases = [
         *_check_uniqueness(manifests),
         *_check_receipts(manifests, receipts),
-        *_check_variants(manifests),
+        *(() if is_central else _check_variants(manifests)),
         *_check_weights(manifests, run.task_names),
     ]
     update_count = sum(len(manifest.updates) for manifest in manifests)

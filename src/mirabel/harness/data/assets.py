@@ -7,12 +7,13 @@ from pathlib import Path
 
 import msgspec
 
-from mirabel.common.files import compute_digest
+from mirabel.common.errors import InputError
+from mirabel.common.files import compute_digest, write_atomically
 from mirabel.harness.data.cache import get_cached_directory
-from mirabel.harness.data.sources import Part, Source, draw_part, open_source
+from mirabel.harness.data.sources import DataSettings, Part, Source, draw_part, open_source
 from mirabel.learning.datasets.datasets import read_dataset_for_model, write_dataset
+from mirabel.learning.fitting.initial_model import ModelSources, create_weights, read_model_inputs
 from mirabel.learning.fitting.initial_training import (
-    INITIAL_STEP_COUNT,
     INITIAL_TRAINING,
     train_initial_model,
 )
@@ -22,6 +23,9 @@ from mirabel.learning.model.spec import ModelSpec
 
 _TRAINING_ROWS_PER_TASK = 25_000
 _VALIDATION_ROWS_PER_TASK = 2000
+# With `data.weights` the model is usually large, and every row costs a pass of it.
+_HEAD_ROWS_PER_TASK = 4000
+_GATE_ROW_COUNT = 1000
 
 
 @dataclass(frozen=True, slots=True)
@@ -34,17 +38,15 @@ class Assets:
 
 
 def prepare_assets(
-    source: str | Path,
-    seed: int,
-    model_factory: str | None = None,
-    validation_file: Path | None = None,
-    step_count: int = INITIAL_STEP_COUNT,
+    settings: DataSettings, seed: int, validation_file: Path | None = None
 ) -> Assets:
-    """Train version 1 on `source`, "synthetic" or a dataset file, unless it is in the cache."""
-    examples = open_source(source, seed)
-    spec = examples.spec
-    if model_factory is not None:
-        spec = msgspec.structs.replace(spec, factory=model_factory)
+    """Import `settings.weights`, or train version 1 on the source unless it is in the cache."""
+    examples = open_source(settings, seed)
+    if settings.weights is not None:
+        return _import_weights(examples, settings, seed, validation_file)
+    spec, step_count = examples.spec, settings.initial_step_count
+    if settings.model is not None:
+        spec = msgspec.structs.replace(spec, factory=settings.model)
     model = load_model(spec)
     if validation_file is not None:
         read_dataset_for_model(validation_file, spec)  # fails before the slow training
@@ -57,6 +59,44 @@ def prepare_assets(
     return Assets(
         spec, directory / "model.safetensors", validation_file or directory / "validation.npz"
     )
+
+
+def _import_weights(
+    source: Source, settings: DataSettings, seed: int, validation_file: Path | None
+) -> Assets:
+    """Make version 1 as `mirabel init` does."""
+
+    def write_datasets(directory: Path) -> None:
+        for part, count in (
+            (Part.VERSION_1, _HEAD_ROWS_PER_TASK),
+            (Part.VALIDATION, _GATE_ROW_COUNT),
+        ):
+            write_dataset(
+                directory / f"{part.name}.npz", source.spec, draw_part(source, part, count)
+            )
+
+    datasets = get_cached_directory("datasets", source.cache_key, write_datasets)
+    validation_file = validation_file or datasets / f"{Part.VALIDATION.name}.npz"
+    sources = ModelSources(
+        dataset=datasets / f"{Part.VERSION_1.name}.npz",
+        validation=validation_file,
+        weights_file=Path(settings.weights or ""),
+        factory=settings.model,
+        seed=seed,
+    )
+    inputs = read_model_inputs(sources)
+    if (task_names := inputs.model.spec.task_names) != source.spec.task_names:
+        raise InputError(
+            f"{settings.weights}: with its tasks the model has {', '.join(task_names)}, "
+            f"expected {', '.join(source.spec.task_names)}"
+        )
+    content = inputs.model.serialize(create_weights(sources, inputs))
+    directory = get_cached_directory(
+        "model",
+        compute_digest(content),
+        lambda directory: write_atomically(directory / "model.safetensors", content),
+    )
+    return Assets(inputs.model.spec, directory / "model.safetensors", validation_file)
 
 
 def _compute_architecture_digests(model: Model) -> list[str]:

@@ -12,7 +12,7 @@ import msgspec
 from mirabel.common.files import compute_digest, sync_directory
 
 # Raise this whenever the same key would give other content.
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 CACHE_BYTES_MAX = 4 << 30
 # A run may be about to open an entry that was used this recently.
 _EVICTION_AGE_MIN_S = 3600

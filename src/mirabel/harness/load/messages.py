@@ -2,11 +2,14 @@
 
 import re
 import secrets
+import struct
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
 
 from mirabel.harness.data.pools import ScenePools
+from mirabel.harness.events import ALL_TASKS
 from mirabel.harness.history.requests import STATUS_ANSWERED, STATUS_REFUSED
 from mirabel.harness.load.client import STATUS_INVALID_REPLY
 
@@ -16,7 +19,7 @@ _DEVICE_TIME_PATTERN = re.compile(
     rb"^mirabel_box_(serving|training)_seconds_total (\S+)", re.MULTILINE
 )
 
-LabelEntry = tuple[int, object]  # a request's id and its label
+LabelEntry = tuple[int, str, object]  # a request's id, a task and its label
 
 
 class _Output(msgspec.Struct, gc=False):
@@ -26,7 +29,7 @@ class _Output(msgspec.Struct, gc=False):
 class _Answer(msgspec.Struct, gc=False):
     id: str
     model_version: str
-    outputs: tuple[_Output]
+    outputs: tuple[_Output, ...]
 
 
 class _Refusal(msgspec.Struct, gc=False):
@@ -44,61 +47,71 @@ def create_first_request_id() -> int:
 
 
 class InferenceEncoder:
-    """Encodes one-row requests with a binary input, which ask only for the label."""
+    """Encodes one-row requests with a binary input, which ask only for the labels."""
 
     def __init__(self, pools: ScenePools) -> None:
-        spec = pools.spec
-        self._row_bytes = pools.inputs[0].nbytes
-        input_bytes = pools.inputs.reshape(-1).view(np.uint8)
-        input_bytes[::4096].max()  # takes the page faults before traffic starts
-        self._inputs = input_bytes.data
-        tensor = {
-            "name": spec.input_name,
-            "shape": [1, *spec.input_shape],
-            "datatype": spec.input_datatype,
-            "parameters": {"binary_data_size": self._row_bytes},
-        }
-        header = msgspec.json.encode(
-            {"id": "%d", "inputs": [tensor], "outputs": [{"name": "label"}]}
-        )
-        header_bytes = len(header % create_first_request_id())
-        self._templates = [
-            b"POST /v2/models/%b/infer HTTP/1.1\r\nHost: box\r\n"
-            b"Inference-Header-Content-Length: %d\r\nContent-Length: %d\r\n\r\n%b%%b"
-            % (name.encode(), header_bytes, header_bytes + self._row_bytes, header)
-            for name in spec.task_names
-        ]
+        spec, self._jpeg_files = pools.spec, pools.jpeg_files
+        tensor = {"name": "encoded_image", "shape": [1], "datatype": "BYTES"}
+        if self._jpeg_files is None:
+            self._row_bytes = pools.inputs[0].nbytes
+            input_bytes = pools.inputs.reshape(-1).view(np.uint8)
+            input_bytes[::4096].max()  # takes the page faults before traffic starts
+            self._inputs = input_bytes.data
+            shape = [1, *spec.input_shape]
+            tensor = {"name": spec.input_name, "shape": shape, "datatype": spec.input_datatype}
+        inputs = [tensor | {"parameters": {"binary_data_size": "SIZE"}}]
+        routes = [(name, ["label"]) for name in spec.task_names]
+        routes.append((ALL_TASKS, [f"{name}.label" for name in spec.task_names]))
+        self._templates = []
+        for route_name, output_names in routes:
+            outputs = [{"name": name} for name in output_names]
+            header = msgspec.json.encode({"id": "%d", "inputs": inputs, "outputs": outputs})
+            head = (
+                b"POST /v2/models/%b/infer HTTP/1.1\r\nHost: box\r\n"
+                b"Inference-Header-Content-Length: %%d\r\nContent-Length: %%d\r\n\r\n%%b%%b"
+            )
+            self._templates.append((head % route_name.encode(), header.replace(b':"SIZE"', b":%d")))
 
-    def encode_request(self, task_index: int, row: int, request_id: int) -> bytes:
-        start = row * self._row_bytes
-        image = self._inputs[start : start + self._row_bytes]
-        return self._templates[task_index] % (request_id, image)
+    def encode_request(self, route: int, row: int, request_id: int) -> bytes:
+        tensor: bytes | memoryview
+        if self._jpeg_files is None:
+            tensor = self._inputs[row * self._row_bytes : (row + 1) * self._row_bytes]
+        else:
+            tensor = struct.pack("<I", len(self._jpeg_files[row])) + self._jpeg_files[row]
+        message, header = self._templates[route]
+        header %= (request_id, len(tensor))
+        return message % (len(header), len(header) + len(tensor), header, tensor)
 
 
-def parse_reply(status: int, body: bytes, request_id: int) -> tuple[int, int, int | None]:
-    """Return the status, version and label. A reply that breaks the protocol gets status 502."""
+def parse_reply(
+    status: int, body: bytes, request_id: int, task_count: int
+) -> tuple[int, int, Sequence[int | None]]:
+    """Return the status, version and labels. A reply that breaks the protocol gets status 502."""
     try:
         if status == STATUS_ANSWERED:
             answer = _decode_answer(body)
-            version = int(answer.model_version)
-            if answer.id != str(request_id) or not 0 <= version < 2**32:
-                return STATUS_INVALID_REPLY, 0, None
-            first, *others = answer.outputs[0].data
-            if type(first) is int and not others:
-                return status, version, first
-            if not all(type(flag) is bool for flag in (first, *others)):
-                return STATUS_INVALID_REPLY, 0, None
-            return status, version, sum(flag << bit for bit, flag in enumerate((first, *others)))
-        if status == STATUS_REFUSED and not _decode_refusal(body).error.startswith("refused: "):
-            return STATUS_INVALID_REPLY, 0, None
+            version, labels = int(answer.model_version), list(map(_read_label, answer.outputs))
+            if answer.id == str(request_id) and 0 <= version < 2**32 and len(labels) == task_count:
+                return status, version, labels
+        elif status != STATUS_REFUSED or _decode_refusal(body).error.startswith("refused: "):
+            return status, 0, [None] * task_count
     except (msgspec.DecodeError, ValueError):
-        return STATUS_INVALID_REPLY, 0, None
-    return status, 0, None
+        pass
+    return STATUS_INVALID_REPLY, 0, [None] * task_count
+
+
+def _read_label(output: _Output) -> int:
+    first, *others = output.data
+    if type(first) is int and not others:
+        return first
+    if not all(type(flag) is bool for flag in output.data):
+        raise ValueError(f"data = {output.data}: expected one integer, or flags")
+    return sum(flag << bit for bit, flag in enumerate(output.data))
 
 
 def encode_labels(labels: list[LabelEntry]) -> bytes:
     """Encode a request to /v1/labels."""
-    entries = [{"id": str(request_id), "label": label} for request_id, label in labels]
+    entries = [{"id": str(key), "task": task, "label": label} for key, task, label in labels]
     body = msgspec.json.encode({"labels": entries})
     head = b"POST /v1/labels HTTP/1.1\r\nHost: box\r\nContent-Length: %d\r\n\r\n" % len(body)
     return head + body

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from mirabel.harness.traffic import WINDOW_S, Traffic
 
-# scheduled_ns, box_index, task_index, row, label, sent_label
+# scheduled_ns, box_index, task_index, row, label, sent_label, route; as in `Arrivals`
 Arrival = list[int]
 
 _SLICE_COUNT = 50  # per window; a slice is sorted and converted in one step
@@ -38,7 +38,7 @@ class Schedule:
         """Return the next arrivals, for the caller to pop. They may be empty before the end."""
         while not self._arrivals and self._slices:
             table = np.concatenate(self._slices.popleft())
-            self._arrivals.extend(table[np.argsort(table[:, 0])].tolist())
+            self._arrivals.extend(table[np.argsort(table[:, 0], kind="stable")].tolist())
         return self._arrivals
 
     def _generate_windows(self) -> Iterator[bool]:

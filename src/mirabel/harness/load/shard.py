@@ -16,6 +16,7 @@ from mirabel.box.serving.priority import (
 from mirabel.common.errors import OperationError
 from mirabel.harness.clock import RunClock
 from mirabel.harness.data.pools import ScenePools
+from mirabel.harness.data.sources import list_route_tasks
 from mirabel.harness.history.events import ComputeSample, EventWriter
 from mirabel.harness.load import messages
 from mirabel.harness.load.client import Endpoint, HttpClient
@@ -72,7 +73,7 @@ class Shard:
         self._event_writer = EventWriter(workload.directory, name)
         self._request_ids = itertools.count(messages.create_first_request_id())
         self._origin_ns = 0
-        # A batch is its opening time, its box and its pairs of request id and label.
+        # A batch is its opening time, its box and its labels.
         self._label_batches: deque[tuple[int, int, list[messages.LabelEntry]]] = deque()
         self._last_label_batches: dict[int, tuple[int, int, list[messages.LabelEntry]]] = {}
         self._compute_samples: list[ComputeSample] = []
@@ -125,44 +126,47 @@ class Shard:
             now_ns = time.monotonic_ns()
             if not arrivals or self._origin_ns + arrivals[0][0] > now_ns:
                 return
-            arrival = arrivals.popleft()
+            _, box_index, _, row, _, _, route = arrivals[0]
+            entries = [arrivals.popleft() for _ in list_route_tasks(route, len(self._tasks))]
             request_id = next(self._request_ids)
             self._client.send_request(
-                self._endpoints[arrival[1]],
-                self._encoder.encode_request(arrival[2], arrival[3], request_id),
+                self._endpoints[box_index],
+                self._encoder.encode_request(route, row, request_id),
                 self._record_reply,
-                (arrival, request_id, now_ns),
+                (entries, request_id, now_ns),
                 now_ns,
             )
 
     def _record_reply(
-        self, context: tuple[Arrival, int, int], status: int, body: bytes, received_ns: int
+        self, context: tuple[list[Arrival], int, int], status: int, body: bytes, received_ns: int
     ) -> None:
-        (offset_ns, box_index, task_index, _, label, sent_label), request_id, sent_ns = context
-        status, version, predicted_label = messages.parse_reply(status, body, request_id)
-        scheduled_ns, task = self._origin_ns + offset_ns, self._tasks[task_index]
-        self._recorder.records.append(
-            (
-                offset_ns // 1000,
-                (sent_ns - scheduled_ns) // 1000,
-                (received_ns - scheduled_ns) // 1000 + 1,
-                box_index,
-                version,
-                status,
-                task_index,
-                predicted_label is not None and not task.is_wrong(predicted_label, label),
+        entries, request_id, sent_ns = context
+        status, version, answers = messages.parse_reply(status, body, request_id, len(entries))
+        for entry, answer in zip(entries, answers, strict=True):
+            offset_ns, box_index, task_index, _, label, sent_label, _ = entry
+            scheduled_ns, task = self._origin_ns + offset_ns, self._tasks[task_index]
+            self._recorder.records.append(
+                (
+                    offset_ns // 1000,
+                    (sent_ns - scheduled_ns) // 1000,
+                    (received_ns - scheduled_ns) // 1000 + 1,
+                    box_index,
+                    version,
+                    status,
+                    task_index,
+                    answer is not None and not task.is_wrong(answer, label),
+                )
             )
-        )
-        if sent_label != NO_LABEL and predicted_label is not None:
-            self._queue_label(box_index, request_id, task.decode_label(sent_label))
+            if sent_label != NO_LABEL and answer is not None:
+                self._queue_label(box_index, (request_id, task.name, task.decode_label(sent_label)))
 
-    def _queue_label(self, box_index: int, request_id: int, label: object) -> None:
+    def _queue_label(self, box_index: int, entry: messages.LabelEntry) -> None:
         now_ns = time.monotonic_ns()
         batch = self._last_label_batches.get(box_index)
         if batch is None or now_ns >= batch[0] + _LABEL_BATCH_NS:
             batch = self._last_label_batches[box_index] = (now_ns, box_index, [])
             self._label_batches.append(batch)
-        batch[2].append((request_id, label))
+        batch[2].append(entry)
 
     def _run_maintenance(self, now_ns: int, is_running: bool) -> None:
         arrivals = self._schedule.get_arrivals()

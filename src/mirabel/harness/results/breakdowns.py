@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from mirabel.harness.checks.run_check import CheckedRun
+from mirabel.harness.events import ALL_TASKS
 from mirabel.harness.history.events import Injection, ReplicaObservation, ResourceSample
 from mirabel.harness.history.requests import Outcome
 from mirabel.harness.history.timeline import select_seconds_within
@@ -106,6 +107,8 @@ def summarize_surge(checked: CheckedRun, surge: Injection) -> SurgeResult:
     seconds = select_seconds_within(surge.time_s, surge.end_s)
     counts = checked.timeline.sum_outcomes(seconds, checked.timeline.select_boxes([surge]))
     box_seconds = max(len(counts) * len(surge.box_indices), 1)
+    if surge.task == ALL_TASKS:
+        box_seconds *= len(checked.run.task_names)  # the history has a record for each task
     return SurgeResult(
         task=surge.task,
         start_s=surge.time_s,

@@ -9,6 +9,7 @@ import numpy as np
 from mirabel.harness.checks.findings import Finding, Violation
 from mirabel.harness.checks.isolation import Comparison
 from mirabel.harness.checks.run_check import CheckedRun, check_run
+from mirabel.harness.events import select_task_indices
 from mirabel.harness.history.events import Injection, Transfer
 from mirabel.harness.history.histogram import DurationHistogram
 from mirabel.harness.history.requests import OUTCOME_NAMES
@@ -116,9 +117,10 @@ def build_summary(checked: CheckedRun) -> Summary:
             for surge in breakdowns.list_injections(checked, "surge")
         ],
         drifts=[
-            breakdowns.summarize_drift(checked, drift, drift.task)
+            breakdowns.summarize_drift(checked, drift, checked.run.task_names[index])
             for drift in breakdowns.list_injections(checked, "drift")
             if drift.task is not None
+            for index in select_task_indices(drift.task, checked.run.task_names)
         ],
         rounds=rounds,
         resources=breakdowns.summarize_resources(checked),

@@ -14,7 +14,7 @@ from rich.progress_bar import ProgressBar
 from rich.table import Table
 from rich.text import Text
 
-from mirabel.harness.events import Drift, Surge, TaskEvent
+from mirabel.harness.events import Drift, Surge, TaskEvent, select_task_indices
 from mirabel.harness.history.events import Injection
 from mirabel.harness.history.requests import Outcome
 from mirabel.harness.load.shard import Workload
@@ -121,7 +121,7 @@ class LiveView:
             f"refused, {_format_error(total)} wrong, {missed_count:,} missed so far"
         )
         for task in dict.fromkeys(drift.task for drift in self._scenario.select_events(Drift)):
-            error = _format_error(rates[0, self._task_names.index(task)])
+            error = _format_error(rates[0, select_task_indices(task, self._task_names)].sum(axis=0))
             line += f"; {task} on {next(iter(self._groups))} boxes {error} wrong"
         return line
 

@@ -123,10 +123,7 @@ def _record_run(
 ) -> None:
     console.print("Preparing the inputs and version 1 of the model (cached after the first time)")
     pools = load_pools(scenario)
-    data = scenario.data
-    assets = prepare_assets(
-        data.source, scenario.seed, data.model, options.validation_file, data.initial_step_count
-    )
+    assets = prepare_assets(scenario.data, scenario.seed, options.validation_file)
     files = RunFiles(cluster_directory)
     files.write_scenario(scenario)
     workload = playback.create_workload(

@@ -53,7 +53,6 @@ def create_context(
     pools = load_pools(scenario)
     traffic = Traffic(scenario, pools)
     _check_size(scenario, traffic)
-    data = scenario.data
-    assets = prepare_assets(data.source, scenario.seed, data.model, None, data.initial_step_count)
+    assets = prepare_assets(scenario.data, scenario.seed)
     model = load_model(assets.spec)
     return SimulationContext(scenario, policy, assets, model, pools, traffic, output_directory)

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from mirabel.cluster.plan import format_box_id
-from mirabel.harness.events import BadUpdate, Drift, Surge, TaskEvent
+from mirabel.harness.events import BadUpdate, Drift, Surge, TaskEvent, select_task_indices
 from mirabel.harness.history.requests import Outcome
 from mirabel.harness.scenario import Scenario
 from mirabel.harness.simulation.messages import OpenRound
@@ -74,7 +74,8 @@ def compute_group_rates(
 ) -> dict[str, GroupRates]:
     is_hot = np.zeros(counts.shape[1:3], np.bool_)
     for event in scenario.select_events(TaskEvent):
-        is_hot[event.select_boxes(scenario.box_count), task_names.index(event.task)] = True
+        tasks = select_task_indices(event.task, task_names)
+        is_hot[np.ix_(event.select_boxes(scenario.box_count), tasks)] = True
     masks = {"fleet": np.ones_like(is_hot), "hot": is_hot}
     for index, name in enumerate(task_names):
         kind = "quiet" if is_hot[:, index].any() else "cold"
@@ -99,7 +100,8 @@ def compute_error_rates(
 ) -> dict[str, list[float]]:
     is_drifted = np.zeros(counts.shape[1:3], np.bool_)
     for drift in scenario.select_events(Drift):
-        is_drifted[drift.select_boxes(scenario.box_count), task_names.index(drift.task)] = True
+        tasks = select_task_indices(drift.task, task_names)
+        is_drifted[np.ix_(drift.select_boxes(scenario.box_count), tasks)] = True
     has_drift = is_drifted.sum(axis=1, keepdims=True) > 0
     is_undrifted = ~has_drift
     for event in scenario.select_events(BadUpdate):

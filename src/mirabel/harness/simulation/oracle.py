@@ -26,7 +26,7 @@ class Oracle:
         self._model = context.model
         self._settings = settings
         self._generator = np.random.default_rng(scenario.seed)
-        initial = draw_initial_data(open_source(scenario.data.source, scenario.seed))
+        initial = draw_initial_data(open_source(scenario.data, scenario.seed))
         self._inputs = np.concatenate([context.pools.inputs, initial.inputs])
         labels = np.stack(initial.labels)
         task_indices, rows = np.nonzero(labels >= 0)

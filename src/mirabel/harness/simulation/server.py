@@ -16,7 +16,7 @@ from mirabel.harness.history.requests import (
 from mirabel.harness.simulation.context import SimulationContext
 from mirabel.harness.simulation.serving import ServingTrace
 from mirabel.harness.simulation.versions import VersionCache
-from mirabel.harness.traffic import NO_LABEL, WINDOW_S
+from mirabel.harness.traffic import NO_LABEL, WINDOW_S, Arrivals
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.training.adaptation import AdaptedHeads
@@ -134,7 +134,9 @@ class SimulatedServer:
         heads, file = self._heads, self.model_file
         if heads is not None and (heads.version, heads.variant) == (file.version, file.variant):
             rows, tensors = arrivals.rows[is_open], heads.get_tensors()
-            answers[is_open] = self._versions.compute_adapted_answers(digest, rows, tensors)
+            answers[is_open] = self._versions.compute_adapted_answers(
+                digest, rows, arrivals.task_indices[is_open], tensors
+            )
             return answers
         is_labelled = arrivals.sent_labels != NO_LABEL
         for mask, find_answers in (
@@ -142,7 +144,9 @@ class SimulatedServer:
             (is_open & ~is_labelled, self._versions.look_up_answers),
         ):
             if mask.any():
-                answers[mask] = find_answers(digest, arrivals.rows[mask])
+                answers[mask] = find_answers(
+                    digest, arrivals.rows[mask], arrivals.task_indices[mask]
+                )
         return answers
 
     def _answer_requests(self, stop: int) -> None:
@@ -152,14 +156,21 @@ class SimulatedServer:
             self._answers = self._compute_answers()
         model, (version, variant, _) = self._context.model, self.model_file
         part, self._answered_count = slice(self._answered_count, stop), stop
-        times_s, tasks, rows, true_labels, sent_labels = (item[part] for item in self._arrivals)
+        arrivals = Arrivals._make(column[part] for column in self._arrivals)
+        times_s, tasks, rows, true_labels, sent_labels, _ = arrivals
         answers = self._answers[part]
 
         requests = np.zeros(count, REQUEST_DTYPE)
         requests["scheduled_us"] = times_s * 1e6
         requests["box_index"] = self._box_index
         requests["task_index"] = tasks
-        statuses, reply_times_s = self._trace.take_replies(times_s)
+        starts = arrivals.find_request_starts()
+        statuses, reply_times_s = self._trace.take_replies(times_s[starts])
+        answer_counts = np.diff(starts, append=count)
+        statuses, reply_times_s = (
+            statuses.repeat(answer_counts),
+            reply_times_s.repeat(answer_counts),
+        )
         requests["latency_us"] = np.minimum(np.rint((reply_times_s - times_s) * 1e6), 2**32 - 1)
         requests["status"] = statuses
         is_answered = statuses == STATUS_ANSWERED

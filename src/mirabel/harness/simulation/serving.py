@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from mirabel.harness.conditions import BoxConditions
+from mirabel.harness.data.sources import list_route_tasks
 from mirabel.harness.events import CpuShortage, Crash, Throttle
 from mirabel.harness.history.requests import (
     STATUS_ANSWERED,
@@ -61,9 +62,12 @@ class ServingTrace:
 
         self._windows: deque[Arrivals] = deque()  # generated, and not yet taken
         self._window_count = 0
-        self._task_tuples = [(index,) for index in range(context.model.task_count)]
+        task_count = context.model.task_count
+        self._tasks_by_route = [
+            tuple(list_route_tasks(route, task_count)) for route in range(task_count + 1)
+        ]
         # The arrivals that the server has not been given yet.
-        self._times_s, self._task_indices = np.zeros(0), np.zeros(0, np.int64)
+        self._times_s, self._routes = np.zeros(0), np.zeros(0, np.int64)
         # The replies from request `_taken_count` on. NaN marks one that is still to come.
         self._reply_times_s, self._statuses = np.zeros(0), np.zeros(0, np.uint16)
         self._taken_count, self._overtime_s = 0, 0.0
@@ -106,9 +110,10 @@ class ServingTrace:
         arrivals = traffic.generate_arrivals(self._box_index, start_s, start_s + WINDOW_S)
         self._windows.append(arrivals)
         self._window_count += 1
-        count = len(arrivals.time_s)
-        self._times_s = np.append(self._times_s, arrivals.time_s)
-        self._task_indices = np.append(self._task_indices, arrivals.task_indices)
+        starts = arrivals.find_request_starts()
+        count = len(starts)
+        self._times_s = np.append(self._times_s, arrivals.time_s[starts])
+        self._routes = np.append(self._routes, arrivals.routes[starts])
         self._reply_times_s = np.append(self._reply_times_s, np.full(count, math.nan))
         self._statuses = np.append(self._statuses, np.zeros(count, np.uint16))
 
@@ -128,13 +133,13 @@ class ServingTrace:
         self._run_server(tick_s)
         self.idle_units.append(server.meter.get_idle_units(tick_s))
         self.busy_s.append(server.meter.busy_s)
-        self.backlogs.append(server.core.load.count_backlog(len(self._task_tuples)))
+        self.backlogs.append(server.core.load.count_backlog(self._context.model.task_count))
 
     def _run_server(self, end_s: float) -> None:
         server, count = self._server, self._times_s.searchsorted(end_s)
-        tasks = map(self._task_tuples.__getitem__, self._task_indices[:count].tolist())
+        tasks = map(self._tasks_by_route.__getitem__, self._routes[:count].tolist())
         requests = zip(self._times_s[:count].tolist(), tasks, repeat(1), repeat(self._deadline_s))
-        self._times_s, self._task_indices = self._times_s[count:], self._task_indices[count:]
+        self._times_s, self._routes = self._times_s[count:], self._routes[count:]
         server.run_until(end_s, requests)
         for status, replies in (
             (STATUS_ANSWERED, server.answered),

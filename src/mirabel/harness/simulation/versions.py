@@ -12,7 +12,7 @@ from mirabel.harness.data.pools import ScenePools
 from mirabel.harness.simulation.messages import CommittedVersion
 from mirabel.learning.exchange.variants import STABLE, VariantTable
 from mirabel.learning.model.backbone import Array, FloatArray, Weights
-from mirabel.learning.model.model import Model
+from mirabel.learning.model.model import Model, PreparedModel
 from mirabel.wire.boxes import ModelPointer
 
 _BLOCK_ROW_COUNT = 512
@@ -25,11 +25,9 @@ class VersionCache:
     def __init__(self, model: Model, pools: ScenePools) -> None:
         self._model = model
         self._inputs = pools.inputs
-        self._task_indices = np.empty(len(pools.labels), np.int64)
-        for key, rows in pools.rows_by_pool.items():
-            self._task_indices[rows.start : rows.stop] = key.task_index
         self._versions: dict[int, tuple[StoredVersion, VariantTable]] = {}
-        self._predictions: dict[str, NDArray[np.int64]] = {}
+        self._predictions: dict[str, NDArray[np.int64]] = {}  # [rows, tasks]
+        self._prepared: dict[str, PreparedModel] = {}
         self._features: dict[str, tuple[FloatArray, NDArray[np.bool]]] = {}  # by row; by block
         self.weights: dict[str, Weights] = {}
         self.delta_byte_counts: dict[str, int] = {}  # by the model that the delta rebuilds
@@ -42,13 +40,16 @@ class VersionCache:
                 self.delta_byte_counts[model.model.digest] = delta_byte_counts[model.delta.digest]
         for digest, content in contents.items():
             self.weights[digest] = self._model.deserialize(content)
-            self._predictions[digest] = np.full(len(self._inputs), _UNKNOWN)
+            self._predictions[digest] = np.full(
+                (len(self._inputs), self._model.task_count), _UNKNOWN
+            )
 
     def retain_versions(self, versions: Collection[int]) -> None:
         keys = [key for version in versions for key in self._versions[version][0].list_keys()]
         for digest in self.weights.keys() - {key.digest for key in keys}:
             del self.weights[digest], self._predictions[digest]
             self._features.pop(digest, None)
+            self._prepared.pop(digest, None)
 
     def get_stable_file(self, version: int) -> ModelFile:
         return ModelFile(version, STABLE, self._versions[version][0].model.digest)
@@ -56,14 +57,17 @@ class VersionCache:
     def create_pointer(self, version: int, box_id: str) -> ModelPointer:
         return create_box_pointer(*self._versions[version], box_id, {})
 
-    def compute_answers(self, digest: str, rows: Array | slice) -> NDArray[np.int64]:
-        """Return the answer to each pool row."""
-        model, task_indices = self._model, self._task_indices[rows]
-        prediction = model.predict(self.weights[digest], self._inputs[rows], task_indices)
-        return model.decide_labels(prediction.probabilities, task_indices)
+    def compute_answers(self, digest: str, rows: Array, task_indices: Array) -> NDArray[np.int64]:
+        """Return the answer to each pool row for its task, from the runtime that a box uses."""
+        if digest not in self._prepared:
+            self._prepared[digest] = self._model.prepare(self.weights[digest], thread_count=1)
+        distinct_rows, indices = np.unique(rows, return_inverse=True)
+        inputs = self._inputs[distinct_rows]
+        probabilities = self._prepared[digest].predict(inputs, task_indices, indices)
+        return self._model.decide_labels(probabilities, task_indices)
 
     def compute_adapted_answers(
-        self, digest: str, rows: Array, heads: Weights
+        self, digest: str, rows: Array, task_indices: Array, heads: Weights
     ) -> NDArray[np.int64]:
         """Answer with one box's `heads`, from features that all boxes share."""
         model, row_count = self._model, len(self._inputs)
@@ -80,17 +84,20 @@ class VersionCache:
                 self.weights[digest], self._inputs[part]
             )
         is_known[blocks] = True
-        task_indices = self._task_indices[rows]
         probabilities = model.classify_features(heads, features[rows], task_indices)
         return model.decide_labels(probabilities, task_indices)
 
-    def look_up_answers(self, digest: str, rows: Array) -> NDArray[np.int64]:
+    def look_up_answers(self, digest: str, rows: Array, task_indices: Array) -> NDArray[np.int64]:
         """Like `compute_answers`, for rows that many requests share.
 
         Rounding depends on a batch's shape, so rows are always computed in the same blocks.
         """
         predictions = self._predictions[digest]
-        for block in np.unique(rows[predictions[rows] == _UNKNOWN] // _BLOCK_ROW_COUNT):
-            part = slice(block * _BLOCK_ROW_COUNT, (block + 1) * _BLOCK_ROW_COUNT)
-            predictions[part] = self.compute_answers(digest, part)
-        return predictions[rows]
+        for block in np.unique(rows[predictions[rows, 0] == _UNKNOWN] // _BLOCK_ROW_COUNT):
+            part = predictions[block * _BLOCK_ROW_COUNT : (block + 1) * _BLOCK_ROW_COUNT]
+            offsets, tasks = np.indices(part.shape).reshape(2, -1)
+            part[offsets, tasks] = self.compute_answers(
+                digest, block * _BLOCK_ROW_COUNT + offsets, tasks
+            )
+        answers: NDArray[np.int64] = predictions[rows, task_indices]
+        return answers

@@ -1,0 +1,113 @@
+import numpy as np
+import pytest
+
+from mirabel.common.errors import InputError
+from mirabel.harness.data.mosaics import MosaicComposer
+from mirabel.harness.data.photograph_drifts import PHOTOGRAPH_DRIFTS, apply_photograph_drift
+from mirabel.harness.data.pools import load_pools
+from mirabel.harness.data.sources import DataSettings, MosaicSource, Part, open_source
+from mirabel.harness.traffic import NO_LABEL, Traffic
+from mirabel.learning.datasets.images import decode_image, open_image
+from tests.support.photographs import COLOURS, write_photographs
+from tests.support.scenarios import create_event, create_scenario
+
+
+@pytest.fixture
+def dataset_file(tmp_path):
+    return write_photographs(tmp_path / "photographs.npz")
+
+
+def test_a_mosaics_labels_describe_its_photographs(dataset_file):
+    frames, labels = MosaicSource(dataset_file, 48, 1).draw_examples(Part.VERSION_1, 3, 200)
+    centres = frames[:, 8::16, 8::16].reshape(-1, 9, 1, 3).astype(int)
+    all_classes = np.abs(centres - COLOURS).sum(axis=3).argmin(axis=2)
+    for classes, (subject, count, companion) in zip(all_classes, labels, strict=True):
+        assert classes[4] == subject
+        small_counts = np.bincount(classes, minlength=5) - 4 * (np.arange(5) == subject)
+        assert small_counts[:2].sum() == count
+        assert small_counts[2 + companion] == 5 - count
+    assert set(labels[:, 1]) == set(range(5))
+
+
+def test_no_photograph_is_in_two_parts_whatever_the_seeds(dataset_file, monkeypatch):
+    rows_by_part = []
+
+    def record_rows(self, photographs, rows_by_class, *_):
+        rows_by_part.append(set(np.concatenate(rows_by_class)))
+
+    monkeypatch.setattr(MosaicComposer, "__init__", record_rows)
+    for seed in (1, 2):
+        MosaicSource(dataset_file, 24, seed)
+    assert rows_by_part[:4] == rows_by_part[4:]
+    assert sum(map(len, rows_by_part[:4])) == len(set().union(*rows_by_part)) == 500
+
+
+@pytest.mark.parametrize("name", PHOTOGRAPH_DRIFTS)
+def test_a_drift_grows_with_severity_and_varies_between_frames(name):
+    frames = (
+        np.random.default_rng(0).integers(256, size=(1, 30, 30, 3), dtype=np.uint8).repeat(2, 0)
+    )
+    drifted = [
+        apply_photograph_drift(name, severity, frames, np.random.default_rng(0)).astype(int)
+        for severity in (0, 0.3, 1)
+    ]
+    changes = [np.abs(item - frames).mean() for item in drifted]
+    assert 0 == changes[0] < changes[1] < changes[2]
+    assert not np.array_equal(*drifted[2])
+
+
+def test_frames_repeat_in_shots_and_no_labelled_frame_is_scored_unlabelled(
+    dataset_file, cache_directory
+):
+    scenario = create_scenario(
+        create_event("drift", 0, 60, boxes=[0, 0.5], task="_all", name="night"),
+        duration_s=60,
+        box_count=2,
+        traffic={"task_mix": {"_all": 1}, "shot_length": 8, "jpeg_size": [64, 36]},
+        data={"source": str(dataset_file), "mosaic_size": 24},
+    )
+    pools = load_pools(scenario)
+    drifted, clean = (Traffic(scenario, pools).generate_arrivals(index, 0, 60) for index in (0, 1))
+    assert pools.inputs[drifted.rows].mean() < 0.5 * pools.inputs[clean.rows].mean()
+    starts = clean.find_request_starts()
+    assert np.array_equal(clean.task_indices, np.tile(range(3), len(starts)))
+    assert np.array_equal(clean.labels.reshape(-1, 3), pools.labels[clean.rows[starts]])
+    rows, is_labelled = clean.rows[starts], clean.sent_labels[starts] != NO_LABEL
+    assert np.mean(np.diff(rows[~is_labelled]) == 0) == pytest.approx(7 / 8, abs=0.05)
+    assert is_labelled.any()
+    assert not set(rows[is_labelled]) & set(rows[~is_labelled])
+    first, second = (pools.inputs[pools.get_rows(3, None, False, index)] for index in (0, 1))
+    assert np.abs(first.mean(axis=(0, 1, 2)) - second.mean(axis=(0, 1, 2))).max() > 10
+    assert open_image(pools.jpeg_files[5]).size == (64, 36)
+    assert np.array_equal(decode_image(pools.jpeg_files[5], (24, 24, 3)), pools.inputs[5])
+
+
+def test_a_drift_of_all_tasks_reaches_every_route(cache_directory):
+    drift = create_event("drift", 5, 5, task="_all", name="night")
+    scenario = create_scenario(drift, duration_s=10, box_count=1)
+    pools = load_pools(scenario)
+    arrivals = Traffic(scenario, pools).generate_arrivals(0, 0, 10)
+    clean_rows = [row for key, rows in pools.rows_by_pool.items() if not key[1] for row in rows]
+    assert np.array_equal(np.isin(arrivals.rows, clean_rows), arrivals.time_s < 5)
+    assert set(arrivals.task_indices[arrivals.time_s >= 5]) == {0, 1, 2}
+
+
+@pytest.mark.parametrize(
+    ("shape", "labels", "message"),
+    [
+        ((8, 8), np.arange(90) % 3, "expected colour images"),
+        ((8, 8, 3), np.arange(90) % 2, "at least 3"),
+        ((8, 8, 3), np.arange(90) // 40, "class 2 has 10 photographs"),
+    ],
+)
+def test_unsuitable_photographs_are_refused(tmp_path, shape, labels, message):
+    np.savez(tmp_path / "data.npz", images=np.zeros((90, *shape), np.uint8), labels_a=labels)
+    with pytest.raises(InputError, match=message):
+        MosaicSource(tmp_path / "data.npz", 24, 1)
+
+
+def test_synthetic_scenes_make_neither_mosaics_nor_requests_to_all_tasks(cache_directory):
+    with pytest.raises(InputError, match="pass --dataset"):
+        open_source(DataSettings(mosaic_size=96), 1)
+    with pytest.raises(InputError, match="need a dataset"):
+        load_pools(create_scenario(traffic={"task_mix": {"_all": 1}}))
