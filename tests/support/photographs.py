@@ -2,7 +2,7 @@
 
 import numpy as np
 
-COLOURS = np.array([[200, 60, 60], [60, 200, 60], [60, 60, 200], [200, 200, 60], [60, 200, 200]])
+COLOURS = np.array([[230, 30, 30], [30, 230, 30], [30, 30, 230], [230, 230, 30], [30, 230, 230]])
 
 
 def write_photographs(path, count=500):

@@ -56,9 +56,7 @@ def test_a_drift_grows_with_severity_and_varies_between_frames(name):
     assert not np.array_equal(*drifted[2])
 
 
-def test_frames_repeat_in_shots_and_no_labelled_frame_is_scored_unlabelled(
-    dataset_file, cache_directory
-):
+def test_frames_repeat_in_shots_and_no_labelled_frame_is_scored_unlabelled(dataset_file):
     scenario = create_scenario(
         create_event("drift", 0, 60, boxes=[0, 0.5], task="_all", name="night"),
         duration_s=60,
@@ -82,7 +80,7 @@ def test_frames_repeat_in_shots_and_no_labelled_frame_is_scored_unlabelled(
     assert np.array_equal(decode_image(pools.jpeg_files[5], (24, 24, 3)), pools.inputs[5])
 
 
-def test_a_drift_of_all_tasks_reaches_every_route(cache_directory):
+def test_a_drift_of_all_tasks_reaches_every_route():
     drift = create_event("drift", 5, 5, task="_all", name="night")
     scenario = create_scenario(drift, duration_s=10, box_count=1)
     pools = load_pools(scenario)
@@ -106,7 +104,7 @@ def test_unsuitable_photographs_are_refused(tmp_path, shape, labels, message):
         MosaicSource(tmp_path / "data.npz", 24, 1)
 
 
-def test_synthetic_scenes_make_neither_mosaics_nor_requests_to_all_tasks(cache_directory):
+def test_synthetic_scenes_make_neither_mosaics_nor_requests_to_all_tasks():
     with pytest.raises(InputError, match="pass --dataset"):
         open_source(DataSettings(mosaic_size=96), 1)
     with pytest.raises(InputError, match="need a dataset"):
