@@ -49,7 +49,8 @@ def upgrade_nodes(fleet, stages):
         time.sleep(STAGE_DURATION_S)
         # The gate may rightly refuse a step. Any other reason for a skip is no progress.
         if not any(
-            item.updates or (item.reason or "").startswith("validation_failed")
+            item.updates
+            or (item.reason or "").startswith(("validation_failed", "too_few_contributors"))
             for item in fleet.client.list_manifests(open_round - 1)
         ):
             problems.append(f"no round reached the gate in the stage that upgraded {node_ids}")

@@ -1,4 +1,4 @@
-"""The weights, the step and the gate of one model. test_forking.py covers several."""
+"""The weights, the step and the gate of one model. test_closing.py covers several."""
 
 import numpy as np
 import pytest
@@ -107,7 +107,9 @@ def test_a_scaled_update_is_counted_with_a_clipped_norm(honest_count):
 @pytest.mark.parametrize("idle_examples", [(0, 0, 0), (10, 10, 10)], ids=["no_step", "no_error"])
 def test_a_huge_update_among_empty_ones_neither_blocks_nor_harms(idle_examples):
     payloads = [create_random_update(MODEL, 0, deviation=1e4)]
-    payloads += [encode_constant(0, idle_examples)] * 7
+    empty = encode_constant(0, idle_examples)
+    assert close_payloads(DPP, payloads + [empty] * 7).skip_reason == "too_few_contributors"
+    payloads.append(empty)  # a fleet of two boxes learns from one
     result = close_payloads(DPP, payloads, create_data(300, 1))
     assert result.counted["0"].note == "norm_clipped"
     assert min(result.gate_accuracies.values()) > 0.97
@@ -170,3 +172,15 @@ def test_the_gate_runs_each_input_once_and_ignores_a_task_without_labels(monkeyp
     monkeypatch.setattr(MODEL.backbone, "compute_features", count_rows)
     first, second, third = gate.measure_accuracies(WEIGHTS)
     assert (first > 0.97, second, third < 0.45, sum(row_counts)) == (True, None, True, 600)
+
+
+@pytest.mark.parametrize(("gained_count", "is_accepted"), [(10, True), (0, False)])
+def test_the_gate_refuses_a_loss_of_six_rows_in_500_only_if_it_is_no_noise(
+    gained_count, is_accepted, monkeypatch
+):
+    gate, before = RoundCloser(MODEL, DPP, create_data(500, 1)).gate, np.arange(500) >= 50
+    after = before ^ np.isin(np.arange(500), range(50 - gained_count, 56 + gained_count))
+    outcomes = iter([[before] * 3, [after] * 3])
+    monkeypatch.setattr(gate, "_measure_outcomes", lambda weights: next(outcomes))
+    verdict = gate.check_accuracy(WEIGHTS, gate.create_reference(WEIGHTS, None), 0.005)
+    assert (verdict.defect is None) == is_accepted

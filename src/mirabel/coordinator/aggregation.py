@@ -188,7 +188,7 @@ class ModelAggregator:
     def _decode_base(self, base: RoundBase) -> BaseVersion:
         model = self.get_model(base.details.tasks)
         weights = {variant: model.deserialize(content) for variant, content in base.models.items()}
-        return BaseVersion(base.version, base.details.table, weights)
+        return BaseVersion(base.version, base.details.table, weights, base.box_count)
 
     def _load_closer(self, tasks: Tasks, known_tasks: Tasks) -> RoundCloser:
         if self._closer is None or self._closer[0] != (tasks, known_tasks):

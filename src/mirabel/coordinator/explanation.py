@@ -39,7 +39,7 @@ _REMARKS = {
     "isolated": " It trains a private variant; check its labels and its camera.",
     "weight_capped": " It claimed far more weight than the other boxes, and was capped.",
     "norm_clipped": " It was far longer than the other updates, and was shortened.",
-    "moved": " It joined an existing variant, so its update had no weight.",
+    "too_few_contributors": " Under three boxes made that step, so it would reveal their images.",
     "dominated_refused_step": " It dominated a step that the gate refused.",
 }
 

@@ -27,6 +27,7 @@ def create_box_pointer(
                     task_indices=item.task_indices,
                     contributor_count=item.contributor_count,
                     error_rates=item.error_rates,
+                    is_harmless=item.is_harmless,
                 )
             )
     return ModelPointer(
@@ -36,4 +37,5 @@ def create_box_pointer(
         tuple(variants),
         assigned_variant,
         offer.error_rates,
+        offer.class_error_rates,
     )

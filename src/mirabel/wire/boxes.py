@@ -42,6 +42,7 @@ class VariantPointer(Message, frozen=True, omit_defaults=True):
     task_indices: tuple[int, ...] = ()  # this and the rest are as in `VariantOffer`
     contributor_count: int = 0
     error_rates: tuple[float | None, ...] = ()
+    is_harmless: bool = False
 
 
 class ModelPointer(Message, frozen=True):
@@ -52,7 +53,8 @@ class ModelPointer(Message, frozen=True):
     variants: tuple[VariantPointer, ...] = ()  # a box is shown only those that it may download
     # The variant that the box starts this version on: its canary, or one that its update founded.
     assigned_variant: int | None = None
-    error_rates: tuple[float | None, ...] = ()  # as in `VersionOffer`
+    error_rates: tuple[float | None, ...] = ()  # these two are as in `VersionOffer`
+    class_error_rates: tuple[bytes, ...] = ()
 
     def create_offer(self) -> VersionOffer:
         variants = tuple(
@@ -62,10 +64,13 @@ class ModelPointer(Message, frozen=True):
                 item.task_indices,
                 item.contributor_count,
                 item.error_rates,
+                item.is_harmless,
             )
             for item in self.variants
         )
-        return VersionOffer(self.version, variants, self.assigned_variant, self.error_rates)
+        return VersionOffer(
+            self.version, variants, self.assigned_variant, self.error_rates, self.class_error_rates
+        )
 
 
 class Witness(Message, frozen=True, array_like=True):

@@ -18,6 +18,7 @@ class RoundBase(NamedTuple):
     models: Mapping[int, bytes]  # by variant, without a canary
     allows_variants: bool
     known_tasks: Tasks = None  # as in `Catalog`; the gate's data is read for these
+    box_count: int = 0  # as in `BaseVersion`
 
 
 class Comparison(NamedTuple):

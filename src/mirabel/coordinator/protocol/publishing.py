@@ -28,7 +28,9 @@ def restore_table(old: VariantTable, current: VariantTable, version: int) -> Var
         for item in old.variants
     )
     if (reference := old.gate_reference) is not None:
-        reference = replace(reference, best_accuracies=reference.accuracies)
+        reference = replace(
+            reference, best_accuracies=reference.accuracies, best_outcomes=reference.outcomes
+        )
     return VariantTable(variants, reference)
 
 

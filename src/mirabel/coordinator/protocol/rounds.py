@@ -62,6 +62,9 @@ class Rounds:
             inventory = await collect_inventory(
                 self.replicas, self.receipts, head.round, excluded_ids
             )
+            absent, _ = self.committer.list_absences(head.round, base.version, inventory.box_ids)
+            absent_count = sum(len(ids) for reason, ids in absent.items() if reason != "revoked")
+            base = base._replace(box_count=len(inventory.box_ids) + absent_count)
             try:
                 plan, result = await self._aggregate_uploads(head, base, inventory)
                 break

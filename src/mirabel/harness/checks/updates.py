@@ -20,6 +20,8 @@ _VARIANT_REASONS = {
     "unknown_variant",
     "no_free_variant",
     "variant_evicted",
+    "too_few_contributors",
+    "step_failed",
 }
 
 

@@ -145,7 +145,7 @@ class SimulatedCoordinator:
     def _get_base(self) -> BaseVersion:
         current = self._head.current
         weights = {key: self._weights[item.model.digest] for key, item in current.models.items()}
-        return BaseVersion(current.version, self._table, weights)
+        return BaseVersion(current.version, self._table, weights, self._context.scenario.box_count)
 
     def _compute_result(
         self, boxes: list[BoxServing], plan: RoundPlan, sums: list[PartialSum]

@@ -4,29 +4,25 @@
 target variant, and `RoundCloser.finish_round` turns the totals into the next version.
 """
 
-import functools
+import logging
 import math
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-import numpy as np
 from msgspec.structs import replace
 
 from mirabel.common.structs import Message
 from mirabel.learning.aggregation.aggregation import apply_step, propose_steps
-from mirabel.learning.aggregation.gate import ValidationGate, Verdict, advance_reference
+from mirabel.learning.aggregation.gate import ValidationGate
 from mirabel.learning.aggregation.head_refitting import HeadRefitter
 from mirabel.learning.aggregation.weighting import (
-    average_error_rates,
     average_task_weights,
     compute_score,
     weight_updates,
 )
-from mirabel.learning.exchange.sketches import encode_sketch, find_input_layer
 from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary
 from mirabel.learning.exchange.variants import (
-    PUBLIC_CONTRIBUTOR_COUNT_MIN,
     STABLE,
     GateReference,
     Variant,
@@ -36,25 +32,21 @@ from mirabel.learning.model.backbone import FloatArray, Weights
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import Policy
-from mirabel.learning.variants.forking import route_updates
+from mirabel.learning.variants.lifecycle import RoundUpdates, Route, advance_table, route_updates
+
+logger = logging.getLogger(__name__)
 
 # A refused step is attributed to an update that makes up this share of it, and this multiple of
 # the next.
 _DOMINANT_SHARE_MIN = 0.3
 _DOMINANT_RATIO_MIN = 2.0
-# A task counts as undrifted while its error on a variant's boxes is within this of the gate's, or
-# of the stable model's boxes'.
-_UNDRIFTED_EXCESS_MAX = 0.12
-# A variant that no box trained for this many versions is dropped. A private one can evict no other,
-# so it must find a number free.
-_UNUSED_VERSION_COUNT_MAX = 720
-_PRIVATE_UNUSED_VERSION_COUNT_MAX = 5
 
 
 class BaseVersion(NamedTuple):
     version: int
     table: VariantTable
     weights: Mapping[int, Weights]  # by variant; one that no update names need not be loaded
+    box_count: int = 0  # of the fleet, if more are known than have uploaded
 
 
 class Contribution(Message, frozen=True):
@@ -70,11 +62,8 @@ class TargetPlan(Message, frozen=True):
     coefficients: dict[str, float]  # by box
     error_rate: float = 0.0
     effective_count: float = 1.0
-    founded_task_indices: tuple[int, ...] | None = None  # set if this round founds the variant
     dominant_box_id: str | None = None
-    task_error_rates: tuple[float | None, ...] = ()  # of `parent`, on the boxes' labels
-    # Boxes that join this private variant. Their updates are of the stable model, not of `parent`.
-    merged_box_ids: tuple[str, ...] = ()
+    entry: Variant | None = None  # as in `Route`
 
 
 class RoundPlan(Message, frozen=True):
@@ -101,6 +90,15 @@ class RoundResult:
     counted: dict[str, Contribution] = field(default_factory=dict)
     rejected: dict[str, str] = field(default_factory=dict)
     gate_accuracies: dict[str, float] | None = None  # of the stable model's last candidate
+
+
+class _Step(NamedTuple):
+    """It has either a `model` or a `refusal`."""
+
+    model: NewModel | None
+    refusal: str | None = None
+    entry: Variant | None = None  # of a variant's `model`
+    reference: GateReference | None = None  # of the stable model's last candidate
 
 
 class RoundCloser:
@@ -134,77 +132,71 @@ class RoundCloser:
     ) -> RoundPlan:
         """Without `variants_enabled`, nothing is forked: drifted boxes train their own base."""
         has_variants = variants_enabled and self._policy.variants.enabled
-        sketch_variant = functools.partial(self._sketch_variant, base)
-        routing = route_updates(base.table, summaries, has_variants, sketch_variant)
         records = [summaries[box_id].record for box_id in sorted(summaries)]
         task_weights = average_task_weights(self._model.task_count, records)
-        plan = RoundPlan({}, {}, routing.rejected, task_weights, has_variants)
-        for variant, box_ids in routing.members.items():
-            self._add_target(plan, base, variant, {key: summaries[key] for key in box_ids}, variant)
-        for variant, fork in routing.forks.items():
-            members = {key: summaries[key] for key in fork.box_ids}
-            self._add_target(plan, base, variant, members, fork.parent, fork.task_indices)
-        for variant, box_ids in routing.merged.items():
-            plan.targets[variant] = replace(plan.targets[variant], merged_box_ids=tuple(box_ids))
-        for box_id, variant in routing.moved.items():
-            plan.counted[box_id] = Contribution(variant, 0.0, "moved")
+        plan = RoundPlan({}, {}, {}, task_weights, has_variants)
+        contributor_ids = {
+            box_id
+            for box_id, summary in summaries.items()
+            if summary.norm > 0 and self.compute_score(summary.record) > 0
+        }
+        updates = RoundUpdates(summaries, contributor_ids, max(base.box_count, len(summaries)))
+        routing = route_updates(base.table, base.version + 1, updates, has_variants)
+        plan.rejected.update(routing.rejected)
+        for variant, route in routing.routes.items():
+            try:
+                self._add_target(plan, base, variant, route, summaries)
+            except Exception:
+                logger.exception("step_failed", extra={"variant": variant})
+                plan.rejected.update(dict.fromkeys(route.box_ids, "step_failed"))
         return plan
 
     def finish_round(
         self, base: BaseVersion, plan: RoundPlan, totals: Mapping[int, FloatArray]
     ) -> RoundResult:
-        """`totals` has the sum of each of `plan.targets`."""
-        models: dict[int, NewModel] = {}
-        refusals: dict[int, str] = {}
+        """`totals` has the sum of each of `plan.targets`. One step's failure stops no other."""
+        steps: dict[int, _Step] = {}
         reference = self.gate.create_reference(base.weights[STABLE], base.table.gate_reference)
         refitter = HeadRefitter(self._model, self.gate, base.weights[STABLE])
-        gate_accuracies = None
         for variant, target in plan.targets.items():
-            if not any(target.coefficients.values()):
-                refusals[variant] = "no_examples"
-                continue
             weights, total = base.weights[target.parent], totals[variant]
-            if variant == STABLE:
-                new_model, verdict = self._find_stable_model(weights, plan, total, reference)
-                if verdict.accuracies is not None:
-                    gate_accuracies = self._name_accuracies(verdict.accuracies)
-                    if new_model is not None:
-                        reference = advance_reference(reference, verdict.accuracies)
-            else:
-                if share := sum(target.coefficients[key] for key in target.merged_box_ids):
-                    total = total - np.float32(share) * self._subtract_stable(base, variant)
-                tasks = _list_undrifted_tasks(base.table, plan, variant, reference)
-                refit_heads = functools.partial(refitter.compute_corrections, task_indices=tasks)
-                new_model, verdict = self._find_variant_model(weights, target, total, refit_heads)
-            if new_model is None:
-                refusals[variant] = f"validation_failed: {verdict.defect}"
-            else:
-                models[variant] = new_model
+            try:
+                if not any(target.coefficients.values()):
+                    steps[variant] = _Step(None, "no_examples")
+                elif target.entry is None:
+                    steps[variant] = self._find_stable_step(weights, plan, total, reference)
+                else:
+                    steps[variant] = self._find_variant_step(
+                        weights, target, target.entry, total, reference, refitter
+                    )
+            except Exception as error:
+                logger.exception("step_failed", extra={"variant": variant})
+                steps[variant] = _Step(None, f"step_failed: {type(error).__name__}")
+        models = {variant: step.model for variant, step in steps.items() if step.model}
+        refusals = {variant: step.refusal for variant, step in steps.items() if step.refusal}
+        measured = steps[STABLE].reference if STABLE in steps else None
+        gate_accuracies = self._name_accuracies(measured.accuracies) if measured else None
         counted, rejected = _divide_updates(plan, refusals, is_skipped=not models)
         if not models:
-            reason = "no_examples" if rejected else "no_updates"
-            reason = refusals[min(refusals)] if refusals else reason
-            return RoundResult(base.table, reason, {}, {}, rejected, gate_accuracies)
-        table = VariantTable(_list_variants(base, plan, models, counted), reference)
+            reason = refusals[min(refusals)] if refusals else min(rejected.values(), default=None)
+            return RoundResult(
+                base.table, reason or "no_updates", {}, {}, rejected, gate_accuracies
+            )
+        table = advance_table(base.table, (step.entry for step in steps.values() if step.entry))
+        table = replace(table, gate_reference=measured if STABLE in models else reference)
         return RoundResult(table, None, models, counted, rejected, gate_accuracies)
-
-    def _subtract_stable(self, base: BaseVersion, variant: int) -> FloatArray:
-        flatten = self._model.flatten_parameters
-        return flatten(base.weights[variant]) - flatten(base.weights[STABLE])
-
-    def _sketch_variant(self, base: BaseVersion, variant: int) -> bytes:
-        return encode_sketch(self._subtract_stable(base, variant)[find_input_layer(self._model)])
 
     def _add_target(
         self,
         plan: RoundPlan,
         base: BaseVersion,
         variant: int,
-        summaries: Mapping[str, UpdateSummary],
-        parent: int,
-        founded_task_indices: tuple[int, ...] | None = None,
+        route: Route,
+        all_summaries: Mapping[str, UpdateSummary],
     ) -> None:
-        tensors = [base.weights[parent][name].ravel() for name in self._model.parameter_shapes]
+        summaries = {box_id: all_summaries[box_id] for box_id in route.box_ids}
+        weights = base.weights[route.parent]
+        tensors = [weights[name].ravel() for name in self._model.parameter_shapes]
         model_norm = math.sqrt(sum(float(tensor @ tensor) for tensor in tensors))
         weighting = weight_updates(self._policy, list(summaries.values()), model_norm)
         coefficients = dict(zip(summaries, weighting.coefficients.tolist(), strict=True))
@@ -215,18 +207,14 @@ class RoundCloser:
             _DOMINANT_SHARE_MIN * sum(lengths.values()), _DOMINANT_RATIO_MIN * runner_up
         )
         plan.targets[variant] = TargetPlan(
-            parent,
+            route.parent,
             coefficients,
             weighting.error_rate,
             weighting.effective_count,
-            founded_task_indices,
             longest if is_dominant else None,
-            average_error_rates([item.record for item in summaries.values()], weighting.weights),
+            route.entry,
         )
-        is_isolated = len(summaries) < PUBLIC_CONTRIBUTOR_COUNT_MIN
-        if founded_task_indices is None:
-            private = (item.variant for item in base.table.variants if item.private_box_ids)
-            is_isolated &= variant in private
+        is_isolated = route.entry is not None and route.entry.private_box_ids is not None
         for box_id, weight, note in zip(
             summaries, weighting.weights.tolist(), weighting.notes, strict=True
         ):
@@ -234,10 +222,10 @@ class RoundCloser:
                 variant, weight, "isolated" if is_isolated else note
             )
 
-    def _find_stable_model(
+    def _find_stable_step(
         self, weights: Weights, plan: RoundPlan, total: FloatArray, reference: GateReference
-    ) -> tuple[NewModel | None, Verdict]:
-        """Return the longest step along `total` that the gate accepts, and its last verdict."""
+    ) -> _Step:
+        """Return the longest step along `total` that the gate accepts."""
         policy = self._policy
         tolerance = policy.aggregation.gate_tolerance
         if plan.has_variants:
@@ -245,27 +233,41 @@ class RoundCloser:
             tolerance = min(tolerance, policy.variants.stable_gate_tolerance)
         for step in self._propose_steps(plan.targets[STABLE], total):
             candidate, delta_bytes = apply_step(self._model, policy, weights, step)
-            verdict = self.gate.check_accuracy(candidate, reference.best_accuracies, tolerance)
+            verdict = self.gate.check_accuracy(candidate, reference, tolerance)
             if verdict.defect is None:
-                return NewModel(self._model.serialize(candidate), delta_bytes, STABLE), verdict
-        return None, verdict
+                new_model = NewModel(self._model.serialize(candidate), delta_bytes, STABLE)
+                return _Step(new_model, reference=verdict.reference)
+        return _Step(None, f"validation_failed: {verdict.defect}", reference=verdict.reference)
 
-    def _find_variant_model(
+    def _find_variant_step(
         self,
         parent_weights: Weights,
         target: TargetPlan,
+        entry: Variant,
         total: FloatArray,
-        refit_heads: Callable[[Weights], FloatArray],
-    ) -> tuple[NewModel | None, Verdict]:
-        """Return the longest step whose outputs are finite: no gate data describes the drift."""
-        model = self._model
+        reference: GateReference,
+        refitter: HeadRefitter,
+    ) -> _Step:
+        """Return the longest step whose outputs are finite: no gate data describes the drift.
+
+        That data does describe the other tasks, which are repaired and then measured. Scales fit
+        one camera's statistics and so always harm the others, which no head can repair.
+        """
+        model, tolerance = self._model, self._policy.variants.stable_gate_tolerance
+        tasks = [task for task in range(model.task_count) if task not in entry.task_indices]
         vector = model.flatten_parameters(parent_weights)
         for step in self._propose_steps(target, total):
-            step = step + refit_heads(model.replace_parameters(parent_weights, vector + step))
+            if not model.trains_scales:
+                moved = model.replace_parameters(parent_weights, vector + step)
+                step = step + refitter.compute_corrections(moved, tasks)
             candidate, delta_bytes = apply_step(model, self._policy, parent_weights, step)
             if (verdict := self.gate.check_finite(candidate)).defect is None:
-                return NewModel(model.serialize(candidate), delta_bytes, target.parent), verdict
-        return None, verdict
+                is_harmless = not model.trains_scales and self.gate.is_harmless(
+                    candidate, reference, tasks, tolerance
+                )
+                new_model = NewModel(model.serialize(candidate), delta_bytes, target.parent)
+                return _Step(new_model, entry=replace(entry, is_harmless=is_harmless))
+        return _Step(None, f"validation_failed: {verdict.defect}")
 
     def _propose_steps(self, target: TargetPlan, total: FloatArray) -> Iterator[FloatArray]:
         count = target.effective_count
@@ -276,91 +278,18 @@ class RoundCloser:
         return {name: value for name, value in pairs if value is not None} or None
 
 
-def _list_undrifted_tasks(
-    table: VariantTable, plan: RoundPlan, variant: int, reference: GateReference
-) -> list[int]:
-    target = plan.targets[variant]
-    drifted = target.founded_task_indices
-    if drifted is None:
-        drifted = next(item.task_indices for item in table.variants if item.variant == variant)
-    # With noisy labels, every box reports more errors than the gate's data shows.
-    stable_rates = dict(
-        enumerate(plan.targets[STABLE].task_error_rates if STABLE in plan.targets else ())
-    )
-    pairs = zip(target.task_error_rates, reference.accuracies, strict=False)
-    return [
-        task
-        for task, (error_rate, accuracy) in enumerate(pairs)
-        if task not in drifted
-        and accuracy is not None
-        and (error_rate or 0)
-        <= max(1 - accuracy, stable_rates.get(task) or 0) + _UNDRIFTED_EXCESS_MAX
-    ]
-
-
 def _divide_updates(
     plan: RoundPlan, refusals: Mapping[int, str], is_skipped: bool
 ) -> tuple[dict[str, Contribution], dict[str, str]]:
     """Return the counted updates, and the reason for each of the others."""
     counted, rejected = {}, dict(plan.rejected)
     for box_id, contribution in plan.counted.items():
-        reason = refusals.get(contribution.variant)
-        if reason is None and not is_skipped:
+        reason = refusals.get(contribution.variant, "").partition(":")[0]
+        is_dominant = plan.targets[contribution.variant].dominant_box_id == box_id
+        if not reason:
             counted[box_id] = contribution
-        elif reason is None or reason == "no_examples":
-            rejected[box_id] = "round_skipped" if is_skipped else "no_examples"
-        elif plan.targets[contribution.variant].dominant_box_id == box_id:
+        elif reason == "validation_failed" and is_dominant:
             rejected[box_id] = "dominated_refused_step"
         else:
-            rejected[box_id] = "round_skipped" if is_skipped else "validation_failed"
+            rejected[box_id] = "round_skipped" if is_skipped else reason
     return counted, rejected
-
-
-def _list_variants(
-    base: BaseVersion,
-    plan: RoundPlan,
-    models: Mapping[int, NewModel],
-    counted: Mapping[str, Contribution],
-) -> tuple[Variant, ...]:
-    version = base.version + 1
-    variants = {item.variant: item for item in base.table.variants}
-    assigned = {key: item.variant for key, item in counted.items() if item.note == "moved"}
-    for number in models.keys() - {STABLE}:
-        target = plan.targets[number]
-        count = sum(coefficient > 0 for coefficient in target.coefficients.values())
-        is_private = count < PUBLIC_CONTRIBUTOR_COUNT_MIN
-        if target.founded_task_indices is not None:
-            assigned |= dict.fromkeys(target.coefficients, number)
-            variants[number] = Variant(
-                variant=number,
-                created_version=version,
-                trained_version=version,
-                task_indices=target.founded_task_indices,
-                private_box_ids=frozenset(target.coefficients) if is_private else None,
-            )
-        elif target.merged_box_ids:
-            assigned |= dict.fromkeys(target.merged_box_ids, number)
-            box_ids = frozenset(target.merged_box_ids).union(variants[number].private_box_ids or ())
-            variants[number] = replace(
-                variants[number], private_box_ids=box_ids if is_private else None
-            )
-        variants[number] = replace(
-            variants[number],
-            trained_version=version,
-            contributor_count=count,
-            error_rates=target.task_error_rates,
-        )
-    return tuple(
-        replace(
-            variants[number],
-            assigned_box_ids=frozenset(key for key in assigned if assigned[key] == number),
-        )
-        for number in sorted(variants)
-        if number in assigned.values() or not _is_expired(variants[number], version)
-    )
-
-
-def _is_expired(variant: Variant, version: int) -> bool:
-    is_private = variant.private_box_ids is not None
-    limit = _PRIVATE_UNUSED_VERSION_COUNT_MAX if is_private else _UNUSED_VERSION_COUNT_MAX
-    return variant.canary_tag is None and version - variant.trained_version > limit

@@ -1,9 +1,12 @@
 """The check that a candidate model passes before it is committed."""
 
 import hashlib
+import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from mirabel.learning.exchange.variants import GateReference
 from mirabel.learning.model.backbone import Array, FloatArray, Weights
@@ -14,13 +17,19 @@ from mirabel.learning.model.spec import NO_LABEL
 # Bounds the time that the gate adds to a commit. The standard error is at most 1.1 points.
 ROWS_PER_TASK_MAX = 2000
 _BATCH_SIZE = 256
+# A loss is noise unless it exceeds this many standard errors of McNemar's paired test.
+_STANDARD_ERROR_COUNT = 2.0
+# Boxes are told the error on the label values below this count. Each is shrunk toward the task's
+# mean, which counts as this many rows.
+_CLASS_COUNT_MAX = 32
+_CLASS_PRIOR_ROW_COUNT = 4
 
 Accuracies = tuple[float | None, ...]  # by task; `None` if the task has no rows
 
 
 class Verdict(NamedTuple):
     defect: str | None  # why the model must not be committed
-    accuracies: Accuracies | None = None
+    reference: GateReference | None = None  # the gate's next one, if this is the stable model
 
 
 class ValidationGate:
@@ -44,26 +53,12 @@ class ValidationGate:
 
     def create_reference(self, weights: Weights, previous: GateReference | None) -> GateReference:
         """Return `previous` if it describes this data, and otherwise start again from `weights`."""
-        if previous is not None and previous.data_digest == self._data_digest:
+        if previous is not None and self._is_current(previous):
             return previous
-        accuracies = self.measure_accuracies(weights)
-        return GateReference(self._data_digest, accuracies, accuracies)
+        return self._describe_outcomes(self._measure_outcomes(weights))
 
     def measure_accuracies(self, weights: Weights) -> Accuracies:
-        """Run the backbone once per input, whatever the number of its labels."""
-        model, is_right = self._model, np.zeros(len(self._rows), np.bool_)
-        if len(self._rows):
-            prepared = model.prepare(weights, self._thread_count)
-        for start in range(0, len(self._inputs), _BATCH_SIZE):
-            part = slice(*self._rows.searchsorted((start, start + _BATCH_SIZE)))
-            inputs, tasks = self._inputs[start : start + _BATCH_SIZE], self._task_indices[part]
-            with np.errstate(all="ignore"):
-                probabilities = prepared.predict(inputs, tasks, self._rows[part] - start)
-            answers = model.decide_labels(probabilities, tasks)
-            is_right[part] = ~model.find_wrong(answers, self._labels[part], tasks)
-        right_counts = np.bincount(self._task_indices[is_right], minlength=model.task_count)
-        pairs = zip(right_counts.tolist(), self._row_counts.tolist(), strict=True)
-        return tuple(right / count if count else None for right, count in pairs)
+        return self._describe_outcomes(self._measure_outcomes(weights)).accuracies
 
     def get_data(self) -> LabelledData:
         """Return the rows that the gate measures."""
@@ -94,24 +89,81 @@ class ValidationGate:
         is_finite = np.isfinite(prediction.probabilities).all()
         return Verdict(None if is_finite else "the outputs are not finite")
 
-    def check_accuracy(self, weights: Weights, reference: Accuracies, tolerance: float) -> Verdict:
-        """Accept finite weights that are on no task more than `tolerance` below `reference`.
+    def check_accuracy(
+        self, weights: Weights, reference: GateReference, tolerance: float
+    ) -> Verdict:
+        """Judge a stable model against the best one on each task, so that losses cannot add up.
 
-        One row more is allowed, which matters only if a task has few.
+        It fails if it loses more than `tolerance` on a task, and more than noise explains.
         """
         if (verdict := self.check_finite(weights)).defect is not None:
             return verdict
-        accuracies = self.measure_accuracies(weights)
-        for task, (actual, expected) in enumerate(zip(accuracies, reference, strict=False)):
-            if actual is None or expected is None:
-                continue
-            if round((expected - tolerance - actual) * self._row_counts[task], 6) > 1:
+        outcomes = self._measure_outcomes(weights)
+        actual, defect = self._describe_outcomes(outcomes), None
+        best = list(zip(actual.accuracies, actual.outcomes, strict=True))
+        for task, is_right in enumerate(outcomes):
+            expected = reference.best_outcomes[task]
+            lost_count, gained_count = _count_changes(expected, is_right)
+            if lost_count > gained_count:
+                best[task] = (reference.best_accuracies[task], expected)
+            noise = _STANDARD_ERROR_COUNT * math.sqrt(lost_count + gained_count)
+            if defect is None and lost_count - gained_count > max(tolerance * len(is_right), noise):
                 defect = (
-                    f"the accuracy of {self._model.spec.task_names[task]} is {actual:.3f}, "
-                    f"more than {tolerance} below the reference's {expected:.3f}"
+                    f"the accuracy of {self._model.spec.task_names[task]} is "
+                    f"{actual.accuracies[task]:.3f}, more than {tolerance} below the reference's "
+                    f"{reference.best_accuracies[task]:.3f}"
                 )
-                return Verdict(defect, accuracies)
-        return Verdict(None, accuracies)
+        accuracies, bits = zip(*best, strict=True)
+        return Verdict(defect, replace(actual, best_accuracies=accuracies, best_outcomes=bits))
+
+    def is_harmless(
+        self, weights: Weights, reference: GateReference, tasks: Sequence[int], tolerance: float
+    ) -> bool:
+        """Return whether each of `tasks` has rows, and loses at most `tolerance`."""
+        if not self._row_counts[list(tasks)].all():
+            return False
+        outcomes = self._measure_outcomes(weights, tasks)
+        changes = {task: _count_changes(reference.outcomes[task], outcomes[task]) for task in tasks}
+        return all(
+            lost_count - gained_count <= tolerance * len(outcomes[task])
+            for task, (lost_count, gained_count) in changes.items()
+        )
+
+    def _is_current(self, reference: GateReference) -> bool:
+        """A reference that release 0.2.0 stored has no outcomes."""
+        has_outcomes = len(reference.outcomes) == self._model.task_count
+        return has_outcomes and reference.data_digest == self._data_digest
+
+    def _measure_outcomes(
+        self, weights: Weights, tasks: Sequence[int] | None = None
+    ) -> list[Array]:
+        """Return, by task, whether each label is answered correctly. Each input runs once."""
+        model = self._model
+        selected = np.isin(self._task_indices, range(model.task_count) if tasks is None else tasks)
+        task_indices, labels = self._task_indices[selected], self._labels[selected]
+        input_rows, rows = np.unique(self._rows[selected], return_inverse=True)
+        is_right = np.zeros(len(rows), np.bool_)
+        if len(rows):
+            prepared = model.prepare(weights, self._thread_count)
+        for start in range(0, len(input_rows), _BATCH_SIZE):
+            part = slice(*rows.searchsorted((start, start + _BATCH_SIZE)))
+            inputs = self._inputs[input_rows[start : start + _BATCH_SIZE]]
+            with np.errstate(all="ignore"):
+                probabilities = prepared.predict(inputs, task_indices[part], rows[part] - start)
+            answers = model.decide_labels(probabilities, task_indices[part])
+            is_right[part] = ~model.find_wrong(answers, labels[part], task_indices[part])
+        return [is_right[task_indices == task] for task in range(model.task_count)]
+
+    def _describe_outcomes(self, outcomes: Sequence[Array]) -> GateReference:
+        accuracies = tuple(float(item.mean()) if len(item) else None for item in outcomes)
+        bits = tuple(np.packbits(item).tobytes() for item in outcomes)
+        class_error_rates = tuple(
+            _encode_class_errors(self._labels[self._task_indices == task], ~is_right)
+            for task, is_right in enumerate(outcomes)
+        )
+        return GateReference(
+            self._data_digest, accuracies, accuracies, bits, bits, class_error_rates
+        )
 
     def _select_labels(self, validation: LabelledData) -> None:
         parts: list[Array] = [np.empty((3, 0), np.int64)]
@@ -127,11 +179,17 @@ class ValidationGate:
         self._inputs = validation.inputs[distinct_rows]
 
 
-def advance_reference(reference: GateReference, accuracies: Accuracies) -> GateReference:
-    """Return the reference once a stable model with `accuracies` is committed."""
-    best = [*reference.best_accuracies, *[None] * len(accuracies)]
-    best_accuracies = tuple(
-        max((value for value in pair if value is not None), default=None)
-        for pair in zip(accuracies, best, strict=False)
-    )
-    return GateReference(reference.data_digest, accuracies, best_accuracies)
+def _count_changes(previous_bits: bytes, is_right: Array) -> tuple[int, int]:
+    """Return how many rows were right and are now wrong, and the reverse."""
+    was_right = np.unpackbits(np.frombuffer(previous_bits, np.uint8), count=len(is_right))
+    return int((was_right > is_right).sum()), int((is_right > was_right).sum())
+
+
+def _encode_class_errors(labels: Array, is_wrong: Array) -> bytes:
+    is_listed = labels < _CLASS_COUNT_MAX
+    if not is_listed.any():
+        return b""
+    wrong_counts = np.bincount(labels[is_listed], is_wrong[is_listed])
+    wrong_counts += _CLASS_PRIOR_ROW_COUNT * is_wrong.mean()
+    rates = wrong_counts / (np.bincount(labels[is_listed]) + _CLASS_PRIOR_ROW_COUNT)
+    return bytes(np.rint(255 * rates).astype(np.uint8))

@@ -73,17 +73,6 @@ def weight_updates(
     return Weighting(weights, coefficients, notes, float(weights @ error_rates), effective_count)
 
 
-def average_error_rates(
-    records: Sequence[TrainingRecord], weights: Array
-) -> tuple[float | None, ...]:
-    """Return each task's error rate over the boxes, or `None` if none of them has a label."""
-    counts = np.array([record.example_counts for record in records], float)
-    rates = np.minimum([record.wrong_counts for record in records], counts) / np.maximum(counts, 1)
-    weight_sums, rate_sums = (weights @ (counts > 0)).tolist(), (weights @ rates).tolist()
-    pairs = zip(rate_sums, weight_sums, strict=True)
-    return tuple(round(total / weight, 3) if weight else None for total, weight in pairs)
-
-
 def average_task_weights(task_count: int, records: Sequence[TrainingRecord]) -> tuple[float, ...]:
     sums = np.sum([record.task_weights for record in records], axis=0)
     return tuple(_normalize_sum(sums if sums.any() else np.ones(task_count)).tolist())

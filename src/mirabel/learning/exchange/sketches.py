@@ -12,6 +12,7 @@ import numpy as np
 
 from mirabel.learning.model.backbone import Array, FloatArray
 from mirabel.learning.model.model import Model
+from mirabel.learning.model.scales import RUNNING_MEAN
 
 SKETCH_BYTES = 4093  # a prime, so that no row or column of a tensor shares its buckets
 _LEVEL_MAX = 127
@@ -20,8 +21,11 @@ _LEVEL_MAX = 127
 def find_input_layer(model: Model) -> slice:
     """Return the parameters of the first matrix or kernel that the backbone defines and trains.
 
-    Drifts differ most there. In later layers, updates differ more by the boxes' class mixes.
+    Drifts differ most there. In later layers, updates differ more by the boxes' class mixes. In
+    a model that trains scales, the channels' running means play that part.
     """
+    if model.trains_scales:
+        return model.parameter_slices[RUNNING_MEAN]
     names = (name for name in model.tensor_types if len(model.parameter_shapes.get(name, ())) >= 2)
     return model.parameter_slices[next(names)]  # the heads, at least, are a matrix
 

@@ -10,8 +10,7 @@ from mirabel.common.structs import Message
 
 STABLE = 0
 VARIANT_COUNT_MAX = 4
-# A variant's difference from its parent reveals its contributors' images. With fewer contributors
-# than this, only they may download it.
+# A step reveals its contributors' images. If it has fewer than this, only they may download it.
 PUBLIC_CONTRIBUTOR_COUNT_MIN = 3
 
 
@@ -21,6 +20,7 @@ class VariantOffer(Message, frozen=True):
     task_indices: tuple[int, ...] = ()  # the tasks that had drifted on its founders
     contributor_count: int = 0  # in the last round that trained it
     error_rates: tuple[float | None, ...] = ()  # by task, on those contributors' labels
+    is_harmless: bool = False  # the gate found it as good as the stable model on its other tasks
 
 
 class VersionOffer(Message, frozen=True):
@@ -28,9 +28,10 @@ class VersionOffer(Message, frozen=True):
 
     version: int
     variants: tuple[VariantOffer, ...] = ()
-    assigned_variant: int | None = None  # where the box's last update was moved to
+    assigned_variant: int | None = None  # the variant that the box's last update founded
     # By task: the stable model's error on the gate's data. It is `None` or absent without data.
     error_rates: tuple[float | None, ...] = ()
+    class_error_rates: tuple[bytes, ...] = ()  # as in `GateReference`
 
     def find_variant(self, variant: int) -> VariantOffer | None:
         return next((offer for offer in self.variants if offer.variant == variant), None)
@@ -57,11 +58,10 @@ class Variant(Message, frozen=True, kw_only=True):
     trained_version: int  # the last version that changed it
     task_indices: tuple[int, ...] = ()
     contributor_count: int = 0
-    error_rates: tuple[float | None, ...] = ()  # these three are as in `VariantOffer`
-    # Its contributors, or `None` once one round had `PUBLIC_CONTRIBUTOR_COUNT_MIN`.
-    private_box_ids: frozenset[str] | None = None
-    # The boxes whose updates the round that committed this version moved here.
-    assigned_box_ids: frozenset[str] = frozenset()
+    error_rates: tuple[float | None, ...] = ()
+    is_harmless: bool = False  # these four are as in `VariantOffer`
+    private_box_ids: frozenset[str] | None = None  # the only boxes that may download it, if set
+    assigned_box_ids: frozenset[str] = frozenset()  # its founders, in the version that created it
     canary_tag: str | None = None  # KEY=VALUE; a canary is never trained, evicted or offered
 
     def is_visible(self, box_id: str) -> bool:
@@ -75,6 +75,11 @@ class GateReference(Message, frozen=True):
     data_digest: str
     accuracies: tuple[float | None, ...]
     best_accuracies: tuple[float | None, ...]  # of any stable model since the reference started
+    # One bit per row: whether the stable model, and that best one, answers it correctly.
+    outcomes: tuple[bytes, ...] = ()
+    best_outcomes: tuple[bytes, ...] = ()
+    # One byte for each of the lowest label values: the stable model's error there, in 255ths.
+    class_error_rates: tuple[bytes, ...] = ()
 
 
 class VariantTable(Message, frozen=True):
@@ -86,9 +91,14 @@ class VariantTable(Message, frozen=True):
     variants: tuple[Variant, ...] = ()
     gate_reference: GateReference | None = None
 
+    @property
+    def error_rates(self) -> tuple[float | None, ...]:
+        """By task, the stable model's error on the gate's data."""
+        accuracies = () if self.gate_reference is None else self.gate_reference.accuracies
+        return tuple(None if value is None else round(1 - value, 3) for value in accuracies)
+
     def create_offer(self, version: int, box_id: str) -> VersionOffer:
         visible = [item for item in self.variants if item.is_visible(box_id)]
-        accuracies = () if self.gate_reference is None else self.gate_reference.accuracies
         return VersionOffer(
             version,
             tuple(
@@ -98,9 +108,11 @@ class VariantTable(Message, frozen=True):
                     item.task_indices,
                     item.contributor_count,
                     item.error_rates,
+                    item.is_harmless,
                 )
                 for item in visible
             ),
             next((item.variant for item in visible if box_id in item.assigned_box_ids), None),
-            tuple(None if value is None else round(1 - value, 3) for value in accuracies),
+            self.error_rates,
+            () if self.gate_reference is None else self.gate_reference.class_error_rates,
         )

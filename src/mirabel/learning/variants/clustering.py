@@ -6,18 +6,22 @@ drifts in nearly orthogonal ones. The recursive bisection follows clustered fede
 """
 
 import math
+from collections.abc import Mapping
 
 import numpy as np
 
-from mirabel.learning.exchange.sketches import SKETCH_BYTES
+from mirabel.learning.exchange.sketches import SKETCH_BYTES, decode_sketches
+from mirabel.learning.exchange.updates import UpdateSummary
 from mirabel.learning.model.backbone import Array, FloatArray
+from mirabel.scheduling.detection import ALARM_SCORE
 
+# A group has drifted if its scores exceed an alarm's by this much in all: one box that is certain,
+# or a few whose updates agree.
+_EXCESS_SCORE_MIN = 6
 # Two groups differ if the mean cosine between them is under a share of the mean within them. The
 # share is this plus the difference of the two: alike drifts have a high cosine, but differ clearly.
 _BETWEEN_RATIO_MAX = 0.6
 _COSINE_DIFFERENCE_MIN = 0.03
-# An update is an outlier if its mean cosine with its group is under this share of the median's.
-_OUTLIER_RATIO_MAX = 0.2
 _COSINE_ERROR = 1 / math.sqrt(SKETCH_BYTES)
 _COHERENT_COSINE_MIN = 0.015
 _Z_SCORE_MIN = 3.0
@@ -29,39 +33,45 @@ _DEPTH_MAX = 4
 _POWER_ITERATION_COUNT = 12
 
 
-def cluster_sketches(sketches: FloatArray, step_counts: Array, is_doubtful: Array) -> list[Array]:
+def find_drift_groups(summaries: Mapping[str, UpdateSummary]) -> list[list[str]]:
+    """Return the boxes of each drift, among alarmed ones. A false alarm is in no group."""
+    if not summaries:
+        return []
+    box_ids, records = list(summaries), [item.record for item in summaries.values()]
+    sketches = decode_sketches([item.sketch for item in summaries.values()])
+    excesses = np.array([max(record.drift_scores) - ALARM_SCORE for record in records])
+    groups = []
+    for cluster in cluster_sketches(sketches, np.array([item.step_count for item in records])):
+        if not _is_coherent(sketches[cluster]):
+            cluster = cluster[excesses[cluster] >= _EXCESS_SCORE_MIN]
+        if excesses[cluster].sum() >= _EXCESS_SCORE_MIN:
+            groups.append([box_ids[index] for index in cluster])
+    return groups
+
+
+def cluster_sketches(sketches: FloatArray, step_counts: Array) -> list[Array]:
     """Partition the row indices of the unit rows `sketches`, in time linear in their number.
 
     Rows are separated only on evidence. An update of a few steps is mostly noise and class mix, so
-    it joins the nearest group and has no say in the split. A class mix can also make one row look
-    unrelated, so only a row that `is_doubtful` for another reason is set apart alone.
+    it joins the nearest group and has no say in the split.
     """
     step_count_min = max(_STEP_COUNT_MIN, _STEP_RATIO_MIN * np.median(step_counts))
     is_long = step_counts >= step_count_min
     if np.count_nonzero(is_long) < 2:
         return [np.arange(len(sketches))]
-    groups, outliers = [], []
-    for group in _bisect_rows(sketches, np.flatnonzero(is_long), _DEPTH_MAX):
-        is_outlier = _find_outliers(sketches[group]) & is_doubtful[group]
-        groups.append(group[~is_outlier])
-        outliers += list(group[is_outlier, None])
+    groups = _bisect_rows(sketches, np.flatnonzero(is_long), _DEPTH_MAX)
     short = np.flatnonzero(~is_long)
     means = np.array([sketches[group].mean(axis=0) for group in groups])
     nearest = (sketches[short] @ means.T / np.linalg.norm(means, axis=1).clip(1e-9)).argmax(axis=1)
-    return [np.union1d(group, short[nearest == i]) for i, group in enumerate(groups)] + outliers
+    return [np.union1d(group, short[nearest == index]) for index, group in enumerate(groups)]
 
 
-def is_coherent(rows: FloatArray) -> bool:
+def _is_coherent(rows: FloatArray) -> bool:
     """Return whether `rows` share a direction. Unrelated false alarms have none."""
     if len(rows) < 2:
         return False
     error = _COSINE_ERROR / math.sqrt(math.comb(len(rows), 2))
     return _compute_mean_cosine(rows) >= max(_Z_SCORE_MIN * error, _COHERENT_COSINE_MIN)
-
-
-def shares_direction(rows: FloatArray, other_row: FloatArray) -> bool:
-    """Return whether the mean cosine of `rows` with `other_row` is two standard errors above 0."""
-    return float((rows @ other_row).mean()) >= 2 * _COSINE_ERROR / math.sqrt(len(rows))
 
 
 def _bisect_rows(sketches: FloatArray, indices: Array, depth: int) -> list[Array]:
@@ -104,14 +114,3 @@ def _split_along_top_component(rows: FloatArray) -> Array:
 def _compute_mean_cosine(rows: FloatArray) -> float:
     total = rows.sum(axis=0)
     return float(total @ total - np.vdot(rows, rows)) / (len(rows) * (len(rows) - 1))
-
-
-def _find_outliers(rows: FloatArray) -> Array:
-    """Mark the rows that clearly lack the direction that most of the others share."""
-    if not is_coherent(rows):
-        return np.zeros(len(rows), np.bool_)
-    cosines = (rows @ rows.sum(axis=0) - np.einsum("ij,ij->i", rows, rows)) / (len(rows) - 1)
-    median = np.median(cosines)
-    margin = _Z_SCORE_MIN * _COSINE_ERROR / math.sqrt(len(rows) - 1)
-    is_outlier: Array = cosines < min(_OUTLIER_RATIO_MAX * median, median - margin)
-    return is_outlier

@@ -1,15 +1,16 @@
-"""Which variants a round founds and evicts, and who may see them."""
+"""A close with several models: which variants it founds and evicts, and who may see them."""
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from mirabel.learning.aggregation import closing
 from mirabel.learning.aggregation.closing import BaseVersion, RoundCloser
 from mirabel.learning.exchange.sketches import (
     SKETCH_BYTES,
     decode_sketches,
     encode_sketch,
-    find_input_layer,
 )
 from mirabel.learning.exchange.updates import (
     TrainingRecord,
@@ -71,7 +72,6 @@ def test_clusters_are_the_drifts(sizes):
     clusters = cluster_sketches(
         rows / np.linalg.norm(rows, axis=1, keepdims=True),
         np.full(len(rows), 50),
-        np.ones(len(rows), bool),
     )
     expected = np.split(np.arange(len(rows)), np.cumsum(sizes)[:-1])
     assert sorted(map(list, clusters)) == list(map(list, expected))
@@ -126,17 +126,79 @@ def test_the_longest_unused_variant_is_evicted_but_never_a_canary():
     assert (offer.resolve_variant(2, 9), offer.resolve_variant(3, 9)) == (2, 0)
 
 
-def test_with_every_number_in_use_a_box_evicts_nothing_and_a_small_group_shares():
-    base, members = create_base({}, {}, {}, {}), {}
-    for variant in range(1, 5):
-        members |= create_updates(f"member{variant}-", 8 - variant, variant)
-    alone = close_round(CLOSER, base, members | create_updates("alone", 1, score=20))
-    assert alone.rejected == {"alone0": "no_free_variant"}
+def create_members(counts):
+    updates = (create_updates(f"member{key}-", n, key) for key, n in enumerate(counts, 1))
+    return {box_id: payload for item in updates for box_id, payload in item.items()}
+
+
+def test_with_every_number_in_use_only_a_larger_group_evicts():
+    base, members = create_base({}, {}, {}, {}), create_members((7, 6, 5, 4))
     small = close_round(CLOSER, base, members | create_updates("rain", 4, score=20))
-    assert (small.rejected, small.counted["rain0"].note) == ({}, "moved")
-    assert small.table.create_offer(10, "rain0").assigned_variant == 4
-    large = close_round(CLOSER, base, members | create_updates("rain", 8, score=20))
-    assert set(large.rejected.items()) == {(f"member4-{i}", "variant_evicted") for i in range(4)}
+    assert small.rejected == {f"rain{index}": "no_free_variant" for index in range(4)}
+    large = close_round(CLOSER, base, members | create_updates("rain", 5, score=20))
+    assert large.rejected == {f"member4-{index}": "variant_evicted" for index in range(4)}
+    leaving = close_round(CLOSER, base, members | create_updates("rain", 2, 1, score=20))
+    assert (leaving.rejected, leaving.counted["rain0"].variant) == ({}, 1)
+
+
+def test_two_boxes_take_the_number_of_a_drift_that_has_ended():
+    base = create_base({}, {}, {"private_box_ids": frozenset({"gone"})}, {"trained_version": 3})
+    result = close_round(CLOSER, base, create_updates("pair", 2, score=20))
+    assert (result.rejected, result.counted["pair0"].variant) == ({}, 3)
+
+
+@pytest.mark.parametrize("first", [{}, {"canary_tag": "depot=north"}], ids=["plain", "canary"])
+def test_a_round_with_more_drifts_than_numbers_is_decided(first):
+    payloads = create_members((0, 1, 1, 1))
+    for name in ("rain", "snow", "fog", "dusk", "dirt"):
+        payloads |= create_updates(name, 3, score=20)
+    result = close_round(CLOSER, create_base(first, {}, {}, {}), payloads)
+    assert len(result.models) == 4 - len(first)
+    assert set(result.rejected.values()) == {"no_free_variant", "variant_evicted"}
+
+
+@pytest.mark.parametrize("variant", [0, 1])
+@pytest.mark.parametrize(("box_count", "is_rejected"), [(2, False), (3, True)])
+def test_a_step_of_two_boxes_reaches_no_third(variant, box_count, is_rejected):
+    base = create_base({})._replace(box_count=box_count)
+    result = close_round(CLOSER, base, create_updates("pair", 2, variant))
+    assert result.skip_reason == ("too_few_contributors" if is_rejected else None)
+
+
+def test_updates_of_zeros_do_not_hide_a_contributor():
+    payloads = create_updates("alone", 1) | create_updates("zeros", 5, scale=0)
+    assert close_round(CLOSER, create_base(), payloads).skip_reason == "too_few_contributors"
+
+
+def test_a_restore_keeps_the_variants_that_the_next_round_does_not_train():
+    base = create_base({}, {"private_box_ids": frozenset({"alone"})})._replace(version=1_000_000)
+    assert len(close_round(CLOSER, base, create_updates("quiet", 3)).table.variants) == 2
+
+
+@pytest.mark.parametrize("function", ["weight_updates", "apply_step"])
+def test_a_failure_in_one_step_rejects_only_its_updates(function, monkeypatch):
+    original, errors = getattr(closing, function), [ValueError("failed")]
+
+    def fail_once(*arguments):
+        if errors:
+            raise errors.pop()
+        return original(*arguments)
+
+    monkeypatch.setattr(closing, function, fail_once)
+    payloads = create_updates("quiet", 3) | create_updates("rain", 3, 1)
+    result = close_round(CLOSER, create_base({}), payloads)
+    assert result.models.keys() == {1}
+    assert result.rejected == {f"quiet{index}": "step_failed" for index in range(3)}
+
+
+def test_a_table_that_release_0_2_0_stored_is_closed():
+    reference = CLOSER.create_table(WEIGHTS).gate_reference
+    fields = ("data_digest", "accuracies", "best_accuracies")
+    variant = {"variant": 1, "created_version": 2, "trained_version": 9, "task_indices": [1]}
+    stored = {"variants": [variant], "gate_reference": {k: getattr(reference, k) for k in fields}}
+    base = create_base({})._replace(table=msgspec.convert(stored, VariantTable))
+    result = close_round(CLOSER, base, create_updates("quiet", 3) | create_updates("rain", 3, 1))
+    assert result.models.keys() == {0, 1}
 
 
 def test_a_refused_stable_step_does_not_hold_back_a_variant():
@@ -149,8 +211,8 @@ def test_a_refused_stable_step_does_not_hold_back_a_variant():
 def test_short_updates_are_pooled_and_not_split():
     rows = np.concatenate([draw_vectors(seed, 6, 0.3, SKETCH_BYTES) for seed in (1, 2)])
     rows /= np.linalg.norm(rows, axis=1, keepdims=True)
-    assert len(cluster_sketches(rows, np.full(12, 10), np.ones(12, bool))) == 1
-    clusters = cluster_sketches(rows, np.tile([80, 80, 80, 80, 3, 3], 2), np.ones(12, bool))
+    assert len(cluster_sketches(rows, np.full(12, 10))) == 1
+    clusters = cluster_sketches(rows, np.tile([80, 80, 80, 80, 3, 3], 2))
     assert sorted(map(list, clusters)) == [list(range(6)), list(range(6, 12))]
 
 
@@ -160,13 +222,6 @@ def test_unrelated_updates_found_one_variant_and_only_if_certain(score, variant_
     for index in range(12):
         payloads |= create_updates(f"box{index}-", 1, score=score)
     assert len(close_round(CLOSER, create_base(), payloads).table.variants) == variant_count
-
-
-def test_an_unused_private_variant_frees_its_number():
-    unused = {"trained_version": 3}
-    base = create_base(unused | {"private_box_ids": frozenset({"gone"})}, unused)
-    result = close_round(CLOSER, base, create_updates("quiet", 3))
-    assert [item.variant for item in result.table.variants] == [2]
 
 
 @pytest.mark.parametrize(("wrong_count", "is_refitted"), [(1, True), (20, False)])
@@ -182,39 +237,26 @@ def test_a_variant_keeps_a_task_unless_its_boxes_show_a_drift_there(wrong_count,
     assert result.table.variants[0].error_rates == (wrong_count / 50, 0.18, 0.02)
 
 
-@pytest.mark.parametrize(("error_rate", "expected"), [(0.4, 1), (0.9, 2)])
-def test_one_box_leaves_a_variant_only_if_it_is_far_worse_there(error_rate, expected):
-    record = TrainingRecord((100,) * 3, (5, int(100 * error_rate), 5), (1 / 3,) * 3, 50, 1, 1)
-    record = replace(record, drift_scores=(0, 20, 0))
-    payloads = {"box": encode_update(MODEL, record, 1e-3 * draw_vectors(0, 1)[0])}
-    result = close_round(CLOSER, create_base({"error_rates": (0.05, 0.2, 0.05)}), payloads)
-    assert result.counted["box"].variant == expected
+@pytest.mark.parametrize(("factor", "is_harmless"), [(1, True), (0, False)])
+def test_the_gate_says_whether_a_variant_harms_the_other_tasks(factor, is_harmless):
+    base = create_base({"task_indices": (1,)})
+    name = next(name for name in MODEL.tensor_types if WEIGHTS[name].ndim == 2)
+    base.weights[1] = WEIGHTS | {name: factor * WEIGHTS[name]}
+    result = close_round(CLOSER, base, create_updates("rain", 3, 1, scale=0))
+    assert result.table.create_offer(10, "other").variants[0].is_harmless == is_harmless
 
 
-@pytest.mark.parametrize(
-    ("scores", "expected"),
-    [((0, 20, 0), 1), ((0, 7, 0), 0), ((20, 20, 20), 2)],
-    ids=["same_alarm", "weak_alarm", "wrong_labels"],
-)
-def test_an_unrelated_update_is_set_apart_only_if_its_alarm_is_unusual_too(scores, expected):
-    payloads = create_updates("rain", 10, score=20) | create_updates("other", 1)
-    payloads["other0"] = replace_record(payloads["other0"], drift_scores=scores)
-    assert close_round(CLOSER, create_base(), payloads).counted["other0"].variant == expected
+def test_a_variant_is_for_the_tasks_on_which_many_of_its_founders_alarm():
+    payloads = create_updates("rain", 6, score=20)
+    for box_id, scores in (("rain0", (20, 20, 20)), ("rain1", (0, 20, 7)), ("rain2", (0, 20, 7))):
+        payloads[box_id] = replace_record(payloads[box_id], drift_scores=scores)
+    [variant] = close_round(CLOSER, create_base(), payloads).table.variants
+    assert variant.task_indices == (1, 2)
 
 
-def test_boxes_that_meet_one_drift_in_turn_merge_their_private_variants():
-    base, (first, *others) = create_base(), create_updates("rain", 3, score=20, scale=0.01).items()
-    base = advance_version(base, close_round(CLOSER, base, dict([first])))
-    member = create_updates("rain", 1, variant=1, scale=0)
-    result = close_round(CLOSER, base, member | create_updates("crowd", 1, score=20))
-    assert result.counted["crowd0"].variant == 2
-    result = close_round(CLOSER, base, member | dict(others))
-    [variant] = result.table.variants
-    assert (variant.private_box_ids, variant.assigned_box_ids) == (None, {"rain1", "rain2"})
-    # The models are averaged. Adding the updates to the variant would go further than any of them.
-    before, after = (
-        MODEL.flatten_parameters(weights) - MODEL.flatten_parameters(WEIGHTS)
-        for weights in (base.weights[1], advance_version(base, result).weights[1])
-    )
-    layer = find_input_layer(MODEL)
-    assert 0.5 < (after[layer] @ before[layer]) / (before[layer] @ before[layer]) < 1
+def test_noisy_labels_on_every_box_are_not_a_drift_of_a_variant_s_other_tasks():
+    base = create_base({"task_indices": (1,)})
+    base = base._replace(table=replace(CLOSER.create_table(WEIGHTS), variants=base.table.variants))
+    payloads = create_updates("quiet", 3) | create_updates("rain", 3, 1)
+    payloads = {key: replace_record(item, wrong_counts=(15,) * 3) for key, item in payloads.items()}
+    assert close_round(CLOSER, base, payloads).table.variants[0].task_indices == (1,)

@@ -1,0 +1,91 @@
+"""The lifecycle's rules, over random sequences of rounds. No model is involved."""
+
+import functools
+from collections import Counter
+
+import numpy as np
+from hypothesis import settings, strategies
+from hypothesis.stateful import RuleBasedStateMachine, rule
+
+from mirabel.coordinator.protocol.publishing import add_canary
+from mirabel.learning.exchange.sketches import SKETCH_BYTES, encode_sketch
+from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary
+from mirabel.learning.exchange.variants import STABLE, VARIANT_COUNT_MAX, VariantTable
+from mirabel.learning.variants.lifecycle import RoundUpdates, advance_table, route_updates
+
+BOX_IDS = [f"box-{index:02}" for index in range(18)]
+
+
+@functools.cache
+def create_sketch(drift):
+    return encode_sketch(np.random.default_rng(drift).standard_normal(SKETCH_BYTES))
+
+
+def create_summary(variant, drift):
+    record = TrainingRecord((50,), (20,), (1.0,), 50, 1, variant, (20 * bool(drift),))
+    return UpdateSummary(record, 1.0, create_sketch(drift) if drift else b"")
+
+
+class Lifecycle(RuleBasedStateMachine):
+    def __init__(self):
+        super().__init__()
+        self.table, self.version = VariantTable(), 1
+        # By model: the contributors of every step that is part of its weights.
+        self.steps = {STABLE: []}
+
+    @rule(
+        groups=strategies.lists(
+            strategies.tuples(
+                strategies.integers(1, 4),  # its size
+                strategies.integers(0, VARIANT_COUNT_MAX),  # the variant that it trained
+                strategies.integers(0, 9),  # the drift that it alarms on, or 0
+            ),
+            max_size=9,
+        ),
+        zero_ids=strategies.sets(strategies.sampled_from(BOX_IDS), max_size=3),
+        refused=strategies.sets(strategies.integers(0, VARIANT_COUNT_MAX), max_size=1),
+    )
+    def close_round(self, groups, zero_ids, refused):
+        items = [create_summary(*group) for size, *group in groups for _ in range(size)]
+        summaries = dict(zip(BOX_IDS, items, strict=False))
+        updates = RoundUpdates(summaries, summaries.keys() - zero_ids, len(BOX_IDS))
+        routes, rejected = route_updates(self.table, self.version + 1, updates, can_fork=True)
+
+        routed = [box_id for route in routes.values() for box_id in route.box_ids]
+        assert Counter([*routed, *rejected]) == Counter(summaries.keys())
+        for route in routes.values():
+            assert {summaries[key].record.variant for key in route.box_ids} == {route.parent}
+        canaries = {item.variant for item in self.table.variants if item.canary_tag}
+        assert canaries.isdisjoint({*routes, *(route.parent for route in routes.values())})
+        if "no_free_variant" in rejected.values():
+            used = {summary.record.variant for summary in summaries.values()}
+            assert {*routes, *canaries, *used} >= set(range(1, VARIANT_COUNT_MAX + 1))
+
+        routes = {number: route for number, route in routes.items() if number not in refused}
+        previous_numbers = {item.variant for item in self.table.variants}
+        entries = [route.entry for route in routes.values() if route.entry]
+        self.table, self.version = advance_table(self.table, entries), self.version + 1
+        numbers = {item.variant for item in self.table.variants}
+        assert previous_numbers <= numbers <= set(range(1, VARIANT_COUNT_MAX + 1))
+        self.steps |= {
+            number: [*self.steps[route.parent], set(route.box_ids) - zero_ids]
+            for number, route in routes.items()
+        }
+        for box_id in BOX_IDS:
+            offered = self.table.create_offer(self.version, box_id).variants
+            for number in (STABLE, *(item.variant for item in offered)):
+                for contributor_ids in self.steps[number]:
+                    assert len(contributor_ids) not in (1, 2) or box_id in contributor_ids
+
+    @rule()
+    def publish_canary(self):
+        self.version += 1
+        _, self.table = add_canary(self.table, "depot=north", self.version)
+
+    @rule()
+    def restore_backup(self):
+        self.version += 1_000_000
+
+
+TestLifecycle = Lifecycle.TestCase
+TestLifecycle.settings = settings(max_examples=40, stateful_step_count=12, deadline=None)
