@@ -1,7 +1,6 @@
 import numpy as np
 import pytest
 
-from mirabel.learning.aggregation.spectrum import flatten_spectrum
 from mirabel.learning.model.backbone import FactoredGradient
 from mirabel.learning.model.heads import HEAD_BIAS, HEAD_WEIGHT
 from mirabel.learning.policy.policies import get_policy
@@ -9,8 +8,8 @@ from mirabel.learning.policy.settings import WhiteningSettings
 from mirabel.learning.training.baseline_optimizer import BaselineOptimizer
 from mirabel.learning.training.gradients import Batch, compute_gradients, expand_gradient
 from mirabel.learning.training.operations import OperationCounter
-from mirabel.learning.training.optimizer import WhitenedOptimizer
 from mirabel.learning.training.trajectory import Trajectory
+from mirabel.learning.training.whitened_optimizer import WhitenedOptimizer
 from mirabel.learning.training.whitening import InputMoment
 from tests.support.learning import create_data, load_small_model
 
@@ -125,13 +124,3 @@ def test_only_parameters_that_still_move_are_extrapolated():
         trajectory.record_step()
     delta = model.view_parameters(trajectory.compute_delta())["heads.bias"]
     assert delta[:3].tolist() == pytest.approx([5, 36 + (36 - 24), 0])
-
-
-@pytest.mark.parametrize("transpose", [False, True])
-def test_flattening_raises_weak_directions_up_to_the_limit_and_leaves_noise(transpose):
-    matrix = np.zeros((9, 7), np.float32)
-    np.fill_diagonal(matrix, [8, 4, 1, 0.02, 0.02, 0.02, 0.02])
-    matrix = matrix.T if transpose else matrix
-    flattened = flatten_spectrum(matrix, gain_max=4, exponent=1)
-    assert flattened.shape == matrix.shape
-    np.testing.assert_allclose(flattened.diagonal(), [8, 8, 4, 0.02, 0.02, 0.02, 0.02], rtol=1e-2)

@@ -5,11 +5,11 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 
 from mirabel.common.files import Bytes
-from mirabel.learning.aggregation.spectrum import flatten_spectrum
 from mirabel.learning.exchange.deltas import add_delta, encode_delta
 from mirabel.learning.exchange.updates import decode_update
 from mirabel.learning.model.backbone import FloatArray, Weights
-from mirabel.learning.model.model import HEAD_WEIGHT, Model
+from mirabel.learning.model.model import Model
+from mirabel.learning.model.scales import STATISTIC_LIMITS
 from mirabel.learning.policy.policies import Policy
 from mirabel.learning.policy.settings import FLOAT_BITS
 
@@ -30,6 +30,11 @@ def apply_step(
     model: Model, policy: Policy, base_weights: Weights, step: FloatArray
 ) -> tuple[Weights, bytes | None]:
     """Return the weights after `step`, and the delta from which a box rebuilds them exactly."""
+    if model.anchoring is not None:
+        step = step.copy()
+        for name, limit in STATISTIC_LIMITS.items():
+            change = step[model.parameter_slices[name]]
+            change.clip(-limit - base_weights[name], limit - base_weights[name], out=change)
     if policy.codec.delta_bits >= FLOAT_BITS:
         vector = model.flatten_parameters(base_weights) + step
         return model.replace_parameters(base_weights, vector), None
@@ -43,18 +48,11 @@ def propose_steps(
     """Yield ever shorter steps along `total`, which has the noise of `count` equal updates."""
     settings = policy.aggregation
     rate = settings.server_learning_rate * count / (count + settings.half_rate_update_count)
-    step = total * np.float32(rate)
-    if settings.spectral_gain_max > 1:
-        # A model that is mostly wrong is far from the optimum, where extrapolation is unreliable.
-        exponent = settings.spectral_exponent * (1 - error_rate)
-        exponent *= count / (count + settings.half_gain_update_count)
-        flattened = step.copy()
-        for name, tensor in model.view_parameters(flattened).items():
-            if tensor.ndim >= 2 and name != HEAD_WEIGHT:
-                matrix = tensor.reshape(len(tensor), -1)  # a kernel has one row per output
-                matrix[:] = flatten_spectrum(matrix, settings.spectral_gain_max, exponent)
-        yield flattened
-    else:
-        yield step
+    # Scales are averaged as they are: their noise is small, and they must match the statistics.
+    step = total * np.float32(1 if model.trains_scales else rate)
+    if model.anchoring is not None:
+        for name in STATISTIC_LIMITS:
+            step[model.parameter_slices[name]] = total[model.parameter_slices[name]]
+    yield step
     for fraction in STEP_FRACTIONS:
         yield step * np.float32(fraction)

@@ -25,6 +25,8 @@ from mirabel.learning.model.spec import COUNT_MAX, MULTI_LABEL_CLASS_COUNT_MAX, 
 HEAD_WEIGHT = "heads.weight"
 HEAD_BIAS = "heads.bias"
 
+# The width of a soft hinge, as a fraction of the interval between the square roots.
+_INTERVAL_SOFTNESS = 0.1
 _BIT_INDICES = np.arange(MULTI_LABEL_CLASS_COUNT_MAX)
 
 
@@ -107,16 +109,24 @@ class TaskHeads:
         errors[counts, 0] = differences.clip(-1, 1)
         return errors
 
-    def soften_probabilities(
-        self, probabilities: FloatArray, task_indices: Array, temperature: float
+    def compute_interval_errors(
+        self, probabilities: FloatArray, labels: Array, task_indices: Array
     ) -> FloatArray:
-        """Return `probabilities` as if each softmax's logits had been divided by `temperature`."""
-        softened: FloatArray = probabilities ** (1 / temperature)
-        softened /= np.add.reduce(softened, axis=1, keepdims=True) + np.finfo(np.float32).tiny
-        if not self._has_only_classifiers:
-            others = (self._is_count | self._is_multi_label)[task_indices]
-            softened[others] = probabilities[others]
-        return softened
+        """As `compute_errors`, with a count's loss a soft hinge at each end of its right answers.
+
+        Beside the classifiers', the Huber loss's gradient is too small to move shared layers. This
+        one is not bounded by 1, so it suits only an optimiser that normalises its steps.
+        """
+        errors = self.compute_errors(probabilities, labels, task_indices)
+        is_count = self._is_count[task_indices]
+        counts, roots = labels[is_count], np.sqrt(probabilities[is_count, 0])
+        margins = np.floor(self._tolerances[task_indices[is_count]] * counts) + 0.5
+        lowest, highest = np.sqrt(np.maximum(counts - margins, 0)), np.sqrt(counts + margins)
+        widths = _INTERVAL_SOFTNESS * (highest - lowest)
+        above = np.tanh((roots - highest) / (2 * widths))
+        below = np.where(counts > margins, np.tanh((lowest - roots) / (2 * widths)), -1)
+        errors[is_count, 0] = (above - below) / (2 * widths)
+        return errors
 
     def scatter_logits(self, values: FloatArray, task_indices: Array) -> FloatArray:
         """Move `values`, laid out as probabilities, to their columns in the head tensors."""

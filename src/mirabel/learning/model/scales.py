@@ -9,13 +9,15 @@ which is `y` while all four are zero. It is affine in `y`, so it folds into the 
 bias. One learning rate suits every layer in these units. See journal/scales.md.
 """
 
-from typing import Annotated, NamedTuple
+import math
+from collections.abc import Callable, Sequence
+from typing import Annotated, NamedTuple, Protocol, runtime_checkable
 
 import msgspec
 import numpy as np
 
 from mirabel.common.structs import PositiveInt
-from mirabel.learning.model.backbone import Array, Weights
+from mirabel.learning.model.backbone import Array, FloatArray, Gradients, Weights
 
 # Each of these has one element per channel, with the layers in order.
 GAIN = "scales.gain"
@@ -31,6 +33,9 @@ ANCHOR_ROW_COUNT = 256
 PARAMETER_NAMES = (GAIN, SHIFT, RUNNING_MEAN, RUNNING_LOG_DEVIATION)
 CHANNEL_TENSOR_NAMES = (*PARAMETER_NAMES, ANCHOR_MEAN, ANCHOR_DEVIATION)
 
+# The largest magnitudes. A constant input has a deviation of zero, which would amplify any other.
+STATISTIC_LIMITS = {RUNNING_MEAN: 16.0, RUNNING_LOG_DEVIATION: math.log(16)}
+
 _LAYER_COUNT_MAX = 4096
 
 
@@ -43,15 +48,42 @@ class ScaledLayer(NamedTuple):
 
 
 class Anchoring(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
-    layers: Annotated[
-        tuple[ScaledLayer, ...], msgspec.Meta(min_length=1, max_length=_LAYER_COUNT_MAX)
-    ]
+    layers: Annotated[tuple[ScaledLayer, ...], msgspec.Meta(max_length=_LAYER_COUNT_MAX)]
     # If true, rounds also change the base weights, as FedAvg with averaged statistics does.
     trains_base: bool = False
 
     @property
     def channel_count(self) -> int:
         return sum(layer.channel_count for layer in self.layers)
+
+
+class ScaledPass(NamedTuple):
+    features: FloatArray
+    # The batch's statistics, in the units of `RUNNING_MEAN` and `RUNNING_LOG_DEVIATION`.
+    mean: FloatArray
+    log_deviation: FloatArray
+    # Maps the features' gradient to those of the gain, the shift and the trained base weights.
+    backward: Callable[[FloatArray], tuple[FloatArray, FloatArray, Gradients]]
+
+
+class ScaledNetwork(Protocol):
+    def run_forward(self, inputs: Array, gain: FloatArray, shift: FloatArray) -> ScaledPass:
+        """Run a training pass, with the batch's statistics in place of the running ones."""
+
+
+@runtime_checkable
+class ScalableBackbone(Protocol):
+    def find_scaled_layers(
+        self, weights: Weights, batch_norm_only: bool
+    ) -> tuple[ScaledLayer, ...]: ...
+
+    def measure_anchors(
+        self, weights: Weights, layers: Sequence[ScaledLayer], inputs: Array
+    ) -> Weights:
+        """Return the tensors `ANCHOR_MEAN` and `ANCHOR_DEVIATION`."""
+
+    def create_scaled_network(self, weights: Weights, anchoring: Anchoring) -> ScaledNetwork:
+        """`weights` are those of the anchored model, not folded."""
 
 
 def fold_scales(anchoring: Anchoring, weights: Weights) -> dict[str, Array]:

@@ -1,5 +1,6 @@
 """Named combinations of serving, control and learning settings."""
 
+import logging
 import tomllib
 from collections.abc import Mapping
 from typing import Any
@@ -18,6 +19,16 @@ from mirabel.learning.policy.settings import (
 )
 from mirabel.scheduling.controller import ControllerSettings
 from mirabel.scheduling.settings import ServingSettings
+
+logger = logging.getLogger(__name__)
+
+# A stored configuration may still override these.
+_REMOVED_KEYS = (
+    "training.whitening.temperature",
+    "aggregation.spectral_gain_max",
+    "aggregation.spectral_exponent",
+    "aggregation.half_gain_update_count",
+)
 
 
 class Policy(Settings, frozen=True):
@@ -40,6 +51,7 @@ class Policy(Settings, frozen=True):
 
 # Every value that dpp's tuning touches is given here, so that it cannot leak into a baseline.
 _FEDAVG: dict[str, Any] = {
+    "training.parameters": "all",
     "training.whitening.enabled": False,
     "training.extrapolation": 0.0,
     "training.learning_rate": 0.12,
@@ -52,7 +64,6 @@ _FEDAVG: dict[str, Any] = {
     "variants.enabled": False,
     "aggregation.weighting": "examples",
     "aggregation.server_learning_rate": 1.5,
-    "aggregation.spectral_gain_max": 1.0,
     "aggregation.half_rate_update_count": 0.0,
     "codec.delta_bits": 3.4,  # a single model can spend the bytes that variants need
 }
@@ -70,7 +81,13 @@ _STATIC = {
     "serving.serving_share": 0.93,
 }
 
-_ADAM = {"training.optimizer": "adam", "training.learning_rate": 0.0007, "training.batch_size": 16}
+_ADAM = {
+    "training.optimizer": "adam",
+    "training.learning_rate": 0.0007,
+    "training.batch_size": 16,
+    "training.average_statistics": True,
+    "training.replay_fraction": 0.15,
+}
 
 _NO_LOCAL_TRAINING = {"training.enabled": False, "serving.learning_refusal_fraction": 0.0}
 
@@ -102,6 +119,9 @@ def get_policy(name: str, overrides: Mapping[str, Any] | None = None) -> Policy:
     document: dict[str, Any] = {}
     for values in (_POLICY_OVERRIDES[name], overrides or {}):
         _merge_values(document, values)
+    for key in _REMOVED_KEYS:
+        if _remove_value(document, key):
+            logger.warning("removed_setting_ignored", extra={"key": key})
     return convert_settings(document | {"name": name}, Policy, "policy_overrides")
 
 
@@ -126,6 +146,13 @@ def split_deployable_policy(text: str) -> tuple[str, dict[str, object]]:
     if get_policy(name, overrides).central is not None:
         raise InputError(f"--policy {name} exists only in `simulate`")
     return name, overrides
+
+
+def _remove_value(document: object, path: str) -> bool:
+    key, _, remainder = path.partition(".")
+    if not isinstance(document, dict) or key not in document:
+        return False
+    return _remove_value(document[key], remainder) if remainder else document.pop(key) is not None
 
 
 def _merge_values(document: dict[str, Any], values: Mapping[str, Any]) -> None:

@@ -21,7 +21,15 @@ class WhiteningSettings(Settings, frozen=True):
     learning_rate: PositiveFloat = 28.0  # scales every step; one value suits all models
     damping: PositiveFloat = 1.5  # the top eigenvalues shrink to this multiple of the others' mean
     memory_rows: PositiveInt = 130  # the inputs' covariance covers about this many rows
-    temperature: PositiveFloat = 2.0  # of the softmax in the training loss
+
+
+class ScaleSettings(Settings, frozen=True):
+    """Adam on the scales, shifts and heads of a large model. One setting suits all models."""
+
+    batch_size: Annotated[int, msgspec.Meta(ge=4, le=1024)] = 16  # frames, with all their labels
+    learning_rate: PositiveFloat = 0.02  # in standard deviations of a channel
+    head_learning_rate: PositiveFloat = 0.003  # in standard deviations of a head's weights
+    half_rate_step_count: PositiveFloat = 20.0  # both rates are halved after this many steps
 
 
 class TrainingSettings(Settings, frozen=True):
@@ -36,6 +44,10 @@ class TrainingSettings(Settings, frozen=True):
     learning_rate: PositiveFloat = 0.03
     gradient_norm_max: PositiveFloat = 2.0
     whitening: WhiteningSettings = WhiteningSettings()
+    scales: ScaleSettings = ScaleSettings()
+    # For a PyTorch model that trains whole: use Adam with batch statistics, and average them. It is
+    # what `fedavg-adam` does, and off because whitened steps learn faster: journal/scales.md.
+    average_statistics: bool = False
     # The update overshoots the last iterate by this multiple of its distance from the mean iterate.
     extrapolation: NonNegativeFloat = 1.0
     step_count_max: PositiveInt = 2000  # per round
@@ -60,12 +72,8 @@ class AggregationSettings(Settings, frozen=True):
 
     weighting: Literal["errors", "examples"] = "errors"
     server_learning_rate: PositiveFloat = 1.05
-    # Bounds the ratio of singular values that the spectral step corrects. 1 turns the step off.
-    spectral_gain_max: Annotated[float, msgspec.Meta(ge=1, le=1000)] = 10.0
-    spectral_exponent: Fraction = 0.7  # 1 would make all singular values equal
-    # Averaging few updates leaves noise. With this many, the rate and the exponent are halved.
+    # Averaging few updates leaves noise. With this many, the rate is halved.
     half_rate_update_count: NonNegativeFloat = 1.0
-    half_gain_update_count: NonNegativeFloat = 4.0
     gate_tolerance: Fraction = 0.15  # the largest loss of accuracy on any task's validation data
 
 

@@ -6,7 +6,7 @@ import math
 import threading
 import warnings
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
@@ -21,12 +21,13 @@ from mirabel.learning.model.backbone import (
     Weights,
 )
 from mirabel.learning.model.factories import are_features_close, create_probe_inputs
+from mirabel.learning.model.scales import Anchoring, ScaledLayer, ScaledNetwork
 from mirabel.learning.model.spec import ModelSpec
 
 try:
     import torch
 
-    from mirabel.learning.runtime import torch_modules
+    from mirabel.learning.runtime import torch_modules, torch_scales
     from mirabel.learning.runtime.onnx_int8 import calibrate_graph, create_int8_session
     from mirabel.learning.runtime.onnx_runtime import OnnxGraph, OnnxSession
     from mirabel.learning.runtime.torch_export import export_module
@@ -124,6 +125,20 @@ class TorchBackbone:
                 tensors[name].data = torch.from_numpy(weights[name])
         parameters = {name: tensors[name] for name in self._parameter_names}
         return run_traced_forward(module, parameters, lambda: self.call_module(module, inputs))
+
+    def find_scaled_layers(
+        self, weights: Weights, batch_norm_only: bool
+    ) -> tuple[ScaledLayer, ...]:
+        inputs = create_probe_inputs(self._spec, 2)
+        return torch_scales.find_scaled_layers(self, weights, inputs, batch_norm_only)
+
+    def measure_anchors(
+        self, weights: Weights, layers: Sequence[ScaledLayer], inputs: Array
+    ) -> Weights:
+        return torch_scales.measure_anchors(self, weights, layers, inputs)
+
+    def create_scaled_network(self, weights: Weights, anchoring: Anchoring) -> ScaledNetwork:
+        return torch_scales.TorchScaledNetwork(self, weights, anchoring)
 
     @functools.cached_property
     def multiply_add_count(self) -> int:

@@ -1,4 +1,4 @@
-"""AdamW (Loshchilov and Hutter, 2019), for central training and the `fedavg-adam` baseline."""
+"""AdamW (Loshchilov and Hutter, 2019), for scales, central training and `fedavg-adam`."""
 
 import math
 
@@ -24,7 +24,9 @@ class AdamW:
         self._second_moment = np.zeros_like(tensor)
         self._step_count = 0
 
-    def apply_step(self, gradient: FloatArray, rate: float, weight_decay: float) -> None:
+    def apply_step(
+        self, gradient: FloatArray, rate: float | FloatArray, weight_decay: float
+    ) -> None:
         self._step_count += 1
         # The offset keeps both moments of an inactive unit out of the slow subnormal range.
         gradient = gradient + 1e-15

@@ -12,8 +12,6 @@ from mirabel.learning.training.operations import OperationCounter
 
 
 class BaselineOptimizer:
-    """Has the interface of `WhitenedOptimizer`."""
-
     def __init__(self, settings: TrainingSettings, counter: OperationCounter) -> None:
         self._settings = settings
         self._counter = counter

@@ -20,9 +20,14 @@ _BLOCK_BYTES = 120_000
 
 
 class Batch(NamedTuple):
+    """Every array but `inputs` has one element per label."""
+
     inputs: Array
     task_indices: Array
     labels: Array
+    # Only for an anchored model: each label's row of `inputs`, and the weight of its loss.
+    rows: Array | None = None
+    loss_weights: Array | None = None
 
 
 class BatchGradient(NamedTuple):
@@ -37,13 +42,10 @@ def compute_gradients(
     weights: Weights,
     batch: Batch,
     update_buffers: bool = False,
-    temperature: float = 1.0,
 ) -> BatchGradient:
     """Return the gradient of the batch's mean loss."""
     features, run_backward = model.backbone.run_forward(weights, batch.inputs, update_buffers)
     probabilities = model.classify_features(weights, features, batch.task_indices)
-    if temperature != 1:
-        probabilities = model.soften_probabilities(probabilities, batch.task_indices, temperature)
     errors = model.compute_errors(probabilities, batch.labels, batch.task_indices)
     errors /= len(errors)
     logit_gradients = model.scatter_logits(errors, batch.task_indices)

@@ -8,12 +8,13 @@ from mirabel.learning.exchange.updates import TrainingRecord, encode_update
 from mirabel.learning.model.backbone import Array, FloatArray, Weights
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.model import Model
+from mirabel.learning.model.scales import ANCHOR_LABELS
 from mirabel.learning.policy.policies import Policy
 from mirabel.learning.policy.settings import FLOAT_BITS
-from mirabel.learning.training.baseline_optimizer import BaselineOptimizer
-from mirabel.learning.training.gradients import Batch, compute_gradients
+from mirabel.learning.training.gradients import Batch, BatchGradient, compute_gradients
 from mirabel.learning.training.operations import OperationCounter, compute_step_units
-from mirabel.learning.training.optimizer import WhitenedOptimizer
+from mirabel.learning.training.optimizer import create_optimizer
+from mirabel.learning.training.scale_gradients import ScaleGradients
 from mirabel.learning.training.store import ExampleStore
 from mirabel.learning.training.trajectory import Trajectory
 from mirabel.scheduling.costs import ComputeCosts
@@ -40,6 +41,7 @@ class _Round:
     trajectory: Trajectory
     counts: Array  # by task: examples in row 0, wrong answers in row 1
     task_weight_sums: Array
+    scale_gradients: ScaleGradients | None = None  # created by the first step
 
 
 class LocalLearner:
@@ -50,15 +52,9 @@ class LocalLearner:
         self._policy = policy
         self._settings = policy.training
         self._costs = costs
-        self._unpaid_operations = OperationCounter()  # of the previous step
-        self._store = ExampleStore(model, self._settings, self._unpaid_operations, seed)
-        whitening = self._settings.whitening
-        self._temperature = whitening.temperature if whitening.enabled else 1.0
-        self._optimizer = (
-            WhitenedOptimizer(whitening, self._unpaid_operations, seed)
-            if whitening.enabled
-            else BaselineOptimizer(self._settings, self._unpaid_operations)
-        )
+        self._uncharged_operations = OperationCounter()  # of the previous step
+        self._store = ExampleStore(model, self._settings, self._uncharged_operations, seed)
+        self._optimizer = create_optimizer(model, self._settings, self._uncharged_operations, seed)
         self._task_weights: Array = np.full(model.task_count, 1 / model.task_count)
         self._task_priorities: Array = np.ones(model.task_count, np.float32)
         self._epoch_counts = np.full(model.task_count, self._settings.epoch_count_max)
@@ -90,7 +86,8 @@ class LocalLearner:
             self._pending_counts[:] = 0  # they describe a model that is no longer the base
         self._round = previous = None  # frees two copies of the model before the next are made
         self._optimizer.start_round()
-        trajectory = Trajectory(model, base_weights, self._settings.extrapolation)
+        extrapolation = 0.0 if model.anchoring else self._settings.extrapolation
+        trajectory = Trajectory(model, base_weights, extrapolation)
         counts = np.zeros_like(self._pending_counts)
         self._round = _Round(base_version, trajectory, counts, np.zeros(model.task_count))
 
@@ -123,10 +120,13 @@ class LocalLearner:
         self._sample_credit = min(self._sample_credit, self._epoch_counts.max() * len(slots))
         if len(slots) == 0 or self._round.trajectory.step_count >= settings.step_count_max:
             return None
-        priorities = self._task_priorities * self._drift_priorities
-        batch = self._store.draw_batch(slots, priorities, now_s)
-        units = compute_step_units(self._model, costs, len(batch.labels), self._unpaid_operations)
-        self._unpaid_operations.total = 0.0
+        batch = self._draw_batch(self._round.trajectory.weights, slots, now_s)
+        if batch is None:
+            return None
+        units = compute_step_units(
+            self._model, costs, len(batch.inputs), self._uncharged_operations
+        )
+        self._uncharged_operations.total = 0.0
         return Step(units, batch)
 
     def run_step(self, step: Step) -> None:
@@ -134,12 +134,10 @@ class LocalLearner:
             raise RuntimeError("run_step was called before start_round")
         trajectory, optimizer = self._round.trajectory, self._optimizer
         with np.errstate(all="ignore"):
-            gradients, error = compute_gradients(
-                self._model, trajectory.weights, step.batch, temperature=self._temperature
-            )
+            gradients, error = self._compute_gradients(self._round, step.batch)
             optimizer.apply_step(trajectory.weights, gradients, error)
-        self._unpaid_operations.add_operations(element_count=trajectory.record_step())
-        self._sample_credit -= self._settings.batch_size
+        self._uncharged_operations.add_operations(element_count=trajectory.record_step())
+        self._sample_credit -= max(self._settings.batch_size, len(step.batch.labels))
         self._round.task_weight_sums += self._task_weights
         self._round.counts += self._pending_counts
         self._pending_counts[:] = 0
@@ -163,6 +161,24 @@ class LocalLearner:
         update_bits = self._policy.codec.update_bits
         bits = update_bits if update_bits < FLOAT_BITS else None
         return encode_update(self._model, record, self._compute_delta(self._round), bits)
+
+    def _draw_batch(self, weights: Weights, slots: Array, now_s: float) -> Batch | None:
+        if self._model.anchoring is None:
+            priorities = self._task_priorities * self._drift_priorities
+            return self._store.draw_batch(slots, priorities, now_s)
+        batch_size, anchor_labels = self._settings.batch_size, None
+        if self._model.trains_scales:
+            batch_size, anchor_labels = self._settings.scales.batch_size, weights[ANCHOR_LABELS]
+        return self._store.draw_frames(
+            slots, batch_size, self._task_priorities, anchor_labels, now_s
+        )
+
+    def _compute_gradients(self, state: _Round, batch: Batch) -> BatchGradient:
+        if self._model.anchoring is None:
+            return compute_gradients(self._model, state.trajectory.weights, batch)
+        if state.scale_gradients is None:
+            state.scale_gradients = ScaleGradients(self._model, state.trajectory.weights)
+        return state.scale_gradients.compute_gradients(batch)
 
     def _update_drifted_tasks(self, now_s: float) -> None:
         settings, is_drifted = self._settings, self._store.find_drifted_tasks(now_s)

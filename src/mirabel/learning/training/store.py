@@ -1,5 +1,6 @@
 """A box's bounded in-memory store of labelled examples, and the choice of training batches."""
 
+import hashlib
 import math
 
 import numpy as np
@@ -7,9 +8,11 @@ import numpy as np
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.model import Model
+from mirabel.learning.model.spec import NO_LABEL
 from mirabel.learning.policy.settings import TrainingSettings
 from mirabel.learning.training.gradients import Batch
 from mirabel.learning.training.operations import OperationCounter
+from mirabel.learning.training.rebalancing import compute_frame_weights
 from mirabel.learning.training.restyling import Restyler
 
 _RING_CAPACITY_MIN = 64
@@ -42,6 +45,8 @@ class ExampleStore:
     ) -> None:
         self._counter = counter
         self._task_count = model.task_count
+        self._tasks = model.spec.tasks
+        self._groups_frames = model.anchoring is not None
         self._settings = settings
         self._input_dtype, self._input_shape = model.input_dtype, model.spec.input_shape
         self._generator = np.random.default_rng(seed)
@@ -54,6 +59,7 @@ class ExampleStore:
         # By slot. The ring's expired rows are dropped, so a quiet box uses a fraction of the limit.
         self._inputs: dict[int, bytes] = {}
         self._labels = np.zeros(capacity, np.int64)
+        self._frame_keys = np.zeros(capacity, np.int64)  # equal for the labels of one frame
         self._task_indices = np.zeros(capacity, np.int16)
         self._use_counts = np.zeros(capacity, np.float32)
         self._times_s = np.full(capacity, -np.inf)
@@ -79,6 +85,8 @@ class ExampleStore:
 
     def discard_examples(self, task_index: int, before_s: float) -> None:
         mask = (self._task_indices == task_index) & (self._times_s < before_s)
+        if self._groups_frames:
+            mask |= np.isin(self._frame_keys, self._frame_keys[mask]) & (self._times_s < before_s)
         self._drop_rows(mask[: self._ring_capacity])
         mask[: self._ring_capacity] = False
         self._is_outdated |= mask & (self._times_s > -np.inf)
@@ -108,7 +116,7 @@ class ExampleStore:
         return np.concatenate([slots, start + np.flatnonzero(is_kept)])
 
     def draw_batch(self, recent_slots: Array, task_priorities: Array, now_s: float) -> Batch:
-        replay_slots = self._draw_replay_slots(now_s)
+        replay_slots = self._draw_replay_slots(self._settings.batch_size, now_s)
         old_slots = self._draw_outdated_slots(recent_slots, now_s)
         count = max(self._settings.batch_size - len(replay_slots) - len(old_slots), 1)
         slots = self._draw_recent_slots(recent_slots, task_priorities, count)
@@ -118,6 +126,38 @@ class ExampleStore:
             inputs[:count] = self._restylers[task_indices[0]].restyle_inputs(inputs[:count])
             self._counter.add_operations(0, 5 * inputs[:count].size, 15)
         return Batch(inputs, task_indices, self._labels[slots])
+
+    def draw_frames(
+        self,
+        recent_slots: Array,
+        batch_size: int,
+        task_weights: Array,
+        anchor_labels: Array | None,
+        now_s: float,
+    ) -> Batch | None:
+        """Return distinct frames with all of their labels, in the class mix of `anchor_labels`.
+
+        Return `None` if there are too few frames for batch statistics.
+        """
+        replay_slots = self._draw_replay_slots(batch_size, now_s)
+        slots = np.concatenate([recent_slots, replay_slots])
+        _, first_indices, frames = np.unique(
+            self._frame_keys[slots], return_index=True, return_inverse=True
+        )
+        if len(first_indices) < batch_size // 2:
+            return None
+        labels = np.full((self._task_count, len(first_indices)), NO_LABEL)
+        labels[self._task_indices[slots], frames] = self._labels[slots]
+        # The smallest of these keys are a weighted sample without replacement.
+        keys = self._generator.exponential(size=len(first_indices))
+        if anchor_labels is not None:
+            keys /= compute_frame_weights(self._tasks, labels, anchor_labels)
+        keys[first_indices >= len(recent_slots)] = 0  # replayed
+        frames = keys.argsort()[:batch_size]
+        task_indices, rows = np.nonzero(labels[:, frames] >= 0)
+        inputs = self._read_inputs(slots[first_indices[frames]])
+        loss_weights = task_weights[task_indices] / task_weights[task_indices].mean()
+        return Batch(inputs, task_indices, labels[task_indices, frames[rows]], rows, loss_weights)
 
     def _read_inputs(self, slots: Array) -> Array:
         content = bytearray().join([self._inputs[slot] for slot in slots.tolist()])
@@ -176,7 +216,7 @@ class ExampleStore:
         self._use_counts[slots] += 1
         return slots
 
-    def _draw_replay_slots(self, now_s: float) -> Array:
+    def _draw_replay_slots(self, batch_size: int, now_s: float) -> Array:
         """Favour old examples, which are the likeliest to precede the current drift."""
         settings = self._settings
         start = self._ring_capacity
@@ -187,7 +227,7 @@ class ExampleStore:
         cumulative = weights.cumsum()
         if len(cumulative) == 0 or cumulative[-1] == 0:
             return np.zeros(0, np.intp)
-        count = int(settings.batch_size * settings.replay_fraction + self._generator.random())
+        count = int(batch_size * settings.replay_fraction + self._generator.random())
         slots: Array = cumulative.searchsorted(self._generator.random(count) * cumulative[-1])
         return start + slots
 
@@ -206,6 +246,9 @@ class ExampleStore:
     def _write_rows(self, slots: Array, examples: Examples, now_s: float) -> None:
         rows = examples.inputs.astype(self._input_dtype, copy=False)
         self._inputs.update(zip(slots.tolist(), (row.tobytes() for row in rows), strict=True))
+        if self._groups_frames:
+            digests = b"".join(hashlib.sha256(row.tobytes()).digest()[:8] for row in rows)
+            self._frame_keys[slots] = np.frombuffer(digests, np.int64)
         self._labels[slots] = examples.labels
         self._task_indices[slots] = examples.task_indices
         self._use_counts[slots] = 0

@@ -1,0 +1,77 @@
+"""Decide what the rounds of a new or published model train, and anchor it for that."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from mirabel.common.errors import InputError
+from mirabel.learning.model import scales
+from mirabel.learning.model.backbone import Weights
+from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.model.model import Model
+from mirabel.learning.model.spec import NO_LABEL
+from mirabel.learning.policy.settings import TrainingSettings
+
+# A smaller model recovers better by training whole, and its updates are small anyway.
+SCALES_PARAMETER_COUNT_MIN = 1_000_000
+ANCHOR_ROW_COUNT_MIN = 32
+
+
+class AnchoredModel(NamedTuple):
+    model: Model
+    weights: Weights
+    note: str  # tells the operator what boxes will train
+
+
+def anchor_model(
+    model: Model, weights: Weights, gate_data: LabelledData | None, settings: TrainingSettings
+) -> AnchoredModel:
+    """Return a model that gives the same answers, and whose parameters follow `settings`.
+
+    Raise `InputError` if `settings.parameters` is "scales" and the model cannot train them.
+    """
+    model, weights = model.replace_anchoring(None), model.fold_weights(weights)
+    is_large = model.parameter_count >= SCALES_PARAMETER_COUNT_MIN
+    trains_scales = settings.parameters == "scales" or (settings.parameters == "auto" and is_large)
+    note = f"Boxes train all {model.parameter_count:,} parameters"
+    if not (trains_scales or settings.average_statistics):
+        return AnchoredModel(model, weights, note)
+    try:
+        anchored, weights = _measure_anchors(model, weights, gate_data, not trains_scales)
+    except InputError as error:
+        if settings.parameters == "scales":
+            raise InputError(f"training.parameters = 'scales': {error}") from None
+        return AnchoredModel(model, weights, f"{note}, since {error}" if trains_scales else note)
+    if trains_scales:
+        note = (
+            f"Boxes train scales, shifts and heads: {anchored.parameter_count:,} values "
+            f"for {model.parameter_count:,} parameters"
+        )
+    return AnchoredModel(anchored, weights, note)
+
+
+def _measure_anchors(
+    model: Model, weights: Weights, gate_data: LabelledData | None, trains_base: bool
+) -> tuple[Model, Weights]:
+    backbone = model.backbone
+    if not isinstance(backbone, scales.ScalableBackbone):
+        raise InputError(f"scales need a TorchBackbone, and {model.spec.factory} is not one")
+    if gate_data is None or len(gate_data) < ANCHOR_ROW_COUNT_MIN:
+        raise InputError(
+            f"the anchors of scales need {ANCHOR_ROW_COUNT_MIN} rows of gate data, "
+            f"and there are {len(gate_data or ())}; see --validation"
+        )
+    layers = backbone.find_scaled_layers(weights, batch_norm_only=trains_base)
+    if not (layers or trains_base):
+        raise InputError(f"{model.spec.factory} has no trainable layer with a bias to scale")
+    rows = np.random.default_rng(0).permutation(len(gate_data))[: scales.ANCHOR_ROW_COUNT]
+    anchoring = scales.Anchoring(layers, trains_base)
+    labels = np.full((model.task_count, scales.ANCHOR_ROW_COUNT), NO_LABEL, np.int64)
+    for task_labels, gate_labels in zip(labels, gate_data.labels, strict=False):
+        task_labels[: len(rows)] = gate_labels[rows]
+    return model.replace_anchoring(anchoring), {
+        **weights,
+        **backbone.measure_anchors(weights, layers, gate_data.inputs[rows]),
+        **{name: np.zeros(anchoring.channel_count, np.float32) for name in scales.PARAMETER_NAMES},
+        scales.ANCHOR_LABELS: labels,
+    }

@@ -1,0 +1,292 @@
+"""Finds, measures and trains the scaled layers of a PyTorch module; see model/scales.py.
+
+Layers are intercepted as calls of `torch.nn.functional`, and identified by their weight. A module
+hook would not do: some libraries apply the activation inside the normalisation module.
+"""
+
+import functools
+from collections import Counter
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from typing import Any, NamedTuple, Protocol
+
+import numpy as np
+import torch
+from torch.nn import functional
+from torch.overrides import TorchFunctionMode
+
+from mirabel.learning.model.backbone import Array, FloatArray, Gradients, Weights
+from mirabel.learning.model.scales import (
+    ANCHOR_DEVIATION,
+    ANCHOR_MEAN,
+    Anchoring,
+    ScaledLayer,
+    ScaledPass,
+)
+
+_PRODUCTS = (functional.linear, functional.conv1d, functional.conv2d, functional.conv3d)
+_ARGUMENT_NAMES: dict[Any, tuple[str, ...]] = {
+    **dict.fromkeys(_PRODUCTS, ("input", "weight", "bias")),
+    functional.group_norm: ("input", "num_groups", "weight", "bias"),
+    functional.batch_norm: (
+        *("input", "running_mean", "running_var", "weight", "bias"),
+        *("training", "momentum", "eps"),
+    ),
+}
+_EPSILON = 1e-5  # added to a variance, unless the layer has its own
+_DEVIATION_MIN = 1e-6
+_MEASURED_BATCH_SIZE = 16
+
+
+class ModuleSource(Protocol):
+    buffer_names: frozenset[str]
+
+    def create_module(self, weights: Weights) -> Any: ...
+
+    def call_module(self, module: Any, inputs: Array) -> Any: ...
+
+
+class _Call(NamedTuple):
+    function: Any
+    arguments: Sequence[Any]
+    keywords: Mapping[str, Any]
+
+    def run(self) -> Any:
+        return self.function(*self.arguments, **self.keywords)
+
+    def get_argument(self, name: str) -> Any:
+        """Return `None` unless `function` is one of `_ARGUMENT_NAMES`."""
+        names = _ARGUMENT_NAMES.get(self.function, ())
+        if name in names[: len(self.arguments)]:
+            return self.arguments[names.index(name)]
+        return self.keywords.get(name) if names else None
+
+    def flatten_positions(self, output: Any) -> Any:
+        """Return `output` with the channels on axis 1."""
+        return (
+            output.reshape(-1, output.shape[-1]) if self.function is functional.linear else output
+        )
+
+
+class _Interceptor(TorchFunctionMode):  # type: ignore[misc]
+    def __init__(self, run_call: Callable[[_Call], Any]) -> None:
+        super().__init__()
+        self._run_call = run_call
+
+    def __torch_function__(
+        self, function: Any, types: Any, arguments: Any = (), keywords: Any = None
+    ) -> Any:
+        return self._run_call(_Call(function, arguments, keywords or {}))
+
+
+def find_scaled_layers(
+    source: ModuleSource, weights: Weights, inputs: Array, batch_norm_only: bool
+) -> tuple[ScaledLayer, ...]:
+    """Return the trainable layers that have a bias and run once, in order.
+
+    A convolution or dense layer is left out if a normalisation that has a scale reads its output.
+    """
+    module = source.create_module(weights)
+    names = {
+        id(tensor): name
+        for name, tensor in module.named_parameters()
+        if name not in source.buffer_names
+    }
+    use_counts: Counter[str] = Counter()
+    outputs: dict[ScaledLayer, Any] = {}
+
+    def record_call(call: _Call) -> Any:
+        output = call.run()
+        if isinstance(output, torch.Tensor | tuple):  # reading a shape is not a use
+            values = _flatten_values([*call.arguments, *call.keywords.values()])
+            use_counts.update(names[id(value)] for value in values if id(value) in names)
+        weight_name, bias_name = (names.get(id(call.get_argument(n))) for n in ("weight", "bias"))
+        if weight_name is None or bias_name is None:
+            return output
+        if call.function not in _PRODUCTS:
+            for layer in [key for key in outputs if outputs[key] is call.get_argument("input")]:
+                del outputs[layer]
+        if call.function is functional.batch_norm or not batch_norm_only:
+            outputs[ScaledLayer(weight_name, bias_name, len(weights[bias_name]))] = output
+        return output
+
+    with torch.no_grad(), _Interceptor(record_call):
+        source.call_module(module, inputs)
+    return tuple(
+        layer
+        for layer in outputs
+        if use_counts[layer.weight_name] == use_counts[layer.bias_name] == 1
+    )
+
+
+def measure_anchors(
+    source: ModuleSource, weights: Weights, layers: Sequence[ScaledLayer], inputs: Array
+) -> Weights:
+    """Return the tensors `ANCHOR_MEAN` and `ANCHOR_DEVIATION`, measured on `inputs`."""
+    module = source.create_module(weights)
+    indices = _index_layers(module, layers)
+    # By layer: the count of values, their sum and the sum of their squares.
+    sums = [np.zeros((3, layer.channel_count)) for layer in layers]
+
+    def record_call(call: _Call) -> Any:
+        output = call.run()
+        if (index := indices.get(id(call.get_argument("weight")))) is not None:
+            values = call.flatten_positions(output).double()
+            variance, mean = torch.var_mean(values, [0, *range(2, values.ndim)], correction=0)
+            slope, _, epsilon = _describe_normalization(call)
+            moments = (torch.ones_like(mean), mean, mean**2 + variance + slope**2 * epsilon)
+            sums[index] += len(values) * torch.stack(moments).numpy()
+        return output
+
+    with torch.no_grad(), _Interceptor(record_call):
+        for start in range(0, len(inputs), _MEASURED_BATCH_SIZE):
+            source.call_module(module, inputs[start : start + _MEASURED_BATCH_SIZE])
+    counts, totals, squares = np.concatenate([np.zeros((3, 0)), *sums], axis=1)
+    means = totals / counts
+    deviations = np.sqrt(np.maximum(squares / counts - means**2, _DEVIATION_MIN**2))
+    return {ANCHOR_MEAN: means.astype(np.float32), ANCHOR_DEVIATION: deviations.astype(np.float32)}
+
+
+class TorchScaledNetwork:
+    """Runs training passes in which each scaled layer is normalised by its batch's statistics.
+
+    The passes use bfloat16 where the CPU has it, and channels-last tensors, if the module accepts
+    them. With `anchoring.trains_base`, the caller may change `weights` in place between passes.
+    """
+
+    def __init__(self, source: ModuleSource, weights: Weights, anchoring: Anchoring) -> None:
+        self._source = source
+        self._weights = weights
+        self._anchoring = anchoring
+        self._sizes = [layer.channel_count for layer in anchoring.layers]
+        self._anchor_mean = torch.tensor(weights[ANCHOR_MEAN])
+        self._anchor_deviation = torch.tensor(weights[ANCHOR_DEVIATION])
+        self._is_optimized = True
+        self._module: Any = None
+        self._kernels: dict[int, Any] = {}  # converted weights, by the `id` of the module's
+        self._normalizations: dict[int, tuple[Any, Any, float]] = {}  # by layer
+
+    def run_forward(self, inputs: Array, gain: FloatArray, shift: FloatArray) -> ScaledPass:
+        if self._is_optimized:
+            try:
+                return self._run_forward(inputs, gain, shift)
+            except (RuntimeError, TypeError):  # such as `view` of a channels-last tensor
+                self._is_optimized, self._module = False, None
+        return self._run_forward(inputs, gain, shift)
+
+    def _run_forward(self, inputs: Array, gain: FloatArray, shift: FloatArray) -> ScaledPass:
+        if self._module is None or self._anchoring.trains_base:
+            self._module, self._kernels = self._source.create_module(self._weights), {}
+        parameters = {}
+        for name, tensor in self._module.named_parameters():
+            is_trained = self._anchoring.trains_base and name not in self._source.buffer_names
+            if tensor.requires_grad_(is_trained).requires_grad:
+                parameters[name] = tensor
+        indices = _index_layers(self._module, self._anchoring.layers)
+        anchor_mean, anchor_deviation = self._anchor_mean, self._anchor_deviation
+        leaves = [torch.tensor(values, requires_grad=True) for values in (gain, shift)]
+        mean, deviation = anchor_mean.clone(), anchor_deviation.clone()
+        columns = (anchor_deviation * (1 + leaves[0]), anchor_mean + anchor_deviation * leaves[1])
+        parts = [column.split(self._sizes) for column in (*columns, mean, deviation) if self._sizes]
+
+        def run_call(call: _Call) -> Any:
+            index = indices.get(id(call.get_argument("weight")))
+            if self._is_optimized and call.function in _PRODUCTS and len(call.arguments) > 1:
+                values, weight, *others = call.arguments
+                call = call._replace(arguments=(values, self._convert_kernel(weight), *others))
+            if index is None:
+                return call.run()
+            return self._scale_layer(index, call, len(inputs), *(part[index] for part in parts))
+
+        use_bfloat16 = self._is_optimized and has_fast_bfloat16()
+        with torch.autocast("cpu", torch.bfloat16, use_bfloat16), _Interceptor(run_call):
+            features = self._source.call_module(self._module, inputs).float()
+        return ScaledPass(
+            features.detach().numpy(),
+            ((mean - anchor_mean) / anchor_deviation).numpy(),
+            (deviation / anchor_deviation).log().numpy(),
+            functools.partial(_run_backward, features, leaves, parameters),
+        )
+
+    def _convert_kernel(self, weight: Any) -> Any:
+        if not isinstance(weight, torch.nn.Parameter):
+            return weight
+        if id(weight) not in self._kernels:
+            dtype = torch.bfloat16 if has_fast_bfloat16() else torch.float32
+            layout = torch.channels_last if weight.ndim == 4 else torch.contiguous_format
+            self._kernels[id(weight)] = weight.to(dtype, memory_format=layout)
+        return self._kernels[id(weight)]
+
+    def _scale_layer(
+        self,
+        index: int,
+        call: _Call,
+        row_count: int,
+        scale: Any,
+        offset: Any,
+        mean: Any,
+        deviation: Any,
+    ) -> Any:
+        """Return `scale * (output - mean) / deviation + offset`, with the batch's statistics.
+
+        `mean` and `deviation` hold the anchors, and receive those statistics. A layer with one
+        position per row has too few values for them, and keeps its anchors.
+        """
+        is_batch_norm = call.function is functional.batch_norm
+        output = call.get_argument("input") if is_batch_norm else call.run()
+        values = call.flatten_positions(output)
+        if index not in self._normalizations:
+            self._normalizations[index] = _describe_normalization(call)
+        slope, intercept, epsilon = self._normalizations[index]
+        if values.numel() <= row_count * len(scale):
+            shape = (-1, *[1] * (values.ndim - 2))
+            factor = scale / deviation
+            bias = offset + factor * (intercept - mean)
+            values = torch.addcmul(bias.view(shape), values, (factor * slope).view(shape))
+            return values.reshape(output.shape)
+        batch_mean, variance = torch.zeros_like(mean), torch.zeros_like(mean)
+        values = functional.batch_norm(
+            values, batch_mean, variance, scale * slope.sign(), offset, True, 1.0, epsilon
+        )
+        mean.copy_(slope * batch_mean + intercept)
+        deviation.copy_((slope.abs() * (variance + epsilon).sqrt()).clamp_min(_DEVIATION_MIN))
+        return values if values.shape == output.shape else values.reshape(output.shape)
+
+
+@functools.cache
+def has_fast_bfloat16() -> bool:
+    """Without these instructions, bfloat16 is emulated and slower than float32."""
+    capabilities = torch.cpu.get_capabilities()
+    return any(capabilities.get(name) for name in ("avx512_bf16", "amx_bf16", "bf16"))
+
+
+def _run_backward(
+    features: Any, leaves: Sequence[Any], parameters: Mapping[str, Any], gradient: FloatArray
+) -> tuple[FloatArray, FloatArray, Gradients]:
+    targets = [*leaves, *parameters.values()]
+    results = torch.autograd.grad(
+        features, targets, torch.from_numpy(gradient), materialize_grads=True
+    )
+    gain, shift, *others = (result.contiguous().numpy() for result in results)
+    return gain, shift, dict(zip(parameters, others, strict=True))
+
+
+def _describe_normalization(call: _Call) -> tuple[Any, Any, float]:
+    """Return the slope, intercept and epsilon of a batch norm, or else those of the identity."""
+    if call.function is not functional.batch_norm:
+        return torch.ones(()), torch.zeros(()), _EPSILON
+    weight, bias, mean, variance, epsilon = map(
+        call.get_argument, ("weight", "bias", "running_mean", "running_var", "eps")
+    )
+    slope = weight.detach() / (variance + epsilon).sqrt()
+    return slope, bias.detach() - slope * mean, epsilon
+
+
+def _index_layers(module: Any, layers: Collection[ScaledLayer]) -> dict[int, int]:
+    """Return each layer's index by the `id` of its weight."""
+    tensors = dict(module.named_parameters())
+    return {id(tensors[layer.weight_name]): index for index, layer in enumerate(layers)}
+
+
+def _flatten_values(values: Sequence[Any]) -> Iterator[Any]:
+    for value in values:
+        yield from _flatten_values(value) if isinstance(value, list | tuple) else (value,)

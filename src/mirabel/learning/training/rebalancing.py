@@ -1,0 +1,46 @@
+"""Weights that give a box's frames the class mix that the anchors were measured on.
+
+Batch statistics would otherwise remove a change of the mix, such as a crowd, as if it were a change
+of lighting.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.spec import TaskSpec
+
+_PASS_COUNT = 3
+# Added to both counts of a category, so that a rare one keeps a weight near 1.
+_PRIOR_ROW_COUNT = 2.0
+
+
+def compute_frame_weights(tasks: Sequence[TaskSpec], labels: Array, anchor_labels: Array) -> Array:
+    """Both arrays are `[tasks, frames]`, and negative where a frame has no label for a task.
+
+    This is iterative proportional fitting. The mean weight is 1.
+    """
+    margins = []
+    for task, own, anchored in zip(tasks, labels, anchor_labels, strict=True):
+        rows, anchored = np.flatnonzero(own >= 0), anchored[anchored >= 0]
+        if len(rows) and len(anchored):
+            categories, expected = _categorize(task, own[rows]), _categorize(task, anchored)
+            shares = np.bincount(expected, minlength=categories.max() + 1) / len(expected)
+            prior = _PRIOR_ROW_COUNT / min(len(rows), len(expected))
+            margins.append((rows, categories, shares[categories], prior))
+    weights = np.ones(labels.shape[1])
+    for rows, categories, expected_shares, prior in margins * _PASS_COUNT:
+        shares = np.bincount(categories, weights[rows]) / weights[rows].sum()
+        weights[rows] *= (expected_shares + prior) / (shares[categories] + prior)
+    normalized: Array = weights / weights.mean()
+    return normalized
+
+
+def _categorize(task: TaskSpec, labels: Array) -> Array:
+    """Group counts by their square root, and sets of classes by their size."""
+    if task.kind == "count":
+        labels = np.rint(2 * np.sqrt(labels)).astype(np.intp)
+    elif task.kind == "multi_label":
+        labels = np.bitwise_count(labels)
+    return labels

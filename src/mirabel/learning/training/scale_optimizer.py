@@ -1,0 +1,56 @@
+"""The optimiser of an anchored model: Adam, and moving averages of the batch statistics."""
+
+import math
+
+import numpy as np
+
+from mirabel.learning.model import scales
+from mirabel.learning.model.backbone import FloatArray, Gradients, Weights
+from mirabel.learning.model.model import HEAD_BIAS, HEAD_WEIGHT, Model
+from mirabel.learning.policy.settings import TrainingSettings
+from mirabel.learning.training import adam
+from mirabel.learning.training.gradients import expand_gradient
+from mirabel.learning.training.operations import OperationCounter
+
+_MOMENTUM_MIN = 0.1
+
+
+class ScaleOptimizer:
+    def __init__(self, model: Model, settings: TrainingSettings, counter: OperationCounter) -> None:
+        self._model = model
+        self._settings = settings
+        self._counter = counter
+        self._states: dict[str, tuple[adam.AdamW, float | FloatArray]] = {}  # with their rates
+        self._step_count = 0
+
+    def start_round(self) -> None:
+        self._states.clear()
+        self._step_count = 0
+
+    def apply_step(self, weights: Weights, gradients: Gradients, error: float) -> None:
+        values = {name: expand_gradient(gradient) for name, gradient in gradients.items()}
+        if not math.isfinite(sum(float(np.vdot(tensor, tensor)) for tensor in values.values())):
+            return
+        self._step_count += 1
+        decay = 1 / (1 + self._step_count / self._settings.scales.half_rate_step_count)
+        for name, gradient in values.items():
+            tensor = weights[name]
+            if limit := scales.STATISTIC_LIMITS.get(name):
+                tensor -= max(_MOMENTUM_MIN, 1 / self._step_count) * gradient
+                tensor.clip(-limit, limit, out=tensor)
+                continue
+            if name not in self._states:
+                self._states[name] = adam.AdamW(tensor), self._choose_rate(weights, name)
+            state, rate = self._states[name]
+            state.apply_step(gradient, rate * decay, 0.0)
+            self._counter.add_operations(0, adam.PASS_COUNT * tensor.size, adam.PASS_COUNT)
+
+    def _choose_rate(self, weights: Weights, name: str) -> float | FloatArray:
+        model, settings = self._model, self._settings
+        if not model.trains_scales:
+            return settings.learning_rate
+        if name not in (HEAD_WEIGHT, HEAD_BIAS):
+            return settings.scales.learning_rate
+        deviations = [weights[HEAD_WEIGHT][:, columns].std() for columns in model.head_slices]
+        rates: FloatArray = np.repeat(deviations, model.class_counts)
+        return rates * settings.scales.head_learning_rate
