@@ -101,6 +101,7 @@ def measure_replica(model, weights, data, directory, round_count):
         *(sys.executable, "-m", "mirabel", "up", "--data-dir", directory / "fleet"),
         *("--boxes", "0", "--coordinators", "1", "--round-period", "20", "--model", SPEC.factory),
         *("--weights", directory / "model.safetensors", "--validation", directory / "gate.npz"),
+        "--force",  # the labels are random
     ]
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
     with subprocess.Popen(command, cwd=Path(resnet18.__file__).parent, **pipes) as process:

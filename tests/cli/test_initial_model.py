@@ -11,7 +11,8 @@ from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.api.listener import Listener
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.learning.datasets.datasets import read_dataset
-from mirabel.learning.fitting import initial_model
+from mirabel.learning.fitting import initial_model, initial_training
+from mirabel.learning.fitting.initial_training import train_initial_model
 from mirabel.learning.model.model import HEAD_WEIGHT, load_model
 from tests.support.commands import invoke_command
 from tests.support.learning import SMALL_SPEC, create_data, load_small_model
@@ -40,7 +41,8 @@ def initialize_fleet(tmp_path, *options, address="127.0.0.1"):
 @pytest.fixture
 def model_file(tmp_path):
     model = load_small_model()
-    (tmp_path / "model.safetensors").write_bytes(model.serialize(model.initialize_weights(5)))
+    weights = train_initial_model(model, create_data(600, seed=2), seed=5, step_count_max=0)
+    (tmp_path / "model.safetensors").write_bytes(model.serialize(weights))
     return tmp_path / "model.safetensors"
 
 
@@ -52,7 +54,7 @@ def test_version_1_trains_on_every_row_but_the_gates(
 
     def record_training(model, data, seed, step_count):
         trained.extend(row.tobytes() for row in data.inputs)
-        return model.initialize_weights(seed)
+        return train_initial_model(model, data, seed, 0)
 
     monkeypatch.setattr(initial_model, "train_initial_model", record_training)
     options = ("--validation", dataset_file) if has_validation else ()
@@ -98,7 +100,8 @@ def test_heads_are_fitted_on_another_programs_checkpoint(tmp_path, dataset_file)
 def test_fit_appends_a_task_and_a_class_and_keeps_the_other_heads(tmp_path, model_file):
     dataset_file, output_file = tmp_path / "more.npz", tmp_path / "next.safetensors"
     counts = 5 + 10 * DATA.labels[1]
-    np.savez(dataset_file, images=DATA.inputs, counts_people=counts, labels_second=DATA.labels[2])
+    with_new_class = np.where(DATA.labels[2] == 0, 2, DATA.labels[1])
+    np.savez(dataset_file, images=DATA.inputs, counts_people=counts, labels_second=with_new_class)
     options = ("--weights", model_file, "--dataset", dataset_file, "--model", SMALL_SPEC.factory)
     assert "Fitting heads for second, people" in invoke_command("fit", *options, "-o", output_file)
     base, content = load_small_model(), output_file.read_bytes()
@@ -110,6 +113,54 @@ def test_fit_appends_a_task_and_a_class_and_keeps_the_other_heads(tmp_path, mode
         np.testing.assert_array_equal(new[HEAD_WEIGHT][:, model.head_slices[index]], expected)
     estimates = model.prepare(new).predict_all(DATA.inputs)[:, 3, 0]
     assert np.abs(estimates - counts).mean() < 2.5
+
+
+def fit_labels(tmp_path, *options, **labels):
+    np.savez(tmp_path / "new.npz", images=DATA.inputs, **labels)
+    files = ("--dataset", tmp_path / "new.npz", "-o", tmp_path / "next.safetensors")
+    return invoke_command("fit", *files, "--model", SMALL_SPEC.factory, *options)
+
+
+@pytest.mark.parametrize(
+    ("labels", "options", "message"),
+    [
+        (np.where(DATA.labels[0] < 2, 0, 4), (), r"no training row for 1, 2, 3\b"),
+        (DATA.labels[0], (), "adds no task or class"),
+        (np.ones(600), ("--refit-heads",), "every label of first is the same"),
+        (DATA.labels[0][::-1], ("--refit-heads",), "first is near chance"),
+    ],
+)
+def test_fit_needs_force_to_forget_classes_or_learn_nothing(
+    tmp_path, model_file, labels, options, message
+):
+    with pytest.raises(InputError, match=message):
+        fit_labels(tmp_path, "--weights", model_file, *options, labels_first=labels)
+    assert not (tmp_path / "next.safetensors").exists()
+    fit_labels(tmp_path, "--weights", model_file, *options, "--force", labels_first=labels)
+    assert (tmp_path / "next.safetensors").exists()
+
+
+def test_refitted_head_is_compared_with_the_old_one(tmp_path, dataset_file, model_file):
+    options = ("--weights", model_file, "--refit-heads", "--validation", dataset_file)
+    assert "% (was " in fit_labels(tmp_path, *options, labels_first=DATA.labels[0])
+    assert (tmp_path / "next.safetensors").read_bytes() != model_file.read_bytes()
+    with pytest.raises(InputError, match="first is worse than in the model that it replaces"):
+        fit_labels(tmp_path, *options, labels_first=np.array([1, 0, 2, 3])[DATA.labels[0]])
+
+
+@pytest.mark.parametrize("row_count", [600, 100, 0], ids=["gate", "small_gate", "demonstration"])
+def test_version_1_near_chance_needs_force(tmp_path, row_count):
+    path = tmp_path / "data.npz"
+    np.savez(path, images=DATA.inputs[:row_count], labels_first=DATA.labels[0][:row_count])
+    options = ("--training-steps", 1, *(("--dataset", path) if row_count else ()))
+    with pytest.raises(InputError, match=r"near chance.*--force"):
+        initialize_fleet(tmp_path, *options)
+    initialize_fleet(tmp_path, *options, "--force")
+
+
+def test_training_restarts_at_a_lower_rate_if_it_stays_at_chance(tmp_path, monkeypatch):
+    monkeypatch.setattr(initial_training, "_LEARNING_RATES", (3.0, 0.003))
+    assert "training again" in fit_labels(tmp_path, labels_first=DATA.labels[0])
 
 
 @pytest.mark.parametrize(

@@ -12,9 +12,12 @@ from mirabel.cli.model_setup import create_model
 from mirabel.cluster.plan import BoxPlan, CoordinatorPlan, FleetPlan
 from mirabel.common.errors import InputError
 from mirabel.learning.datasets.array_datasets import encode_dataset
-from mirabel.learning.datasets.datasets import DatasetOptions
+from mirabel.learning.datasets.datasets import DatasetOptions, read_dataset_for_model
+from mirabel.learning.fitting.acceptance import require_force
 from mirabel.learning.fitting.initial_model import ModelSources
 from mirabel.learning.fitting.initial_training import QUICK_INITIAL_STEP_COUNT
+from mirabel.learning.model.model import load_model
+from mirabel.learning.model.quality import assess_model
 from mirabel.learning.model.spec import ModelSpec
 from mirabel.learning.policy.policies import split_deployable_policy
 from mirabel.wire.fleet import FleetSettings
@@ -68,7 +71,7 @@ def _create_files(
     """Return the model's spec, version 1's file and the gate's file."""
     if sources.dataset is None and sources.weights_file is None:
         return _prepare_demonstration(sources, print_line)
-    model, weights, validation = create_model(sources, print_line)
+    model, weights, validation, _ = create_model(sources, print_line)
     model_file, validation_file = directory / "model.safetensors", directory / "validation.npz"
     model_file.write_bytes(model.serialize(weights))
     if not validation:
@@ -90,4 +93,8 @@ def _prepare_demonstration(
     step_count = sources.training_step_count or QUICK_INITIAL_STEP_COUNT
     settings = DataSettings(model=sources.factory, initial_step_count=step_count)
     assets = prepare_assets(settings, sources.seed, sources.validation)
+    model = load_model(assets.spec)
+    prepared = model.prepare(model.deserialize(assets.initial_model_file.read_bytes()))
+    validation = read_dataset_for_model(assets.validation_file, assets.spec)
+    require_force(assess_model(prepared, validation).defects, sources.force)
     return assets.spec, assets.initial_model_file, assets.validation_file

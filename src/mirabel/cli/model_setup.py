@@ -10,7 +10,7 @@ import numpy as np
 from mirabel.common.errors import InputError
 from mirabel.common.progress import print_step
 from mirabel.learning.datasets.datasets import DatasetOptions
-from mirabel.learning.fitting.head_fitting import compute_all_features
+from mirabel.learning.fitting import acceptance
 from mirabel.learning.fitting.initial_model import (
     ModelInputs,
     ModelSources,
@@ -19,7 +19,8 @@ from mirabel.learning.fitting.initial_model import (
 )
 from mirabel.learning.model.backbone import Array, Weights
 from mirabel.learning.model.examples import LabelledData
-from mirabel.learning.model.model import Model
+from mirabel.learning.model.model import Model, PreparedModel
+from mirabel.learning.model.quality import Assessment
 from mirabel.learning.model.spec import ModelSpec, TaskKind, TaskSpec
 
 IMAGE_SIDE_MAX = 2048
@@ -37,6 +38,7 @@ class CreatedModel(NamedTuple):
     model: Model
     weights: Weights
     validation: LabelledData | None
+    is_unchanged: bool  # from the model in the weights file
 
 
 def parse_dataset_options(
@@ -68,11 +70,15 @@ def create_model(sources: ModelSources, print_line: Callable[[str], None]) -> Cr
     inputs = read_model_inputs(sources)
     for line in _describe_inputs(sources, inputs):
         print_line(line)
+    acceptance.require_force(acceptance.find_data_defects(inputs), sources.force)
     weights = create_weights(sources, inputs)
-    created = CreatedModel(inputs.model, weights, inputs.validation)
-    for line in _describe_result(created):
+    prepared = inputs.model.prepare(weights)
+    is_unchanged = acceptance.is_unchanged(inputs, weights)
+    assessment = acceptance.assess_new_model(inputs, prepared)
+    for line in _describe_result(prepared, inputs.validation, assessment):
         print_line(line)
-    return created
+    acceptance.require_force(assessment.defects, sources.force)
+    return CreatedModel(inputs.model, weights, inputs.validation, is_unchanged)
 
 
 def describe_dataset(path: Path, spec: ModelSpec, data: LabelledData) -> Iterator[str]:
@@ -80,7 +86,10 @@ def describe_dataset(path: Path, spec: ModelSpec, data: LabelledData) -> Iterato
     for task, labels in zip(spec.tasks, data.labels, strict=True):
         labels = labels[labels >= 0]
         kind = task.kind.replace("_", "-")
-        yield f"  {task.name} ({kind}, {len(labels):,} labels): {_describe_labels(task, labels)}"
+        counts = f"{len(labels):,} labels"
+        if len(labels) < len(data):
+            counts += f", {len(data) - len(labels):,} rows without"
+        yield f"  {task.name} ({kind}, {counts}): {_describe_labels(task, labels)}"
 
 
 def _describe_labels(task: TaskSpec, labels: Array) -> str:
@@ -126,9 +135,10 @@ def _describe_inputs(sources: ModelSources, inputs: ModelInputs) -> Iterator[str
         yield f"Fitting heads for {_join_items(missing)} on {training_rows}"
 
 
-def _describe_result(created: CreatedModel) -> Iterator[str]:
-    model, weights, validation = created
-    prepared = model.prepare(weights)
+def _describe_result(
+    prepared: PreparedModel, validation: LabelledData | None, assessment: Assessment
+) -> Iterator[str]:
+    model = prepared.model
     yield (
         f"The model has {model.parameter_count:,} parameters, and is served by "
         f"{prepared.runtime} in {prepared.precision}"
@@ -136,13 +146,9 @@ def _describe_result(created: CreatedModel) -> Iterator[str]:
     if not validation:
         print_step("There is no data for the gate, so it cannot check accuracy; see --validation")
         return
-    features = compute_all_features(prepared, validation.inputs)
-    accuracies = []
-    for index, name in enumerate(model.spec.task_names):
-        if len(rows := validation.get_labelled_rows(index)):
-            labels, task_indices = validation.labels[index][rows], np.full(len(rows), index)
-            probabilities = model.classify_features(weights, features[rows], task_indices)
-            answers = model.decide_labels(probabilities, task_indices)
-            accuracy = 1 - model.find_wrong(answers, labels, task_indices).mean()
-            accuracies.append(f"{name} {accuracy:.1%}")
+    previous = assessment.previous_accuracies
+    accuracies = [
+        f"{name} {accuracy:.1%}" + (f" (was {previous[name]:.1%})" if name in previous else "")
+        for name, accuracy in assessment.accuracies.items()
+    ]
     yield f"Accuracy on the gate's {len(validation):,} rows: {_join_items(accuracies)}"

@@ -70,6 +70,10 @@ WeightsOption = Annotated[
         "--dataset.",
     ),
 ]
+ForceModelOption = Annotated[
+    bool,
+    typer.Option("--force", help="Accept a model that is near chance, or worse than --weights."),
+]
 ValidationOption = Annotated[
     Path | None, typer.Option("--validation", help="Held-out data for the validation gate.")
 ]

@@ -24,7 +24,15 @@ def fit_model(
     weights: options.WeightsOption = None,
     precision: options.PrecisionOption = None,
     training_steps: options.TrainingStepsOption = None,
+    force: options.ForceModelOption = False,
     seed: options.ModelSeedOption = 1,
+    refit_heads: Annotated[
+        bool,
+        typer.Option(
+            "--refit-heads",
+            help="Also replace the heads in --weights that --dataset has labels for.",
+        ),
+    ] = False,
     validation_output: Annotated[
         Path | None,
         typer.Option(help="Also write the held-out rows, as an .npz file for the gate."),
@@ -49,10 +57,17 @@ def fit_model(
         weights_file=weights,
         precision=precision,
         training_step_count=training_steps,
+        force=force,
+        refits_heads=refit_heads,
         factory=model,
         seed=seed,
     )
     created = create_model(sources, options.print_line)
+    if dataset is not None and created.is_unchanged and not force:
+        raise InputError(
+            f"{dataset} adds no task or class, so the output would be the model in {weights}; pass "
+            "--refit-heads to learn from it, or --force to write the same model"
+        )
     write_atomically(output_file, created.model.serialize(created.weights))
     print(f"Wrote {output_file}")
     if validation_output and created.validation:

@@ -57,6 +57,8 @@ class ModelSources:
     weights_file: Path | None = None
     factory: str | None = None
     seed: int = 1
+    refits_heads: bool = False  # of every task that `dataset` has labels for
+    force: bool = False  # accept a model with the defects of `fitting.acceptance`
     training_step_count: int | None = None  # the most, without `weights_file`
     # INT8 serves ResNet-18 about twice as fast. It is off by default because it changes the
     # features, and boxes train in float32; turn it on when a box refuses frames for lack of time
@@ -74,7 +76,8 @@ class ModelInputs:
     validation: LabelledData | None
     # The rest is empty without a weights file.
     backbone_weights: Weights | None
-    heads_by_task: dict[str, _Head]
+    heads_by_task: dict[str, _Head]  # those that are kept
+    previous: tuple[Model, Weights] | None  # the model in the weights file, if it has heads
     unused_tensor_names: list[str]
     int8_ranges: Array | None
 
@@ -91,7 +94,12 @@ def read_model_inputs(sources: ModelSources) -> ModelInputs:
     backbone_weights, unused_names = (
         import_backbone(model, checkpoint) if checkpoint else (None, [])
     )
-    heads = _import_heads(model, checkpoint) if checkpoint else {}
+    previous = _import_previous(model, checkpoint, backbone_weights or {}) if checkpoint else None
+    heads = _select_kept_heads(model, *previous) if previous else {}
+    if sources.refits_heads and data is not None:
+        for index, name in enumerate(model.spec.task_names):
+            if len(data.get_labelled_rows(index)):
+                heads.pop(name, None)
     training, validation = data, None
     if sources.validation is not None:
         validation = read_dataset_for_model(sources.validation, model.spec)
@@ -114,6 +122,7 @@ def read_model_inputs(sources: ModelSources) -> ModelInputs:
         validation=validation,
         backbone_weights=backbone_weights,
         heads_by_task=heads,
+        previous=previous,
         unused_tensor_names=unused_names,
         int8_ranges=checkpoint.tensors.get(INT8_RANGES) if checkpoint else None,
     )
@@ -186,11 +195,12 @@ def _read_spec_and_data(
     return msgspec.structs.replace(spec, tasks=description.tasks, input_shape=input_shape), None
 
 
-def _import_heads(model: Model, checkpoint: Checkpoint) -> dict[str, _Head]:
-    """Return the checkpoint's head of each task whose classes are unchanged."""
+def _import_previous(
+    model: Model, checkpoint: Checkpoint, backbone_weights: Weights
+) -> tuple[Model, Weights] | None:
     tensors = checkpoint.tensors
     if checkpoint.description is None and HEAD_WEIGHT not in tensors:
-        return {}
+        return None
     tasks: tuple[TaskSpec, ...] = (checkpoint.description or model.spec).tasks
     columns = create_slices(tuple(task.class_count for task in tasks))
     shapes = {HEAD_WEIGHT: (model.feature_count, columns[-1].stop), HEAD_BIAS: (columns[-1].stop,)}
@@ -201,9 +211,15 @@ def _import_heads(model: Model, checkpoint: Checkpoint) -> dict[str, _Head]:
                 f"tasks {', '.join(task.name for task in tasks)}"
             )
     heads = {name: convert_tensor(checkpoint, name, np.dtype(np.float32)) for name in shapes}
+    ranges = {INT8_RANGES: tensors[INT8_RANGES]} if INT8_RANGES in tensors else {}
+    return model.replace_tasks(tasks), {**backbone_weights, **heads, **ranges}
+
+
+def _select_kept_heads(model: Model, previous: Model, weights: Weights) -> dict[str, _Head]:
+    """Return the head of each task whose classes are unchanged."""
     return {
-        task.name: {name: tensor[..., task_columns] for name, tensor in heads.items()}
-        for task, task_columns in zip(tasks, columns, strict=True)
+        task.name: {name: weights[name][..., columns] for name in (HEAD_WEIGHT, HEAD_BIAS)}
+        for task, columns in zip(previous.spec.tasks, previous.head_slices, strict=True)
         if task in model.spec.tasks
     }
 

@@ -3,12 +3,13 @@
 import msgspec
 import numpy as np
 
-from mirabel.common.progress import report_progress
+from mirabel.common.progress import print_step, report_progress
 from mirabel.learning.fitting.head_fitting import compute_all_features, fit_head
 from mirabel.learning.model.backbone import Weights
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.heads import HEAD_BIAS, HEAD_WEIGHT
 from mirabel.learning.model.model import Model
+from mirabel.learning.model.quality import assess_model
 from mirabel.learning.policy.settings import CentralSettings
 from mirabel.learning.training.central import train_centrally
 
@@ -17,22 +18,47 @@ INITIAL_TRAINING = CentralSettings(INITIAL_STEP_COUNT, 128, learning_rate=0.003,
 # For a demonstration that must start within seconds. It leaves up to twice the error.
 QUICK_INITIAL_STEP_COUNT = 1200
 _EPOCH_COUNT_MAX = 20
+_ASSESSED_ROW_COUNT = 1000
+# Transformers can stay at chance at the first rate. journal/model-quality.md has the figures.
+_LEARNING_RATES = (INITIAL_TRAINING.learning_rate, 0.0004)
 
 
 def train_initial_model(
     model: Model, data: LabelledData, seed: int, step_count_max: int = INITIAL_STEP_COUNT
 ) -> Weights:
-    """Return version 1. A small dataset gets fewer steps. With 0, only heads are fitted."""
+    """Return version 1. A small dataset gets fewer steps. With 0, only heads are fitted.
+
+    If a task stays near chance on its own training rows, training restarts at a lower rate.
+    """
     if step_count_max == 0:
         return _fit_heads(model, data, seed)
     label_count = sum(int(np.count_nonzero(labels >= 0)) for labels in data.labels)
     step_count = 100 + _EPOCH_COUNT_MAX * label_count // INITIAL_TRAINING.batch_size
-    settings = msgspec.structs.replace(INITIAL_TRAINING, step_count=min(step_count, step_count_max))
-    weights = model.initialize_weights(seed)
-    with report_progress("Training steps", settings.step_count) as advance:
-        return train_centrally(
-            model, weights, data, settings, seed, update_buffers=True, on_step=lambda: advance(1)
+    step_count = min(step_count, step_count_max)
+    sample = data.sample_rows(_ASSESSED_ROW_COUNT, seed)
+    candidates: list[tuple[float, Weights]] = []
+    for rate in _LEARNING_RATES:
+        if candidates:
+            print_step(f"The model is near chance; training again with learning_rate = {rate}")
+        settings = msgspec.structs.replace(
+            INITIAL_TRAINING, step_count=step_count, learning_rate=rate
         )
+        weights = model.initialize_weights(seed)
+        with report_progress("Training steps", step_count) as advance:
+            weights = train_centrally(
+                model,
+                weights,
+                data,
+                settings,
+                seed,
+                update_buffers=True,
+                on_step=lambda: advance(1),
+            )
+        assessment = assess_model(model.prepare(weights), sample)
+        candidates.append((sum(assessment.accuracies.values()), weights))
+        if not assessment.defects:
+            break
+    return max(candidates, key=lambda candidate: candidate[0])[1]
 
 
 def _fit_heads(model: Model, data: LabelledData, seed: int) -> Weights:

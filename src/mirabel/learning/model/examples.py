@@ -39,5 +39,8 @@ class LabelledData:
     def select_rows(self, rows: Array | slice) -> "LabelledData":
         return LabelledData(self.inputs[rows], tuple(labels[rows] for labels in self.labels))
 
+    def sample_rows(self, row_count_max: int, seed: int) -> "LabelledData":
+        return self.select_rows(np.random.default_rng(seed).permutation(len(self))[:row_count_max])
+
     def get_labelled_rows(self, task_index: int) -> Array:
         return np.flatnonzero(self.labels[task_index] >= 0)

@@ -1,0 +1,74 @@
+"""The defects for which `init`, `up` and `fit` require `--force`."""
+
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+
+from mirabel.common.errors import InputError
+from mirabel.common.progress import print_step
+from mirabel.learning.fitting.initial_model import ModelInputs
+from mirabel.learning.model.backbone import Weights
+from mirabel.learning.model.model import PreparedModel
+from mirabel.learning.model.quality import CHANCE_LABEL_COUNT_MIN, Assessment, assess_model
+
+_LISTED_COUNT_MAX = 8
+
+
+def require_force(defects: Iterable[str], force: bool) -> None:
+    description = "; ".join(list(defects)[:_LISTED_COUNT_MAX])
+    if description and not force:
+        raise InputError(f"{description}; pass --force to accept this model")
+    if description:
+        print_step(f"Accepted with --force: {description}")
+
+
+def is_unchanged(inputs: ModelInputs, weights: Weights) -> bool:
+    """Return whether `weights` are those of the model file that was read."""
+    previous = inputs.previous[1] if inputs.previous else {}
+    return previous.keys() == weights.keys() and all(
+        np.array_equal(previous[name], tensor) for name, tensor in weights.items()
+    )
+
+
+def assess_new_model(inputs: ModelInputs, prepared: PreparedModel) -> Assessment:
+    if not inputs.validation:
+        return Assessment({}, {}, [])
+    previous = None
+    if inputs.previous and not is_unchanged(inputs, prepared.weights):
+        previous = inputs.previous[0].prepare(inputs.previous[1])
+    assessment = assess_model(prepared, inputs.validation, previous)
+    # Where the gate has too few labels, the training rows can still show a model at chance.
+    if inputs.training and not assessment.defects:
+        is_assessed = np.zeros(len(inputs.training), bool)
+        for index in range(inputs.model.task_count):
+            if len(inputs.validation.get_labelled_rows(index)) < CHANCE_LABEL_COUNT_MIN:
+                rows = np.random.default_rng(0).permutation(
+                    inputs.training.get_labelled_rows(index)
+                )
+                is_assessed[rows[: 10 * CHANCE_LABEL_COUNT_MIN]] = True
+        sample = inputs.training.select_rows(is_assessed)
+        assessment.defects.extend(assess_model(prepared, sample).defects)
+    return assessment
+
+
+def find_data_defects(inputs: ModelInputs) -> Iterator[str]:
+    """Find what the gate's rows cannot show, since they come from the same file."""
+    previous_tasks = inputs.previous[0].spec.tasks if inputs.previous else ()
+    for index, task in enumerate(inputs.model.spec.tasks):
+        if task.name in inputs.heads_by_task or inputs.training is None:
+            continue
+        labels = inputs.training.labels[index]
+        values = np.unique(labels[labels >= 0])
+        if len(values) == 1:
+            yield f"every label of {task.name} is the same (-1 means that a row has no label)"
+        if index >= len(previous_tasks) or task.kind == "count":
+            continue
+        classes = np.arange(previous_tasks[index].class_count)
+        if task.kind == "multi_label":
+            values = classes[np.bitwise_or.reduce(values) >> classes & 1 == 1]
+        if missing := np.setdiff1d(classes, values)[:_LISTED_COUNT_MAX].tolist():
+            names = [task.class_names[item] if task.class_names else item for item in missing]
+            yield (
+                f"the head of {task.name} is fitted again, and would forget classes: there is no "
+                f"training row for {', '.join(map(repr, names))}"
+            )
