@@ -21,6 +21,7 @@ import uvloop
 from mirabel.cluster.plan import format_box_id
 from mirabel.common.files import compute_digest
 from mirabel.common.processes import raise_open_file_limit
+from mirabel.coordinator.api.listener import TCP_NOTSENT_LOWAT
 from mirabel.learning.exchange.updates import decode_update
 from mirabel.learning.model.model import load_model
 from mirabel.scheduling.demand import DemandReport
@@ -75,7 +76,7 @@ class BoxOutcome:
 
 def create_socket(uplink_mbit_s, address_info):
     box_socket = socket.socket(*address_info[:3])
-    box_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES_MAX)
+    box_socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, UNSENT_BYTES_MAX)
     if uplink_mbit_s is not None:
         box_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, CELLULAR_SEGMENT_BYTES)
         box_socket.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, round(uplink_mbit_s * 1e6 / 8))

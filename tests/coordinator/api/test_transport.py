@@ -109,6 +109,13 @@ async def test_bodies_of_any_size_arrive_intact_on_one_connection(server):
             assert len(server.runner.server.connections) == 1
 
 
+async def test_server_needs_no_constant_that_conda_forges_python_lacks(server, monkeypatch):
+    monkeypatch.delattr(socket, "TCP_NOTSENT_LOWAT", raising=False)
+    async with server.serve(), asyncio.timeout(5):
+        with server.create_client() as client:
+            await check_post(client, CONTENT[:1000])
+
+
 async def test_the_client_reconnects_to_a_restarted_server(server):
     with server.create_client() as client:
         for _ in range(2):

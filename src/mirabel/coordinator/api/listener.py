@@ -23,6 +23,7 @@ TRANSFERS_PER_ITERATION_MAX = 4
 ACCEPT_RETRY_INTERVAL_S = 0.1
 # Without this limit the kernel keeps a copy of the model for each download in progress.
 KERNEL_UNSENT_BYTES_MAX = 256 << 10
+TCP_NOTSENT_LOWAT = 25  # from linux/tcp.h; conda-forge's `socket` module lacks the constant
 # These threads encrypt large replies, and never wait for a peer.
 SEND_THREAD_COUNT = 2
 
@@ -97,9 +98,7 @@ class Listener:
 
     def _start_connection(self, peer_socket: socket.socket) -> None:
         peer_socket.setblocking(False)
-        peer_socket.setsockopt(
-            socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES_MAX
-        )
+        peer_socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES_MAX)
         if self._context is not None:
             try:
                 peer_socket = self._context.wrap_socket(
