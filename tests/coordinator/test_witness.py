@@ -65,6 +65,29 @@ async def test_signed_version_above_the_head_halts_the_fleet_until_a_restore(tmp
         await restored.session.close()
 
 
+async def test_signature_from_a_restore_drill_does_not_halt_the_original_fleet(tmp_path):
+    (tmp_path / "fleet").mkdir()
+    async with run_embedded_replica(tmp_path / "fleet") as replica:
+        await asyncio.to_thread(write_backup, replica.operator, tmp_path / "fleet.zip")
+        await replica.stop()
+        shutil.copytree(tmp_path / "fleet", tmp_path / "drill")
+        drill = EmbeddedReplica(tmp_path / "drill")
+        assert drill.config.data_dir.is_relative_to(tmp_path / "drill")
+        shutil.rmtree(drill.config.data_dir)
+        await drill.session.close()
+        version = prepare_restore(drill.layout, tmp_path / "fleet.zip", None)
+        drill, store = EmbeddedReplica(tmp_path / "drill"), WitnessStore(tmp_path, DiskThread())
+        await drill.start()
+        assert not await send_report(drill, store, 0)
+        await drill.stop()
+        await drill.session.close()
+
+        await replica.start()
+        assert await send_report(replica, store, version)
+        assert not await send_report(replica, store, version)  # this one presents the signature
+        assert (await get_status(replica)).ready
+
+
 async def is_halted_after_recovery(replica):
     status = await get_status(replica)
     return status.fleet and "the disks are old" in status.waiting_reason

@@ -55,7 +55,7 @@ class Node:
         self.replica = self._create_replica()
         self.witnesses = WitnessCheck(
             self.secret,
-            config.fleet.fleet_id,
+            config,
             self.membership.store,
             self.replica.head_store,
             self.replica.view,

@@ -13,6 +13,7 @@ from typing import Literal
 import msgspec
 
 from mirabel.common.structs import Message
+from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.metadata import MetadataStore, MetadataUnavailableError
 from mirabel.coordinator.protocol.head import HeadStore, HeadView
 from mirabel.coordinator.protocol.records import Head
@@ -33,10 +34,18 @@ class _Evidence(Message, frozen=True):
 
 class WitnessCheck:
     def __init__(
-        self, secret: bytes, fleet_id: str, store: MetadataStore, heads: HeadStore, view: HeadView
+        self,
+        secret: bytes,
+        config: CoordinatorConfig,
+        store: MetadataStore,
+        heads: HeadStore,
+        view: HeadView,
     ) -> None:
         self._keys = secret.split()
-        self._fleet_id = fleet_id
+        # A restore starts a new history, which proves nothing about the fleet that it was taken
+        # from. Signatures that name no restore stay valid: release 0.2.0 made no others.
+        restore = f"/{config.restore.first_version}" if config.restore else ""
+        self._history_ids = (config.fleet.fleet_id + restore, config.fleet.fleet_id)
         self._store = store
         self._heads = heads
         self._view = view
@@ -53,7 +62,7 @@ class WitnessCheck:
         )
 
     def sign_version(self, pointer: ModelPointer) -> str:
-        return self._compute_signature(self._keys[0], pointer.version, pointer.digest)
+        return _compute_signature(self._keys[0], self._history_ids[0], pointer)
 
     async def check_report(self, report: Report) -> bool:
         """Halt on a signed version that the head lacks. Return whether the box only claims one."""
@@ -96,16 +105,16 @@ class WitnessCheck:
 
     def _is_signed(self, witness: Witness) -> bool:
         return any(
-            hmac.compare_digest(
-                witness.signature, self._compute_signature(key, witness.version, witness.digest)
-            )
+            hmac.compare_digest(witness.signature, _compute_signature(key, history_id, witness))
             for key in self._keys
+            for history_id in self._history_ids
         )
 
-    def _compute_signature(self, key: bytes, version: int, digest: str) -> str:
-        # No credential starts with this prefix, so neither signature can pass for the other.
-        claims = f"witness1.{self._fleet_id}.{version}.{digest}"
-        return hmac.digest(key, claims.encode(), "sha256")[:16].hex()
+
+def _compute_signature(key: bytes, history_id: str, model: ModelPointer | Witness) -> str:
+    # No credential starts with this prefix, so neither signature can pass for the other.
+    claims = f"witness1.{history_id}.{model.version}.{model.digest}"
+    return hmac.digest(key, claims.encode(), "sha256")[:16].hex()
 
 
 def _contradicts(witness: Witness | None, head: Head) -> bool:
