@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-export PATH := $(PATH):$(CURDIR)/.tools/bin
+export PATH := $(CURDIR)/.tools/bin:$(PATH)
 
 TORCH_VERSION := 2.13.0
 LOWEST_TESTS := tests/cli/test_operate.py tests/security/test_tls.py \
