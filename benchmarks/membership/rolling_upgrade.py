@@ -1,6 +1,6 @@
 """Upgrade a fleet under traffic, node by node as the runbook says, and check that nothing is lost.
 
-    git clone --quiet . build/released && git -C build/released checkout 9b64863
+    git clone --quiet . build/released && git -C build/released checkout c1d7227
     python -m benchmarks.membership.rolling_upgrade --old-source build/released/src
 
 The old version creates and starts three TLS replicas and the boxes. The run fails if a promise is

@@ -15,12 +15,13 @@ import msgspec
 import psutil
 
 from mirabel.cluster.ports import PortReservation
+from mirabel.common.files import copy_sparse_file
 from mirabel.common.processes import exit_with_parent
 from mirabel.common.toml_files import encode_toml
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings, ReplicaAddress
 from mirabel.coordinator.consensus.etcd_storage import MemberStorage
+from mirabel.coordinator.consensus.log_record import LogRecord
 from mirabel.coordinator.consensus.membership import bootstrap_replica
-from mirabel.harness.faults.disks import copy_sparse_file
 from mirabel.security.credentials import generate_secret
 from mirabel.wire.fleet import FleetSettings
 from tests.support.clusters import SMALL_SPEC
@@ -118,12 +119,17 @@ class Replica:
     def wait_for_published_log(self, holders):
         """Wait until each of `holders` has stored the present length of this replica's log."""
         index = self.get_storage().read_position().last_index
+        paths = [item.get_storage().log_record_path for item in holders]
         wait_until(
             lambda: all(
-                item.get_storage().read_log_indices().get(self.config.id, 0) >= index
-                for item in holders
+                LogRecord(path, "", None).get_index(self.config.id) >= index for path in paths
             )
         )
+
+    def wait_for_database(self, content):
+        """etcd writes its database in batches, up to 100 ms after it has applied an entry."""
+        path = self.get_storage().data_directory / "member/snap/db"
+        wait_until(lambda: content in path.read_bytes())
 
     def call(self, *arguments, timeout_s=3.0):
         connection = http.client.HTTPConnection("127.0.0.1", self.config.port, timeout=timeout_s)

@@ -1,8 +1,10 @@
 """Atomic file replacement, content digests and data directory ownership."""
 
 import contextlib
+import errno
 import fcntl
 import os
+import shutil
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -13,6 +15,8 @@ import blake3
 from mirabel.common.errors import OperationError
 
 Bytes = bytes | bytearray | memoryview
+
+_COPY_CHUNK_BYTES = 256 << 10
 
 
 def compute_digest(content: Bytes) -> str:
@@ -35,6 +39,26 @@ def create_directory(directory: Path) -> None:
         create_directory(directory.parent)
         directory.mkdir(exist_ok=True)
         sync_directory(directory.parent)
+
+
+def copy_sparse_file(source: str | Path, destination: str | Path) -> None:
+    """Skip holes. Reading etcd's preallocated log zeroes pages for long enough to stall servers."""
+    with Path(source).open("rb") as reader, Path(destination).open("wb") as writer:
+        # Pages that are read ahead would count as data.
+        os.posix_fadvise(reader.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+        size = os.fstat(reader.fileno()).st_size
+        writer.truncate(size)
+        offset = 0
+        while offset < size:
+            try:
+                offset = os.lseek(reader.fileno(), offset, os.SEEK_DATA)
+            except OSError as error:
+                if error.errno == errno.ENXIO:  # only a hole remains
+                    break
+                raise
+            os.pwrite(writer.fileno(), os.pread(reader.fileno(), _COPY_CHUNK_BYTES, offset), offset)
+            offset += _COPY_CHUNK_BYTES
+    shutil.copymode(source, destination)
 
 
 def write_atomically(

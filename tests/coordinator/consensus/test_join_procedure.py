@@ -8,6 +8,7 @@ import pytest
 
 from mirabel.cluster.ports import PortReservation
 from mirabel.coordinator.consensus.etcd_wal import LogPosition
+from mirabel.coordinator.consensus.log_record import LogRecord
 from mirabel.coordinator.consensus.peers import PeerError, PeerStatus
 from mirabel.coordinator.consensus.rejoin import CannotJoinError, JoinProcedure
 from tests.support.replicas import create_configs
@@ -22,7 +23,8 @@ def create_procedure(config, position, statuses, send_command=None):
 
     peers = SimpleNamespace(poll_statuses=poll_statuses, send_command=send_command)
     progress = SimpleNamespace(is_current=False, is_rolled_back=False)
-    procedure = JoinProcedure(config, peers, SimpleNamespace(read_log_indices=dict), progress)
+    record = LogRecord(config.data_dir / "absent", config.id, progress)
+    procedure = JoinProcedure(config, peers, None, progress, record)
     procedure.read_position = read_position
     return procedure
 
@@ -38,7 +40,6 @@ def create_status(position, is_running=False, is_log_current=False, has_quorum=F
         may_bootstrap=False,
         position=position,
         is_log_current=is_log_current,
-        supports_barrier=True,
     )
 
 

@@ -12,7 +12,7 @@ import pytest
 from mirabel.cluster.ports import PortReservation
 from mirabel.common.errors import OperationError
 from mirabel.coordinator.config import EtcdSettings, ReplicaAddress
-from mirabel.coordinator.consensus.etcd_client import EtcdGateway, EtcdStore
+from mirabel.coordinator.consensus.etcd_client import EtcdGateway, KeyRange
 from mirabel.coordinator.consensus.etcd_process import EtcdProcess
 from mirabel.coordinator.consensus.etcd_storage import MemberStorage
 from mirabel.coordinator.consensus.membership import trust_disk
@@ -72,7 +72,7 @@ async def read_from_stock_etcd(replicas):
             await process.start(MemberStorage(config.data_dir, None), get_restart_cluster(config))
         gateway = EtcdGateway(process.client_url, process.create_client_context(), timeout_s=30)
         stack.push_async_callback(gateway.close)
-        return (await EtcdStore(gateway).read_key("version")).value.decode()
+        return (await gateway.read_range(KeyRange(b"version"))).decode_records()[0].value.decode()
 
 
 def test_stock_etcd_loses_an_acknowledged_write(tmp_path):
@@ -228,7 +228,7 @@ def test_damage_that_etcd_does_not_notice_is_repaired(tmp_path, damage):
         damaged = replicas[0]
         start_replicas(replicas)
         damaged.write_value("value-20")
-        damaged.wait_for_published_log([damaged])
+        damaged.wait_for_database(b"value-20")
         damaged.kill()
         storage = damaged.get_storage()
         if damage == "value":

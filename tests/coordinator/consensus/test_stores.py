@@ -3,8 +3,10 @@
 import http.client
 import signal
 import ssl
+import subprocess
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -140,7 +142,7 @@ def test_etcd_ports_require_a_certificate_from_the_fleets_secret(
     assert request_version(derive_authority(read_secret(config.secret_file), "mirabel etcd")) == 200
 
 
-@pytest.mark.parametrize("path", ["status", "barrier", "member/remove", "trust"])
+@pytest.mark.parametrize("path", ["status", "confirm", "barrier", "member/remove", "trust"])
 def test_membership_routes_require_a_replicas_credential(etcd_replicas, path):
     config = etcd_replicas[0].config
     secret = read_secret(config.secret_file)
@@ -173,3 +175,21 @@ def write_fake_etcd(directory, version):
     executable.write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
     executable.chmod(0o755)
     return str(executable)
+
+
+@pytest.mark.parametrize(("offered_version", "exit_status"), [("3.4.16", 0), ("3.3.27", 1)])
+def test_install_script_succeeds_only_with_an_accepted_etcd(tmp_path, offered_version, exit_status):
+    """PATH has an etcd that replicas refuse, and only conda-forge offers another."""
+    write_fake_etcd(tmp_path, "4.0.0")
+    (environment_bin := tmp_path / "prefix/etcd/bin").mkdir(parents=True)
+    write_fake_etcd(environment_bin, offered_version)
+    for name, status in {"micromamba": 0, "apt-get": 1, "dnf": 1, "sudo": 1}.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\nexit {status}\n")
+        (tmp_path / name).chmod(0o755)
+    script = Path(__file__).parents[3] / "tools/install-etcd.sh"
+    result = subprocess.run(
+        [script, tmp_path / "prefix"], env={"PATH": f"{tmp_path}:/usr/bin:/bin"}
+    )
+    assert result.returncode == exit_status
+    if not exit_status:
+        _find_executable(str(tmp_path / "prefix/bin/etcd"))

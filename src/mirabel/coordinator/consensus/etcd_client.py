@@ -5,24 +5,63 @@ is elected. The gateway encodes 64-bit integers as strings and omits fields with
 """
 
 import asyncio
-import base64
-import contextlib
 import ssl
-from typing import Any
+from typing import Any, NamedTuple
 
 import aiohttp
 import msgspec
 
 from mirabel.common.connection_pool import LifoConnector
 from mirabel.common.files import compute_digest
-from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
+from mirabel.common.structs import Message
+from mirabel.coordinator.metadata import MetadataUnavailableError
 
 RETRY_DELAY_S = 0.02
 BULK_TIMEOUT_S = 30.0  # to read every key of the largest fleet on a busy machine
-CANDIDATE_TTL_S = 2
-CANDIDATES_PREFIX = "candidates/"
 
 Json = dict[str, Any]
+
+
+class FutureRevisionError(MetadataUnavailableError):
+    """The member has applied every committed entry, and has not reached the requested revision."""
+
+
+class KeyRange(Message, frozen=True):
+    """The fields of etcd's `RangeRequest` that select records."""
+
+    key: bytes
+    range_end: bytes = b""
+    min_mod_revision: int = 0
+    revision: int = 0  # 0 is the latest
+
+    @property
+    def has_all_keys(self) -> bool:
+        return self.key == self.range_end == b"\0"
+
+
+ALL_KEYS = KeyRange(b"\0", b"\0")
+
+
+class KeyValue(Message, frozen=True):
+    key: bytes
+    value: bytes = b""
+    mod_revision: int = 0
+
+
+class RangeResult(NamedTuple):
+    key_range: KeyRange  # with the revision at which it was read
+    raw_records: list[Json]
+
+    def compute_digest(self) -> str:
+        return compute_digest(msgspec.json.encode(self.raw_records, order="sorted"))
+
+    def decode_records(self) -> list[KeyValue]:
+        return msgspec.convert(self.raw_records, list[KeyValue], strict=False)
+
+
+def parse_range_reply(key_range: KeyRange, reply: Json) -> RangeResult:
+    revision = key_range.revision or int(reply["header"]["revision"])
+    return RangeResult(msgspec.structs.replace(key_range, revision=revision), reply.get("kvs", []))
 
 
 class EtcdGateway:
@@ -31,15 +70,18 @@ class EtcdGateway:
         self._url = url
         self._session = aiohttp.ClientSession(connector=LifoConnector(ssl=tls_context))
 
-    async def call(self, method: str, request: Json, timeout_s: float | None = None) -> Json:
+    async def call(
+        self, method: str, request: Json | KeyRange, timeout_s: float | None = None
+    ) -> Json:
         """Send `request` once. After `MetadataUnavailableError` its outcome is unknown."""
         if self._session.closed:
             raise MetadataUnavailableError("the replica is stopping")
         timeout_s = self._timeout_s if timeout_s is None else timeout_s
+        content = msgspec.json.encode(request)  # bytes become Base64, as the gateway expects
         try:
             async with (
                 asyncio.timeout(timeout_s),
-                self._session.post(f"{self._url}/v3/{method}", json=request) as response,
+                self._session.post(f"{self._url}/v3/{method}", data=content) as response,
             ):
                 body = await response.read()
             if response.status == 200:
@@ -49,18 +91,25 @@ class EtcdGateway:
             reason = f"no reply within {timeout_s} s"
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             reason = str(error)
-        raise MetadataUnavailableError(f"etcd {method}: {reason}")
+        is_future = "is a future revision" in reason
+        raise (FutureRevisionError if is_future else MetadataUnavailableError)(
+            f"etcd {method}: {reason}"
+        )
 
-    async def read_range(self, request: Json, timeout_s: float | None = None) -> list[Json]:
+    def get_timeout_s(self, key_range: KeyRange) -> float:
+        return BULK_TIMEOUT_S if key_range.has_all_keys else self._timeout_s
+
+    async def read_range(self, key_range: KeyRange, timeout_s: float | None = None) -> RangeResult:
         """Read linearizably. etcd fails pending reads when the leader changes, so retry those."""
         loop = asyncio.get_running_loop()
-        deadline_s = loop.time() + (timeout_s or self._timeout_s)
+        deadline_s = loop.time() + (timeout_s or self.get_timeout_s(key_range))
         while True:
             try:
-                reply = await self.call("kv/range", request, round(deadline_s - loop.time(), 3))
-                return list(reply.get("kvs", []))
-            except MetadataUnavailableError:
-                if loop.time() + 2 * RETRY_DELAY_S >= deadline_s:
+                reply = await self.call("kv/range", key_range, round(deadline_s - loop.time(), 3))
+                return parse_range_reply(key_range, reply)
+            except MetadataUnavailableError as error:
+                is_late = loop.time() + 2 * RETRY_DELAY_S >= deadline_s
+                if is_late or isinstance(error, FutureRevisionError):
                     raise
                 await asyncio.sleep(RETRY_DELAY_S)
 
@@ -68,103 +117,13 @@ class EtcdGateway:
         """Return whether the member is a voter that can complete a linearizable read."""
         try:
             # A peer that asks waits for one whole timeout.
-            await self.read_range({"key": _encode_base64(b"quorum")}, self._timeout_s / 2)
+            await self.read_range(KeyRange(b"quorum"), self._timeout_s / 2)
         except MetadataUnavailableError:
             return False
         return True
 
     async def commit_barrier(self) -> None:
-        await self.call("kv/put", {"key": _encode_base64(b"barrier")})
-
-    async def compute_digest(self, revision: int = 0) -> tuple[int, str]:
-        """Return a revision, by default the latest, and a digest of every key at that revision."""
-        everything = _encode_base64(b"\0")
-        request = {"key": everything, "range_end": everything, "revision": revision}
-        reply = await self.call("kv/range", request, BULK_TIMEOUT_S if not revision else None)
-        content = msgspec.json.encode(reply.get("kvs", []), order="sorted")
-        return revision or int(reply["header"]["revision"]), compute_digest(content)
+        await self.call("kv/put", {"key": b"barrier"})
 
     async def close(self) -> None:
         await self._session.close()
-
-
-class EtcdStore:
-    def __init__(self, gateway: EtcdGateway) -> None:
-        self._gateway = gateway
-        self._renewal: asyncio.Task[None] | None = None
-        self._lease_id: str | None = None
-
-    async def read_key(self, key: str) -> Entry | None:
-        records = await self._gateway.read_range({"key": _encode_base64(key.encode())})
-        return _decode_entry(records[0]) if records else None
-
-    async def read_prefix(self, prefix: str, after_revision: int = 0) -> dict[str, Entry]:
-        records = await self._gateway.read_range(
-            {
-                "key": _encode_base64(prefix.encode() or b"\0"),
-                "range_end": _encode_base64(prefix.encode() + b"\xff"),  # UTF-8 never contains 0xff
-                "min_mod_revision": after_revision + 1,
-            }
-        )
-        return {base64.b64decode(item["key"]).decode(): _decode_entry(item) for item in records}
-
-    async def compare_and_swap(self, key: str, expected_revision: int, value: bytes) -> int | None:
-        encoded_key = _encode_base64(key.encode())
-        comparison = {"target": "MOD", "result": "EQUAL", "mod_revision": expected_revision}
-        reply = await self._gateway.call(
-            "kv/txn",
-            {
-                "compare": [{"key": encoded_key, **comparison}],
-                "success": [{"request_put": {"key": encoded_key, "value": _encode_base64(value)}}],
-            },
-        )
-        return int(reply["header"]["revision"]) if reply.get("succeeded") else None
-
-    async def elect_leader(self, candidate_id: str) -> str | None:
-        """Return the candidate whose member leads etcd, or else the longest-standing candidate.
-
-        A replica is a candidate while it keeps calling this method. Following etcd's own election
-        means that a crashed leader is replaced without waiting for its lease to expire.
-        """
-        if self._renewal is None or self._renewal.done():
-            self._renewal = asyncio.create_task(self._renew_candidacy(candidate_id))
-        candidates = await self.read_prefix(CANDIDATES_PREFIX)
-        status = await self._gateway.call("maintenance/status", {})
-        leader_member_id = status.get("leader", "").encode()
-        ranking = sorted(
-            candidates,
-            key=lambda key: (candidates[key].value != leader_member_id, candidates[key].revision),
-        )
-        return ranking[0].removeprefix(CANDIDATES_PREFIX) if ranking else None
-
-    async def close(self) -> None:
-        if self._renewal is not None:
-            self._renewal.cancel()
-            await asyncio.wait([self._renewal])
-        await self._gateway.close()
-
-    def withdraw_candidacy(self) -> None:
-        """Call this when the member restarts: the candidate's key holds the previous member id."""
-        self._lease_id = None
-
-    async def _renew_candidacy(self, candidate_id: str) -> None:
-        with contextlib.suppress(MetadataUnavailableError):
-            if self._lease_id is not None:
-                reply = await self._gateway.call("lease/keepalive", {"ID": self._lease_id})
-                if "result" not in reply or int(reply["result"].get("TTL", 0)) > 0:
-                    return
-            lease = await self._gateway.call("lease/grant", {"TTL": CANDIDATE_TTL_S})
-            key = _encode_base64(f"{CANDIDATES_PREFIX}{candidate_id}".encode())
-            member_id = _encode_base64(lease["header"]["member_id"].encode())
-            await self._gateway.call(
-                "kv/put", {"key": key, "value": member_id, "lease": lease["ID"]}
-            )
-            self._lease_id = lease["ID"]
-
-
-def _encode_base64(content: bytes) -> str:
-    return base64.b64encode(content).decode()
-
-
-def _decode_entry(record: Json) -> Entry:
-    return Entry(base64.b64decode(record.get("value", "")), int(record["mod_revision"]))

@@ -1,7 +1,6 @@
 """Supervise a replica's etcd member, and answer the other replicas' membership requests."""
 
 import asyncio
-import collections
 import contextlib
 import logging
 import random
@@ -12,11 +11,21 @@ from aiohttp import web
 
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings
 from mirabel.coordinator.consensus import rejoin
-from mirabel.coordinator.consensus.etcd_client import EtcdGateway, EtcdStore, Json
+from mirabel.coordinator.consensus.agreement import CHECKSUM_DEFECT, Agreement, DamagedDatabaseError
+from mirabel.coordinator.consensus.etcd_client import ALL_KEYS, EtcdGateway, Json
 from mirabel.coordinator.consensus.etcd_process import EtcdProcess, InitialCluster
 from mirabel.coordinator.consensus.etcd_storage import MemberStorage
+from mirabel.coordinator.consensus.etcd_store import EtcdStore
+from mirabel.coordinator.consensus.etcd_trial import has_wrong_checksum
 from mirabel.coordinator.consensus.etcd_wal import EMPTY_LOG
-from mirabel.coordinator.consensus.peers import PeerClient, PeerError, PeerStatus, StatusRequest
+from mirabel.coordinator.consensus.log_record import LogRecord
+from mirabel.coordinator.consensus.peers import (
+    ConfirmRequest,
+    PeerClient,
+    PeerError,
+    PeerStatus,
+    StatusRequest,
+)
 from mirabel.coordinator.consensus.progress import ProgressCounter
 from mirabel.coordinator.metadata import MetadataUnavailableError
 
@@ -24,7 +33,6 @@ logger = logging.getLogger(__name__)
 
 POLL_DELAY_MIN_S = 0.03
 POLL_DELAY_MAX_S = 0.25
-LOG_INDEX_INTERVAL_S = 0.5
 # A member's files are damaged if it fails this often in a row, each time within the uptime.
 FAILURE_COUNT_MAX = 2
 STABLE_UPTIME_S = 5.0
@@ -41,6 +49,7 @@ class EtcdMembership:
         progress: ProgressCounter,
     ) -> None:
         self._config = config
+        self._settings = settings
         self._catch_up_timeout_s = CATCH_UP_TIMEOUT_COUNT * settings.request_timeout_s
         self._process = EtcdProcess(config, settings, secret)
         self._storage = MemberStorage(config.data_dir, config.progress_dir, config.cluster_suffix)
@@ -50,22 +59,27 @@ class EtcdMembership:
             settings.request_timeout_s,
         )
         self._peers = PeerClient(config, secret)
-        self._join = rejoin.JoinProcedure(config, self._peers, self._storage, progress)
+        self._record = LogRecord(self._storage.log_record_path, config.id, progress)
+        self._agreement = Agreement(config, self._gateway, self._peers, self._record)
+        self._join = rejoin.JoinProcedure(
+            config, self._peers, self._storage, progress, self._record
+        )
         self._attempt_ids_at_start: dict[str, str] = {}
         self._failure_count = 0
         self._is_voter = False
         self._supervisor: asyncio.Task[None] | None = None
         self._has_joined = asyncio.Event()
         self.waiting_reason: str | None = "starting"
-        self.store = EtcdStore(self._gateway)
+        self.store = EtcdStore(self._gateway, self._agreement.confirm_result)
         self.handlers = {
             "status": self._handle_status,
+            "confirm": self._handle_confirm,
             "barrier": self._handle_barrier,
             "member/{action:list|remove|add|promote}": self._handle_member,
         }
 
     async def start(self) -> None:
-        """Return once the member is a voter that has completed a linearizable read."""
+        """Return once the member is a voter whose database a majority has confirmed."""
         self._supervisor = asyncio.create_task(self._supervise_member())
         await self._has_joined.wait()
 
@@ -74,6 +88,7 @@ class EtcdMembership:
             self._supervisor.cancel()
             await asyncio.wait([self._supervisor])
         await self.store.close()
+        await self._agreement.close()
         await self._peers.close()
         await self._process.close()
 
@@ -102,6 +117,7 @@ class EtcdMembership:
             await asyncio.sleep(min(0.05 * 2 ** min(restart_count, 8), 2.0))
 
     async def _prepare_member(self) -> InitialCluster:
+        await self._check_stopped_database()
         delay_s = POLL_DELAY_MIN_S
         while True:
             try:
@@ -112,6 +128,15 @@ class EtcdMembership:
                 self._set_waiting_reason(f"retrying after a peer's error: {error}")
             await asyncio.sleep(delay_s)
             delay_s = min(delay_s * 1.1, POLL_DELAY_MAX_S)
+
+    async def _check_stopped_database(self) -> None:
+        """Check the database first if the member could become the leader and send it to a peer."""
+        if self._join.defect or self._has_joined.is_set() or not self._storage.has_snapshot():
+            return
+        if not rejoin.find_quorum_peers(self._config, await self._peers.poll_statuses()):
+            self._set_waiting_reason("checking the etcd database")
+            if await has_wrong_checksum(self._config, self._settings, self._storage):
+                self._join.defect = CHECKSUM_DEFECT
 
     async def _run_member(self, cluster: InitialCluster) -> None:
         """Run the member until it exits. Running is also what verifies its files' structure."""
@@ -136,14 +161,23 @@ class EtcdMembership:
             self._failure_count, self._join.defect = 0, f"is damaged ({reason})"
 
     async def _monitor_member(self) -> None:
-        if not (await self._wait_for_quorum() and await self._verify_contents()):
-            await self._process.kill()
-            return
-        await asyncio.to_thread(self._storage.complete_join)
-        (self._config.data_dir / rejoin.BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
-        self._set_waiting_reason(None)
-        self._has_joined.set()
-        await self._publish_log_indices()
+        """Kill the member if it does not join a quorum, or whenever its database is wrong."""
+        try:
+            if await self._wait_for_quorum():
+                await self._agreement.verify_database(self._set_waiting_reason)
+                await asyncio.to_thread(self._storage.complete_join)
+                (self._config.data_dir / rejoin.BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
+                self._has_joined.set()
+                async with asyncio.TaskGroup() as tasks:
+                    tasks.create_task(self._agreement.record_log_periodically())
+                    while True:
+                        self._set_waiting_reason(None)
+                        await self._agreement.wait_for_next_check()
+                        await self._agreement.verify_database(self._set_waiting_reason)
+        except* DamagedDatabaseError as group:
+            self._join.defect = str(group.exceptions[0])
+            logger.error("etcd_database_damaged", extra={"defect": self._join.defect})
+        await self._process.kill()
 
     async def _wait_for_quorum(self) -> bool:
         """Return whether the member became a voter in a quorum. Promote it if it is a learner."""
@@ -180,47 +214,13 @@ class EtcdMembership:
         peer = random.choice(reachable_peers or peers)
         await self._peers.call_member_api(peer, "promote", {"ID": member_id})
 
-    async def _verify_contents(self) -> bool:
-        """Compare the database with the peers', because etcd stores values with no checksum."""
-        majority = len(self._config.replicas) // 2 + 1
-        while True:
-            with contextlib.suppress(MetadataUnavailableError):
-                revision, digest = await self._gateway.compute_digest()
-                statuses = await self._peers.poll_statuses(digest_revision=revision)
-                digests = [digest, *(item.digest for item in statuses.values() if item.digest)]
-                [(common_digest, count)] = collections.Counter(digests).most_common(1)
-                if count >= min(majority, len(digests)):
-                    if digest != common_digest:
-                        self._join.defect = "is damaged (its database differs from the others')"
-                    return digest == common_digest
-                self._set_waiting_reason("the databases differ; waiting for another replica")
-            await asyncio.sleep(POLL_DELAY_MAX_S)
-
-    async def _publish_log_indices(self) -> None:
-        """Tell the peers and the disk how long the log is, forever. That exposes an old copy."""
-        log_indices, pending_index = self._join.log_indices, 0
-        saved_indices: dict[str, int] = {}
-        while True:
-            with contextlib.suppress(MetadataUnavailableError, OSError):
-                # etcd reports an index before it has synced the entry, so publish the previous one.
-                if pending_index and pending_index != log_indices.get(self._config.id):
-                    log_indices[self._config.id] = pending_index
-                    await self._peers.poll_statuses(log_index=pending_index)
-                status = await self._gateway.call("maintenance/status", {})
-                pending_index = int(status["raftIndex"])
-                if (indices := dict(log_indices)) != saved_indices:
-                    await asyncio.to_thread(self._storage.write_log_indices, indices)
-                    saved_indices = indices
-            await asyncio.sleep(LOG_INDEX_INTERVAL_S)
-
     async def _has_quorum(self) -> bool:
         return self._is_voter and await self._gateway.has_quorum()
 
     async def _handle_status(self, request: web.Request, peer_id: str) -> web.Response:
         message = msgspec.msgpack.decode(await request.read(), type=StatusRequest)
         self._peers.attempt_ids[peer_id] = message.attempt_id
-        if message.log_index:
-            self._join.log_indices[peer_id] = message.log_index
+        self._record.observe_index(peer_id, message.log_index)
 
         def is_reset() -> bool:
             is_newer = self._attempt_ids_at_start.get(peer_id) == message.attempt_id
@@ -233,7 +233,8 @@ class EtcdMembership:
         digest = None
         if message.digest_revision and self._process.is_running:
             with contextlib.suppress(MetadataUnavailableError):
-                _, digest = await self._gateway.compute_digest(message.digest_revision)
+                key_range = msgspec.structs.replace(ALL_KEYS, revision=message.digest_revision)
+                digest = await self._agreement.compute_digest(key_range)
         position = await self._join.read_position() if message.read_position else None
         status = PeerStatus(
             replica_id=self._config.id,
@@ -245,11 +246,17 @@ class EtcdMembership:
             may_bootstrap=rejoin.may_bootstrap(self._config),
             position=position,
             is_log_current=self._join.is_log_current,
-            requester_log_index=self._join.log_indices.get(peer_id, 0),
+            requester_log_index=self._record.get_index(peer_id),
             digest=digest,
-            supports_barrier=True,
         )
         return web.Response(body=msgspec.msgpack.encode(status))
+
+    async def _handle_confirm(self, request: web.Request, peer_id: str) -> web.Response:
+        message = msgspec.msgpack.decode(await request.read(), type=ConfirmRequest)
+        if not self._process.is_running:
+            raise MetadataUnavailableError("its etcd member is stopped")
+        reply = await self._agreement.answer_request(peer_id, message)
+        return web.Response(body=msgspec.msgpack.encode(reply))
 
     async def _handle_barrier(self, request: web.Request, peer_id: str) -> web.Response:
         await self._gateway.commit_barrier()

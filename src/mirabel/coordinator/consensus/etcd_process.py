@@ -41,9 +41,9 @@ _ENVIRONMENT_ERROR_PATTERN = re.compile(
 
 @dataclass(frozen=True, slots=True)
 class InitialCluster:
-    """etcd reads this only if the member has no log yet."""
+    """etcd reads this only if the member has no log yet. "alone" removes every other member."""
 
-    state: Literal["new", "existing"]
+    state: Literal["new", "existing", "alone"]
     peer_urls: tuple[str, ...]
 
 
@@ -144,7 +144,8 @@ class EtcdProcess:
             "listen-peer-urls": f"https://{self._peer_host}:{self._settings.peer_port}",
             "initial-advertise-peer-urls": peer_urls[self._config.id],
             "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
-            "initial-cluster-state": cluster.state,
+            "initial-cluster-state": "new" if cluster.state == "new" else "existing",
+            "force-new-cluster": str(cluster.state == "alone").lower(),
             "initial-cluster-token": self._config.fleet.fleet_id + self._config.cluster_suffix,
             "heartbeat-interval": self._settings.election_timeout_ms // 10,
             "election-timeout": self._settings.election_timeout_ms,

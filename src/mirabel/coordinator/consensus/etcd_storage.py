@@ -4,13 +4,8 @@ A member's files are `data_dir/etcd/N` and its write-ahead log `etcd-wal/N`, whi
 `progress_dir` if there is one. The highest N that has both is current.
 """
 
-import contextlib
 import shutil
-import zlib
 from pathlib import Path
-from typing import Literal
-
-import msgspec
 
 from mirabel.common.files import create_directory, sync_directory, write_atomically
 from mirabel.coordinator.consensus import etcd_wal
@@ -20,7 +15,7 @@ class MemberStorage:
     def __init__(self, data_dir: Path, progress_dir: Path | None, suffix: str = "") -> None:
         self._data_root = data_dir.absolute() / f"etcd{suffix}"
         self._wal_root = (progress_dir or data_dir).absolute() / f"etcd-wal{suffix}"
-        self._indices_path = data_dir / f"etcd-indices{suffix}"
+        self.log_record_path = data_dir / f"etcd-indices{suffix}"
         numbers = _list_numbers(self._data_root) & _list_numbers(self._wal_root)
         self._number = max(numbers, default=self._get_unused_number())
 
@@ -48,6 +43,10 @@ class MemberStorage:
             return etcd_wal.EMPTY_LOG
         return etcd_wal.read_position(sorted(self.wal_directory.glob("*.wal")))
 
+    def has_snapshot(self) -> bool:
+        """Return whether the log is compacted, so that a lagging peer would get the database."""
+        return any(self.data_directory.glob("member/snap/*.snap"))
+
     def switch_to_empty(self, is_learner: bool) -> None:
         """Use new directories. A voter's files are kept until `complete_join`."""
         if self._learner_path.exists():
@@ -61,16 +60,6 @@ class MemberStorage:
         self._learner_path.unlink(missing_ok=True)
         sync_directory(self.data_directory)
         self._delete_members(set(range(self._get_unused_number())) - {self._number})
-
-    def read_log_indices(self) -> dict[str, int]:
-        """Return an index that each replica's log has reached. A damaged file proves nothing."""
-        with contextlib.suppress(FileNotFoundError, zlib.error, msgspec.DecodeError):
-            content = zlib.decompress(self._indices_path.read_bytes())  # it has a checksum
-            return msgspec.json.decode(content, type=tuple[Literal[1], dict[str, int]])[1]
-        return {}
-
-    def write_log_indices(self, log_indices: dict[str, int]) -> None:
-        write_atomically(self._indices_path, zlib.compress(msgspec.json.encode((1, log_indices))))
 
     def _delete_members(self, numbers: set[int]) -> None:
         for root in (self._wal_root, self._data_root):

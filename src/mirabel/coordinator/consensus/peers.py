@@ -1,21 +1,23 @@
 """The protocol between the replicas' `Membership` objects. It needs a replica's credential.
 
 POST /v1/membership/status           StatusRequest -> PeerStatus, both MessagePack
+POST /v1/membership/confirm          ConfirmRequest -> Confirmation, both MessagePack
 POST /v1/membership/barrier          204 once a new entry is committed
 POST /v1/membership/member/{action}  etcd's member API: list, remove, add or promote
 POST /v1/membership/trust            204; the operator declares this replica's disk current
 """
 
 import asyncio
+import contextlib
 import secrets
-from typing import Any
+from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
 
 from mirabel.common.structs import Identifier, Message
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings, ReplicaAddress
-from mirabel.coordinator.consensus.etcd_client import Json
+from mirabel.coordinator.consensus.etcd_client import Json, KeyRange
 from mirabel.coordinator.consensus.etcd_wal import LogPosition
 from mirabel.security.credentials import Identity, issue_credential
 from mirabel.security.tls import create_replica_context
@@ -28,12 +30,28 @@ class PeerError(Exception):
     """A peer did not answer, or refused the request."""
 
 
+class UnknownRouteError(PeerError):
+    """The peer runs an earlier release."""
+
+
+class ConfirmRequest(Message, frozen=True):
+    key_range: KeyRange
+    log_index: int  # the sender's log has reached this index
+
+
+class Confirmation(Message, frozen=True):
+    replica_id: Identifier
+    cluster_suffix: str
+    digest: str | None  # of the records in the range; `None` if the peer's release cannot check it
+    log_index: int
+
+
 class StatusRequest(Message, frozen=True):
     attempt_id: Identifier  # new each time the sender's process starts
     restart_member: bool = False  # unless it has a quorum or `is_reset` already holds
     read_position: bool = False
     log_index: int = 0  # if set, the sender's log has reached this index
-    digest_revision: int = 0  # if set, asks for a digest of the database at this revision
+    digest_revision: int = 0  # if set, asks for a digest of all keys, as release 0.2.0 does
 
 
 class PeerStatus(Message, frozen=True, kw_only=True):
@@ -50,17 +68,25 @@ class PeerStatus(Message, frozen=True, kw_only=True):
     is_log_current: bool = False
     requester_log_index: int = 0  # the last `log_index` that the requester has sent
     digest: str | None = None
-    supports_barrier: bool = False  # false from a replica that runs 0.1.0
+    supports_barrier: bool = True  # release 0.2.0 replaces its member at a restart without this
+
+
+ReplyT = TypeVar("ReplyT", PeerStatus, Confirmation)
 
 
 class PeerClient:
     def __init__(self, config: CoordinatorConfig, secret: bytes) -> None:
         credential = issue_credential(secret, Identity("replica", config.id))
         tls_context = create_replica_context(config.tls.ca_file) if config.tls else True
+        headers = {"Authorization": f"Bearer {credential}"}
         self._session = aiohttp.ClientSession(
             # A connection from before a partition or a power loss would delay the next attempt.
             connector=aiohttp.TCPConnector(ssl=tls_context, force_close=True, use_dns_cache=False),
-            headers={"Authorization": f"Bearer {credential}"},
+            headers=headers,
+        )
+        # Confirmations are too frequent for a TLS handshake each.
+        self._confirm_session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=tls_context, use_dns_cache=False), headers=headers
         )
         self._peers = config.peers
         self.timeout_s = (config.etcd or EtcdSettings()).request_timeout_s
@@ -78,20 +104,29 @@ class PeerClient:
 
         async def poll_peer(peer: ReplicaAddress) -> None:
             try:
-                body = await self._post(peer, "status", msgspec.msgpack.encode(request), timeout_s)
-                status = msgspec.msgpack.decode(body, type=PeerStatus)
-                if status.replica_id != peer.id:
-                    raise PeerError(f"{peer.url} belongs to {status.replica_id}")
-                if status.cluster_suffix != self._cluster_suffix:
-                    raise PeerError("its [restore] table differs from this replica's")
+                status = await self._exchange(peer, "status", request, PeerStatus, timeout_s)
                 statuses[peer] = status
                 self.attempt_ids[peer.id] = status.attempt_id
-            except (PeerError, msgspec.DecodeError) as error:
+            except PeerError as error:
                 errors[peer.id] = str(error)
 
         await asyncio.gather(*map(poll_peer, self._peers))
         self.errors = errors
         return statuses
+
+    async def request_confirmation(
+        self, peer: ReplicaAddress, request: ConfirmRequest, timeout_s: float
+    ) -> Confirmation:
+        with contextlib.suppress(UnknownRouteError):
+            return await self._exchange(peer, "confirm", request, Confirmation, timeout_s)
+        # Release 0.2.0 can compare only the whole database.
+        digest, revision = None, request.key_range.revision
+        if request.key_range.has_all_keys:
+            status_request = StatusRequest(self.attempt_id, digest_revision=revision)
+            status = await self._exchange(peer, "status", status_request, PeerStatus, timeout_s)
+            if (digest := status.digest) is None:
+                raise PeerError("its etcd member does not answer")
+        return Confirmation(peer.id, self._cluster_suffix, digest, 0)
 
     async def call_member_api(self, peer: ReplicaAddress, action: str, request: Json) -> Json:
         body = await self._post(
@@ -104,11 +139,32 @@ class PeerClient:
 
     async def close(self) -> None:
         await self._session.close()
+        await self._confirm_session.close()
+
+    async def _exchange(
+        self,
+        peer: ReplicaAddress,
+        path: str,
+        request: Message,
+        reply_type: type[ReplyT],
+        timeout_s: float,
+    ) -> ReplyT:
+        body = await self._post(peer, path, msgspec.msgpack.encode(request), timeout_s)
+        try:
+            reply = msgspec.msgpack.decode(body, type=reply_type)
+        except msgspec.DecodeError as error:
+            raise PeerError(str(error)) from None
+        if reply.replica_id != peer.id:
+            raise PeerError(f"{peer.url} belongs to {reply.replica_id}")
+        if reply.cluster_suffix != self._cluster_suffix:
+            raise PeerError("its [restore] table differs from this replica's")
+        return reply
 
     async def _post(self, peer: ReplicaAddress, path: str, body: bytes, timeout_s: float) -> bytes:
         url = f"{peer.url.rstrip('/')}{ROUTE_PREFIX}/{path}"
+        session = self._confirm_session if path == "confirm" else self._session
         try:
-            async with asyncio.timeout(timeout_s), self._session.post(url, data=body) as response:
+            async with asyncio.timeout(timeout_s), session.post(url, data=body) as response:
                 reply = await response.read()
         except TimeoutError:
             raise PeerError(f"no reply within {timeout_s} s") from None
@@ -116,5 +172,6 @@ class PeerClient:
             cause = getattr(error, "os_error", error)
             raise PeerError(str(cause) or type(cause).__name__) from None
         if not response.ok:
-            raise PeerError(f"status {response.status}: {reply[:200].decode(errors='replace')}")
+            error_type = UnknownRouteError if response.status == 404 else PeerError
+            raise error_type(f"status {response.status}: {reply[:200].decode(errors='replace')}")
         return reply

@@ -27,6 +27,7 @@ from mirabel.coordinator.consensus.etcd_process import (
 )
 from mirabel.coordinator.consensus.etcd_storage import MemberStorage
 from mirabel.coordinator.consensus.etcd_wal import EMPTY_LOG, LogPosition
+from mirabel.coordinator.consensus.log_record import LogRecord
 from mirabel.coordinator.consensus.peers import PeerClient, PeerStatus
 from mirabel.coordinator.consensus.progress import ProgressCounter
 
@@ -51,6 +52,7 @@ class JoinProcedure:
         peers: PeerClient,
         storage: MemberStorage,
         progress: ProgressCounter,
+        record: LogRecord,
     ) -> None:
         self._config = config
         self._peers = peers
@@ -59,8 +61,10 @@ class JoinProcedure:
         self._minority_count = len(config.replicas) // 2
         self._election_start_s: float | None = None
         self._stopped_position: LogPosition | None = None
-        self.log_indices = storage.read_log_indices()
-        self.is_log_current = progress.is_current  # so the member may vote with no further check
+        self._record = record
+        # Whether the member may vote with no further check. The second record shows that `record`
+        # is current, and `prepare_member` checks the log against that.
+        self.is_log_current = progress.is_current and record.own_position.last_term > 0
         self.defect = "is an old copy" if progress.is_rolled_back else None  # of etcd's files
 
     async def read_position(self) -> LogPosition:
@@ -73,10 +77,13 @@ class JoinProcedure:
         """Return once the member may start, or raise `CannotJoinError` or `PeerError`."""
         position = self._stopped_position = await self.read_position()
         statuses = await self._peers.poll_statuses()
-        index_min = max((status.requester_log_index for status in statuses.values()), default=0)
-        index_min = max(index_min, self.log_indices.get(self._config.id, 0))
-        if position.last_index < index_min and not self.defect:
-            self.defect = f"has a log of {position.last_index} entries, expected {index_min}"
+        term_min, index_min = self._record.own_position
+        index_min = max([index_min, *(item.requester_log_index for item in statuses.values())])
+        if (position.last_term < term_min or position.last_index < index_min) and not self.defect:
+            self.defect = (
+                f"has a log of {position.last_index} entries in term {position.last_term}, "
+                f"expected at least {index_min} in term {term_min}"
+            )
             await asyncio.to_thread(self._progress.mark_incomplete)
         if position == EMPTY_LOG or self.defect:
             position, self.is_log_current = EMPTY_LOG, False
@@ -94,11 +101,11 @@ class JoinProcedure:
         self, peer: ReplicaAddress, statuses: Statuses, position: LogPosition
     ) -> InitialCluster:
         # Once the others commit an entry, a majority without this member holds all earlier ones.
-        if position != EMPTY_LOG and statuses[peer].supports_barrier:
+        if position != EMPTY_LOG:
             await self._peers.send_command(peer, "barrier")
             self.is_log_current = True
             return get_restart_cluster(self._config)
-        if position == EMPTY_LOG and not self.defect:
+        if not self.defect:
             await asyncio.to_thread(self._progress.mark_incomplete)
         return await self._replace_member(peer, statuses)
 
@@ -176,7 +183,7 @@ class JoinProcedure:
     def _check_bootstrap(self, statuses: Statuses, best: LogPosition) -> None:
         """Permit a new cluster only if no log shows that a leader was ever elected."""
         marked_count = sum(status.may_bootstrap for status in statuses.values())
-        if best.last_term > BOOTSTRAP_TERM or self.log_indices:
+        if best.last_term > BOOTSTRAP_TERM or not self._record.is_empty:
             empty_count = sum(status.position == EMPTY_LOG for status in statuses.values())
             raise CannotJoinError(
                 f"this disk {self.defect or 'has no etcd log'}; "

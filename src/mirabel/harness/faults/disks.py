@@ -1,7 +1,6 @@
 """Faults of a node's disk: an old copy, an empty one, a damaged file and hung writes."""
 
 import contextlib
-import errno
 import os
 import random
 import shutil
@@ -10,8 +9,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from mirabel.common.files import copy_sparse_file
+
 _TIMESTAMP_RESOLUTION_NS = 20_000_000
-_CHUNK_BYTES = 256 << 10
 _PAGE_BYTES = 4096
 _HANG_POLL_INTERVAL_S = 0.02
 
@@ -53,26 +53,6 @@ class Snapshot:
             os.link(draft, destination_name)
         else:
             copy_sparse_file(source, destination_name)
-
-
-def copy_sparse_file(source: str | Path, destination: str | Path) -> None:
-    """Skip holes. Reading etcd's preallocated log zeroes pages for long enough to stall servers."""
-    with Path(source).open("rb") as reader, Path(destination).open("wb") as writer:
-        # Pages that are read ahead would count as data.
-        os.posix_fadvise(reader.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
-        size = os.fstat(reader.fileno()).st_size
-        writer.truncate(size)
-        offset = 0
-        while offset < size:
-            try:
-                offset = os.lseek(reader.fileno(), offset, os.SEEK_DATA)
-            except OSError as error:
-                if error.errno == errno.ENXIO:  # only a hole remains
-                    break
-                raise
-            os.pwrite(writer.fileno(), os.pread(reader.fileno(), _CHUNK_BYTES, offset), offset)
-            offset += _CHUNK_BYTES
-    shutil.copymode(source, destination)
 
 
 def empty_disk(data_directory: Path) -> None:

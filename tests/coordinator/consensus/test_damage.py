@@ -1,0 +1,142 @@
+"""One replica's etcd files are damaged while another replica is down or cut off."""
+
+import contextlib
+import re
+import signal
+import time
+
+import msgspec
+import pytest
+
+from mirabel.cluster.ports import PortReservation
+from tests.support.replicas import (
+    UnavailableError,
+    create_replicas,
+    start_replicas,
+    wait_until_joined,
+)
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.cluster
+
+
+def zero_log_from(replica, content):
+    """Zero the log from the sector that has `content`. etcd takes that for a torn write."""
+    with next(replica.get_storage().wal_directory.glob("*.wal")).open("r+b") as log:
+        log.seek(log.read(1 << 20).index(content) // 512 * 512)
+        log.write(bytes(1 << 16))
+
+
+def replace_in_database(replica, old, new):
+    """Write in place, so that a running member sees the change through its memory map."""
+    path = replica.get_storage().data_directory / "member/snap/db"
+    with path.open("r+b", buffering=0) as database:
+        for match in re.finditer(old, path.read_bytes()):
+            database.seek(match.start())
+            database.write(new)
+
+
+def assert_no_other_value_is_read(replicas, expected, duration_s):
+    deadline_s = time.monotonic() + duration_s
+    wait_until(lambda: all(item.get_waiting_reason() != "unreachable" for item in replicas))
+    while time.monotonic() < deadline_s:
+        for replica in replicas:
+            with contextlib.suppress(UnavailableError):
+                assert replica.call("read_value", "version", timeout_s=0.3)[0] == expected
+
+
+def test_log_that_lost_an_acknowledged_write_waits_despite_the_second_record(tmp_path):
+    with create_replicas(tmp_path, has_progress_dir=True) as replicas:
+        holder, damaged, lagging = replicas
+        start_replicas(replicas)
+        lagging.kill()
+        holder.write_value("x" * 2000, key="padding")
+        holder.write_value("value-20")
+        for replica in (damaged, holder):
+            replica.kill()
+        zero_log_from(damaged, b"value-20")
+        intact_directory = holder.get_storage().data_directory
+        for replica in (damaged, lagging):
+            replica.start()
+        assert_no_other_value_is_read([damaged, lagging], "value-20", duration_s=1.5)
+        assert f"without a reply from {holder.config.id}" in damaged.get_waiting_reason()
+        holder.start()
+        wait_until_joined(replicas)
+        assert [replica.read_value() for replica in replicas] == ["value-20"] * 3
+        assert intact_directory.exists()
+
+
+def test_replica_is_not_ready_until_another_database_agrees(tmp_path):
+    with create_replicas(tmp_path, has_progress_dir=True) as replicas, PortReservation() as ports:
+        isolated = replicas[0]
+        start_replicas(replicas)
+        isolated.write_value("20")
+        isolated.kill()
+        closed_url = f"http://127.0.0.1:{ports.reserve_port()}"
+        peers = (msgspec.structs.replace(peer, url=closed_url) for peer in isolated.config.peers)
+        isolated.config = msgspec.structs.replace(
+            isolated.config, replicas=(isolated.config.address, *peers)
+        )
+        isolated.start()
+        wait_until(lambda: "confirm" in (isolated.get_waiting_reason() or "confirm"))
+        assert isolated.get_waiting_reason()
+        with pytest.raises(UnavailableError):
+            isolated.call("read_value", "version")
+
+
+def test_database_that_is_damaged_while_running_is_never_read_and_is_replaced(tmp_path):
+    with create_replicas(tmp_path) as replicas:
+        damaged, intact, dead = replicas
+        start_replicas(replicas)
+        damaged.write_value("value-20")
+        dead.kill()
+        damaged.wait_for_database(b"value-20")
+        damaged.write_value("later", key="other")  # etcd serves its last batch from memory
+        damaged.wait_for_database(b"later")
+        directories = [item.get_storage().data_directory for item in (damaged, intact)]
+        replace_in_database(damaged, b"value-20", b"value-19")
+        with pytest.raises(UnavailableError, match="the databases differ"):
+            intact.call("read_value", "version")
+        with pytest.raises(UnavailableError, match="wrong checksum"):
+            damaged.call("read_value", "version")
+        # Two databases differ and no third answers, so only the checksums can say which is wrong.
+        wait_until(lambda: not damaged.list_members())
+        dead.start()
+        wait_until_joined(replicas)
+        assert [replica.read_value() for replica in replicas] == ["value-20"] * 3
+        assert [directory.exists() for directory in directories] == [False, True]
+
+
+def test_damaged_database_is_not_copied_to_a_member_that_needs_a_snapshot(tmp_path):
+    with create_replicas(tmp_path, has_progress_dir=True) as replicas:
+        damaged, intact, lagging = replicas
+        start_replicas(replicas)
+        lagging.kill()
+        damaged.write_value("value-20")
+        damaged.call("write_entries", 1100, timeout_s=30)
+        damaged.wait_for_database(b"value-20")
+        for replica in (damaged, intact):
+            replica.kill()
+        replace_in_database(damaged, b"value-20", b"value-19")
+        for replica in (damaged, lagging):
+            replica.start()
+        wait_until(lambda: "without a reply" in (damaged.get_waiting_reason() or "without a reply"))
+        intact.start()
+        assert [replica.read_value() for replica in (lagging, intact)] == ["value-20"] * 2
+
+
+def test_copy_from_just_before_the_last_write_does_not_vote(tmp_path):
+    with create_replicas(tmp_path) as replicas:
+        restored, *others = replicas
+        start_replicas(replicas)
+        restored.send_signal(signal.SIGSTOP)
+        restored.save_disk()
+        restored.send_signal(signal.SIGCONT)
+        restored.write_value("20")
+        restored.kill()
+        restored.restore_disk()
+        start_count = restored.count_member_starts()
+        start_replicas([restored])
+        assert restored.count_member_starts() == start_count + 1
+        assert "has a log of" in restored.log_file.read_text()
+        assert [replica.read_value() for replica in (restored, *others)] == ["20"] * 3
