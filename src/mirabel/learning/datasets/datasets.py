@@ -3,6 +3,8 @@
 docs/datasets.md describes the forms and their limits.
 """
 
+import itertools
+import reprlib
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -12,6 +14,7 @@ import numpy as np
 
 from mirabel.common.errors import InputError
 from mirabel.common.files import open_replacement
+from mirabel.common.progress import print_step
 from mirabel.learning.datasets.array_datasets import read_array_dataset, write_archive
 from mirabel.learning.datasets.image_datasets import TABLE_SUFFIXES, read_image_dataset
 from mirabel.learning.model.backbone import Array
@@ -32,6 +35,7 @@ class DatasetOptions:
     task_kinds: Mapping[str, TaskKind] = field(default_factory=dict)
     known_tasks: tuple[TaskSpec, ...] = ()  # their columns are read too, as their kinds
     reads_only_known_tasks: bool = False
+    is_stored: bool = False  # a fleet has accepted the file, so its labels are not questioned
 
 
 def read_dataset(
@@ -59,6 +63,8 @@ def read_dataset(
                 f"inputs are {spec.input_datatype} {list(spec.input_shape)}, "
                 f"expected the shape {list(options.image_shape or ())}"
             )
+        if not options.is_stored:
+            _check_known_tasks(options, spec, data)
         if (class_count := sum(task.class_count for task in spec.tasks)) > TOTAL_CLASS_COUNT_MAX:
             raise InputError(
                 f"the tasks have {class_count} classes in all, the limit is {TOTAL_CLASS_COUNT_MAX}"
@@ -77,7 +83,10 @@ def read_dataset_for_model(path: Path, spec: ModelSpec, *, exact: bool = True) -
     model lacks is dropped, and a task that the file lacks has no labels.
     """
     options = DatasetOptions(
-        image_shape=spec.input_shape, known_tasks=spec.tasks, reads_only_known_tasks=True
+        image_shape=spec.input_shape,
+        known_tasks=spec.tasks,
+        reads_only_known_tasks=True,
+        is_stored=not exact,
     )
     file_spec, data = read_dataset(path, options)
     try:
@@ -138,6 +147,23 @@ def align_labels(
     return LabelledData(data.inputs, tuple(labels))
 
 
+def _check_known_tasks(options: DatasetOptions, spec: ModelSpec, data: LabelledData) -> None:
+    """Refuse an index that is also a class name, and report the classes that the model lacks."""
+    for task in options.known_tasks:
+        file_task = _find_task(task.name, spec.tasks)
+        if file_task is None or file_task.kind != task.kind or not task.class_names:
+            continue
+        unknown = [name for name in file_task.class_names if task.find_class_name(name) is None]
+        if unknown and options.reads_only_known_tasks:
+            print_step(f"The model's task {task.name} has no class {reprlib.repr(unknown)[1:-1]}")
+        if not file_task.class_names and task.kind == "classification":
+            labels = np.unique(data.labels[spec.tasks.index(file_task)])
+            try:
+                task.check_class_indices(labels[labels >= 0].tolist())
+            except ValueError as error:
+                raise InputError(f"{error}, and add classes_{task.name} to the archive") from None
+
+
 def _check_same_tasks(spec: ModelSpec, file_spec: ModelSpec) -> None:
     extended = append_tasks(spec.tasks, file_spec.tasks)
     if not len(extended) == len(spec.tasks) == len(file_spec.tasks):
@@ -167,11 +193,9 @@ def _map_classes(task: TaskSpec, file_task: TaskSpec) -> list[int]:
         return list(range(file_task.class_count))
     if not task.class_names:
         raise InputError(f"the model's task {task.name} has numbered classes, but these are named")
-    indices = {name.lower(): index for index, name in enumerate(task.class_names)}
-    indices |= {name: index for index, name in enumerate(task.class_names)}
-    added_names = [name for name in file_task.class_names if name not in indices]
-    indices |= {name: index for index, name in enumerate(added_names, task.class_count)}
-    return [indices[name] for name in file_task.class_names]
+    added_indices = itertools.count(task.class_count)
+    indices = map(task.find_class_name, file_task.class_names)
+    return [next(added_indices) if index is None else index for index in indices]
 
 
 def _convert_labels(task: TaskSpec, file_task: TaskSpec, labels: Array) -> Array:

@@ -1,6 +1,8 @@
-"""JPEG and PNG decoding. Datasets and requests share it, so a model serves what it trained on."""
+"""Image decoding. Datasets and requests share it, so a model serves what it trained on."""
 
+import contextlib
 import io
+import warnings
 
 import numpy as np
 from PIL import Image, ImageOps
@@ -10,9 +12,14 @@ from mirabel.learning.model.backbone import Array
 
 IMAGE_PIXEL_COUNT_MAX = 64_000_000
 
-_FORMATS = ("JPEG", "PNG")
+REQUEST_FORMATS = ("JPEG", "PNG")
+DATASET_FORMATS = (*REQUEST_FORMATS, "WEBP", "BMP", "TIFF", "GIF")
+
+_16_BIT_PEAK_MIN = 1 << 12  # lower values would use 16 of the model's 256 levels at most
 _MODES_BY_CHANNELS = {(): "L", (1,): "L", (3,): "RGB", (4,): "RGBA"}
-_DECODING_ERRORS = (OSError, ValueError, SyntaxError, EOFError, Image.DecompressionBombError)
+
+# Pillow warns of each malformed EXIF tag, and only the orientation matters here.
+warnings.filterwarnings("ignore", category=UserWarning, module=r"PIL\.TiffImagePlugin")
 
 
 def is_image_shape(input_shape: tuple[int, ...]) -> bool:
@@ -21,15 +28,17 @@ def is_image_shape(input_shape: tuple[int, ...]) -> bool:
 
 
 def open_image(
-    content: bytes | memoryview, pixel_count_max: int = IMAGE_PIXEL_COUNT_MAX
+    content: bytes | memoryview,
+    pixel_count_max: int = IMAGE_PIXEL_COUNT_MAX,
+    formats: tuple[str, ...] = REQUEST_FORMATS,
 ) -> Image.Image:
     """Parse the header only, or raise `InputError`. `size` and `format` predict the rest's cost."""
     try:
-        image = Image.open(io.BytesIO(content), formats=_FORMATS)
+        image = Image.open(io.BytesIO(content), formats=formats)
     except Image.DecompressionBombError:
         raise InputError(f"the image exceeds the limit of {pixel_count_max} pixels") from None
-    except _DECODING_ERRORS:
-        raise InputError("not a JPEG or PNG image") from None
+    except Exception:
+        raise InputError(f"not a {', '.join(formats[:-1])} or {formats[-1]} image") from None
     if image.width * image.height > pixel_count_max:
         raise InputError(
             f"the image has {image.width}x{image.height} pixels, the limit is {pixel_count_max}"
@@ -49,14 +58,35 @@ def decode_image(content: bytes | memoryview | Image.Image, input_shape: tuple[i
     try:
         # A JPEG is decoded at 1/2, 1/4 or 1/8 of its size where that suffices.
         image.draft(mode, (max(height, width),) * 2)
-        image.getexif()
-        image.info.pop("exif", None)  # `exif_transpose` would take 10 ms to write it anew
-        ImageOps.exif_transpose(image, in_place=True)
-        if image.mode.startswith("I"):  # 16-bit grey, which `convert` would clip
-            image = Image.fromarray((np.asarray(image) >> 8).astype(np.uint8))
+        # Pillow opens 16-bit colour in an 8-bit mode.
+        is_deep = image.mode[0] in "IF" or ";16B" in str(getattr(image, "tile", ""))
+        image.load()
+        with contextlib.suppress(Exception):  # malformed EXIF has no orientation, as in a viewer
+            image.getexif()
+            image.info.pop("exif", None)  # `exif_transpose` would take 10 ms to write it anew
+            ImageOps.exif_transpose(image, in_place=True)
+        if is_deep:
+            image = _reduce_bit_depth(image)
         if image.mode != mode:
             image = image.convert(mode)
         image = image.resize((width, height), Image.Resampling.BILINEAR, reducing_gap=2.0)
-    except _DECODING_ERRORS as error:
+    except InputError:
+        raise
+    except Exception as error:  # Pillow documents only some of what a damaged file raises
         raise InputError(f"the image cannot be decoded: {error}") from None
     return np.asarray(image).reshape(input_shape)
+
+
+def _reduce_bit_depth(image: Image.Image) -> Image.Image:
+    """Keep the high byte. Scaling by the peak would give each frame another brightness."""
+    if image.mode in ("I", "F"):
+        raise InputError("the image has 32 bits per pixel, expected 8 or 16")
+    pixels = np.asarray(image)
+    is_grey = pixels.ndim == 2
+    peak = int(pixels.max()) if is_grey else int(pixels[..., :3].max()) << 8 | 0xFF
+    if 0 < peak < _16_BIT_PEAK_MIN:
+        raise InputError(
+            f"the 16-bit image has no value above {peak}, as from a 10-bit or 12-bit camera, so it "
+            "would be black; scale its values to 0-65535, or save it with 8 bits"
+        )
+    return Image.fromarray((pixels >> 8).astype(np.uint8)) if is_grey else image

@@ -3,54 +3,46 @@
 import csv
 import io
 import re
-import reprlib
-from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
-import msgspec
-import numpy as np
-
 from mirabel.common.errors import InputError
-from mirabel.learning.model.backbone import Array
-from mirabel.learning.model.spec import NO_LABEL, TASK_COUNT_MAX, TaskKind, TaskSpec
+from mirabel.learning.model.spec import normalize_class_name
 
 TABLE_BYTES_MAX = 64 << 20
 TABLE_LINE_COUNT_MAX = 1_000_000
 TABLE_CELL_COUNT_MAX = 16_000_000
-IMAGE_SUFFIXES = (".jpg", ".jpeg", ".png")
+# These find the image column. A file's content decides whether it can be decoded.
+IMAGE_SUFFIXES = (
+    *(".jpg", ".jpeg", ".jpe", ".jfif", ".png", ".webp", ".bmp", ".tif", ".tiff", ".gif"),
+    *(".heic", ".avif"),
+)
 
 _DELIMITERS = ",;\t|"
 _HEADER_SEARCH_ROW_COUNT = 100
 _HEADER_SEARCH_LENGTH = 1 << 18
-_MISSING_VALUES = frozenset(["na", "n/a", "#n/a", "nan", "null", "-", "-1", "-1.0"])
-_EMPTY_SET_VALUES = frozenset(["", "none"])
-# pandas writes the integers of a column with gaps as 3.0, and NumPy writes 3.000e+00. "1.000" could
-# also mean a thousand.
-_INTEGER_PATTERN = re.compile(
-    r"\+?([0-9]{1,9})(?:[.,]00?)?|([0-9](?:\.[0-9]{1,20})?e\+?[0-9]{1,2})"
-)
-_NUMBER_PATTERN = re.compile(r"[-+]?[0-9][0-9.,' ]*(e[-+]?[0-9]+)?")
-_LIST_SEPARATOR_PATTERN = re.compile(r"[;|,]")
-_DAMAGED_CELL_PATTERN = re.compile(r"[\x00-\x1f\x7f]|^#[a-z/0]+[!?]$")
+_MISSING_VALUES = frozenset(["na", "n/a", "#n/a", "<na>", "nan", "null", "\\n", "-", "-1", "-1.0"])
 _INDEX_COLUMN_PATTERN = re.compile(r"(unnamed_[0-9]+)?")
-# Below this many labels, a column of distinct values may still be a task.
-_IDENTIFIER_COLUMN_ROWS_MIN = 20
+_IMAGE_TITLE_PATTERN = re.compile("file|image|img|path|name|photo|picture|frame|url")
+_FILE_NAME_PATTERN = re.compile(r"[/\\]|[0-9]{2}|\.\w{2,4}$")
+
+_Row = tuple[int, list[str]]  # the first line's number, and the cells
 
 
 @dataclass(frozen=True, slots=True)
 class LabelTable:
     line_numbers: list[int]
     image_names: list[str]
-    columns: dict[str, list[str]]  # by task name; the values are in lower case
+    columns: dict[str, list[str]]  # by task name
+    missing_values: frozenset[str] = frozenset()  # normalized cells that mean no label
 
 
 def normalize_task_name(title: str) -> str:
-    return re.sub(r"[^\w-]+", "_", title.lower()).strip("_-")
+    return re.sub(r"[^\w-]+", "_", normalize_class_name(title)).strip("_-")
 
 
 def read_label_table(path: Path) -> LabelTable:
-    """The header is the last row with two or more cells before the first that names an image."""
+    """Every row below the header is returned, or is an error."""
     with path.open("rb") as file:
         content = file.read(TABLE_BYTES_MAX + 1)
     if len(content) > TABLE_BYTES_MAX:
@@ -77,140 +69,88 @@ def read_label_table(path: Path) -> LabelTable:
     return LabelTable(
         [line_number for line_number, _ in rows],
         [cells[image_column] for _, cells in rows],
-        {name: [cells[index].lower() for _, cells in rows] for name, index in indices.items()},
+        {name: [cells[index] for _, cells in rows] for name, index in indices.items()},
+        _MISSING_VALUES,
     )
 
 
-def _split_header(text: str) -> tuple[list[str], int, list[tuple[int, list[str]]]]:
-    """Return the header, the index of the image column, and each later row with its line."""
+def _split_header(text: str) -> tuple[list[str], int, list[_Row]]:
+    """Return the header, the index of the image column, and the later rows."""
     candidates, start = [], text[:_HEADER_SEARCH_LENGTH]
     for delimiter in _DELIMITERS:
-        header: list[str] = []
-        for line_number, cells in _read_rows(start, delimiter, _HEADER_SEARCH_ROW_COUNT):
-            is_image = [cell.lower().endswith(IMAGE_SUFFIXES) for cell in cells]
-            if any(is_image) and header:
-                candidates.append(
-                    (len(header), line_number, delimiter, header, is_image.index(True))
-                )
-                break
-            if sum(map(bool, cells)) >= 2 and not any(is_image):
-                header = cells
+        rows = _read_rows(start, delimiter, _HEADER_SEARCH_ROW_COUNT)
+        if found := _find_header(rows):
+            candidates.append((len(rows[found[0]][1]), *found, delimiter))
     if not candidates:
         raise InputError(
             "expected a header that names the columns, and then rows with labels and the name of "
-            f"an image file that ends in {', '.join(IMAGE_SUFFIXES)}"
+            "an image file, such as frame.jpg"
         )
-    _, first_line_number, delimiter, header, image_column = max(candidates)
+    _, header_index, image_column, delimiter = max(candidates)
     if text.count(delimiter) > TABLE_CELL_COUNT_MAX:
         raise InputError(f"the file exceeds the limit of {TABLE_CELL_COUNT_MAX} cells")
     rows = _read_rows(text, delimiter)
-    header_index = max(
-        index for index, row in enumerate(rows) if row[0] < first_line_number and row[1] == header
+    return rows[header_index][1], image_column, rows[header_index + 1 :]
+
+
+def _find_header(rows: list[_Row]) -> tuple[int, int] | None:
+    """Return the indices of the header and of the image column.
+
+    Above the first image can be titles, the header, and data rows with no valid image. The header
+    is the row that least resembles data. A tie goes to the first, so that a wrong choice makes the
+    real header an invalid row, and never hides a row.
+    """
+    first_image = next(
+        (
+            (index, column)
+            for index, (_, cells) in enumerate(rows)
+            for column, cell in enumerate(cells)
+            if cell.lower().endswith(IMAGE_SUFFIXES) and len(cells) >= 2 and index
+        ),
+        None,
     )
-    return header, image_column, rows[header_index + 1 :]
+    if first_image is None:
+        return None
+    (first_index, image_column), ranks = first_image, []
+    for index, (_, cells) in enumerate(rows[:first_index]):
+        title = "".join(cells[image_column : image_column + 1]).lower()
+        is_title = title not in ("", *_MISSING_VALUES) and not _FILE_NAME_PATTERN.search(title)
+        has_label = any(
+            cell and cell == other
+            for _, others in rows[first_index:]
+            if others != cells
+            for cell, other in zip(cells, others, strict=False)
+        )
+        is_data = title.endswith(IMAGE_SUFFIXES) or (has_label and not is_title)
+        if sum(map(bool, cells)) >= 2 and not is_data:
+            has_keyword = bool(_IMAGE_TITLE_PATTERN.search(title))
+            ranks.append((is_title, not has_label, has_keyword, sum(map(bool, cells)), -index))
+    return (-max(ranks)[-1], image_column) if ranks else None
 
 
-def _read_rows(
-    text: str, delimiter: str, row_count_max: int | None = None
-) -> list[tuple[int, list[str]]]:
-    """Return the rows that are not empty. A search with `row_count_max` ends at a syntax error."""
+def _read_rows(text: str, delimiter: str, row_count_max: int | None = None) -> list[_Row]:
+    """Return the rows that are not empty. A search with `row_count_max` raises no error."""
     reader = csv.reader(io.StringIO(text, newline=""), delimiter=delimiter, skipinitialspace=True)
-    rows: list[tuple[int, list[str]]] = []
+    rows: list[_Row] = []
+    line_number = 1
     try:
         for cells in reader:
+            if reader.line_num > line_number and row_count_max is None:
+                _check_quoted_lines(cells, delimiter)
             if any(cells := [cell.strip() for cell in cells]):
-                rows.append((reader.line_num, cells))
+                rows.append((line_number, cells))
             if len(rows) == row_count_max:
                 break
+            line_number = reader.line_num + 1
     except csv.Error as error:
         if row_count_max is None:
-            raise InputError(f"line {reader.line_num}: {error}") from None
+            raise InputError(f"line {line_number}: {error}; is a quote not closed?") from None
     return rows
 
 
-def convert_columns(
-    table: LabelTable, kinds: Mapping[str, TaskKind | None]
-) -> list[tuple[TaskSpec, Array]]:
-    """Return a task and its labels for each column in `kinds`.
-
-    A kind of `None` means that the user did not name the column, so it must look like classes.
-    """
-    if not 1 <= len(kinds) <= TASK_COUNT_MAX:
-        raise InputError(f"found {len(kinds)} columns of labels, expected 1 to {TASK_COUNT_MAX}")
-    for name in kinds.keys() - table.columns.keys():
-        raise InputError(f"there is no column {name!r}; the columns are {', '.join(table.columns)}")
-    return [_convert_column(table, name, kind) for name, kind in kinds.items()]
-
-
-def _convert_column(table: LabelTable, name: str, kind: TaskKind | None) -> tuple[TaskSpec, Array]:
-    cells = table.columns[name]
-
-    def describe_cell(cell: str) -> str:
-        return f"line {table.line_numbers[cells.index(cell)]}: {name} = {reprlib.repr(cell)}"
-
-    values = [
-        cell
-        for cell in dict.fromkeys(cells)
-        if cell not in _MISSING_VALUES and (cell or kind == "multi_label")
-    ]
-    if not any(values):
-        raise InputError(f"the column {name[:80]!r} has no label; select the tasks with --task")
-    items = {value: _split_list(value) if kind == "multi_label" else [value] for value in values}
-    classes = {item for value_items in items.values() for item in value_items}
-    is_numeric = kind == "count" or all(map(_NUMBER_PATTERN.fullmatch, classes))
-    integers = {item: _parse_integer(item) for item in classes}
-    for value in values:
-        if _DAMAGED_CELL_PATTERN.search(value):
-            raise InputError(f"{describe_cell(value)} has a control character or a formula's error")
-        if is_numeric and any(integers[item] is None for item in items[value]):
-            raise InputError(f"{describe_cell(value)}, expected a whole number, such as 12")
-        if kind is None and not is_numeric and _LIST_SEPARATOR_PATTERN.search(value):
-            raise InputError(
-                f"{describe_cell(value)} looks like a list; select the tasks with "
-                f"--task {name}=multi-label or --task {name}"
-            )
-    label_count = sum(cell in items for cell in cells)
-    if (
-        kind is None
-        and label_count >= _IDENTIFIER_COLUMN_ROWS_MIN
-        and len(values) > label_count / 2
-    ):
-        raise InputError(
-            f"the column {name[:80]!r} has {len(values)} distinct values in {label_count} rows, "
-            "so it does not hold classes; select the tasks with --task"
-        )
-    if is_numeric:
-        indices = {item: number for item, number in integers.items() if number is not None}
-    else:
-        indices = {item: index for index, item in enumerate(sorted(classes))}
-    class_count = 1 if kind == "count" else max(indices.values(), default=0) + 1
-    if is_numeric and kind in (None, "classification"):
-        class_count = max(class_count, 2)
-    class_names = [] if is_numeric else list(indices)
-    if class_count == 1 and kind in (None, "classification"):
-        raise InputError(f"the column {name[:80]!r} has only the class {values[0][:80]!r}")
-    fields = {"name": name, "class_count": class_count, "class_names": class_names}
-    try:
-        task = msgspec.convert(fields | {"kind": kind or "classification"}, TaskSpec)
-    except msgspec.ValidationError as error:
-        raise InputError(f"the column {name[:80]!r} is not a valid task: {error}") from None
-    labels_by_value = {}
-    for value in values:
-        label = [indices[item] if is_numeric else item for item in items[value]]
-        try:
-            labels_by_value[value] = task.encode_label(label if kind == "multi_label" else label[0])
-        except ValueError as error:
-            raise InputError(f"{describe_cell(value)}: {error}") from None
-    return task, np.array([labels_by_value.get(cell, NO_LABEL) for cell in cells], np.int64)
-
-
-def _parse_integer(text: str) -> int | None:
-    match = _INTEGER_PATTERN.fullmatch(text)
-    number = float(match[1] or match[2]) if match else 0.5
-    return int(number) if number.is_integer() else None
-
-
-def _split_list(value: str) -> list[str]:
-    """Read "pram;dog", and also "['pram', 'dog']", as pandas writes a list."""
-    items = (item.strip(" '\"") for item in _LIST_SEPARATOR_PATTERN.split(value.strip("[]")))
-    return [item for item in items if item not in _EMPTY_SET_VALUES]
+def _check_quoted_lines(cells: list[str], delimiter: str) -> None:
+    """A stray quote is valid CSV if another follows, so `strict=True` would not find it."""
+    for line in (line for cell in cells for line in cell.lower().splitlines()[1:]):
+        parts = line.split(delimiter)
+        if len(parts) > 1 and any(part.strip(' "').endswith(IMAGE_SUFFIXES) for part in parts):
+            raise csv.Error(f"a quoted cell contains the row {line[:80]!r}")

@@ -10,7 +10,7 @@ import math
 import reprlib
 import unicodedata
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -105,7 +105,7 @@ class TaskSpec(Settings, frozen=True, omit_defaults=True):
                 return value
             raise ValueError(f"{reprlib.repr(value)} is not a count from 0 to {COUNT_MAX}")
         if self.kind == "classification":
-            return self._find_class_index(value)
+            return self.find_class_index(value)
         if not isinstance(value, list | tuple) or len(value) > MULTI_LABEL_CLASS_COUNT_MAX:
             raise ValueError(f"{reprlib.repr(value)} is not a list of classes of {self.name}")
         return self._encode_class_set(value)
@@ -122,6 +122,15 @@ class TaskSpec(Settings, frozen=True, omit_defaults=True):
         indices = _index_class_names(self.class_names)
         return indices[name] if name in indices else indices.get(normalize_class_name(name))
 
+    def check_class_indices(self, indices: Iterable[int]) -> None:
+        """Raise `ValueError` if one of `indices` is also the name of another class."""
+        for index in indices:
+            if self.find_class_name(str(index)) not in (None, index):
+                raise ValueError(
+                    f"{index} could be the class '{index}' of {self.name}, or an index of "
+                    f"{reprlib.repr(list(self.class_names))}; write class names as strings"
+                )
+
     def _encode_class_set(self, items: Sequence[object]) -> int:
         types = set(map(type, items))
         if types == {bool} and len(items) == self.class_count:
@@ -137,19 +146,15 @@ class TaskSpec(Settings, frozen=True, omit_defaults=True):
                 f"{reprlib.repr(items)} could be a mask or class indices of {self.name}; "
                 "write class names, or true or false for each class"
             )
-        return sum({1 << self._find_class_index(item) for item in items})
+        return sum({1 << self.find_class_index(item) for item in items})
 
-    def _find_class_index(self, value: object) -> int:
-        named = self.find_class_name(str(value)) if type(value) in (int, str) else None
+    def find_class_index(self, value: object) -> int:
+        """Read an index or a name, or raise `ValueError`."""
         if type(value) is int and 0 <= value < self.class_count:
-            if named is not None and named != value:
-                raise ValueError(
-                    f"{value} could be the class {self.class_names[named]!r} of {self.name}, or "
-                    f"the index of {self.class_names[value]!r}; write the class name as a string"
-                )
+            self.check_class_indices([value])
             return value
-        if named is not None:
-            return named
+        if isinstance(value, str) and (index := self.find_class_name(value)) is not None:
+            return index
         names = f" or one of {reprlib.repr(list(self.class_names))}" if self.class_names else ""
         raise ValueError(
             f"{reprlib.repr(value)} is not a class of {self.name}, "
