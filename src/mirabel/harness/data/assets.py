@@ -2,7 +2,7 @@
 
 import pkgutil
 import sys
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import msgspec
@@ -12,6 +12,7 @@ from mirabel.common.files import compute_digest, write_atomically
 from mirabel.harness.data.cache import get_cached_directory
 from mirabel.harness.data.sources import DataSettings, Part, Source, draw_part, open_source
 from mirabel.learning.datasets.datasets import read_dataset_for_model, write_dataset
+from mirabel.learning.fitting.anchoring import anchor_model_file
 from mirabel.learning.fitting.initial_model import ModelSources, create_weights, read_model_inputs
 from mirabel.learning.fitting.initial_training import (
     INITIAL_TRAINING,
@@ -20,6 +21,7 @@ from mirabel.learning.fitting.initial_training import (
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.model import Model, load_model
 from mirabel.learning.model.spec import ModelSpec
+from mirabel.learning.policy.settings import TrainingSettings
 
 _TRAINING_ROWS_PER_TASK = 25_000
 _VALIDATION_ROWS_PER_TASK = 2000
@@ -61,6 +63,16 @@ def prepare_assets(
     )
 
 
+def anchor_assets(assets: Assets, settings: TrainingSettings) -> Assets:
+    """Return `assets` with the version 1 that a fleet with `settings` starts from."""
+    model, weights, _ = anchor_model_file(
+        assets.spec, assets.initial_model_file, assets.validation_file, settings
+    )
+    if model.anchoring is None:
+        return assets
+    return replace(assets, initial_model_file=_cache_model(model.serialize(weights)))
+
+
 def _import_weights(
     source: Source, settings: DataSettings, seed: int, validation_file: Path | None
 ) -> Assets:
@@ -91,12 +103,16 @@ def _import_weights(
             f"expected {', '.join(source.spec.task_names)}"
         )
     content = inputs.model.serialize(create_weights(sources, inputs))
+    return Assets(inputs.model.spec, _cache_model(content), validation_file)
+
+
+def _cache_model(content: bytes) -> Path:
     directory = get_cached_directory(
         "model",
         compute_digest(content),
         lambda directory: write_atomically(directory / "model.safetensors", content),
     )
-    return Assets(inputs.model.spec, directory / "model.safetensors", validation_file)
+    return directory / "model.safetensors"
 
 
 def _compute_architecture_digests(model: Model) -> list[str]:

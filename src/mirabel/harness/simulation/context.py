@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from mirabel.common.errors import InputError
-from mirabel.harness.data.assets import Assets, prepare_assets
+from mirabel.harness.data.assets import Assets, anchor_assets, prepare_assets
 from mirabel.harness.data.pools import ScenePools, load_pools
 from mirabel.harness.scenario import Scenario
 from mirabel.harness.traffic import Traffic
@@ -53,6 +53,6 @@ def create_context(
     pools = load_pools(scenario)
     traffic = Traffic(scenario, pools)
     _check_size(scenario, traffic)
-    assets = prepare_assets(scenario.data, scenario.seed)
-    model = load_model(assets.spec)
+    assets = anchor_assets(prepare_assets(scenario.data, scenario.seed), policy.training)
+    model = load_model(assets.spec).read_architecture(assets.initial_model_file.read_bytes())
     return SimulationContext(scenario, policy, assets, model, pools, traffic, output_directory)

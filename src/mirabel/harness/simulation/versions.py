@@ -80,9 +80,7 @@ class VersionCache:
         blocks = np.unique(rows // _BLOCK_ROW_COUNT)
         for block in blocks[~is_known[blocks]]:
             part = slice(block * _BLOCK_ROW_COUNT, (block + 1) * _BLOCK_ROW_COUNT)
-            features[part] = model.backbone.compute_features(
-                self.weights[digest], self._inputs[part]
-            )
+            features[part] = model.compute_features(self.weights[digest], self._inputs[part])
         is_known[blocks] = True
         probabilities = model.classify_features(heads, features[rows], task_indices)
         return model.decide_labels(probabilities, task_indices)

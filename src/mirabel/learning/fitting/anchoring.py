@@ -1,15 +1,17 @@
 """Decide what the rounds of a new or published model train, and anchor it for that."""
 
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 
 from mirabel.common.errors import InputError
+from mirabel.learning.datasets.datasets import read_dataset_for_model
 from mirabel.learning.model import scales
 from mirabel.learning.model.backbone import Weights
 from mirabel.learning.model.examples import LabelledData
-from mirabel.learning.model.model import Model
-from mirabel.learning.model.spec import NO_LABEL
+from mirabel.learning.model.model import Model, load_model
+from mirabel.learning.model.spec import NO_LABEL, ModelSpec
 from mirabel.learning.policy.settings import TrainingSettings
 
 # A smaller model recovers better by training whole, and its updates are small anyway.
@@ -48,6 +50,15 @@ def anchor_model(
             f"for {model.parameter_count:,} parameters"
         )
     return AnchoredModel(anchored, weights, note)
+
+
+def anchor_model_file(
+    spec: ModelSpec, model_file: Path, validation_file: Path | None, settings: TrainingSettings
+) -> AnchoredModel:
+    content = model_file.read_bytes()
+    model = load_model(spec).read_architecture(content)
+    gate_data = read_dataset_for_model(validation_file, spec) if validation_file else None
+    return anchor_model(model, model.deserialize(content), gate_data, settings)
 
 
 def _measure_anchors(

@@ -89,7 +89,11 @@ _ADAM = {
     "training.replay_fraction": 0.15,
 }
 
-_NO_LOCAL_TRAINING = {"training.enabled": False, "serving.learning_refusal_fraction": 0.0}
+_NO_LOCAL_TRAINING = {
+    "training.enabled": False,
+    "training.parameters": "all",
+    "serving.learning_refusal_fraction": 0.0,
+}
 
 _ORACLE_TRAINING = {
     "step_count": 3000,
