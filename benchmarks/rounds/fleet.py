@@ -21,7 +21,7 @@ from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.aggregation import ModelAggregator
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.protocol.aggregator import RoundBase
-from mirabel.coordinator.protocol.records import VersionDetails
+from mirabel.coordinator.protocol.records import Architecture, VersionDetails
 from mirabel.harness.data.assets import prepare_assets
 from mirabel.harness.data.sources import DataSettings
 from mirabel.learning.exchange.updates import create_random_update, decode_update
@@ -128,7 +128,9 @@ class Fleet:
             self.operator.download_model, (manifest.base_version, manifest.version)
         )
         base = RoundBase(manifest.base_version, VersionDetails(), {STABLE: base_model}, True)
-        summaries = dict.fromkeys(counted, aggregator.summarize_update(None, shared_update))
+        summaries = dict.fromkeys(
+            counted, aggregator.summarize_update(Architecture(), shared_update)
+        )
         plan = aggregator.plan_round(base, summaries)
         result = aggregator.finish_round(base, plan, {STABLE: total.data})
         expected = result.models[STABLE].model_bytes

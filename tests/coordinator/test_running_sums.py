@@ -9,7 +9,7 @@ from mirabel.common.files import compute_digest
 from mirabel.coordinator.aggregation import ModelAggregator
 from mirabel.coordinator.protocol.aggregator import RoundBase
 from mirabel.coordinator.protocol.messages import Sum, SumTerm
-from mirabel.coordinator.protocol.records import VersionDetails
+from mirabel.coordinator.protocol.records import Architecture, VersionDetails
 from mirabel.coordinator.storage.segments import UploadEntry
 from mirabel.learning.exchange.updates import TrainingRecord, decode_update, encode_update
 from mirabel.learning.exchange.variants import Variant, VariantTable
@@ -43,11 +43,13 @@ def create_update(random, scale=1.0, count_factor=1, variant=0):
 
 def count_reads(aggregator, payloads, presummed_ids, requested_ids, round_number=1):
     """Check the sum of `requested_ids`, and return how many updates had to be read for it."""
-    summaries = {key: aggregator.summarize_update(None, item) for key, item in payloads.items()}
+    summaries = {
+        key: aggregator.summarize_update(Architecture(), item) for key, item in payloads.items()
+    }
     digests = {key: compute_digest(item) for key, item in payloads.items()}
     for key in presummed_ids:
         entry = UploadEntry(round_number, key, digests[key], len(payloads[key]), summaries[key])
-        aggregator.presum_update(None, entry, payloads[key])
+        aggregator.presum_update(Architecture(), entry, payloads[key])
     table = VariantTable((Variant(variant=1, created_version=1, trained_version=1),))
     base = RoundBase(
         1, VersionDetails(table), dict.fromkeys((0, 1), aggregator.initial_model), True
@@ -55,7 +57,7 @@ def count_reads(aggregator, payloads, presummed_ids, requested_ids, round_number
 
     def sum_terms(terms):
         items = ((payloads[term.box_id], term.coefficients) for term in terms)
-        return aggregator.sum_updates(None, items)
+        return aggregator.sum_updates(Architecture(), items)
 
     read_count = 0
     for target in aggregator.plan_round(base, summaries).targets.values():
@@ -70,7 +72,7 @@ def count_reads(aggregator, payloads, presummed_ids, requested_ids, round_number
         )
         expected = np.frombuffer(sum_terms(terms), np.float32)
         actual = np.frombuffer(
-            aggregator.add_sums(None, [partial_sum, sum_terms(remaining)]), np.float32
+            aggregator.add_sums(Architecture(), [partial_sum, sum_terms(remaining)]), np.float32
         )
         assert np.abs(actual - expected).max() <= 1e-4 * np.abs(expected).max()
         read_count += len(remaining)
@@ -125,7 +127,9 @@ def test_each_variant_has_a_sum_of_its_own(tmp_path):
 
 def test_a_closer_of_release_0_1_gets_its_coefficient_for_each_head(tmp_path):
     model, payload = load_model(SMALL_SPEC), create_update(np.random.default_rng(6))
-    total = create_aggregator(tmp_path, "dpp").sum_updates(None, [(payload, (2.0, 3.0, 0.0))])
+    total = create_aggregator(tmp_path, "dpp").sum_updates(
+        Architecture(), [(payload, (2.0, 3.0, 0.0))]
+    )
     actual = model.view_parameters(np.frombuffer(total, np.float32))
     for name, tensor in model.view_parameters(decode_update(model, payload)[1]).items():
         factors = [3.0] * 4 + [0.0] * 3 if name in (HEAD_WEIGHT, HEAD_BIAS) else 2.0

@@ -120,14 +120,20 @@ class OperatorClient:
         return manifests
 
     def download_model(self, version: int, variant: int = 0) -> bytes:
+        """Return one ordinary model file. An anchored model is folded."""
+        from mirabel.learning.model.base_weights import export_model
+
         pointer = self._call("GET", f"/v1/versions/{version}", ModelPointer)
         digests = {0: pointer.digest} | {item.variant: item.digest for item in pointer.variants}
         if (digest := digests.get(variant)) is None:
             numbers = ", ".join(map(str, digests))
             raise OperationError(f"version {version} has no variant {variant}; it has {numbers}")
+        return export_model(self._download_file(digest), self._download_file)
+
+    def _download_file(self, digest: str) -> bytes:
         content = self.send_with_failover("GET", f"/v1/models/{digest}")
         if compute_digest(content) != digest:
-            raise OperationError(f"the download of version {version} does not match {digest}")
+            raise OperationError(f"the download of model file {digest} does not match that digest")
         return content
 
     def explain_box(self, box_id: str, round_number: int | None = None) -> BoxExplanation:

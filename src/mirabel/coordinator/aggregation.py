@@ -13,7 +13,7 @@ from mirabel.common.files import Bytes, compute_digest, write_atomically
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.protocol.aggregator import Comparison, RoundBase
 from mirabel.coordinator.protocol.messages import Sum, SumTerm
-from mirabel.coordinator.protocol.records import Tasks
+from mirabel.coordinator.protocol.records import Architecture, Tasks
 from mirabel.coordinator.running_sums import RunningSums
 from mirabel.coordinator.storage.segments import UploadEntry
 from mirabel.learning.aggregation.aggregation import sum_updates
@@ -26,7 +26,9 @@ from mirabel.learning.exchange.updates import (
     inspect_update,
 )
 from mirabel.learning.exchange.variants import STABLE, GateReference
-from mirabel.learning.model.backbone import FloatArray
+from mirabel.learning.fitting.anchoring import anchor_model
+from mirabel.learning.model.backbone import FloatArray, Weights
+from mirabel.learning.model.base_weights import ModelFiles, split_model
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.model import (
     HEAD_BIAS,
@@ -37,6 +39,7 @@ from mirabel.learning.model.model import (
 )
 from mirabel.learning.model.model_files import decode_description, decode_tensors
 from mirabel.learning.model.quality import Assessment, assess_model
+from mirabel.learning.model.scales import Anchoring
 from mirabel.learning.policy.policies import get_policy
 
 _SUMMARY_DECODER = msgspec.msgpack.Decoder(UpdateSummary)
@@ -50,16 +53,17 @@ class ModelAggregator:
         self._config = config
         self._model = load_model(fleet.model)
         self.policy = get_policy(fleet.policy, fleet.policy_overrides)
-        self.expected_update_bytes = estimate_update_bytes(
-            self._model, self.policy.codec.update_bits
-        )
         try:
             self.initial_model = config.initial_model_file.read_bytes()
-            self._model.deserialize(self.initial_model)
+            first_model = self.get_model(None, self.read_architecture(self.initial_model).anchoring)
+            first_model.deserialize(self.initial_model)
         except (OSError, InvalidModelError) as error:
             raise InputError(
                 f"initial_model_file = '{config.initial_model_file}': {error}"
             ) from None
+        self.expected_update_bytes = estimate_update_bytes(
+            first_model, self.policy.codec.update_bits
+        )
         if config.validation_file is not None and not config.validation_file.exists():
             raise InputError(f"validation_file = '{config.validation_file}' does not exist")
         self._running_sums = RunningSums()
@@ -68,17 +72,18 @@ class ModelAggregator:
         self._gate_lock = threading.Lock()
         self._gate_file = config.validation_file
         self.gate_data_digest: str | None = None
-        self._closer: tuple[tuple[Tasks, Tasks], RoundCloser] | None = None
+        self._closer: tuple[tuple[Architecture, Tasks], RoundCloser] | None = None
 
-    def get_model(self, tasks: Tasks) -> Model:
-        return self._model.replace_tasks(tasks) if tasks else self._model
+    def get_model(self, tasks: Tasks, anchoring: Anchoring | None = None) -> Model:
+        model = self._model.replace_tasks(tasks) if tasks else self._model
+        return model.replace_anchoring(anchoring)
 
     def list_task_names(self, tasks: Tasks) -> tuple[str, ...]:
         return tuple(task.name for task in tasks or self._model.spec.tasks)
 
-    def summarize_update(self, tasks: Tasks, payload: Bytes) -> bytes:
+    def summarize_update(self, architecture: Architecture, payload: Bytes) -> bytes:
         """Return the `UploadEntry.summary` of `payload`, or raise `InvalidUpdateError`."""
-        return msgspec.msgpack.encode(inspect_update(self.get_model(tasks), payload))
+        return msgspec.msgpack.encode(inspect_update(self.get_model(*architecture), payload))
 
     def count_gate_labels(self, known_tasks: Tasks, content: bytes) -> dict[str, int]:
         with tempfile.NamedTemporaryFile(
@@ -107,37 +112,62 @@ class ModelAggregator:
             return content
         return self.get_model(tasks).serialize(decode_tensors(content))
 
-    def read_tasks(self, content: bytes) -> Tasks:
+    def read_architecture(self, content: bytes) -> Architecture:
         model = self._model.read_architecture(content)
-        return None if model is self._model else model.spec.tasks
+        tasks = model.spec.tasks
+        return Architecture(None if tasks == self._model.spec.tasks else tasks, model.anchoring)
+
+    def split_model(self, content: bytes) -> ModelFiles:
+        model = self._model.read_architecture(content)
+        weights = model.deserialize(content)
+        return split_model(model, weights) if model.trains_scales else ModelFiles(content)
+
+    def convert_model(
+        self, base: RoundBase, content: bytes, may_anchor: bool
+    ) -> tuple[ModelFiles, str]:
+        model = self._model.read_architecture(content)
+        weights, plain = model.deserialize(content), model.replace_anchoring(None)
+        with self._gate_lock:
+            architecture = Architecture(self.read_architecture(content).tasks)
+            data = self._load_closer(architecture, base.known_tasks).gate.get_data()
+        converted, weights, note = anchor_model(model, weights, data, self.policy.training)
+        if converted.anchoring and not may_anchor:
+            converted, weights = plain, converted.fold_weights(weights)
+            note = "Boxes train all parameters, since a box or a replica runs 0.2.0 or older"
+        if model is converted is plain:
+            return ModelFiles(content), note
+        return split_model(converted, weights), note
 
     def measure_stable_model(self, base: RoundBase) -> GateReference:
         weights = self._decode_base(base).weights[STABLE]
         with self._gate_lock:
-            gate = self._load_closer(base.details.tasks, base.known_tasks).gate
+            gate = self._load_closer(base.details.architecture, base.known_tasks).gate
             return gate.create_reference(weights, base.details.table.gate_reference)
 
-    def compare_model(self, base: RoundBase, content: bytes) -> Comparison:
-        tasks = self.read_tasks(content)
-        model = self.get_model(tasks)
-        weights = model.deserialize(content)
+    def compare_model(self, base: RoundBase, files: ModelFiles) -> Comparison:
+        architecture = self.read_architecture(files.content)
+        model = self.get_model(*architecture)
+        weights = _decode_files(model, files)
         with self._gate_lock:
-            gate = self._load_closer(tasks, base.known_tasks).gate
+            gate = self._load_closer(architecture, base.known_tasks).gate
             if defect := gate.check_finite(weights).defect:
                 raise InvalidModelError(f"the model cannot serve: {defect}")
             reference, data = gate.create_reference(weights, None), gate.get_data()
         if len(data) == 0:
             return Comparison(reference, Assessment({}, {}, []))
-        stable = self.get_model(base.details.tasks).prepare(self._decode_base(base).weights[STABLE])
+        stable_model = self.get_model(*base.details.architecture)
+        stable = stable_model.prepare(self._decode_base(base).weights[STABLE])
         return Comparison(reference, assess_model(model.prepare(weights), data, stable))
 
     def plan_round(self, base: RoundBase, summaries: Mapping[str, bytes]) -> RoundPlan:
         decoded = {box_id: _SUMMARY_DECODER.decode(item) for box_id, item in summaries.items()}
-        planner = RoundCloser(self.get_model(base.details.tasks), self.policy, None)
+        planner = RoundCloser(self.get_model(*base.details.architecture), self.policy, None)
         return planner.plan_round(self._decode_base(base), decoded, base.allows_variants)
 
-    def sum_updates(self, tasks: Tasks, items: Iterable[tuple[Bytes, Sequence[float]]]) -> Bytes:
-        model = self.get_model(tasks)
+    def sum_updates(
+        self, architecture: Architecture, items: Iterable[tuple[Bytes, Sequence[float]]]
+    ) -> Bytes:
+        model = self.get_model(*architecture)
         corrections = np.zeros(model.parameter_count, np.float32)
 
         def scale_heads(payload: Bytes, coefficients: Sequence[float]) -> tuple[Bytes, float]:
@@ -149,8 +179,8 @@ class ModelAggregator:
         total += corrections
         return total.view(np.uint8).data
 
-    def presum_update(self, tasks: Tasks, entry: UploadEntry, payload: Bytes) -> None:
-        record, delta = decode_update(self.get_model(tasks), payload)
+    def presum_update(self, architecture: Architecture, entry: UploadEntry, payload: Bytes) -> None:
+        record, delta = decode_update(self.get_model(*architecture), payload)
         group, score = self._scorer.get_group(record), self._scorer.compute_score(record)
         key, norm = (entry.box_id, entry.digest), _SUMMARY_DECODER.decode(entry.summary).norm
         self._running_sums.add_update(entry.round, group, key, delta, score, norm)
@@ -171,8 +201,8 @@ class ModelAggregator:
         terms = [SumTerm(*key, (value,)) for key, value in reduction.coefficients.items()]
         return reduction.partial_sum.view(np.uint8).data, terms
 
-    def add_sums(self, tasks: Tasks, partial_sums: Sequence[Bytes]) -> Bytes:
-        total = np.zeros(self.get_model(tasks).parameter_count, np.float32)
+    def add_sums(self, architecture: Architecture, partial_sums: Sequence[Bytes]) -> Bytes:
+        total = np.zeros(self.get_model(*architecture).parameter_count, np.float32)
         for partial_sum in partial_sums:
             total += np.frombuffer(partial_sum, total.dtype)
         return total.view(np.uint8).data
@@ -182,20 +212,23 @@ class ModelAggregator:
     ) -> RoundResult:
         vectors = {variant: np.frombuffer(total, np.float32) for variant, total in totals.items()}
         with self._gate_lock:
-            closer = self._load_closer(base.details.tasks, base.known_tasks)
+            closer = self._load_closer(base.details.architecture, base.known_tasks)
             return closer.finish_round(self._decode_base(base), plan, vectors)
 
     def _decode_base(self, base: RoundBase) -> BaseVersion:
-        model = self.get_model(base.details.tasks)
-        weights = {variant: model.deserialize(content) for variant, content in base.models.items()}
+        model = self.get_model(*base.details.architecture)
+        weights = {
+            variant: _decode_files(model, ModelFiles(content, base.base_content))
+            for variant, content in base.models.items()
+        }
         return BaseVersion(base.version, base.details.table, weights, base.box_count)
 
-    def _load_closer(self, tasks: Tasks, known_tasks: Tasks) -> RoundCloser:
-        if self._closer is None or self._closer[0] != (tasks, known_tasks):
+    def _load_closer(self, architecture: Architecture, known_tasks: Tasks) -> RoundCloser:
+        if self._closer is None or self._closer[0] != (architecture, known_tasks):
             self._closer = None  # it holds a copy of the inputs
             data = self._read_gate_data(self._gate_file, known_tasks) if self._gate_file else None
-            closer = RoundCloser(self.get_model(tasks), self.policy, data)
-            self._closer = ((tasks, known_tasks), closer)
+            closer = RoundCloser(self.get_model(*architecture), self.policy, data)
+            self._closer = ((architecture, known_tasks), closer)
         return self._closer[1]
 
     def _read_gate_data(self, path: Path, known_tasks: Tasks) -> LabelledData:
@@ -209,6 +242,10 @@ class ModelAggregator:
         except InputError as error:
             name = f"validation_file = '{path}'" if is_configured else "the gate's data"
             raise InputError(str(error).replace(str(path), name)) from None
+
+
+def _decode_files(model: Model, files: ModelFiles) -> Weights:
+    return model.deserialize(files.content, lambda _: files.base_content or b"")
 
 
 def _add_head_corrections(

@@ -4,7 +4,7 @@ Every request carries `Authorization: Bearer <credential>`. Bodies are JSON unle
 
     POST /v1/reports                     Report -> Directive, both MessagePack
     GET  /v1/model                       ModelPointer, from a linearizable read
-    GET  /v1/models/{digest}             safetensors bytes; supports Range
+    GET  /v1/models/{digest}             a model file, or the base file that one names; Range
     GET  /v1/deltas/{digest}             bytes that rebuild model `digest` from its base; Range
     PUT  /v1/rounds/{round}/updates/{box_id}    update bytes -> Receipt
     GET  /v1/rounds/{round}/updates/{box_id}    UploadStatus
@@ -117,6 +117,7 @@ class Report(Message, frozen=True, array_like=True):
     witness: Witness | None = None  # sent after a directive that contradicts it
     witness_version: NonNegativeInt | None = None  # of the witness that the box holds, or 0
     drift: DriftStatus = DriftStatus()
+    model_format: NonNegativeInt = 2  # the newest that the box loads, unless it runs 0.1.0
 
 
 class Directive(Message, frozen=True, array_like=True):

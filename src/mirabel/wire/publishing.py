@@ -23,6 +23,7 @@ class Publication(Message, frozen=True, kw_only=True):
     # By task, on the gate's data: the published model, and the stable model before it.
     gate_accuracies: dict[str, float]
     previous_gate_accuracies: dict[str, float]
+    note: str | None = None  # on what boxes train
 
 
 class GateData(Message, frozen=True):

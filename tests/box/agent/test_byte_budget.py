@@ -13,7 +13,9 @@ MEGABYTE = 1_000_000
 def open_budget(directory, *date):
     """Open a budget of 1 MB a day in April, for a model of 0.1 MB."""
     wall_time_s = datetime(*date, tzinfo=UTC).timestamp()
-    return ByteBudget(directory, 30 * MEGABYTE, 100_000, lambda: wall_time_s, lambda: 0.0)
+    budget = ByteBudget(directory, 30 * MEGABYTE, lambda: wall_time_s, lambda: 0.0)
+    budget.model_bytes = 100_000
+    return budget
 
 
 def spend_bytes(budget, byte_count):
@@ -60,7 +62,8 @@ def test_clock_that_restarts_in_1970_still_accrues_the_budget(tmp_path, first_da
 
     for _ in range(45):  # one boot a day
         uptime_s = 0
-        budget = ByteBudget(tmp_path, 30 * MEGABYTE, 100_000, get_uptime_s, get_uptime_s)
+        budget = ByteBudget(tmp_path, 30 * MEGABYTE, get_uptime_s, get_uptime_s)
+        budget.model_bytes = 100_000
         uptime_s, byte_count = DAY_S, 0
         while budget.allows_transfer(Priority.DOWNLOAD, 10_000):
             budget.add_bytes(10_000)

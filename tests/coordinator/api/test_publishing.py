@@ -60,6 +60,10 @@ async def commit_updates(replica, payloads):
     return await replica.decide_round(round_number)
 
 
+def create_three_updates(model):
+    return {f"south-{index}": create_random_update(model, index) for index in (1, 2, 3)}
+
+
 def create_novel_update(model):
     record = TrainingRecord((100, 100), (60, 10), (0.5, 0.5), 10, drift_scores=(20, 0))
     delta = np.random.default_rng(1).standard_normal(model.parameter_count, np.float32)
@@ -116,21 +120,21 @@ async def test_a_model_with_a_new_task_goes_to_a_canary_then_to_all_and_back(rep
     assert (await read_directive(replica, "south-1")).model.variants == ()
     route = f"/v1/models/{result['digest']}"
     assert (await replica.send_request("GET", route, "south-1", "box"))[0] == 404
-    manifest = await commit_updates(replica, {"south-1": create_random_update(replica.model, 0)})
+    manifest = await commit_updates(replica, create_three_updates(replica.model))
     assert manifest.variants[0].model_digest == result["digest"]
 
     with pytest.raises(OperationError, match=r"0\.1\.0 cannot load: old-box"):
         await run_command(replica, "promote")
     assert (await run_command(replica, "promote", "--force"))["version"] == 4
     assert await replica.send_request("GET", route, "south-1", "box") == (200, path.read_bytes())
-    manifest = await commit_updates(replica, {"south-1": create_random_update(model, 0)})
+    manifest = await commit_updates(replica, create_three_updates(model))
     assert (manifest.version, manifest.variants, len(manifest.task_weights)) == (5, (), 3)
     assert len((await read_directive(replica, "south-1")).guidance.weights) == 3
     with pytest.raises(OperationError, match="has no canary"):
         await run_command(replica, "promote")
 
     await asyncio.to_thread(replica.operator.roll_back, 1)
-    manifest = await commit_updates(replica, {"south-1": create_random_update(replica.model, 0)})
+    manifest = await commit_updates(replica, create_three_updates(replica.model))
     assert (manifest.version, len(manifest.task_weights)) == (7, 2)
     _, other_path = write_model(replica, "other", TaskSpec("seats", 2))
     with pytest.raises(OperationError, match="task 2 conflicts"):

@@ -7,6 +7,7 @@ import msgspec
 from mirabel.common.files import compute_digest
 from mirabel.coordinator.protocol.aggregator import Comparison
 from mirabel.coordinator.protocol.messages import SumTerm
+from mirabel.coordinator.protocol.records import Architecture
 from mirabel.learning.aggregation.closing import (
     Contribution,
     NewModel,
@@ -15,6 +16,7 @@ from mirabel.learning.aggregation.closing import (
     TargetPlan,
 )
 from mirabel.learning.exchange.variants import STABLE, GateReference, Variant, VariantTable
+from mirabel.learning.model.base_weights import ModelFiles
 from mirabel.learning.model.quality import Assessment
 
 
@@ -35,13 +37,19 @@ class ListingAggregator:
     def count_gate_labels(self, known_tasks, content):
         return {"task": 1}
 
-    def read_tasks(self, content):
-        return None
+    def read_architecture(self, content):
+        return Architecture()
+
+    def split_model(self, content):
+        return ModelFiles(content)
+
+    def convert_model(self, base, content, may_anchor):
+        return ModelFiles(content, b"base of " + content if may_anchor else None), ""
 
     def measure_stable_model(self, base):
         return GateReference(self.gate_data_digest or "", (1.0,), (1.0,))
 
-    def compare_model(self, base, content):
+    def compare_model(self, base, files):
         return Comparison(self.measure_stable_model(base), Assessment({}, {}, []))
 
     def plan_round(self, base, summaries):
@@ -54,10 +62,10 @@ class ListingAggregator:
             targets.setdefault(variant, TargetPlan(parent, {})).coefficients[box_id] = 1.0
         return RoundPlan(targets, {}, {}, (1.0,))
 
-    def sum_updates(self, tasks, items):
+    def sum_updates(self, architecture, items):
         return msgspec.json.encode([(compute_digest(item), scales[0]) for item, scales in items])
 
-    def presum_update(self, tasks, entry, payload):
+    def presum_update(self, architecture, entry, payload):
         self._presummed[entry.round].add((entry.box_id, entry.digest))
 
     def list_presummed(self, round_number):
@@ -76,7 +84,7 @@ class ListingAggregator:
         partial_sum = msgspec.json.encode([(key[1], count) for key, count in presummed.items()])
         return partial_sum, [SumTerm(*key, (count,)) for key, count in residuals.items() if count]
 
-    def add_sums(self, tasks, partial_sums):
+    def add_sums(self, architecture, partial_sums):
         return msgspec.json.encode(
             [term for item in partial_sums for term in msgspec.json.decode(item)]
         )

@@ -49,13 +49,12 @@ class ByteBudget:
         self,
         data_dir: Path,
         bytes_max: int | None,
-        model_bytes: int,
         get_wall_time_s: Callable[[], float],
         get_uptime_s: Callable[[], float] = time.monotonic,
     ) -> None:
         self._path = data_dir / "traffic.json"
         self._bytes_max = bytes_max
-        self._model_bytes = model_bytes
+        self.model_bytes = 0  # the size of the installed version's file, without its base file
         self._get_wall_time_s = get_wall_time_s
         self._get_uptime_s = get_uptime_s
         self._clock_offset_s = -get_uptime_s()  # the budget's clock minus the uptime
@@ -72,7 +71,7 @@ class ByteBudget:
         if self._bytes_max is None:
             return True
         allowed_bytes = self._bytes_max * self._advance_month()
-        return self._used_bytes + byte_count + priority * self._model_bytes <= allowed_bytes
+        return self._used_bytes + byte_count + priority * self.model_bytes <= allowed_bytes
 
     def get_unsaved_usage(self) -> Usage | None:
         """Return what to pass to `write_usage`, or `None` if the file covers the traffic so far."""

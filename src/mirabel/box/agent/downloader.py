@@ -26,11 +26,12 @@ class ModelDownloader:
         self._downloads: dict[str, bytearray] = {}
         self._complete_paths: set[str] = set()
         self._target_digest = ""
+        self._base_path = ""
 
     async def fetch_model(self, target: ModelFile) -> Bytes:
         """Return the verified content of `target`, rebuilt from a stored file if possible."""
         if target.digest != self._target_digest:
-            self.discard_downloads()
+            self._discard_version_downloads()
             self._target_digest = target.digest
         path = f"/v1/models/{target.digest}"
         if path not in self._downloads:
@@ -39,16 +40,30 @@ class ModelDownloader:
                     return rebuilt
             except (RefusedError, InvalidModelError) as error:
                 logger.warning("delta_unusable", extra={"error": str(error)})
-        content = await self._download_file(path)
-        if await self._context.disk.run(compute_digest, content) != target.digest:
-            self.discard_downloads()
-            self._context.client.fail_over_from(self._context.client.current_url)
-            raise UnavailableError(f"the download of version {target.version} fails its digest")
-        return content
+        return await self._download_verified(target.digest)
+
+    async def fetch_base(self, digest: str) -> Bytes:
+        """On a slow link this outlasts many versions, so a new target does not discard it."""
+        self._base_path = f"/v1/models/{digest}"
+        return await self._download_verified(digest)
 
     def discard_downloads(self) -> None:
-        self._downloads.clear()
-        self._complete_paths.clear()
+        self._base_path = ""
+        self._discard_version_downloads()
+
+    def _discard_version_downloads(self) -> None:
+        self._downloads = {
+            path: content for path, content in self._downloads.items() if path == self._base_path
+        }
+        self._complete_paths &= {self._base_path}
+
+    async def _download_verified(self, digest: str) -> Bytes:
+        content = await self._download_file(f"/v1/models/{digest}")
+        if await self._context.disk.run(compute_digest, content) != digest:
+            self.discard_downloads()
+            self._context.client.fail_over_from(self._context.client.current_url)
+            raise UnavailableError(f"the download of model file {digest} fails its digest")
+        return content
 
     async def _rebuild_model(self, target: ModelFile) -> bytes | None:
         newest = self._planner.pointer

@@ -16,7 +16,7 @@ from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.downloader import ModelDownloader
 from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.agent.model_planner import Fetch, ModelPlanner
-from mirabel.box.storage.models import ModelFile, ModelStore, VersionFloor
+from mirabel.box.storage.models import ModelFile, ModelStore, VersionFloor, read_base_digest
 from mirabel.common.backoff import generate_backoffs
 from mirabel.common.files import Bytes
 from mirabel.learning.model.model import InvalidModelError
@@ -79,7 +79,7 @@ class ModelInstaller:
             await self._announce_installed_model()
         while fetch := self.planner.plan_fetch():
             is_affordable = context.budget.allows_transfer(
-                Priority.UPLOAD, context.model.file_bytes
+                Priority.UPLOAD, context.budget.model_bytes
             )
             if fetch.is_candidate and not is_affordable:
                 return
@@ -91,16 +91,25 @@ class ModelInstaller:
         file, disk = fetch.file, self._context.disk
         if file not in self.planner.files or not await disk.run(self._store.read_model, file):
             content = await self._downloader.fetch_model(file)
-            await disk.run(self._write_file, file, content, self.planner.remove_obsolete_files())
+            digest, base = read_base_digest(content), None
+            if digest and not await disk.run(self._store.has_base, digest):
+                base = await self._downloader.fetch_base(digest)
+            obsolete = self.planner.remove_obsolete_files()
+            await disk.run(self._write_files, file, content, base, obsolete)
         self._downloader.discard_downloads()
         self.planner.finish_fetch(fetch)
         if not fetch.is_candidate:
             await disk.run(self._store.write_selection, file)
 
-    def _write_file(self, file: ModelFile, content: Bytes, obsolete: list[ModelFile]) -> None:
+    def _write_files(
+        self, file: ModelFile, content: Bytes, base: Bytes | None, obsolete: list[ModelFile]
+    ) -> None:
         self._store.delete_models(obsolete)
+        self._store.delete_unused_bases(digest := read_base_digest(content))
+        if digest and base is not None:
+            self._store.write_base(digest, base)
         # The server must be able to load it.
-        self._context.model.read_architecture(content).deserialize(content)
+        self._context.model.read_architecture(content).deserialize(content, self._store.map_base)
         self._store.write_model(file, content)
 
     async def _read_current_version(self) -> None:
@@ -118,6 +127,7 @@ class ModelInstaller:
         file = self.planner.installed
         if not (file and self._is_minimum_proven and file.version >= self.planner.minimum_version):
             return
+        self._context.budget.model_bytes = self._store.get_path(file).stat().st_size
         if self._floor and file.version > self._get_announced_version():
             try:
                 await self._context.disk.run(self._floor.write_version, file.version)

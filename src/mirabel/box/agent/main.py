@@ -26,6 +26,7 @@ from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.messages import RequestChange
 from mirabel.common.allocator import release_free_memory, release_large_blocks_on_free
 from mirabel.learning.model.model import Model
+from mirabel.learning.model.model_files import NEWEST_FORMAT
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.report_timing import get_tick_interval_s, is_flush_due
 from mirabel.scheduling.upload_timing import scale_to_period
@@ -123,6 +124,7 @@ class Agent:
             model_wrong=model_wrong,
             software_version=SOFTWARE_VERSION,
             settings_checksums=self._settings_checksums,
+            model_format=NEWEST_FORMAT,
             has_version_floor=self._context.config.version_floor_file is not None,
         )
 
@@ -225,8 +227,6 @@ async def serve_agent(
     budget = ByteBudget(
         config.data_dir,
         config.monthly_bytes_max,
-        # Reading the size builds a user's model, which delays the first announcement by a second.
-        0 if config.monthly_bytes_max is None else model.file_bytes,
         lambda: time.time() + hooks.get_wall_clock_offset_s(),
     )
     urls = order_replicas(config.id, config.coordinator_urls)

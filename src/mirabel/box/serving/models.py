@@ -6,13 +6,16 @@ import mmap
 import os
 import time
 from concurrent.futures import Future
+from pathlib import Path
 
 from mirabel.box.serving.adaptation import AdaptedModelReader
 from mirabel.box.serving.background import BackgroundWorker
 from mirabel.box.serving.batches import LoadedModel
 from mirabel.box.serving.priority import lock_buffer
 from mirabel.box.shared_state import Announcement, SharedState
-from mirabel.learning.model.model import Model
+from mirabel.box.storage.models import get_base_path
+from mirabel.common.files import compute_digest
+from mirabel.learning.model.model import InvalidModelError, Model
 
 logger = logging.getLogger(__name__)
 
@@ -28,6 +31,7 @@ class ModelLoader:
         self._worker = worker
         self._model = model
         self._shared_state = shared_state
+        self._copy_base = functools.lru_cache(1)(_copy_base)
         self._loaded_version = self._loaded_variant = 0
         self.load_cpu_s = 0.0  # the CPU time of the last load
         self._loading: tuple[Announcement, Future[LoadedModel]] | None = None
@@ -65,21 +69,38 @@ class ModelLoader:
         return loaded
 
     def _read_model(self, announcement: Announcement) -> LoadedModel:
-        """Copy the file into locked anonymous memory, so that nothing later waits for the disk.
-
-        Mapping the file would not do: `mmap` updates the access time, which can wait for the file
-        system's journal, and it holds the GIL and the address space's lock meanwhile.
-        """
         if self.load_cpu_s > _LONG_LOAD_S:
             time.sleep(_LONG_LOAD_DELAY_S)
         started_at_s = time.thread_time()
-        with announcement.path.open("rb") as file:
-            buffer = mmap.mmap(-1, os.fstat(file.fileno()).st_size, mmap.MAP_PRIVATE)
-            file.readinto(buffer)
-        lock_buffer(buffer)
+        buffer = _copy_file(announcement.path)
         model = self._model.read_architecture(buffer)
-        prepared = model.prepare(model.deserialize(buffer))
+        weights = model.deserialize(
+            buffer, lambda digest: self._copy_base(announcement.path.parent, digest)
+        )
+        prepared = model.prepare(weights)
         self.load_cpu_s = time.thread_time() - started_at_s
         version, _, variant = announcement
         adaptation = AdaptedModelReader(self._shared_state, version, variant, prepared)
         return LoadedModel(version, variant, model, prepared, adaptation)
+
+
+def _copy_file(path: Path) -> mmap.mmap:
+    """Copy the file into locked anonymous memory, so that nothing later waits for the disk.
+
+    Mapping the file would not do: `mmap` updates the access time, which can wait for the file
+    system's journal, and it holds the GIL and the address space's lock meanwhile.
+    """
+    with path.open("rb") as file:
+        buffer = mmap.mmap(-1, os.fstat(file.fileno()).st_size, mmap.MAP_PRIVATE)
+        file.readinto(buffer)
+    lock_buffer(buffer)
+    return buffer
+
+
+def _copy_base(directory: Path, digest: str) -> mmap.mmap:
+    """The agent may have verified the file months ago. It replaces one that is missing."""
+    buffer = _copy_file(path := get_base_path(directory, digest))
+    if compute_digest(memoryview(buffer)) != digest:
+        path.unlink()
+        raise InvalidModelError(f"{path} was corrupt")
+    return buffer

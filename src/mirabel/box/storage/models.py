@@ -2,10 +2,12 @@
 
 A file's name holds its version, digest and variant. One atomic rename therefore makes a model and
 the highest version durable together, and a file whose content is corrupt still bounds the version.
+The base file that a model file names is written before it, and is kept while any file names it.
 """
 
 import contextlib
 import logging
+import mmap
 import re
 from collections.abc import Iterable
 from pathlib import Path
@@ -20,6 +22,7 @@ from mirabel.common.files import (
     sync_directory,
     write_atomically,
 )
+from mirabel.learning.model.model_files import InvalidModelError, decode_tensors, get_base_digest
 
 logger = logging.getLogger(__name__)
 
@@ -44,11 +47,21 @@ def get_model_path(data_dir: Path, file: ModelFile) -> Path:
     return data_dir / "models" / f"{file.version}-{file.digest}{suffix}.safetensors"
 
 
+def get_base_path(directory: Path, digest: str) -> Path:
+    """`directory` is that of the model files."""
+    return directory / f"{digest}.base"
+
+
+def read_base_digest(content: Bytes | mmap.mmap) -> str | None:
+    return get_base_digest(decode_tensors(content))
+
+
 class ModelStore:
     def __init__(self, data_dir: Path) -> None:
         self._data_dir = data_dir
         self._directory = data_dir / "models"
         self._selection_path = data_dir / "selection.json"
+        self._verified_bases: dict[str, tuple[int, int, int]] = {}  # inode, size and mtime
         create_directory(self._directory)
         # A previous agent may have been killed between a rename and its directory fsync.
         sync_directory(self._directory)
@@ -65,17 +78,41 @@ class ModelStore:
         )
 
     def read_model(self, file: ModelFile) -> bytes | None:
-        """Return the content of `file`, or `None` if it is unreadable or fails its digest."""
-        path = self.get_path(file)
-        try:
-            content = path.read_bytes()
-        except OSError as error:
-            logger.error("model_file_unreadable", extra={"error": str(error)})
-            return None
-        if compute_digest(content) != file.digest:
-            logger.error("model_file_corrupt", extra={"path": path})
+        """Return the content of `file`, or `None` if it or its base is unreadable or corrupt."""
+        content = _read_verified(self.get_path(file), file.digest)
+        if content is None or ((digest := read_base_digest(content)) and not self.has_base(digest)):
             return None
         return content
+
+    def has_base(self, digest: str) -> bool:
+        """Return whether the base file is intact. It is read again only after it has changed."""
+        path = get_base_path(self._directory, digest)
+        try:
+            status = path.stat()
+        except OSError:
+            return False
+        signature = (status.st_ino, status.st_size, status.st_mtime_ns)
+        if self._verified_bases.get(digest) != signature:
+            if _read_verified(path, digest) is None:
+                return False
+            self._verified_bases[digest] = signature
+        return True
+
+    def map_base(self, digest: str) -> mmap.mmap:
+        return map_file(get_base_path(self._directory, digest))
+
+    def write_base(self, digest: str, content: Bytes) -> None:
+        """Make `content`, which the caller has verified, durable."""
+        write_atomically(get_base_path(self._directory, digest), content)
+
+    def delete_unused_bases(self, needed_digest: str | None) -> None:
+        unused = {path.stem for path in self._directory.iterdir() if path.suffix == ".base"}
+        unused.discard(needed_digest or "")
+        for file in self.list_models() if unused else ():
+            with contextlib.suppress(OSError, ValueError, InvalidModelError):
+                unused.discard(read_base_digest(map_file(self.get_path(file))) or "")
+        for digest in unused:
+            get_base_path(self._directory, digest).unlink()
 
     def write_model(self, file: ModelFile, content: Bytes) -> None:
         """Make `content`, which the caller has verified, durable."""
@@ -98,6 +135,23 @@ class ModelStore:
             )
         except OSError as error:
             logger.warning("selection_write_failed", extra={"error": str(error)})
+
+
+def map_file(path: Path) -> mmap.mmap:
+    with path.open("rb") as stream:
+        return mmap.mmap(stream.fileno(), 0, prot=mmap.PROT_READ)
+
+
+def _read_verified(path: Path, digest: str) -> bytes | None:
+    try:
+        content = path.read_bytes()
+    except OSError as error:
+        logger.error("model_file_unreadable", extra={"error": str(error)})
+        return None
+    if compute_digest(content) != digest:
+        logger.error("model_file_corrupt", extra={"path": path})
+        return None
+    return content
 
 
 class _FloorRecord(msgspec.Struct, frozen=True):

@@ -16,7 +16,7 @@ from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.label_log import LabelLogReader
-from mirabel.box.storage.models import ModelFile, get_model_path
+from mirabel.box.storage.models import ModelFile, get_base_path, get_model_path, map_file
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.core import TrainerCore, compute_learner_seed
 from mirabel.box.training.device import MeteredDevice, NativeDevice
@@ -85,12 +85,18 @@ class Trainer:
         return wake_time_s
 
     def _map_model_file(self, file: ModelFile) -> tuple[Model, Weights]:
-        with get_model_path(self._data_dir, file).open("rb") as stream:
-            mapping = mmap.mmap(stream.fileno(), 0, prot=mmap.PROT_READ)
+        path = get_model_path(self._data_dir, file)
+        mapping = self._map_file(path)
+        model = self._model.read_architecture(mapping)
+        return model, model.deserialize(
+            mapping, lambda digest: self._map_file(get_base_path(path.parent, digest))
+        )
+
+    def _map_file(self, path: Path) -> mmap.mmap:
+        mapping = map_file(path)
         self._mappings.add(mapping)
         self._has_mapped_file = True
-        model = self._model.read_architecture(mapping)
-        return model, model.deserialize(mapping)
+        return mapping
 
     def _read_labels(self, now_s: float) -> None:
         # Only the wall clock spans a reboot.

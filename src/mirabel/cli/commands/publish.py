@@ -103,6 +103,8 @@ def _print_publication(publication: Publication) -> None:
             f"Version {publication.version} has the model as variant {publication.variant}. "
             f"Boxes with the tag: {publication.tagged_box_count}."
         )
+    if publication.note:
+        print(f"{publication.note}.")
     for task, accuracy in publication.gate_accuracies.items():
         previous = publication.previous_gate_accuracies.get(task)
         comparison = "" if previous is None else f" (the stable model had {previous:.1%})"

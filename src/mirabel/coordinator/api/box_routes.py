@@ -136,20 +136,26 @@ class BoxRoutes:
         return create_box_pointer(version, table, identity.name, registry.get_tags(identity.name))
 
     async def _get_model(self, request: web.Request) -> web.StreamResponse:
-        return await self._send_blob(request, lambda stored: stored.model)
+        def find_key(stored: StoredModel, digest: str) -> BlobKey | None:
+            keys = (stored.model, stored.base)
+            return next((key for key in keys if key and key.digest == digest), None)
+
+        return await self._send_blob(request, find_key)
 
     async def _get_delta(self, request: web.Request) -> web.StreamResponse:
-        return await self._send_blob(request, lambda stored: stored.delta)
+        return await self._send_blob(
+            request, lambda stored, digest: stored.delta if stored.model.digest == digest else None
+        )
 
     async def _send_blob(
-        self, request: web.Request, get_key: Callable[[StoredModel], BlobKey | None]
+        self, request: web.Request, find_key: Callable[[StoredModel, str], BlobKey | None]
     ) -> web.StreamResponse:
-        """Send a blob of the newest model with the requested digest that the caller may see."""
+        """Send the requested digest's blob from the newest model that the caller may see."""
         identity = await self._authenticate(request, "box", "operator")
         digest = parse_parameter("digest", request.match_info["digest"], Digest)
         async for version in self._iterate_versions():
             for variant, stored in version.models.items():
-                if stored.model.digest != digest or (key := get_key(stored)) is None:
+                if (key := find_key(stored, digest)) is None:
                     continue
                 if variant != STABLE:
                     offered = (await self._create_pointer(version, identity)).variants

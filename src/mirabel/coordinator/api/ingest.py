@@ -21,7 +21,7 @@ from mirabel.coordinator.api.replies import RequestError
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.quorum import NoQuorumError
-from mirabel.coordinator.protocol.records import Tasks
+from mirabel.coordinator.protocol.records import Architecture
 from mirabel.coordinator.protocol.replica import Replica
 from mirabel.coordinator.storage.buffers import allocate_buffer
 from mirabel.coordinator.storage.segments import UploadEntry
@@ -90,7 +90,7 @@ class Ingest:
     async def read_update_bytes_max(self) -> int:
         """Return the largest update size of any model so far, and make room for it."""
         details = await self._replica.versions.read_details(self._replica.view.get_head().current)
-        model = self._aggregator.get_model(details.tasks)
+        model = self._aggregator.get_model(*details.architecture)
         return self.spool.enlarge_slots(get_update_bytes_max(model))
 
     async def receive_upload(self, request: web.Request, claim: UploadClaim) -> None:
@@ -204,12 +204,14 @@ class Ingest:
         head = self._replica.view.get_head()
         if head.round != claim.round:  # the base, which defines the update's shape, has changed
             raise RoundFencedError
-        tasks = (await self._replica.versions.read_details(head.current)).tasks
-        summary = await asyncio.to_thread(self._inspect_payload, tasks, claim, payload)
+        architecture = (await self._replica.versions.read_details(head.current)).architecture
+        summary = await asyncio.to_thread(self._inspect_payload, architecture, claim, payload)
         entry = UploadEntry(claim.round, claim.box_id, claim.digest, claim.size, summary)
-        await self._replica.store_upload(tasks, entry, payload)
+        await self._replica.store_upload(architecture, entry, payload)
 
-    def _inspect_payload(self, tasks: Tasks, claim: UploadClaim, payload: memoryview) -> bytes:
+    def _inspect_payload(
+        self, architecture: Architecture, claim: UploadClaim, payload: memoryview
+    ) -> bytes:
         if (digest := compute_digest(payload)) != claim.digest:
             # The spooled prefix may be at fault, and 416 makes the box start again.
             raise RequestError(
@@ -217,4 +219,4 @@ class Ingest:
                 "wrong_digest",
                 f"the body's digest is {digest}, expected {claim.digest}",
             )
-        return self._aggregator.summarize_update(tasks, payload)
+        return self._aggregator.summarize_update(architecture, payload)

@@ -14,9 +14,9 @@ from mirabel.coordinator.mismatches import format_ids
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.operations import CheckChange, ModelChange
-from mirabel.coordinator.protocol.records import Tasks
+from mirabel.coordinator.protocol.records import Architecture, Tasks
 from mirabel.learning.exchange.variants import STABLE
-from mirabel.learning.model.model_files import describe_model
+from mirabel.learning.model.model_files import NEWEST_FORMAT, describe_model
 from mirabel.wire.operator import parse_tags
 from mirabel.wire.publishing import BODY_BYTES_MAX, GateData, Publication
 
@@ -48,10 +48,14 @@ class PublishingRoutes:
         head, _ = await self._replica.head_store.read_existing_head()
         tasks = (await self._replica.versions.read_details(head.current)).tasks
         content = await asyncio.to_thread(self._node.aggregator.add_task_metadata, tasks, content)
-        await self._replica.operations.publish_model(
-            content, tag, parse_precondition(request), self._create_check(request)
+        note = await self._replica.operations.publish_model(
+            content,
+            tag,
+            parse_precondition(request),
+            self._create_check(request),
+            may_anchor=not self._list_boxes_below(NEWEST_FORMAT),
         )
-        return await self._describe_publication("publish", tag)
+        return await self._describe_publication("publish", tag, note)
 
     async def _post_promotion(self, request: web.Request) -> web.Response:
         await self._authorize_change(request)
@@ -75,7 +79,9 @@ class PublishingRoutes:
         counts = await operations.replace_gate_data(content, parse_precondition(request))
         return create_json_reply(GateData(counts))
 
-    async def _describe_publication(self, command: str, tag: str | None) -> web.Response:
+    async def _describe_publication(
+        self, command: str, tag: str | None, note: str | None = None
+    ) -> web.Response:
         """Read the outcome from its manifest, since an earlier attempt may have committed it."""
         node, archive = self._node, self._replica.archive
         for key in reversed((await archive.read_catalog(self._replica.view.get_head())).manifests):
@@ -96,6 +102,7 @@ class PublishingRoutes:
             tagged_box_count=sum(item.tags.get(name) == value for item in entries) if tag else None,
             gate_accuracies=(canary or manifest).gate_accuracies or {},
             previous_gate_accuracies=manifest.previous_gate_accuracies or {},
+            note=note,
         )
         return create_json_reply(publication)
 
@@ -106,30 +113,40 @@ class PublishingRoutes:
     def _check_change(self, is_forced: bool, change: ModelChange) -> None:
         """One refusal lists every cause, because `force` overrides them all."""
         causes = list(change.defects)
-        if box_ids := self._list_incompatible_boxes(change):
+        old_format, new_format = map(self._get_required_format, (change.old, change.new))
+        # A box that cannot load the stable model either is no worse off.
+        box_ids = self._list_boxes_below(new_format) - self._list_boxes_below(old_format)
+        if box_ids and change.canary_tag is None:
             causes.append(
                 "the model has other tasks or classes than version 1, which a box that runs 0.1.0 "
-                f"cannot load: {format_ids(box_ids)}. Upgrade or revoke them: they would stay on "
+                "cannot load"
+                if new_format == 2
+                else "the model is anchored, which a box that runs 0.2.0 or older cannot load"
+            )
+            causes[-1] += (
+                f": {format_ids(sorted(box_ids))}. Upgrade or revoke them: they would stay on "
                 "their version, and after a reboot refuse every request unless they have a "
                 "version_floor_file"
             )
         if causes and not is_forced:
             raise CommandRefusedError(f"{'; '.join(causes)}; pass --force to go ahead")
 
-    def _list_incompatible_boxes(self, change: ModelChange) -> list[str]:
+    def _get_required_format(self, architecture: Architecture) -> int:
+        if architecture.anchoring:
+            return 3
+        get_model = self._node.aggregator.get_model
+        first, tasks = (describe_model(get_model(item).spec) for item in (None, architecture.tasks))
+        return 1 if tasks == first else 2
+
+    def _list_boxes_below(self, model_format: int) -> set[str]:
+        """Return the boxes that have reported, are not revoked, and cannot load that format."""
         node = self._node
-        first, old, new = (
-            describe_model(node.aggregator.get_model(item).spec).tasks
-            for item in (None, change.old_tasks, change.new_tasks)
-        )
-        if change.canary_tag is not None or new in (first, old):
-            return []
         revoked_ids = {box_id for box_id, entry in node.registry.entries.items() if entry.revoked}
-        return [
+        return {
             box_id
             for box_id, record in node.monitor.telemetry.boxes.items()
-            if record.report.software_version is None and box_id not in revoked_ids
-        ]
+            if (record.report.model_format if record.report.software_version else 1) < model_format
+        } - revoked_ids
 
     async def _read_known_tasks(self) -> Tasks:
         head, _ = await self._replica.head_store.read_existing_head()

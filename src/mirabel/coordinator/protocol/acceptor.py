@@ -124,7 +124,7 @@ class Acceptor:
         # The reply must omit an unreadable update entirely, and the reduction has a part of it.
         if not reduction or unreadable:
             sums, unreadable = await self._sum_from_disk(request, request.terms)
-        total = await asyncio.to_thread(self._aggregator.add_sums, request.tasks, sums)
+        total = await asyncio.to_thread(self._aggregator.add_sums, request.architecture, sums)
         return replace(self._create_reply(), unreadable_box_ids=tuple(unreadable)), total
 
     async def _sum_from_disk(
@@ -148,7 +148,9 @@ class Acceptor:
 
         sums = await asyncio.gather(
             *(
-                asyncio.to_thread(self._aggregator.sum_updates, request.tasks, read_items(index))
+                asyncio.to_thread(
+                    self._aggregator.sum_updates, request.architecture, read_items(index)
+                )
                 for index in range(min(SUM_THREAD_COUNT, len(uploads)))
             )
         )

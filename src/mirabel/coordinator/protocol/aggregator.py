@@ -5,10 +5,11 @@ from typing import NamedTuple, Protocol
 
 from mirabel.common.files import Bytes
 from mirabel.coordinator.protocol.messages import Sum, SumTerm
-from mirabel.coordinator.protocol.records import Tasks, VersionDetails
+from mirabel.coordinator.protocol.records import Architecture, Tasks, VersionDetails
 from mirabel.coordinator.storage.segments import UploadEntry
 from mirabel.learning.aggregation.closing import RoundPlan, RoundResult
 from mirabel.learning.exchange.variants import GateReference
+from mirabel.learning.model.base_weights import ModelFiles
 from mirabel.learning.model.quality import Assessment
 
 
@@ -18,6 +19,7 @@ class RoundBase(NamedTuple):
     models: Mapping[int, bytes]  # by variant, without a canary
     allows_variants: bool
     known_tasks: Tasks = None  # as in `Catalog`; the gate's data is read for these
+    base_content: bytes | None = None  # the base file that `models` name
     box_count: int = 0  # as in `BaseVersion`
 
 
@@ -40,12 +42,20 @@ class Aggregator(Protocol):
     def count_gate_labels(self, known_tasks: Tasks, content: bytes) -> dict[str, int]:
         """Read a dataset as a close would. Return its label counts, or raise `InputError`."""
 
-    def read_tasks(self, content: bytes) -> Tasks:
-        """Return a model file's tasks, or raise `InputError`."""
+    def read_architecture(self, content: bytes) -> Architecture:
+        """Raise `InputError` unless `content` describes a model of this fleet."""
+
+    def split_model(self, content: bytes) -> ModelFiles:
+        """Return a whole model file as the fleet stores it."""
+
+    def convert_model(
+        self, base: RoundBase, content: bytes, may_anchor: bool
+    ) -> tuple[ModelFiles, str]:
+        """Anchor or fold the model as the policy says. Return its files, and what boxes train."""
 
     def measure_stable_model(self, base: RoundBase) -> GateReference: ...
 
-    def compare_model(self, base: RoundBase, content: bytes) -> Comparison:
+    def compare_model(self, base: RoundBase, files: ModelFiles) -> Comparison:
         """Raise `InputError` if the model cannot serve, or a close could not gate it.
 
         `base.known_tasks` must include the model's.
@@ -54,10 +64,12 @@ class Aggregator(Protocol):
     def plan_round(self, base: RoundBase, summaries: Mapping[str, bytes]) -> RoundPlan:
         """Weight the updates, given each box's `UploadEntry.summary`."""
 
-    def sum_updates(self, tasks: Tasks, items: Iterable[tuple[Bytes, Sequence[float]]]) -> Bytes:
+    def sum_updates(
+        self, architecture: Architecture, items: Iterable[tuple[Bytes, Sequence[float]]]
+    ) -> Bytes:
         """Return the sum of the payloads, each scaled by its `SumTerm.coefficients`."""
 
-    def presum_update(self, tasks: Tasks, entry: UploadEntry, payload: Bytes) -> None:
+    def presum_update(self, architecture: Architecture, entry: UploadEntry, payload: Bytes) -> None:
         """Optionally do part of the summation now, for an update that is on this replica's disk."""
 
     def list_presummed(self, round_number: int) -> tuple[str, ...]:
@@ -69,7 +81,7 @@ class Aggregator(Protocol):
     def reduce_terms(self, request: Sum) -> tuple[Bytes, list[SumTerm]] | None:
         """Return a partial sum and the fewer terms that complete it, if presumming helped."""
 
-    def add_sums(self, tasks: Tasks, partial_sums: Sequence[Bytes]) -> Bytes: ...
+    def add_sums(self, architecture: Architecture, partial_sums: Sequence[Bytes]) -> Bytes: ...
 
     def finish_round(
         self, base: RoundBase, plan: RoundPlan, totals: Mapping[int, Bytes]

@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from mirabel.coordinator.protocol.archive import Archive, NewBlobs
-from mirabel.coordinator.protocol.formats import FormatRegister
+from mirabel.coordinator.protocol.formats import ANNOUNCED_FORMATS, FormatRegister
 from mirabel.coordinator.protocol.head import HeadStore, HeadView
 from mirabel.coordinator.protocol.history import ManifestHistory
 from mirabel.coordinator.protocol.records import (
@@ -22,6 +22,7 @@ from mirabel.coordinator.protocol.records import (
     VersionDetails,
 )
 from mirabel.learning.exchange.variants import STABLE, GateReference
+from mirabel.learning.model.base_weights import ModelFiles
 from mirabel.wire.manifest import Manifest, RejectedUpdate
 
 logger = logging.getLogger(__name__)
@@ -44,8 +45,9 @@ class Committer:
 
     async def upgrade_head(self, head: Head) -> Head:
         """Return `head` in the newest format that every replica supports."""
-        if head.format == 1 and not await self.formats.list_old_replicas():
-            return replace(head, format=2)
+        for number in ANNOUNCED_FORMATS:
+            if number > head.format and not await self.formats.list_old_replicas(number):
+                return replace(head, format=number)
         return head
 
     def describe_skip(
@@ -126,6 +128,11 @@ def create_skip_manifest(
     )
 
 
+def store_model(blobs: NewBlobs, files: ModelFiles) -> StoredModel:
+    base = blobs.add_blob("base", files.base_content) if files.base_content else None
+    return StoredModel(model=blobs.add_blob("model", files.content), base=base)
+
+
 def create_version(
     head: Head, blobs: NewBlobs, models: Mapping[int, StoredModel], details: VersionDetails
 ) -> StoredVersion:
@@ -135,6 +142,7 @@ def create_version(
             model=models[item.variant].model,
             delta=models[item.variant].delta,
             delta_base_digest=models[item.variant].delta_base_digest,
+            base=models[item.variant].base,
             variant=item.variant,
             created_version=item.created_version,
             canary_tag=item.canary_tag,
@@ -146,6 +154,7 @@ def create_version(
         model=models[STABLE].model,
         delta=models[STABLE].delta,
         delta_base_digest=models[STABLE].delta_base_digest,
+        base=models[STABLE].base,
         version=head.current.version + 1,
         variants=variants,
         details=blobs.add_blob("details", content) if head.format > 1 else None,

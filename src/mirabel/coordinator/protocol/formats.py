@@ -1,16 +1,17 @@
-"""Finds out when a rolling upgrade is complete, so that the head may move to format 2.
+"""Finds out when a rolling upgrade is complete, so that the head may move to a newer format.
 
-Each boot records its incarnation under `FORMAT_PREFIX`. Release 0.1.0 takes an incarnation without
-doing so, which also exposes a replica that was downgraded.
+Each boot records its incarnation under the prefix of each format that it supports. An older release
+takes an incarnation without doing so, which also exposes a replica that was downgraded.
 """
 
 from collections.abc import Sequence
 
 from mirabel.coordinator.metadata import MetadataStore, MetadataUnavailableError
 from mirabel.coordinator.protocol.messages import UnavailableError
+from mirabel.coordinator.protocol.records import Format
 from mirabel.coordinator.protocol.recovery import INCARNATION_PREFIX
 
-FORMAT_PREFIX = "format-2/"
+ANNOUNCED_FORMATS: tuple[Format, ...] = (3, 2)
 
 
 class FormatRegister:
@@ -19,16 +20,19 @@ class FormatRegister:
         self._replica_ids = replica_ids
 
     async def announce_support(self, replica_id: str, incarnation: int) -> None:
-        key, value = FORMAT_PREFIX + replica_id, b"%d" % incarnation
+        value = b"%d" % incarnation
         try:
-            while (entry := await self._metadata.read_key(key)) is None or entry.value != value:
-                await self._metadata.compare_and_swap(key, entry.revision if entry else 0, value)
+            for key in (f"format-{number}/{replica_id}" for number in ANNOUNCED_FORMATS):
+                while (entry := await self._metadata.read_key(key)) is None or entry.value != value:
+                    revision = entry.revision if entry else 0
+                    await self._metadata.compare_and_swap(key, revision, value)
         except MetadataUnavailableError as error:
             raise UnavailableError(f"the metadata store is unavailable: {error}") from None
 
-    async def list_old_replicas(self) -> list[str]:
+    async def list_old_replicas(self, number: Format) -> list[str]:
+        prefix = f"format-{number}/"
         try:
-            entries = await self._metadata.read_prefix(FORMAT_PREFIX)
+            entries = await self._metadata.read_prefix(prefix)
             entries |= await self._metadata.read_prefix(INCARNATION_PREFIX)
         except MetadataUnavailableError as error:
             raise UnavailableError(f"the metadata store is unavailable: {error}") from None
@@ -36,6 +40,5 @@ class FormatRegister:
         return [
             replica_id
             for replica_id in self._replica_ids
-            if values.get(FORMAT_PREFIX + replica_id, b"")
-            != values.get(INCARNATION_PREFIX + replica_id)
+            if values.get(prefix + replica_id, b"") != values.get(INCARNATION_PREFIX + replica_id)
         ]

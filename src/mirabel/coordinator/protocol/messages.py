@@ -4,9 +4,10 @@ from typing import Protocol
 
 from mirabel.common.files import Bytes
 from mirabel.common.structs import Message, PositiveInt
-from mirabel.coordinator.protocol.records import Head, Tasks
+from mirabel.coordinator.protocol.records import Architecture, Head, Tasks
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.coordinator.storage.segments import UploadEntry
+from mirabel.learning.model.scales import Anchoring
 
 
 class UnavailableError(Exception):
@@ -44,7 +45,12 @@ class Sum(Message, frozen=True, tag=True):
 
     round: PositiveInt
     terms: list[SumTerm]
-    tasks: Tasks = None  # of the round's base
+    tasks: Tasks = None  # these two are of the round's base
+    anchoring: Anchoring | None = None
+
+    @property
+    def architecture(self) -> Architecture:
+        return Architecture(self.tasks, self.anchoring)
 
 
 class StoreBlob(Message, frozen=True, tag=True):

@@ -8,24 +8,31 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from mirabel.common.files import compute_digest
 from mirabel.coordinator.commands import NO_PRECONDITION, CommandRefusedError, Precondition
-from mirabel.coordinator.protocol.aggregator import Aggregator, Comparison
+from mirabel.coordinator.protocol.aggregator import Aggregator, Comparison, RoundBase
 from mirabel.coordinator.protocol.archive import NewBlobs
 from mirabel.coordinator.protocol.commits import (
     Committer,
     create_version,
     describe_commit,
     name_accuracies,
+    store_model,
 )
 from mirabel.coordinator.protocol.inventory import collect_inventory
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.publishing import add_canary, merge_tasks, restore_table
 from mirabel.coordinator.protocol.quorum import ReplicaSet
 from mirabel.coordinator.protocol.receipts import ReceiptRegister
-from mirabel.coordinator.protocol.records import Head, StoredModel, Tasks, VersionDetails
+from mirabel.coordinator.protocol.records import (
+    Architecture,
+    Head,
+    StoredModel,
+    Tasks,
+    VersionDetails,
+)
 from mirabel.coordinator.protocol.versions import VersionReader
 from mirabel.learning.exchange.variants import STABLE, VariantTable
+from mirabel.learning.model.base_weights import ModelFiles
 from mirabel.wire.manifest import Manifest
 
 SWAP_CONFLICTS_MAX = 5
@@ -38,8 +45,8 @@ class UnknownVersionError(Exception):
 class ModelChange(NamedTuple):
     """What a command is about to give to boxes in place of the stable model."""
 
-    old_tasks: Tasks
-    new_tasks: Tasks
+    old: Architecture
+    new: Architecture
     canary_tag: str | None = None
     defects: Sequence[str] = ()  # as in `Assessment`
 
@@ -48,7 +55,8 @@ CheckChange = Callable[[ModelChange], None]  # may raise `CommandRefusedError`
 
 
 class _Candidate(NamedTuple):
-    tasks: Tasks
+    files: ModelFiles
+    architecture: Architecture
     known_tasks: Tasks  # of the catalog, once it is committed
     comparison: Comparison
 
@@ -130,14 +138,16 @@ class Operations:
             old = (await archive.read_catalog(head)).find_version(old_version)
             if old is None:
                 raise UnknownVersionError(f"version {old_version} is not stored")
-            for item in old.models.values():  # this also repairs copies that were lost
-                await archive.replicate_blobs({item.model: await archive.read_blob(item.model)})
+            keys = {key for item in old.models.values() for key in (item.model, item.base) if key}
+            for key in sorted(keys - {head.current.base}, key=lambda key: key.file_name):
+                # This also repairs copies that were lost.
+                await archive.replicate_blobs({key: await archive.read_blob(key)})
             details = await self.versions.read_details(old)
             current = await self.versions.read_details(head.current)
             table = restore_table(details.table, current.table, head.current.version + 1)
             return _NewVersion(
                 f"rollback to version {old_version}",
-                {variant: StoredModel(model=item.model) for variant, item in old.models.items()},
+                {variant: _remove_delta(item) for variant, item in old.models.items()},
                 replace(details, table=table),
             )
 
@@ -149,14 +159,27 @@ class Operations:
         canary_tag: str | None = None,
         precondition: Precondition = NO_PRECONDITION,
         check_change: CheckChange = _allow_change,
-    ) -> None:
-        """Commit a model as the only one of a new version, or as a canary beside the others."""
-        measure_candidate = self._create_measurer()
+        may_anchor: bool = False,
+    ) -> str | None:
+        """Commit a model as the only one of a new version, or as a canary beside the others.
+
+        `may_anchor` says that every box can load an anchored model. Return a sentence on what
+        boxes train, unless an earlier attempt has committed the model.
+        """
+        candidates: dict[object, _Candidate] = {}
+        note = None
 
         async def plan_version(head: Head, blobs: NewBlobs) -> _NewVersion:
+            nonlocal note
             await self._require_format_2(head)
-            candidate = await measure_candidate(head, content)
-            model = StoredModel(model=blobs.add_blob("model", content))
+            if (key := await self._identify_gate(head)) not in candidates:
+                base = await self._read_base_for(head, content)
+                files, note = await asyncio.to_thread(
+                    self.aggregator.convert_model, base, content, may_anchor and head.format >= 3
+                )
+                candidates[key] = await self._measure_candidate(base, files)
+            candidate = candidates[key]
+            model = store_model(blobs, candidate.files)
             if canary_tag is None:
                 return _replace_models("publish", model, candidate)
             current = await self.versions.read_details(head.current)
@@ -170,6 +193,7 @@ class Operations:
             )
 
         await self._commit_version(precondition, check_change, plan_version)
+        return note
 
     async def promote_canary(
         self,
@@ -177,7 +201,7 @@ class Operations:
         check_change: CheckChange = _allow_change,
     ) -> None:
         """Commit the canary's bytes as the only model of a new version."""
-        measure_candidate = self._create_measurer()
+        candidates: dict[object, _Candidate] = {}
 
         async def plan_version(head: Head, _: NewBlobs) -> _NewVersion:
             canary = next((item for item in head.current.variants if item.canary_tag), None)
@@ -185,32 +209,30 @@ class Operations:
                 raise CommandRefusedError(
                     f"version {head.current.version} has no canary; publish one with --canary"
                 )
-            content = await self.committer.archive.read_blob(canary.model)
-            return _replace_models(
-                f"promote of variant {canary.variant}",
-                StoredModel(model=canary.model),
-                await measure_candidate(head, content),
-            )
+            if (key := (canary.model, await self._identify_gate(head))) not in candidates:
+                files = await self.versions.read_files(canary)
+                base = await self._read_base_for(head, files.content)
+                candidates[key] = await self._measure_candidate(base, files)
+            reason = f"promote of variant {canary.variant}"
+            return _replace_models(reason, _remove_delta(canary), candidates[key])
 
         await self._commit_version(precondition, check_change, plan_version)
 
-    def _create_measurer(self) -> Callable[[Head, bytes], Awaitable[_Candidate]]:
-        """Return a function for one command's attempts. It repeats no measurement merely because
-        a round has committed, since rounds may be shorter than a measurement."""
-        candidates: dict[object, _Candidate] = {}
+    async def _identify_gate(self, head: Head) -> object:
+        """A command measures again only if this changes: rounds may be shorter than that takes."""
+        catalog = await self.committer.archive.read_catalog(head)
+        return catalog.gate_data, catalog.known_tasks
 
-        async def measure_candidate(head: Head, content: bytes) -> _Candidate:
-            catalog = await self.committer.archive.read_catalog(head)
-            key = (compute_digest(content), catalog.gate_data, catalog.known_tasks)
-            if key not in candidates:
-                tasks = self.aggregator.read_tasks(content)
-                known_tasks = merge_tasks(catalog.known_tasks, tasks)
-                base = (await self.versions.read_base(head))._replace(known_tasks=known_tasks)
-                comparison = await asyncio.to_thread(self.aggregator.compare_model, base, content)
-                candidates[key] = _Candidate(tasks, known_tasks, comparison)
-            return candidates[key]
+    async def _read_base_for(self, head: Head, content: bytes) -> RoundBase:
+        """Return the open round's base, with the tasks of model file `content` known."""
+        tasks = self.aggregator.read_architecture(content).tasks
+        base = await self.versions.read_base(head)
+        return base._replace(known_tasks=merge_tasks(base.known_tasks, tasks))
 
-        return measure_candidate
+    async def _measure_candidate(self, base: RoundBase, files: ModelFiles) -> _Candidate:
+        comparison = await asyncio.to_thread(self.aggregator.compare_model, base, files)
+        architecture = self.aggregator.read_architecture(files.content)
+        return _Candidate(files, architecture, base.known_tasks, comparison)
 
     async def _commit_version(
         self,
@@ -227,12 +249,12 @@ class Operations:
         async def swap_version(head: Head, revision: int) -> bool:
             blobs = NewBlobs(head.round + 1)
             catalog = await committer.archive.read_catalog(head)
-            old_tasks = (await self.versions.read_details(head.current)).tasks
+            old = (await self.versions.read_details(head.current)).architecture
             new = await plan_version(head, blobs)
-            change = ModelChange(old_tasks, new.details.tasks)
+            change = ModelChange(old, new.details.architecture)
             if candidate := new.candidate:
                 defects = candidate.comparison.assessment.defects
-                change = ModelChange(old_tasks, candidate.tasks, new.canary_tag, defects)
+                change = ModelChange(old, candidate.architecture, new.canary_tag, defects)
                 catalog = replace(catalog, known_tasks=candidate.known_tasks)
             check_change(change)
             version = create_version(head, blobs, new.models, new.details)
@@ -241,7 +263,7 @@ class Operations:
             await committer.archive.replicate_blobs(blobs.contents)
             inventory = await collect_inventory(self.replicas, self.receipts, head.round)
             skipped = committer.describe_skip(
-                head, list_task_names(old_tasks), inventory.box_ids, new.reason.split()[0]
+                head, list_task_names(old.tasks), inventory.box_ids, new.reason.split()[0]
             )
             committed = describe_commit(
                 skipped, version, new.details, list_task_names(new.details.tasks)
@@ -284,13 +306,19 @@ class Operations:
 
     async def _require_format_2(self, head: Head) -> None:
         if head.format == 1:
-            old_ids = ", ".join(await self.committer.formats.list_old_replicas())
+            old_ids = ", ".join(await self.committer.formats.list_old_replicas(2))
             raise CommandRefusedError(f"upgrade and start every replica first: {old_ids} did not")
 
 
 def _replace_models(reason: str, model: StoredModel, candidate: _Candidate) -> _NewVersion:
     table = VariantTable(gate_reference=candidate.comparison.reference)
-    return _NewVersion(reason, {STABLE: model}, VersionDetails(table, candidate.tasks), candidate)
+    tasks, anchoring = candidate.architecture
+    details = VersionDetails(table, tasks, anchoring=anchoring)
+    return _NewVersion(reason, {STABLE: model}, details, candidate)
+
+
+def _remove_delta(item: StoredModel) -> StoredModel:
+    return StoredModel(model=item.model, base=item.base)
 
 
 def _record_comparison(

@@ -3,16 +3,18 @@
     Head ──▶ Catalog ──▶ manifests, models, deltas, each version's details and the gate's data
 
 Every blob that a head names is durable on a majority before the head is written. Format 1 is what
-release 0.1.0 reads and rewrites, so it has no variants, details, histories or gate data.
+release 0.1.0 reads and rewrites, so it has no variants, details, histories or gate data. Format 2
+is that of release 0.2.0, and has no anchored models or base files.
 """
 
-from typing import Literal, Self
+from typing import Literal, NamedTuple, Self
 
 from msgspec.structs import replace
 
 from mirabel.common.structs import Message
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.learning.exchange.variants import STABLE, VariantTable
+from mirabel.learning.model.scales import Anchoring
 from mirabel.learning.model.spec import TaskSpec
 from mirabel.wire.boxes import ModelPointer, VariantPointer
 from mirabel.wire.manifest import VariantRecord
@@ -23,14 +25,22 @@ HEAD_KEY = "head"
 RETAINED_VERSION_COUNT = 32
 RETAINED_MULTIPLE_COUNT = 22  # together, one day of two-minute rounds
 
-Format = Literal[1, 2]
+Format = Literal[1, 2, 3]
 Tasks = tuple[TaskSpec, ...] | None  # `None` stands for those of version 1
+
+
+class Architecture(NamedTuple):
+    """What may differ between the models of a fleet, besides their weights."""
+
+    tasks: Tasks = None
+    anchoring: Anchoring | None = None
 
 
 class StoredModel(Message, frozen=True, kw_only=True):
     model: BlobKey
     delta: BlobKey | None = None  # rebuilds `model` from the model with `delta_base_digest`
     delta_base_digest: str | None = None
+    base: BlobKey | None = None  # the base file that `model` names
 
 
 class StoredVariant(StoredModel, frozen=True, kw_only=True):
@@ -68,7 +78,7 @@ class StoredVersion(StoredModel, frozen=True, kw_only=True):
         return {STABLE: self} | {item.variant: item for item in self.variants}
 
     def list_keys(self) -> list[BlobKey]:
-        keys = [key for item in self.models.values() for key in (item.model, item.delta)]
+        keys = [key for item in self.models.values() for key in (item.model, item.base, item.delta)]
         return [key for key in (self.details, *keys) if key]
 
     def list_records(self) -> tuple[VariantRecord, ...]:
@@ -89,6 +99,11 @@ class VersionDetails(Message, frozen=True):
     table: VariantTable = VariantTable()
     tasks: Tasks = None  # of every model but a canary
     format: Literal[1] = 1
+    anchoring: Anchoring | None = None  # as for `tasks`
+
+    @property
+    def architecture(self) -> Architecture:
+        return Architecture(self.tasks, self.anchoring)
 
 
 class StoredHistory(Message, frozen=True, array_like=True):

@@ -21,7 +21,7 @@ from mirabel.coordinator.protocol.messages import Append, Peers, UnavailableErro
 from mirabel.coordinator.protocol.operations import Operations
 from mirabel.coordinator.protocol.quorum import NoQuorumError, ReplicaSet
 from mirabel.coordinator.protocol.receipts import ReceiptRegister
-from mirabel.coordinator.protocol.records import Head, Tasks
+from mirabel.coordinator.protocol.records import Architecture, Head
 from mirabel.coordinator.protocol.recovery import Recovery, begin_incarnation
 from mirabel.coordinator.protocol.rounds import Rounds
 from mirabel.coordinator.protocol.versions import VersionReader
@@ -232,7 +232,9 @@ class Replica:
             )
         return True
 
-    async def store_upload(self, tasks: Tasks, entry: UploadEntry, payload: Bytes) -> None:
+    async def store_upload(
+        self, architecture: Architecture, entry: UploadEntry, payload: Bytes
+    ) -> None:
         """Store the upload on a majority. Call `check_upload` first, and verify the digest."""
         try:
             await self.replicas.write_majority(Append(entry), payload)
@@ -243,7 +245,9 @@ class Replica:
             raise
         if entry.digest in self.uploads.get_uploads(entry.round, entry.box_id):
             async with self._presum_queue:
-                await asyncio.to_thread(self._aggregator.presum_update, tasks, entry, payload)
+                await asyncio.to_thread(
+                    self._aggregator.presum_update, architecture, entry, payload
+                )
 
     async def register_receipt(self, round_number: int, box_id: str, digest: str) -> None:
         """Call this after `store_upload`. Return once a receipt is due.

@@ -64,5 +64,6 @@ def _add_models(
             model=blobs.add_blob("model", model_bytes),
             delta=blobs.add_blob("delta", delta_bytes) if delta_bytes else None,
             delta_base_digest=base.models[parent].model.digest if delta_bytes else None,
+            base=base.models[parent].base,
         )
     return models

@@ -11,15 +11,22 @@ import asyncio
 from dataclasses import dataclass
 
 import msgspec
+from msgspec.structs import replace
 
 from mirabel.common.files import Bytes
 from mirabel.coordinator.protocol.aggregator import Aggregator, RoundBase
 from mirabel.coordinator.protocol.archive import NewBlobs
-from mirabel.coordinator.protocol.commits import Committer
+from mirabel.coordinator.protocol.commits import Committer, store_model
 from mirabel.coordinator.protocol.inventory import RoundInventory, collect_inventory
 from mirabel.coordinator.protocol.quorum import ReplicaSet
 from mirabel.coordinator.protocol.receipts import ReceiptRegister
-from mirabel.coordinator.protocol.records import Catalog, Head, StoredVersion
+from mirabel.coordinator.protocol.records import (
+    Catalog,
+    Format,
+    Head,
+    StoredVersion,
+    VersionDetails,
+)
 from mirabel.coordinator.protocol.results import compute_next_duration_s, record_result
 from mirabel.coordinator.protocol.summation import HolderFailedError, collect_partial_sums
 from mirabel.coordinator.protocol.versions import VersionReader
@@ -37,10 +44,20 @@ class Rounds:
     async def bootstrap_fleet(self, initial_model: bytes, frozen: bool) -> None:
         """Commit version 1, unless there is a head."""
         blobs = NewBlobs(0)
-        current = StoredVersion(version=1, model=blobs.add_blob("model", initial_model))
-        catalog = blobs.add_blob("catalog", msgspec.json.encode(Catalog((current,))))
+        files = await asyncio.to_thread(self.aggregator.split_model, initial_model)
+        model = store_model(blobs, files)
+        current = StoredVersion(version=1, model=model.model, base=model.base)
+        head_format: Format = 1
+        if anchoring := self.aggregator.read_architecture(files.content).anchoring:
+            details = msgspec.json.encode(VersionDetails(anchoring=anchoring))
+            current = replace(current, details=blobs.add_blob("details", details))
+            head_format = 3  # no older replica can have started with this `initial_model`
+        catalog = blobs.add_blob(
+            "catalog", msgspec.json.encode(Catalog((current,), format=head_format))
+        )
         await self.committer.archive.replicate_blobs(blobs.contents)
         head = Head(
+            format=head_format,
             sequence=1,
             round=1,
             current=current,
@@ -78,9 +95,10 @@ class Rounds:
     async def _aggregate_uploads(
         self, head: Head, base: RoundBase, inventory: RoundInventory
     ) -> tuple[RoundPlan, RoundResult]:
-        aggregator, tasks = self.aggregator, base.details.tasks
+        aggregator, architecture = self.aggregator, base.details.architecture
         # Release 0.1.0 expects a coefficient for the backbone and one for each head.
-        repeat_count = 1 + len(aggregator.list_task_names(tasks)) if head.format == 1 else 1
+        task_count = len(aggregator.list_task_names(architecture.tasks))
+        repeat_count = 1 + task_count if head.format == 1 else 1
         readable = dict(inventory.uploads)
         # An update with a receipt may be intact on a silent replica, so no commit may omit it.
         must_skip = bool(inventory.lost_box_ids) and not inventory.every_replica_answered
@@ -93,14 +111,16 @@ class Rounds:
             for variant, target in plan.targets.items():
                 terms = {key: (value,) * repeat_count for key, value in target.coefficients.items()}
                 partial = await collect_partial_sums(
-                    self.replicas, head.round, tasks, readable, terms
+                    self.replicas, head.round, architecture, readable, terms
                 )
                 if partial.unreadable_box_ids:
                     must_skip = not partial.every_replica_answered
                     for box_id in partial.unreadable_box_ids:
                         del readable[box_id]
                     break
-                totals[variant] = await asyncio.to_thread(aggregator.add_sums, tasks, partial.sums)
+                totals[variant] = await asyncio.to_thread(
+                    aggregator.add_sums, architecture, partial.sums
+                )
                 del partial
             else:
                 await asyncio.to_thread(aggregator.release_presummed, head.round)

@@ -9,7 +9,7 @@ from mirabel.common.files import Bytes
 from mirabel.coordinator.protocol.inventory import HeldUpload
 from mirabel.coordinator.protocol.messages import Reply, Sum, SumTerm, UnavailableError
 from mirabel.coordinator.protocol.quorum import ReplicaSet
-from mirabel.coordinator.protocol.records import Tasks
+from mirabel.coordinator.protocol.records import Architecture
 
 
 class HolderFailedError(UnavailableError):
@@ -29,7 +29,7 @@ class PartialSums(NamedTuple):
 async def collect_partial_sums(
     replicas: ReplicaSet,
     round_number: int,
-    tasks: Tasks,
+    architecture: Architecture,
     uploads: Mapping[str, HeldUpload],
     coefficients: Mapping[str, tuple[float, ...]],
 ) -> PartialSums:
@@ -41,7 +41,7 @@ async def collect_partial_sums(
     }
 
     async def request_sum(replica_id: str, box_ids: Sequence[str]) -> tuple[Reply, Bytes]:
-        request = Sum(round_number, [terms[box_id] for box_id in box_ids], tasks)
+        request = Sum(round_number, [terms[box_id] for box_id in box_ids], *architecture)
         try:
             return await replicas.call_unless_bypassed(replica_id, request)
         except UnavailableError as error:

@@ -8,9 +8,10 @@ from msgspec.structs import replace
 from mirabel.coordinator.protocol.aggregator import Aggregator, RoundBase
 from mirabel.coordinator.protocol.archive import Archive
 from mirabel.coordinator.protocol.messages import UnavailableError
-from mirabel.coordinator.protocol.records import Head, StoredVersion, VersionDetails
+from mirabel.coordinator.protocol.records import Head, StoredModel, StoredVersion, VersionDetails
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.learning.exchange.variants import GateReference
+from mirabel.learning.model.base_weights import ModelFiles
 
 CACHED_DETAILS_COUNT_MAX = 4
 
@@ -20,6 +21,7 @@ class VersionReader:
         self._archive = archive
         self._aggregator = aggregator
         self._details: dict[BlobKey | None, VersionDetails] = {}
+        self._base: tuple[BlobKey | None, bytes | None] = (None, None)  # of the last close
         self._measured: tuple[BlobKey, GateReference] | None = None  # of one stable model
 
     async def read_details(self, version: StoredVersion) -> VersionDetails:
@@ -46,7 +48,14 @@ class VersionReader:
         }
         details = await self.read_details(current)
         known_tasks = (await self._archive.read_catalog(head)).known_tasks
-        return RoundBase(current.version, details, models, head.format > 1, known_tasks)
+        if (base := self._base)[0] != current.base:
+            content = await self._archive.read_uncached_blob(current.base) if current.base else None
+            base = self._base = (current.base, content)
+        return RoundBase(current.version, details, models, head.format > 1, known_tasks, base[1])
+
+    async def read_files(self, model: StoredModel) -> ModelFiles:
+        base_content = await self._archive.read_uncached_blob(model.base) if model.base else None
+        return ModelFiles(await self._archive.read_blob(model.model), base_content)
 
     async def prepare_gate(self, head: Head) -> None:
         """Measure a stable model that was committed unmeasured, as version 1 is.

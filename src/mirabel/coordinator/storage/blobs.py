@@ -15,7 +15,7 @@ from mirabel.coordinator.storage.disk import CorruptDataError, Disk, is_data_los
 
 logger = logging.getLogger(__name__)
 
-BlobKind = Literal["model", "delta", "manifest", "catalog", "details", "history", "dataset"]
+BlobKind = Literal["model", "base", "delta", "manifest", "catalog", "details", "history", "dataset"]
 _NAME_PATTERN = re.compile(rf"(\d{{1,18}})-([0-9a-f]{{64}})\.({'|'.join(get_args(BlobKind))})")
 
 

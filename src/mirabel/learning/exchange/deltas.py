@@ -13,6 +13,7 @@ from mirabel.learning.exchange.quantization import (
 )
 from mirabel.learning.model.backbone import FloatArray, Weights
 from mirabel.learning.model.model import InvalidModelError, Model
+from mirabel.learning.model.model_files import BASE_DIGEST, decode_tensors
 
 
 class _Delta(msgspec.Struct, frozen=True, array_like=True):
@@ -39,5 +40,8 @@ def add_delta(model: Model, base_weights: Weights, delta_bytes: Bytes) -> Weight
 
 
 def apply_delta(model: Model, base_bytes: Bytes | mmap, delta_bytes: Bytes) -> bytes:
-    """Return the next version's file, or raise `InvalidModelError`."""
-    return model.serialize(add_delta(model, model.deserialize(base_bytes), delta_bytes))
+    """Return the next version's file, or raise `InvalidModelError`. It needs no base file."""
+    weights = decode_tensors(base_bytes)
+    if BASE_DIGEST not in weights:
+        weights = dict(model.deserialize(base_bytes))
+    return model.serialize(add_delta(model, weights, delta_bytes))

@@ -2,6 +2,7 @@
 
 import functools
 import math
+from collections.abc import Callable
 from mmap import mmap
 from typing import NamedTuple
 
@@ -178,10 +179,18 @@ class Model(TaskHeads):
 
     def serialize(self, weights: Weights) -> bytes:
         """Encode `weights` as a model file. Equal weights give equal bytes."""
+        if model_files.BASE_DIGEST in weights:
+            names = (*self.parameter_shapes, model_files.BASE_DIGEST)
+            weights = {name: weights[name] for name in names}
         return model_files.encode_model(self.spec, weights, self.anchoring)
 
-    def deserialize(self, buffer: Bytes | mmap) -> Weights:
-        """Return views of the model file in `buffer`, which must have this model's tasks."""
+    def deserialize(
+        self, buffer: Bytes | mmap, read_base: Callable[[str], Bytes | mmap] | None = None
+    ) -> Weights:
+        """Return views of the model file in `buffer`, which must have this model's tasks.
+
+        If the file names a base file, `read_base` gets the digest and returns the content.
+        """
         try:
             actual = model_files.decode_description(buffer)
             expected = model_files.describe_model(self.spec, self.anchoring)
@@ -192,6 +201,10 @@ class Model(TaskHeads):
             if actual.input != expected.input:
                 raise InvalidModelError(f"it is for {actual.input}, expected {expected.input}")
             weights = model_files.decode_tensors(buffer)
+            if (base_digest := model_files.get_base_digest(weights)) is not None:
+                if read_base is None or not self.trains_scales:
+                    raise InvalidModelError("it lacks the base weights; use `mirabel export`")
+                weights = model_files.decode_tensors(read_base(base_digest)) | weights
             if mismatch := model_files.find_tensor_mismatch(weights, self.tensor_types):
                 raise InvalidModelError(mismatch)
         except InvalidModelError as error:

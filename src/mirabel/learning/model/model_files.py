@@ -21,7 +21,11 @@ from mirabel.learning.model.backbone import INT8_RANGES, Array, Weights
 from mirabel.learning.model.scales import Anchoring
 from mirabel.learning.model.spec import ModelSpec, Tasks, TaskSpec
 
+NEWEST_FORMAT = 3
 HEADER_BYTES_MAX = 64 << 20
+# In format 3, a file with this tensor holds only the parameters. The tensor is the digest of the
+# base file, which has the others, and it passes unchanged from each version to the next.
+BASE_DIGEST = "base.digest"
 
 _LENGTH_BYTES = 8
 _METADATA_KEY = "mirabel"
@@ -155,6 +159,10 @@ def decode_tensors(buffer: Bytes | mmap) -> dict[str, Array]:
     return tensors
 
 
+def get_base_digest(weights: Weights) -> str | None:
+    return weights[BASE_DIGEST].tobytes().hex() if BASE_DIGEST in weights else None
+
+
 def get_tensor_types(weights: Weights) -> dict[str, TensorType]:
     return {name: TensorType(tensor.dtype, tensor.shape) for name, tensor in weights.items()}
 
@@ -164,7 +172,7 @@ def find_tensor_mismatch(weights: Weights, expected: Mapping[str, TensorType]) -
     for name, tensor_type in expected.items():
         if actual.get(name) != tensor_type:
             return f"tensor {name!r} is {actual.get(name, 'missing')}, expected {tensor_type}"
-    if unknown_names := actual.keys() - expected.keys() - {INT8_RANGES}:
+    if unknown_names := actual.keys() - expected.keys() - {INT8_RANGES, BASE_DIGEST}:
         return f"the model has no tensor {min(unknown_names)[:80]!r}"
     return None
 

@@ -1,0 +1,49 @@
+"""A model that trains scales is stored as two files, so that its versions share the large one.
+
+The base file has every tensor that rounds leave unchanged. A version's file has the parameters and
+the base file's digest, so its own digest covers both. See journal/shared-base-weights.md.
+"""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+import safetensors.numpy
+
+from mirabel.common.files import compute_digest
+from mirabel.learning.model import model_files
+from mirabel.learning.model.backbone import Weights
+from mirabel.learning.model.model import Model
+from mirabel.learning.model.scales import fold_scales
+from mirabel.learning.model.spec import ModelSpec
+
+
+class ModelFiles(NamedTuple):
+    content: bytes
+    base_content: bytes | None = None  # `None` if `content` has every tensor
+
+
+def split_model(model: Model, weights: Weights) -> ModelFiles:
+    """`weights` must not name a base file. Equal weights give equal bytes."""
+    if not model.trains_scales:
+        return ModelFiles(model.serialize(weights))
+    base_names = weights.keys() - model.parameter_shapes.keys()
+    base_content = safetensors.numpy.save(
+        {name: np.asarray(weights[name], order="C") for name in base_names}
+    )
+    digest = np.frombuffer(bytes.fromhex(compute_digest(base_content)), np.uint8)
+    return ModelFiles(model.serialize({**weights, model_files.BASE_DIGEST: digest}), base_content)
+
+
+def export_model(content: bytes, read_base: Callable[[str], bytes]) -> bytes:
+    """Return one ordinary model file that gives the same answers. It runs no user code."""
+    description = model_files.decode_description(content)
+    if description is None or description.anchoring is None or description.input is None:
+        return content
+    weights = model_files.decode_tensors(content)
+    if digest := model_files.get_base_digest(weights):
+        weights |= model_files.decode_tensors(read_base(digest))
+        del weights[model_files.BASE_DIGEST]
+    name, shape, datatype = description.input
+    spec = ModelSpec(description.tasks, input_name=name, input_shape=shape, input_datatype=datatype)
+    return model_files.encode_model(spec, fold_scales(description.anchoring, weights))

@@ -1,0 +1,83 @@
+"""A box downloads, verifies and stores the base weights of a model that trains scales once."""
+
+import pytest
+
+from mirabel.box.serving.models import ModelLoader
+from mirabel.box.storage import models
+from mirabel.common.files import compute_digest
+from mirabel.learning.model.base_weights import split_model
+from mirabel.learning.model.model import InvalidModelError
+from tests.box.agent.test_model_versions import corrupt_file
+from tests.support.anchored_fleets import MODEL, create_anchored_model
+from tests.support.fake_coordinator import serve_fake_fleet
+from tests.support.waiting import wait_until_async
+
+
+@pytest.fixture
+async def fleet():
+    async with serve_fake_fleet(MODEL) as fleet:
+        yield fleet
+
+
+def publish_seed(fleet, seed):
+    """Return the digest of the new version's base file."""
+    fleet.model, weights = create_anchored_model(seed)
+    content, base_content = split_model(fleet.model, weights)
+    fleet.add_version(fleet.add_file(content))
+    return fleet.add_file(base_content)
+
+
+def list_bases(box):
+    return {path.stem for path in box.data_dir.glob("models/*.base")}
+
+
+async def test_a_base_is_downloaded_and_hashed_once_and_kept_while_a_file_names_it(
+    box, fleet, monkeypatch
+):
+    digests = []
+    monkeypatch.setattr(
+        models, "compute_digest", lambda data: digests.append(compute_digest(data)) or digests[-1]
+    )
+    first = publish_seed(fleet, 1)
+    await box.boot()
+    await box.wait_for_version(2)
+    for _ in range(3):
+        await box.wait_for_version(fleet.commit_version().version)
+    assert len(fleet.list_paths("/v1/deltas/")) == 3
+    assert len(fleet.list_paths(f"/v1/models/{first}")) == digests.count(first) == 1
+
+    second = publish_seed(fleet, 2)
+    await box.wait_for_version(6)
+    assert list_bases(box) == {first, second}
+    await box.wait_for_version(fleet.commit_version().version)
+    assert list_bases(box) == {second}
+
+
+async def test_a_new_version_does_not_restart_the_download_of_its_base(box, fleet):
+    path = f"/v1/models/{publish_seed(fleet, 1)}"
+    for replica in fleet.replicas:
+        replica.cut_after_bytes = len(fleet.files[path]) // 8
+    await box.boot()
+    while not box.get_version():
+        await wait_until_async(lambda: fleet.list_paths(path))
+        fleet.commit_version()
+        await box.wait_for_requests("/v1/reports", 1)
+    assert len(fleet.list_paths(path)) <= 9
+
+
+async def test_a_corrupt_base_is_never_served_and_is_replaced(box, fleet, tmp_path):
+    path = box.data_dir / f"models/{publish_seed(fleet, 1)}.base"
+    await box.boot(version_floor_file=tmp_path / "floor")
+    await box.wait_for_version(2)
+    await box.stop()
+    corrupt_file(path)
+    await box.boot(version_floor_file=tmp_path / "floor")
+    await box.wait_for_version(2)
+    assert compute_digest(path.read_bytes()) == path.stem
+
+    corrupt_file(path)
+    loader, announcement = ModelLoader(MODEL, box.state, None), box.state.get_announcement()
+    with pytest.raises(InvalidModelError, match="corrupt"):
+        loader._read_model(announcement)
+    await box.wait_for_version(fleet.commit_version().version)
+    assert loader._read_model(box.state.get_announcement()).model.trains_scales

@@ -1,0 +1,141 @@
+"""A fleet that trains scales stores its base weights once, on one real replica."""
+
+import asyncio
+import shutil
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from mirabel.cluster.backups import write_backup
+from mirabel.common.errors import OperationError
+from mirabel.coordinator.consensus.membership import bootstrap_replica
+from mirabel.coordinator.protocol import formats
+from mirabel.learning.datasets.datasets import write_dataset
+from mirabel.learning.exchange.deltas import apply_delta
+from mirabel.learning.exchange.updates import create_random_update
+from mirabel.learning.model.model_files import BASE_DIGEST, decode_tensors, get_base_digest
+from mirabel.scheduling.demand import DemandReport
+from mirabel.wire.boxes import Report
+from mirabel.wire.client import RefusedError
+from tests.coordinator.api.test_publishing import commit_updates, run_command
+from tests.support.anchored_fleets import FRAMES, MODEL, create_anchored_model
+from tests.support.coordinators import restore_replica, run_embedded_replica
+
+
+@pytest.fixture
+async def replica(tmp_path):
+    """Its version 1 is an ordinary model, as in a fleet that an older release created."""
+    async with run_embedded_replica(tmp_path, spec=MODEL.spec) as replica:
+        await replica.stop()
+        fleet = replace(replica.config.fleet, policy_overrides={"training.parameters": "scales"})
+        write_dataset(tmp_path / "gate.npz", MODEL.spec, FRAMES)
+        replica.config = replace(replica.config, fleet=fleet, validation_file=tmp_path / "gate.npz")
+        await replica.start()
+        yield replica
+
+
+async def publish_seed(replica, seed, *options):
+    path = replica.layout.directory / "published"
+    path.write_bytes(MODEL.serialize(MODEL.initialize_weights(seed)))
+    return await run_command(replica, "publish", path, "--force", *options)
+
+
+async def download_file(replica, path):
+    status, content = await replica.send_request("GET", path, "box-a", "box")
+    assert status == 200
+    return content
+
+
+async def train_scales(replica):
+    """Commit a round, and return the new version's file, which its delta must rebuild."""
+    pointer = await replica.create_client("box-a").read_current_model()
+    previous = await download_file(replica, f"/v1/models/{pointer.digest}")
+    model = MODEL.read_architecture(previous)
+    assert model.trains_scales
+    manifest = await commit_updates(replica, {"box-a": create_random_update(model, 0, 8)})
+    content = await download_file(replica, f"/v1/models/{manifest.model_digest}")
+    delta = await download_file(replica, f"/v1/deltas/{manifest.model_digest}")
+    assert previous != content == apply_delta(model, previous, delta)
+    assert decode_tensors(content).keys() == {*model.parameter_shapes, BASE_DIGEST}
+    return content
+
+
+async def send_report(replica, box_id, model_format):
+    demand = DemandReport(1, 1, 1.0, *[(0,)] * 5)
+    report = Report(box_id, demand, 1, 0, 0, software_version="0.2.0", model_format=model_format)
+    await replica.create_client(box_id).send_report(report)
+
+
+def count_bases(replica):
+    return len(list(replica.config.data_dir.glob("blobs/*.base")))
+
+
+async def test_versions_share_a_base_through_publishes_rollbacks_and_a_restore(replica, tmp_path):
+    assert "train scales" in (await publish_seed(replica, 2))["note"]
+    await train_scales(replica)
+    content = await train_scales(replica)  # version 4
+    base = await download_file(replica, f"/v1/models/{get_base_digest(decode_tensors(content))}")
+    assert count_bases(replica) == 1
+
+    # An export is an ordinary file with the version's answers. The version's own file is not one.
+    await run_command(replica, "export", 4, "-o", tmp_path / "exported")
+    model, exported = MODEL.read_architecture(content), (tmp_path / "exported").read_bytes()
+    np.testing.assert_array_equal(
+        MODEL.prepare(MODEL.deserialize(exported)).predict_all(FRAMES.inputs),
+        model.prepare(model.deserialize(content, lambda _: base)).predict_all(FRAMES.inputs),
+    )
+    (tmp_path / "partial").write_bytes(content)
+    with pytest.raises(OperationError, match="lacks the base weights"):
+        await run_command(replica, "publish", tmp_path / "partial")
+
+    await publish_seed(replica, 3, "--canary", "depot=north")
+    await train_scales(replica)
+    await run_command(replica, "promote", "--force")
+    await train_scales(replica)
+    await run_command(replica, "rollback", 1)
+    assert (await commit_updates(replica, {"box-a": create_random_update(MODEL, 0)})).updates
+    await run_command(replica, "rollback", 4)
+    await asyncio.to_thread(write_backup, replica.operator, tmp_path / "backup.zip")
+    version = await restore_replica(replica, tmp_path / "backup.zip")
+    await asyncio.to_thread(replica.operator.resume_fleet)
+
+    assert await asyncio.to_thread(replica.operator.download_model, version) == exported
+    await train_scales(replica)
+    assert count_bases(replica) == 2
+
+
+async def test_version_1_may_be_anchored(replica):
+    await replica.stop()
+    shutil.rmtree(replica.config.data_dir)
+    replica.config.data_dir.mkdir()
+    replica.config = replace(replica.config, initial_model_file=replica.layout.directory / "first")
+    model, weights = create_anchored_model(1)
+    replica.config.initial_model_file.write_bytes(model.serialize(weights))
+    bootstrap_replica(replica.config)
+    await replica.start()
+
+    await train_scales(replica)
+
+
+async def test_no_model_is_anchored_while_a_node_runs_an_older_release(replica, monkeypatch):
+    await replica.stop()
+    with monkeypatch.context() as patch:
+        patch.setattr(formats, "ANNOUNCED_FORMATS", (2,))
+        await replica.start()
+    assert "runs 0.2.0" in (await publish_seed(replica, 2))["note"]
+    await replica.stop()
+    await replica.start()
+    await send_report(replica, "box-b", model_format=2)
+    assert "runs 0.2.0" in (await publish_seed(replica, 2))["note"]
+    await send_report(replica, "box-b", model_format=3)
+    assert "train scales" in (await publish_seed(replica, 2))["note"]
+
+    # A box that was offline until now keeps version 3, and its update gets no receipt.
+    await send_report(replica, "box-c", model_format=2)
+    round_number, _ = await replica.get_open_round()
+    with pytest.raises(RefusedError):
+        await replica.send_upload(replica.create_upload("box-c", round_number, 3))
+    await run_command(replica, "rollback", 3)
+    with pytest.raises(OperationError, match=r"anchored.*cannot load: box-c"):
+        await run_command(replica, "rollback", 4)
