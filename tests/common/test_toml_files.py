@@ -43,6 +43,7 @@ def test_round_trip(tmp_path):
         (b'data_dir = "a"\nname = "bus 17"', "name = 'bus 17': Expected 1 to 64 letters"),
         (b"", "data_dir"),
         (b"data_dir = ", "invalid TOML"),
+        ('data_dir =\u00a0"a"'.encode(), r"before '\xa0"),
         (b"a = " + b"[" * 5000, "invalid TOML"),
         ('data_dir = "a"'.encode("utf-16"), "UTF-8"),
         (b"#" * (FILE_BYTES_MAX + 1), "limit"),

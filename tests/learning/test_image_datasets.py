@@ -46,6 +46,7 @@ def read_table(directory, text, options=OPTIONS):
     [
         CLEAN_TABLE,
         CLEAN_TABLE.replace(",12,", ",1.200e+01,"),
+        CLEAN_TABLE.replace(",3,", ",\uff13,").replace("wet", "\uff37et."),
         "\ufeff" + CLEAN_TABLE.replace("\n", "\r\n"),
         CLEAN_TABLE.replace("pram;dog", '"pram, dog"').replace(",NA", ",N/A").upper(),
         "sep=;\n" + CLEAN_TABLE.replace(";", "|").replace(",", ";"),

@@ -36,7 +36,7 @@ def read_toml(path: Path, settings_type: type[T]) -> T:
     except UnicodeDecodeError as error:
         raise InputError(f"{path}: byte {error.start} is not UTF-8; save it as UTF-8") from None
     except (ValueError, RecursionError) as error:
-        raise InputError(f"{path}: invalid TOML: {error}") from None
+        raise InputError(f"{path}: invalid TOML: {error}{_quote_error(content, error)}") from None
     return convert_settings(document, settings_type, str(path), path.absolute().parent)
 
 
@@ -62,6 +62,15 @@ def convert_settings(
 def encode_toml(settings: msgspec.Struct) -> bytes:
     """Encode `settings` as TOML. Keys whose value is `None` are omitted."""
     return tomli_w.dumps(_remove_nulls(msgspec.to_builtins(settings, enc_hook=str))).encode()
+
+
+def _quote_error(content: bytes, error: Exception) -> str:
+    """Show the text at a syntax error with escapes, since a no-break space looks like a space."""
+    match = re.search(r"at line ([0-9]+), column ([0-9]+)", str(error))
+    if match is None:
+        return ""
+    line = content.decode("utf-8-sig").split("\n")[int(match[1]) - 1]
+    return f", before {line[int(match[2]) - 1 :][:20]!a}"
 
 
 def _remove_nulls(value: Any) -> Any:

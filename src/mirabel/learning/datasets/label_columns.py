@@ -25,10 +25,10 @@ from mirabel.learning.model.spec import (
 
 _EMPTY_SET_VALUES = frozenset(["", "none"])
 _MASK_VALUES = {"0": False, "1": True, "false": False, "true": True}
-# pandas writes the integers of a column with gaps as 3.0, and NumPy writes 3. or 3.000e+00.
+# pandas writes the integers of a column with gaps as 3.0, and NumPy writes 3.000e+00.
 # "1.000" could also mean a thousand.
 _INTEGER_PATTERN = re.compile(
-    r"\+?([0-9]{1,9})(?:\.|[.,]00?)?|([0-9](?:\.[0-9]{1,20})?e\+?[0-9]{1,2})"
+    r"\+?([0-9]{1,9})(?:[.,]00?)?|([0-9](?:\.[0-9]{1,20})?e\+?[0-9]{1,2})"
 )
 _NUMBER_PATTERN = re.compile(r"[-+]?[0-9][0-9.,' ]*(e[-+]?[0-9]+)?")
 _SEPARATOR_PATTERN = re.compile(r"[;|,]")

@@ -44,9 +44,10 @@ def is_wrong(answers: Any, labels: Any, tolerances: Any) -> Any:
 
 
 def normalize_class_name(name: str) -> str:
-    """Letter case, Unicode composition, and invisible or repeated spaces do not make a class."""
+    """Letter case, Unicode form, spacing and a final period do not distinguish classes."""
     visible = name.translate(_INVISIBLE_CHARACTERS)
-    return " ".join(unicodedata.normalize("NFC", visible).lower().split())
+    name = " ".join(unicodedata.normalize("NFKC", visible).lower().split())
+    return name.rstrip(". ") or name
 
 
 @functools.lru_cache(maxsize=4 * TASK_COUNT_MAX)
