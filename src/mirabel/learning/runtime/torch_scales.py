@@ -12,6 +12,7 @@ from typing import Any, NamedTuple, Protocol
 import numpy as np
 import torch
 from torch.nn import functional
+from torch.nn.attention import SDPBackend, sdpa_kernel
 from torch.overrides import TorchFunctionMode
 
 from mirabel.learning.model.backbone import Array, FloatArray, Gradients, Weights
@@ -25,7 +26,9 @@ from mirabel.learning.model.scales import (
 
 _PRODUCTS = (functional.linear, functional.conv1d, functional.conv2d, functional.conv3d)
 _ARGUMENT_NAMES: dict[Any, tuple[str, ...]] = {
-    **dict.fromkeys(_PRODUCTS, ("input", "weight", "bias")),
+    **dict.fromkeys(
+        _PRODUCTS, ("input", "weight", "bias", "stride", "padding", "dilation", "groups")
+    ),
     functional.group_norm: ("input", "num_groups", "weight", "bias"),
     functional.batch_norm: (
         *("input", "running_mean", "running_var", "weight", "bias"),
@@ -49,8 +52,13 @@ class _Call(NamedTuple):
     function: Any
     arguments: Sequence[Any]
     keywords: Mapping[str, Any]
+    is_float32: bool = False  # even under autocast
 
     def run(self) -> Any:
+        if self.is_float32:
+            values, *others = self.arguments
+            with torch.autocast("cpu", enabled=False):
+                return self.function(values.float(), *others, **self.keywords).to(values.dtype)
         return self.function(*self.arguments, **self.keywords)
 
     def get_argument(self, name: str) -> Any:
@@ -191,14 +199,17 @@ class TorchScaledNetwork:
         def run_call(call: _Call) -> Any:
             index = indices.get(id(call.get_argument("weight")))
             if self._is_optimized and call.function in _PRODUCTS and len(call.arguments) > 1:
-                values, weight, *others = call.arguments
-                call = call._replace(arguments=(values, self._convert_kernel(weight), *others))
+                call = self._optimize_product(call)
             if index is None:
                 return call.run()
             return self._scale_layer(index, call, len(inputs), *(part[index] for part in parts))
 
         use_bfloat16 = self._is_optimized and has_fast_bfloat16()
-        with torch.autocast("cpu", torch.bfloat16, use_bfloat16), _Interceptor(run_call):
+        with (
+            torch.autocast("cpu", torch.bfloat16, use_bfloat16),
+            sdpa_kernel(SDPBackend.MATH),  # the fused kernel's backward pass is slower on a CPU
+            _Interceptor(run_call),
+        ):
             features = self._source.call_module(self._module, inputs).float()
         return ScaledPass(
             features.detach().numpy(),
@@ -207,14 +218,19 @@ class TorchScaledNetwork:
             functools.partial(_run_backward, features, leaves, parameters),
         )
 
-    def _convert_kernel(self, weight: Any) -> Any:
-        if not isinstance(weight, torch.nn.Parameter):
-            return weight
-        if id(weight) not in self._kernels:
-            dtype = torch.bfloat16 if has_fast_bfloat16() else torch.float32
-            layout = torch.channels_last if weight.ndim == 4 else torch.contiguous_format
-            self._kernels[id(weight)] = weight.to(dtype, memory_format=layout)
-        return self._kernels[id(weight)]
+    def _optimize_product(self, call: _Call) -> _Call:
+        values, weight, *others = call.arguments
+        # With a stride, the backward pass of a grouped convolution has no fast bfloat16 kernel.
+        is_float32 = not has_fast_bfloat16() or (
+            np.max(call.get_argument("stride") or 1) > 1 and (call.get_argument("groups") or 1) > 1
+        )
+        if isinstance(weight, torch.nn.Parameter):
+            if id(weight) not in self._kernels:
+                dtype = torch.float32 if is_float32 else torch.bfloat16
+                layout = torch.channels_last if weight.ndim == 4 else torch.contiguous_format
+                self._kernels[id(weight)] = weight.to(dtype, memory_format=layout)
+            weight = self._kernels[id(weight)]
+        return _Call(call.function, (values, weight, *others), call.keywords, is_float32)
 
     def _scale_layer(
         self,
@@ -239,7 +255,7 @@ class TorchScaledNetwork:
         slope, intercept, epsilon = self._normalizations[index]
         if values.numel() <= row_count * len(scale):
             shape = (-1, *[1] * (values.ndim - 2))
-            factor = scale / deviation
+            factor = scale / deviation.clone()  # other layers write to its storage
             bias = offset + factor * (intercept - mean)
             values = torch.addcmul(bias.view(shape), values, (factor * slope).view(shape))
             return values.reshape(output.shape)
