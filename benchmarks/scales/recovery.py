@@ -149,7 +149,7 @@ def run_rounds(model, weights, policy, clean_streams, streams, arguments):
         summaries = [inspect_update(model, payload) for payload in payloads]
         weighting = weight_updates(policy, summaries, np.inf)
         total = sum_updates(model, zip(payloads, weighting.coefficients, strict=True))
-        step = next(propose_steps(model, policy, total, weighting.effective_count, 0))
+        step = next(propose_steps(model, policy, total, weighting.effective_count))
         weights, delta = apply_step(model, policy, weights, step)
         kilobytes = (np.mean([len(payload) for payload in payloads]) + len(delta or b"")) / 1000
         yield weights, summaries[0].record.step_count, round(kilobytes, 1)

@@ -14,12 +14,13 @@ from mirabel.common.errors import InputError
 from mirabel.learning.datasets.array_datasets import encode_dataset
 from mirabel.learning.datasets.datasets import DatasetOptions, read_dataset_for_model
 from mirabel.learning.fitting.acceptance import require_force
+from mirabel.learning.fitting.anchoring import anchor_model_file
 from mirabel.learning.fitting.initial_model import ModelSources
 from mirabel.learning.fitting.initial_training import QUICK_INITIAL_STEP_COUNT
 from mirabel.learning.model.model import load_model
 from mirabel.learning.model.quality import assess_model
 from mirabel.learning.model.spec import ModelSpec
-from mirabel.learning.policy.policies import split_deployable_policy
+from mirabel.learning.policy.policies import get_policy, split_deployable_policy
 from mirabel.wire.fleet import FleetSettings
 
 
@@ -45,6 +46,12 @@ def plan_fleet(
         spec, model_file, validation_file = _create_files(
             options.sources, Path(directory), print_line
         )
+        settings = get_policy(policy_name, policy_overrides).training
+        model, weights, note = anchor_model_file(spec, model_file, validation_file, settings)
+        print_line(note)
+        if model.anchoring is not None:
+            model_file = Path(directory) / "anchored.safetensors"
+            model_file.write_bytes(model.serialize(weights))
         yield FleetPlan(
             fleet=FleetSettings(
                 fleet_id=f"fleet-{secrets.token_hex(4)}",

@@ -23,7 +23,7 @@ from mirabel.cluster.provisioning import is_etcd_installed
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import lock_directory
 from mirabel.common.processes import raise_open_file_limit
-from mirabel.harness.data.assets import prepare_assets
+from mirabel.harness.data.assets import anchor_assets, prepare_assets
 from mirabel.harness.data.pools import load_pools
 from mirabel.harness.events import NodeEvent
 from mirabel.harness.faults.hooks import HOOKS_CLASS, RunFiles
@@ -50,6 +50,7 @@ from mirabel.harness.runner.recovery import freeze_after_last_round, wait_for_bo
 from mirabel.harness.runner.resources import ResourceSampler
 from mirabel.harness.scenario import Scenario
 from mirabel.harness.workers import Workers
+from mirabel.learning.policy.policies import get_policy
 
 _START_DELAY_S = 0.02  # for the shards to see that the clock has started
 
@@ -124,6 +125,7 @@ def _record_run(
     console.print("Preparing the inputs and version 1 of the model (cached after the first time)")
     pools = load_pools(scenario)
     assets = prepare_assets(scenario.data, scenario.seed, options.validation_file)
+    assets = anchor_assets(assets, get_policy(*policy).training)
     files = RunFiles(cluster_directory)
     files.write_scenario(scenario)
     workload = playback.create_workload(

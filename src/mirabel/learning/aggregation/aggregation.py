@@ -43,7 +43,7 @@ def apply_step(
 
 
 def propose_steps(
-    model: Model, policy: Policy, total: FloatArray, count: float, error_rate: float
+    model: Model, policy: Policy, total: FloatArray, count: float
 ) -> Iterator[FloatArray]:
     """Yield ever shorter steps along `total`, which has the noise of `count` equal updates."""
     settings = policy.aggregation

@@ -5,7 +5,6 @@ target variant, and `RoundCloser.finish_round` turns the totals into the next ve
 """
 
 import logging
-import math
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -18,6 +17,7 @@ from mirabel.learning.aggregation.gate import ValidationGate
 from mirabel.learning.aggregation.head_refitting import HeadRefitter
 from mirabel.learning.aggregation.weighting import (
     average_task_weights,
+    compute_model_norm,
     compute_score,
     weight_updates,
 )
@@ -60,7 +60,6 @@ class TargetPlan(Message, frozen=True):
 
     parent: int  # a variant of the base version
     coefficients: dict[str, float]  # by box
-    error_rate: float = 0.0
     effective_count: float = 1.0
     dominant_box_id: str | None = None
     entry: Variant | None = None  # as in `Route`
@@ -196,8 +195,7 @@ class RoundCloser:
     ) -> None:
         summaries = {box_id: all_summaries[box_id] for box_id in route.box_ids}
         weights = base.weights[route.parent]
-        tensors = [weights[name].ravel() for name in self._model.parameter_shapes]
-        model_norm = math.sqrt(sum(float(tensor @ tensor) for tensor in tensors))
+        model_norm = compute_model_norm(self._model, weights)
         weighting = weight_updates(self._policy, list(summaries.values()), model_norm)
         coefficients = dict(zip(summaries, weighting.coefficients.tolist(), strict=True))
         lengths = {key: coefficients[key] * summary.norm for key, summary in summaries.items()}
@@ -209,7 +207,6 @@ class RoundCloser:
         plan.targets[variant] = TargetPlan(
             route.parent,
             coefficients,
-            weighting.error_rate,
             weighting.effective_count,
             longest if is_dominant else None,
             route.entry,
@@ -271,7 +268,7 @@ class RoundCloser:
 
     def _propose_steps(self, target: TargetPlan, total: FloatArray) -> Iterator[FloatArray]:
         count = target.effective_count
-        return propose_steps(self._model, self._policy, total, count, target.error_rate)
+        return propose_steps(self._model, self._policy, total, count)
 
     def _name_accuracies(self, accuracies: Sequence[float | None]) -> dict[str, float] | None:
         pairs = zip(self._model.spec.task_names, accuracies, strict=True)

@@ -1,12 +1,14 @@
 """How much each update counts in its variant's average. See journal/aggregation-weights.md."""
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary
-from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.backbone import Array, Weights
+from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import Policy
 
 # Boxes claim their own counts, so a score is clipped to these multiples of the 90th percentile and
@@ -32,7 +34,6 @@ class Weighting(NamedTuple):
     weights: Array  # before norm clipping; they sum to 1 unless all are 0
     coefficients: Array
     notes: list[str | None]
-    error_rate: float  # of the base model, averaged by `weights`
     effective_count: float  # this many equal updates would leave the same noise
 
 
@@ -52,25 +53,36 @@ def compute_score(policy: Policy, record: TrainingRecord) -> float:
     return float(scores.sum())
 
 
+def compute_model_norm(model: Model, weights: Weights) -> float:
+    """Scales start at zero, so their norm is no measure of an update."""
+    if model.trains_scales:
+        return math.inf
+    tensors = [weights[name].ravel() for name in model.parameter_shapes]
+    return math.sqrt(sum(float(tensor @ tensor) for tensor in tensors))
+
+
 def weight_updates(
     policy: Policy, summaries: Sequence[UpdateSummary], model_norm: float
 ) -> Weighting:
-    """`model_norm` is the norm of the parameters that the updates were trained from."""
+    """`model_norm` is `compute_model_norm` of the weights that the updates were trained from."""
     records = [summary.record for summary in summaries]
     scores = np.array([compute_score(policy, record) for record in records])
     score_factors = _compute_clip_factors(scores, _get_score_max(scores))
     weights = _normalize_sum(scores * score_factors)
     norms = np.array([summary.norm for summary in summaries])
     norm_factors = _compute_clip_factors(norms, _get_norm_max(norms, weights, model_norm))
+    # The statistics' norm can be far larger than the parameters', and would hide an outlier there.
+    others = np.array([summary.statistics_norm for summary in summaries])
+    others_max = _get_norm_max(others, weights, math.inf)
+    norm_factors = np.minimum(norm_factors, _compute_clip_factors(others, others_max))
     coefficients = weights * norm_factors
     notes: list[str | None] = [None] * len(records)
     for note, factors in (("weight_capped", score_factors), ("norm_clipped", norm_factors)):
         for index in np.flatnonzero(factors < _NOTED_FACTOR_MAX):
             notes[index] = note
     shares = _normalize_sum(coefficients * norms)
-    error_rates = [min(sum(r.wrong_counts) / max(sum(r.example_counts), 1), 1) for r in records]
     effective_count = 1 / float(shares @ shares) if shares.any() else 1.0
-    return Weighting(weights, coefficients, notes, float(weights @ error_rates), effective_count)
+    return Weighting(weights, coefficients, notes, effective_count)
 
 
 def average_task_weights(task_count: int, records: Sequence[TrainingRecord]) -> tuple[float, ...]:

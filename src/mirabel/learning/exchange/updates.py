@@ -23,6 +23,7 @@ from mirabel.learning.exchange.sketches import encode_sketch, find_input_layer
 from mirabel.learning.exchange.variants import STABLE, VARIANT_COUNT_MAX
 from mirabel.learning.model.backbone import FloatArray
 from mirabel.learning.model.model import Model
+from mirabel.learning.model.scales import STATISTIC_LIMITS
 from mirabel.scheduling.detection import ALARM_SCORE, SCORE_MAX
 
 _MAGIC = b"MRU1"  # the digit is the format version
@@ -60,6 +61,7 @@ class UpdateSummary(Message, frozen=True, array_like=True):
     record: TrainingRecord
     norm: float  # measured by the coordinator, not claimed
     sketch: bytes = b""  # only of a novel update
+    statistics_norm: float = 0.0  # of an anchored model's running statistics, which `norm` omits
 
 
 class _Header(Message, frozen=True, array_like=True):
@@ -115,12 +117,13 @@ def decode_update(model: Model, payload: Bytes) -> tuple[TrainingRecord, FloatAr
 def inspect_update(model: Model, payload: Bytes) -> UpdateSummary:
     """Validate `payload`. If this returns, aggregation accepts the payload."""
     record, delta = decode_update(model, payload)
+    parameters, statistics_norm = _separate_statistics(model, delta)
     with np.errstate(over="ignore", invalid="ignore"):
-        squared_norm = float(delta @ delta)
+        squared_norm = float(parameters @ parameters)
     if not math.isfinite(squared_norm):
         raise InvalidUpdateError(f"the squared norm is {squared_norm}, expected a finite value")
     sketch = encode_sketch(delta[find_input_layer(model)]) if record.is_novel else b""
-    return UpdateSummary(record, math.sqrt(squared_norm), sketch)
+    return UpdateSummary(record, math.sqrt(squared_norm), sketch, statistics_norm)
 
 
 def scale_update(model: Model, payload: Bytes, factor: float) -> bytes:
@@ -137,6 +140,23 @@ def create_random_update(
     record = TrainingRecord((100,) * count, (10,) * count, (1 / count,) * count, 10)
     delta = np.random.default_rng(seed).standard_normal(model.parameter_count, np.float32)
     return encode_update(model, record, deviation * delta, bits)
+
+
+def _separate_statistics(model: Model, delta: FloatArray) -> tuple[FloatArray, float]:
+    """Return `delta` with zeros for the running statistics, and their norm."""
+    if model.anchoring is None:
+        return delta, 0.0
+    parameters, squared_norm = delta.copy(), 0.0
+    for name, limit in STATISTIC_LIMITS.items():
+        values = parameters[model.parameter_slices[name]]
+        # From one limit to the other, with room for quantisation.
+        if not (largest := np.abs(values).max(initial=0)) <= 3 * limit:
+            raise InvalidUpdateError(
+                f"{name} changes by {largest}, expected at most {3 * limit:.1f}"
+            )
+        squared_norm += float(values @ values)
+        values[:] = 0
+    return parameters, math.sqrt(squared_norm)
 
 
 def _encode_header(header: _Header) -> bytes:

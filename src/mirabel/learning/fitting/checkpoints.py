@@ -37,7 +37,10 @@ def read_checkpoint(path: Path) -> Checkpoint:
             raise InvalidModelError(
                 "a pickled file is not read; save the state_dict with safetensors.torch.save_file"
             )
-        return Checkpoint(path, decode_description(content), decode_tensors(content))
+        description = decode_description(content)
+        if description is not None and description.anchoring is not None:
+            raise InvalidModelError("its scales are not folded; write it with `mirabel export`")
+        return Checkpoint(path, description, decode_tensors(content))
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from None
     except InvalidModelError as error:
