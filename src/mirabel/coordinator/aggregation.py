@@ -62,7 +62,7 @@ class ModelAggregator:
                 f"initial_model_file = '{config.initial_model_file}': {error}"
             ) from None
         self.expected_update_bytes = estimate_update_bytes(
-            first_model, self.policy.codec.update_bits
+            first_model, self.policy.codec.get_update_bits(first_model.trains_scales)
         )
         if config.validation_file is not None and not config.validation_file.exists():
             raise InputError(f"validation_file = '{config.validation_file}' does not exist")

@@ -84,7 +84,9 @@ class SimulatedBox:
         self._link = SimulatedLink(conditions, link_generator)
         self._polls = PollPlanner(scenario.round_period_s, self._generator.spawn(1)[0].random)
         self._report_planner = ReportPlanner(scenario.round_period_s)
-        update_bytes = estimate_update_bytes(context.model, context.policy.codec.update_bits)
+        update_bytes = estimate_update_bytes(
+            context.model, context.policy.codec.get_update_bits(context.model.trains_scales)
+        )
         self._pacing_lead_s = compute_pacing_lead_s(
             scenario.round_period_s, self.id, scenario.box_count, update_bytes
         )

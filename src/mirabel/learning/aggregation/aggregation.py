@@ -35,10 +35,11 @@ def apply_step(
         for name, limit in STATISTIC_LIMITS.items():
             change = step[model.parameter_slices[name]]
             change.clip(-limit - base_weights[name], limit - base_weights[name], out=change)
-    if policy.codec.delta_bits >= FLOAT_BITS:
+    bits = policy.codec.get_delta_bits(model.trains_scales)
+    if bits >= FLOAT_BITS:
         vector = model.flatten_parameters(base_weights) + step
         return model.replace_parameters(base_weights, vector), None
-    delta_bytes = encode_delta(model, step, policy.codec.delta_bits)
+    delta_bytes = encode_delta(model, step, bits)
     return add_delta(model, base_weights, delta_bytes), delta_bytes
 
 

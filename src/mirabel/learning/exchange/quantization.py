@@ -13,7 +13,7 @@ from mirabel.learning.model.model import Model
 
 _LEVEL_MAX = 127
 _TENSOR_COUNT_MAX = 16_384
-# Tensors this small are a negligible part of the bytes, so they get the finest step.
+# Tensors this small are a negligible part of a whole model, so they get the finest step.
 _SMALL_TENSOR_SIZE = 8192
 # Quantising a Gaussian with a step of `r` standard deviations takes log2(this / r) bits.
 _GAUSSIAN_WIDTH = math.sqrt(2 * math.pi * math.e)
@@ -36,9 +36,10 @@ def quantize_vector(model: Model, vector: FloatArray, bits: float) -> QuantizedV
     levels = np.empty(model.parameter_count, np.int8)
     compressor = zstandard.ZstdCompressor(compression_params=_COMPRESSION)
     relative_step = _GAUSSIAN_WIDTH / 2**bits
+    small_size = 0 if model.trains_scales else _SMALL_TENSOR_SIZE
     for _ in range(4):
         steps = tuple(
-            _quantize_tensor(vector[part], relative_step, levels[part])
+            _quantize_tensor(vector[part], relative_step, levels[part], small_size)
             for part in model.parameter_slices.values()
         )
         frame = compressor.compress(levels.data)
@@ -63,10 +64,12 @@ def dequantize_vector(model: Model, quantized: QuantizedVector) -> FloatArray:
     return vector
 
 
-def _quantize_tensor(values: FloatArray, relative_step: float, levels: np.ndarray) -> float:
+def _quantize_tensor(
+    values: FloatArray, relative_step: float, levels: np.ndarray, small_size: int
+) -> float:
     """Write the levels of `values` to `levels` and return the step."""
     step = max(float(values.max(initial=0)), -float(values.min(initial=0))) / _LEVEL_MAX
-    if len(values) > _SMALL_TENSOR_SIZE:
+    if len(values) > small_size:
         step = max(step, relative_step * math.sqrt(float(values @ values) / len(values)))
     step = float(max(np.float32(step), np.finfo(np.float32).tiny))
     scaled = values / step

@@ -100,6 +100,13 @@ class CodecSettings(Settings, frozen=True):
 
     update_bits: Bits = 2.5
     delta_bits: Bits = 2.7  # leaves room for trials of variants: journal/variant-downloads.md
+    scale_bits: Bits = 5.0  # replaces both for a model that trains scales
+
+    def get_update_bits(self, trains_scales: bool) -> float:
+        return self.scale_bits if trains_scales else self.update_bits
+
+    def get_delta_bits(self, trains_scales: bool) -> float:
+        return self.scale_bits if trains_scales else self.delta_bits
 
 
 class CentralSettings(Settings, frozen=True):

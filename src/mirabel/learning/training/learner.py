@@ -158,7 +158,7 @@ class LocalLearner:
             trajectory.step_count,
             self._round.base_version,
         )
-        update_bits = self._policy.codec.update_bits
+        update_bits = self._policy.codec.get_update_bits(self._model.trains_scales)
         bits = update_bits if update_bits < FLOAT_BITS else None
         return encode_update(self._model, record, self._compute_delta(self._round), bits)
 
