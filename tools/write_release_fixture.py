@@ -1,7 +1,8 @@
 """Have a released version write one of everything that it stores, for tests/compatibility.
 
-Usage: PYTHONPATH=RELEASE_CHECKOUT/src python tools/write_release_fixture.py OUTPUT.tar.xz
-It needs GNU tar and the oldest supported etcd series. The keys in the archive protect nothing.
+Usage: PYTHONPATH=RELEASE_CHECKOUT/src:. python tools/write_release_fixture.py OUTPUT.tar.xz
+It imports the modules of the newest release, 0.2.0, and needs GNU tar and the oldest supported
+etcd series. The keys in the archive protect nothing.
 """
 
 import asyncio
@@ -10,11 +11,13 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import time
 import urllib.request
 from pathlib import Path
 
 import msgspec
 import numpy as np
+from mirabel.learning.updates import TrainingRecord, create_random_update, encode_update
 
 from mirabel.box.storage.label_log import LabelLogReader
 from mirabel.box.storage.outbox import Outbox
@@ -22,8 +25,8 @@ from mirabel.cluster.local import LocalCluster
 from mirabel.common.files import compute_digest
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.config import CoordinatorConfig
-from mirabel.learning.exchange.updates import create_random_update
-from mirabel.learning.model.model import load_model
+from mirabel.learning.datasets import read_dataset
+from mirabel.learning.model import load_model
 from mirabel.wire.client import CoordinatorClient, Upload, create_session
 
 SCENARIO = """
@@ -37,12 +40,14 @@ round_period_s = 2
 label_fraction = 1.0
 label_delay_s = 0.1
 """
+PERCEPTRON = "mirabel.learning.reference:create_small_backbone"
+PYTORCH_BACKBONE = "tests.compatibility.backbones:create_backbone"
 IMAGE = np.arange(64).reshape(1, 8, 8) * 4
 
 
 def run_command(directory, *arguments):
     command = [sys.executable, "-m", "mirabel", *map(str, arguments)]
-    subprocess.run(command, cwd=directory, check=True)
+    return subprocess.run(command, cwd=directory, check=True, stdout=subprocess.PIPE).stdout
 
 
 def prepend_line(path, line):
@@ -51,18 +56,48 @@ def prepend_line(path, line):
 
 def request_answer(box_url):
     tensor = {"name": "image", "datatype": "UINT8", "shape": IMAGE.shape}
-    request = {"inputs": [tensor | {"data": IMAGE.ravel().tolist()}]}
+    request = {"id": "stored-frame", "inputs": [tensor | {"data": IMAGE.ravel().tolist()}]}
     url = f"{box_url}/v2/models/left/infer"
     with urllib.request.urlopen(url, json.dumps(request).encode()) as response:
         return {"request": request, "reply": json.load(response)}
 
 
-async def send_upload(config, credential, state):
-    payload = create_random_update(load_model(config.fleet.model), 0)
-    upload = Upload(state.round, "kept", state.model.version, compute_digest(payload), payload)
+async def send_upload(config, box_id, credential, state, payload):
+    upload = Upload(state.round, box_id, state.model.version, compute_digest(payload), payload)
     async with create_session(None) as session:
         client = CoordinatorClient(session, [config.address.url], credential)
         return await client.upload_update(upload)
+
+
+def commit_variant(client, config, box_ids):
+    """The boxes report a drift, and send one and the same update."""
+    model, state = load_model(config.fleet.model), client.freeze_fleet()
+    record = TrainingRecord((100,) * 4, (60,) * 4, (0.25,) * 4, 10, drift_scores=(20, 0, 0, 0))
+    delta = np.random.default_rng(state.round).standard_normal(model.parameter_count, np.float32)
+    payload = encode_update(model, record, 1e-3 * delta)
+    for box_id in box_ids:
+        credential = client.enroll_box(box_id).credential
+        asyncio.run(send_upload(config, box_id, credential, state, payload))
+    client.resume_fleet()
+    while not client.list_manifests(state.round - 1):
+        time.sleep(0.05)
+    client.freeze_fleet()
+
+
+def fill_catalog(directory, client, config):
+    """Pack a history, and leave a public variant, a private one, a canary and gate data."""
+    version = client.freeze_fleet().model.version
+    for _ in range(32):
+        version = client.roll_back(version).model.version
+    commit_variant(client, config, ["public-1", "public-2", "public-3"])
+    commit_variant(client, config, ["private"])
+    fleet_option = ("--data-dir", "fleet")
+    run_command(directory, "tag", "box-0001", "depot=north", *fleet_option)
+    run_command(directory, "publish", "../wider.safetensors", "--canary=depot=north", *fleet_option)
+    run_command(directory, "gate-data", "../gate.npz", *fleet_option)
+    if len(client.freeze_fleet().model.variants) < 3:
+        sys.exit("the version has fewer than three variants")
+    time.sleep(3)  # the boxes install it
 
 
 def write_fleet(root, name, coordinator_count):
@@ -73,26 +108,33 @@ def write_fleet(root, name, coordinator_count):
         directory,
         *("run", "scenario.toml", "--output-dir", "results", "--keep-data"),
         *("--dataset", "../dataset.npz"),
-        *("--model", "mirabel.learning.reference:create_small_backbone"),
+        *("--model", PERCEPTRON),
     )
     fleet = (directory / "results/cluster").rename(directory / "fleet")
     (fleet / "records").mkdir()
     prepend_line(fleet / "nodes/coordinator-0/config.toml", 'progress_dir = "../../records/0"')
     prepend_line(fleet / "nodes/box-0001/config.toml", 'version_floor_file = "../../records/1"')
+    for path in fleet.glob("nodes/box-*/config.toml"):
+        prepend_line(path, "monthly_bytes_max = 1_000_000_000")
+        path.write_text(f"{path.read_text()}\n[server.stored_frames]\nexpiry_s = 1e10\n")
     config = read_toml(fleet / "nodes/coordinator-0/config.toml", CoordinatorConfig)
     with LocalCluster(fleet) as cluster:
         client = cluster.create_operator_client()
         credentials = {key: client.enroll_box(key).credential for key in ("kept", "revoked")}
         client.revoke_box("revoked")
+        fill_catalog(directory, client, config)
         state = client.freeze_fleet()
-        versions = range(1, state.model.version + 1)
+        versions = [1, *range(state.model.version - 3, state.model.version + 1)]
+        payload = create_random_update(load_model(config.fleet.model), 0)
         expected = {
             "state": state,
             "credentials": credentials,
             "manifests": client.list_manifests(),
             "digests": {item: compute_digest(client.download_model(item)) for item in versions},
-            "receipt": asyncio.run(send_upload(config, credentials["kept"], state)),
-            "answer": request_answer(cluster.read_nodes().boxes[0].url),
+            "receipt": asyncio.run(
+                send_upload(config, "kept", credentials["kept"], state, payload)
+            ),
+            "answers": [request_answer(box.url) for box in cluster.read_nodes().boxes],
         }
         run_command(directory, "backup", "backup.zip", "--data-dir", fleet)
         run_command(
@@ -102,19 +144,48 @@ def write_fleet(root, name, coordinator_count):
     records = LabelLogReader(box_directory).read_records()
     expected["labels"] = [int(label) for record in records for label in record.examples.labels]
     expected["outbox_digest"] = Outbox(box_directory).read_upload().digest
+    served = run_command(directory, "served", fleet / "nodes/box-0000/config.toml", "--json")
+    expected["served"] = json.loads(served)
     (directory / "expected.json").write_bytes(msgspec.json.encode(expected))
     shutil.rmtree(fleet / "logs")
     for path in (fleet / "scenario.json", directory / "results/report.html"):
         path.unlink()
 
 
+def write_models(root):
+    """Write the datasets, a model with one more task, and an INT8 model with its answers."""
+    images = np.random.default_rng(1).integers(256, size=(400, 8, 8), dtype=np.uint8)
+    labels = {
+        "labels_left": images[:, 0, 0] // 86,
+        "classes_left": ["dark", "grey", "bright"],
+        "labels_right": images[:, 0, 7] // 128,
+        "counts_spots": (images[:, 4] > 128).sum(axis=1),
+        "multilabels_corners": images[:, 7, ::7] // 128,
+    }
+    np.savez(root / "dataset.npz", images=images, **labels)
+    np.savez(root / "wider.npz", images=images, **labels, labels_top=images[:, 0, 3] // 128)
+    run_command(
+        root,
+        *("fit", "--dataset", "wider.npz", "--model", PERCEPTRON),
+        *("-o", "wider.safetensors", "--validation-output", "gate.npz"),
+    )
+    run_command(
+        root,
+        *("fit", "--dataset", "dataset.npz", "--model", PYTORCH_BACKBONE),
+        *("-o", "int8.safetensors", "--precision", "int8"),
+    )
+    spec = msgspec.structs.replace(read_dataset(root / "dataset.npz")[0], factory=PYTORCH_BACKBONE)
+    model = load_model(spec)
+    prepared = model.prepare(model.deserialize((root / "int8.safetensors").read_bytes()))
+    np.save(root / "int8-answers.npy", prepared.predict_all(images[:32]))
+    (root / "wider.npz").unlink()
+
+
 def main():
     output_file = Path(sys.argv[1]).absolute()
     with tempfile.TemporaryDirectory() as name:
         root = Path(name)
-        images = np.random.default_rng(1).integers(256, size=(400, 8, 8), dtype=np.uint8)
-        labels = {"labels_left": images[:, 0, 0] // 86, "labels_right": images[:, 0, 7] // 128}
-        np.savez(root / "dataset.npz", images=images, **labels)
+        write_models(root)
         write_fleet(root, "replicated", 3)
         write_fleet(root, "single", 1)
         options = ["--sparse", "--hole-detection=raw", "--owner=0", "--group=0", "--xz"]

@@ -1,6 +1,6 @@
-"""Everything that release 0.1.0 stored opens whole. tools/write_release_fixture.py wrote it.
+"""Everything that a release stored opens whole. tools/write_release_fixture.py wrote the archives.
 
-Never write the archive again to make a test pass: a changed format needs a migration.
+Never write an archive again to make a test pass: a changed format needs a migration.
 """
 
 import fcntl
@@ -15,26 +15,27 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
+from mirabel import load_model, read_dataset
 from mirabel.box.storage.label_log import LabelLogReader
 from mirabel.box.storage.outbox import Outbox
 from mirabel.cluster.local import LocalCluster
 from mirabel.cluster.operator_client import OperatorClient
+from mirabel.cluster.publishing import promote_canary
 from mirabel.common.errors import OperationError
 from mirabel.common.files import compute_digest
 from mirabel.wire.manifest import Manifest
+from tests.compatibility import backbones
 from tests.support.commands import invoke_command
 from tests.support.waiting import wait_until
 
-ARCHIVE_FILE = Path(__file__).with_name("release-0.1.0.tar.xz")
 
-
-@pytest.fixture(scope="module")
-def root(tmp_path_factory):
+@pytest.fixture(scope="module", params=["0.1.0", "0.2.0"])
+def root(tmp_path_factory, request):
     tmp_path = tmp_path_factory.mktemp("release")
     # etcd's files name their ports, so simultaneous test runs take turns.
     with Path("/dev/shm/mirabel-release-fixture.lock").open("a") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        with tarfile.open(ARCHIVE_FILE) as archive:
+        with tarfile.open(Path(__file__).with_name(f"release-{request.param}.tar.xz")) as archive:
             archive.extractall(tmp_path, filter="data")
         for name in ("restored", "unstarted"):  # a fleet that runs changes its files
             shutil.copytree(tmp_path / "single/fleet", tmp_path / name)
@@ -52,6 +53,9 @@ def assert_history_and_credentials(cluster, expected):
     assert client.list_manifests()[: len(manifests)] == manifests
     for version, digest in expected["digests"].items():
         assert compute_digest(client.download_model(int(version))) == digest
+    for item in expected["state"]["model"].get("variants", ()):
+        content = client.download_model(expected["state"]["model"]["version"], item["variant"])
+        assert compute_digest(content) == item["digest"]
     kept, revoked = (
         OperatorClient(cluster.layout.operator_config_file, credential=credential)
         for credential in expected["credentials"].values()
@@ -61,15 +65,32 @@ def assert_history_and_credentials(cluster, expected):
         revoked.send_with_failover("GET", "/v1/model")
 
 
-def assert_same_answer(box_url, expected):
-    """Return the version that answered."""
-    body = json.dumps(expected["answer"]["request"]).encode()
+def assert_same_answers(cluster, expected):
+    """Return the versions that answered. In 0.2.0, the second box serves a canary."""
+    boxes = cluster.read_nodes().boxes
+    answers = expected.get("answers") or [expected["answer"]] * len(boxes)
+    return {assert_same_answer(box.url, answer) for box, answer in zip(boxes, answers, strict=True)}
+
+
+def assert_same_answer(box_url, answer):
+    body = json.dumps(answer["request"]).encode()
     with urllib.request.urlopen(f"{box_url}/v2/models/left/infer", body) as response:
         reply = json.load(response)
-    expected_outputs = expected["answer"]["reply"]["outputs"]
+    expected_outputs = answer["reply"]["outputs"]
     for output, expected_output in zip(reply["outputs"], expected_outputs, strict=True):
         assert output["data"] == pytest.approx(expected_output["data"], abs=1e-4)
     return int(reply["model_version"])
+
+
+def post_label(cluster, request_id):
+    box = cluster.read_nodes().boxes[0]
+    credential = cluster.layout.get_config_file(box.id).with_name("label-credential").read_text()
+    body = json.dumps({"labels": [{"id": request_id, "label": "grey"}]}).encode()
+    headers = {"Authorization": f"Bearer {credential.strip()}"}
+    with urllib.request.urlopen(
+        urllib.request.Request(f"{box.url}/v1/labels", body, headers)
+    ) as reply:
+        return json.load(reply)
 
 
 @pytest.mark.cluster
@@ -78,14 +99,21 @@ def test_fleet_resumes_with_its_versions_credentials_and_receipts(root, name):
     expected = read_expected(root / name)
     with LocalCluster(root / name / "fleet") as cluster:
         assert_history_and_credentials(cluster, expected)
-        for box in cluster.read_nodes().boxes:
-            assert assert_same_answer(box.url, expected) == expected["state"]["model"]["version"]
+        if "answers" in expected:
+            assert post_label(cluster, "stored-frame")["accepted"] == 1
+        assert assert_same_answers(cluster, expected) == {expected["state"]["model"]["version"]}
         client, receipt = cluster.create_operator_client(), expected["receipt"]
         client.resume_fleet()
         manifest = wait_until(lambda: client.list_manifests(receipt["round"] - 1))[0]
         listed = [item.box_id for item in (*manifest.updates, *manifest.rejected)]
         assert listed.count(receipt["box_id"]) == 1
-        assert client.roll_back(2).model.digest == expected["digests"]["2"]
+        assert [item.model_digest for item in manifest.variants] == [
+            item["digest"] for item in expected["state"]["model"].get("variants", ())
+        ]
+        if manifest.variants:  # the canary has a task that only the stored gate data has labels for
+            assert "top" in promote_canary(client, force=True).gate_accuracies
+        version, digest = list(expected["digests"].items())[1]
+        assert client.roll_back(int(version)).model.digest == digest
 
 
 @pytest.mark.cluster
@@ -95,7 +123,7 @@ def test_backup_restores(root):
     invoke_command("restore", root / "single/backup.zip", "--data-dir", fleet)
     with LocalCluster(fleet) as cluster:
         assert_history_and_credentials(cluster, expected)
-        version = assert_same_answer(cluster.read_nodes().boxes[0].url, expected)
+        [version] = assert_same_answers(cluster, expected)
         assert version > expected["state"]["model"]["version"]
 
 
@@ -104,6 +132,25 @@ def test_box_keeps_its_labels_and_its_update(root):
     records = LabelLogReader(data_dir).read_records()
     assert [label for item in records for label in item.examples.labels] == expected["labels"]
     assert Outbox(data_dir).read_upload().digest == expected["outbox_digest"]
+
+
+@pytest.mark.parametrize("root", ["0.2.0"], indirect=True)
+def test_box_keeps_its_record_of_served_versions(root):
+    output = invoke_command("served", root / "unstarted/nodes/box-0000/config.toml", "--json")
+    expected = read_expected(root / "single")["served"]
+    assert [{key: item[key] for key in expected[0]} for item in json.loads(output)] == expected
+
+
+@pytest.mark.parametrize("root", ["0.2.0"], indirect=True)
+def test_int8_model_file_gives_the_same_answers(root):
+    spec, data = read_dataset(root / "dataset.npz")
+    model = load_model(
+        msgspec.structs.replace(spec, factory=f"{backbones.__name__}:create_backbone")
+    )
+    prepared = model.prepare(model.deserialize((root / "int8.safetensors").read_bytes()))
+    assert prepared.precision == "int8"
+    expected = np.load(root / "int8-answers.npy")
+    np.testing.assert_allclose(prepared.predict_all(data.inputs[:32]), expected, 1e-4, 1e-4)
 
 
 def test_model_file_and_dataset_create_a_fleet(root):
