@@ -1,17 +1,22 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
-from mirabel.learning.model.backbone import FactoredGradient
+from mirabel.learning.exchange.updates import decode_update
+from mirabel.learning.model.backbone import FactoredGradient, KernelGradient
 from mirabel.learning.model.heads import HEAD_BIAS, HEAD_WEIGHT
 from mirabel.learning.policy.policies import get_policy
 from mirabel.learning.policy.settings import WhiteningSettings
 from mirabel.learning.training.baseline_optimizer import BaselineOptimizer
 from mirabel.learning.training.gradients import Batch, compute_gradients, expand_gradient
+from mirabel.learning.training.learner import LocalLearner
 from mirabel.learning.training.operations import OperationCounter
 from mirabel.learning.training.trajectory import Trajectory
 from mirabel.learning.training.whitened_optimizer import WhitenedOptimizer
 from mirabel.learning.training.whitening import InputMoment
-from tests.support.learning import create_data, load_small_model
+from mirabel.scheduling.costs import ComputeCosts
+from tests.support.learning import create_data, load_small_model, serve_examples
 
 
 def test_gradients_match_finite_differences():
@@ -61,7 +66,7 @@ def test_whitening_removes_the_dominant_directions(is_centered):
         moment.add_rows(create_offset_rows(generator, 48))
     rows = create_offset_rows(generator, 5000) - moment.mean
     eigenvalues = np.linalg.eigvals(rows.T @ moment.whiten_rows(rows)).real
-    assert eigenvalues.max() < 5 * np.median(eigenvalues)
+    assert eigenvalues.max() < 3 * np.median(eigenvalues)
 
 
 def create_optimizer(policy_name):
@@ -99,6 +104,128 @@ def test_whitened_steps_converge_at_any_input_scale(input_scale):
 
 def test_plain_sgd_does_not():
     assert fit_classifier("lazy-fedavg") > 0.3
+
+
+def fit_regression(optimizer, input_scale=1.0):
+    """Return the parameters' relative error after 150 steps on ill-conditioned least squares."""
+    generator = np.random.default_rng(0)
+    solution = generator.standard_normal((100, 1), np.float32) / (20 * input_scale)
+    weights = {HEAD_WEIGHT: np.zeros_like(solution)}
+    for _ in range(150):
+        rows = input_scale * (generator.standard_normal((16, 100), np.float32) + 3)
+        residuals = rows @ (weights[HEAD_WEIGHT] - solution)
+        gradients = {HEAD_WEIGHT: FactoredGradient(rows, residuals / 16)}
+        optimizer.apply_step(weights, gradients, float(np.square(residuals).mean()) / 2)
+    return np.linalg.norm(weights[HEAD_WEIGHT] - solution) / np.linalg.norm(solution)
+
+
+@pytest.mark.parametrize("input_scale", [1.0, 1e-3, 1e3])
+def test_whitened_steps_solve_least_squares_at_any_input_scale(input_scale):
+    # The default budget is for an error rate. This one is near Polyak's for a squared loss.
+    optimizer = WhitenedOptimizer(WhiteningSettings(learning_rate=7), OperationCounter(), 0)
+    assert fit_regression(optimizer, input_scale) < 0.05
+
+
+def test_plain_sgd_at_its_largest_stable_rate_does_not_solve_least_squares():
+    settings = get_policy("lazy-fedavg", {"training.learning_rate": 0.002}).training
+    assert fit_regression(BaselineOptimizer(settings, OperationCounter())) > 0.5
+
+
+class KernelProblem:
+    """A head and two kernels with constant gradients, whose inputs have one dominant direction."""
+
+    def __init__(self, weight_value=1e3):
+        self._generator = np.random.default_rng(0)
+        self._optimizer = WhitenedOptimizer(WhiteningSettings(), OperationCounter(), 0)
+        self._weight_value = weight_value
+        self._values = self._generator.standard_normal((4, 40), np.float32)
+        self.sample_count = 0
+
+    def run_step(self, error=0.1, gradient_scale=1.0, input_offset=0.0):
+        """Return each tensor's change, and the decrease of the loss to first order."""
+        rows = self._generator.standard_normal((8, 40), np.float32) + np.float32(input_offset)
+        values = gradient_scale * self._values
+        gradients = {
+            HEAD_WEIGHT: FactoredGradient(rows, np.full((8, 2), gradient_scale, np.float32)),
+            "small": KernelGradient(values, self._sample_inputs, 100),
+            "large": KernelGradient(values, self._sample_inputs, 400, "bias"),
+            "bias": np.zeros(4, np.float32),
+        }
+        expanded = {name: expand_gradient(gradient) for name, gradient in gradients.items()}
+        weights = {name: np.full(item.shape, self._weight_value) for name, item in expanded.items()}
+        self._optimizer.apply_step(weights, gradients, error)
+        changes = {name: self._weight_value - tensor for name, tensor in weights.items()}
+        return changes, {name: np.vdot(changes[name], expanded[name]) for name in changes}
+
+    def _sample_inputs(self, count, generator):
+        self.sample_count += 1
+        return generator.standard_normal((count, 40), np.float32) * np.float32([30] + [1] * 39)
+
+
+def test_a_layer_with_more_multiply_adds_gets_more_of_the_budget():
+    _, decreases = KernelProblem().run_step()
+    assert decreases["large"] / decreases["small"] == pytest.approx(4**1.4, rel=0.01)
+
+
+def test_the_step_shrinks_with_the_error():
+    low, high = (KernelProblem().run_step(error)[1]["large"] for error in (0.01, 0.1))
+    assert high / low == pytest.approx(10**0.9, rel=0.01)
+
+
+def test_a_batch_with_a_large_gradient_gets_a_shorter_step():
+    problem = KernelProblem()
+    usual = [problem.run_step()[0]["large"] for _ in range(20)][-1]
+    unusual = problem.run_step(gradient_scale=3)[0]["large"]
+    assert np.linalg.norm(unusual) < np.linalg.norm(usual)
+
+
+def test_a_small_gradient_changes_a_layer_by_5_percent_at_most():
+    changes, _ = KernelProblem(weight_value=1.0).run_step(gradient_scale=1e-6)
+    assert np.linalg.norm(changes["large"]) == pytest.approx(0.05 * np.sqrt(160), rel=0.01)
+
+
+@pytest.mark.parametrize("weight_value", [0.0, 1e-6])
+def test_a_layer_that_starts_near_zero_takes_steps_of_an_ordinary_length(weight_value):
+    changes, _ = KernelProblem(weight_value).run_step(gradient_scale=1e-6)
+    assert 0.01 < np.linalg.norm(changes["large"]) < 0.1
+
+
+@pytest.mark.parametrize("name", ["small", "large"], ids=["without_bias", "with_bias"])
+def test_a_kernel_hardly_moves_along_its_dominant_input(name):
+    problem = KernelProblem()
+    lengths = np.linalg.norm([problem.run_step()[0][name] for _ in range(20)][-1], axis=0)
+    assert lengths[0] < 0.2 * np.median(lengths)
+
+
+def test_kernels_sample_their_inputs_again_when_the_inputs_change():
+    problem = KernelProblem()
+    for _ in range(100):
+        problem.run_step()
+    counts = []
+    for input_offset in (0, 5):
+        problem.sample_count = 0
+        for _ in range(3):
+            problem.run_step(input_offset=input_offset)
+        counts.append(problem.sample_count)
+    assert counts == [0, 2]
+
+
+def test_served_probabilities_match_the_frequency_of_noisy_labels():
+    model, data = load_small_model(), create_data(3000, 0)
+    generator = np.random.default_rng(0)
+    labels = np.where(generator.random(len(data)) < 0.25, 1 - data.labels[1], data.labels[1])
+    weights = model.initialize_weights(0)
+    examples = replace(serve_examples(model, weights, data, 1), labels=labels)
+    overrides = {"training.whitening.learning_rate": 1, "training.extrapolation": 0}
+    learner = LocalLearner(model, get_policy("dpp", overrides), ComputeCosts(), 0)
+    learner.start_round(weights, 1)
+    learner.add_examples(examples, 0.0)
+    while step := learner.plan_step(0.0):
+        learner.run_step(step)
+    delta = decode_update(model, learner.build_update())[1]
+    trained = model.replace_parameters(weights, model.flatten_parameters(weights) + delta)
+    prediction = model.predict(trained, create_data(500, 1).inputs, np.ones(500, np.intp))
+    assert prediction.probabilities.max(axis=1).mean() == pytest.approx(0.75, abs=0.05)
 
 
 @pytest.mark.parametrize("policy_name", ["dpp", "lazy-fedavg"])

@@ -36,3 +36,9 @@ def test_dotted_and_nested_overrides_change_only_their_key():
 def test_errors_name_the_key(name, overrides, message):
     with pytest.raises(InputError, match=message):
         get_policy(name, overrides)
+
+
+def test_an_override_of_a_removed_setting_is_ignored_with_a_warning(caplog):
+    overrides = {"training.whitening.temperature": 1, "aggregation": {"spectral_gain_max": 1}}
+    assert get_policy("dpp", overrides) == get_policy("dpp")
+    assert [record.message for record in caplog.records] == ["removed_setting_ignored"] * 2

@@ -80,6 +80,7 @@ class DenseDirection:
         self._mean_leverage = 1.0
         self.has_novel_inputs = False
         self.multiply_add_count = self._inputs.size * self._outputs.shape[1]
+        self.output_count = self._outputs.shape[1]
 
     def compute_direction(self, gradients: Gradients) -> DirectionSize:
         gradient = gradients[self._name]
@@ -163,6 +164,7 @@ class KernelDirection:
         self._direction = self._bias_direction = np.zeros(0, np.float32)
         self.schedule = RefreshSchedule()
         self.multiply_add_count = row_count * values.size
+        self.output_count = len(values)
 
     def compute_direction(self, gradients: Gradients) -> DirectionSize:
         gradient, moment = gradients[self._name], self._moment
@@ -205,8 +207,9 @@ class KernelDirection:
 class VectorDirection:
     """The plain gradient of all vectors that are no layer's bias, such as normalisation scales."""
 
-    def __init__(self, names: list[str]) -> None:
+    def __init__(self, names: list[str], gradients: Gradients) -> None:
         self.names = names
+        self.output_count = sum(expand_gradient(gradients[name]).size for name in names)
         self._gradients: list[FloatArray] = []
 
     def compute_direction(self, gradients: Gradients) -> DirectionSize:

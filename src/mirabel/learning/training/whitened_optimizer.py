@@ -28,6 +28,9 @@ _SHORTENING_EXPONENT = 0.8
 _RELATIVE_STEP_MAX = 0.05
 _HEAD_RELATIVE_STEP_MAX = 0.15  # a head may have to grow, as on features that are frozen
 _NORM_INTERVAL_STEPS = 16
+# A backbone layer counts as having at least this norm per output, half that of PyTorch's default
+# initialisation. Otherwise one that starts near zero, such as an adapter, could not leave it.
+_OUTPUT_NORM_MIN = 0.3
 # A layer's share of the budget is proportional to this power of its multiply-adds.
 _SHARE_EXPONENT = 1.4
 _HEAD_SHARE_MIN = 0.015
@@ -88,12 +91,14 @@ class WhitenedOptimizer:
             direction.apply_direction(weights, rate)
 
     def _measure_weights(self, weights: Weights) -> None:
-        """A layer that is all zero has no scale yet. Its first step sets one."""
+        """A head that is all zero has no scale yet. Its first step sets one."""
         is_due = self._step_count % _NORM_INTERVAL_STEPS == 0
         for index, direction in enumerate(self._directions):
             if is_due or self._weight_norms[index] == 0:
                 tensors = [weights[name] for name in direction.names]
                 squared_norm = sum(float(np.vdot(tensor, tensor)) for tensor in tensors)
+                if HEAD_WEIGHT not in direction.names:
+                    squared_norm = max(squared_norm, _OUTPUT_NORM_MIN**2 * direction.output_count)
                 self._weight_norms[index] = math.sqrt(squared_norm)
                 self._counter.add_operations(sum(tensor.size for tensor in tensors), 0, 2)
 
@@ -120,7 +125,7 @@ class WhitenedOptimizer:
         self._directions = list(layers.values())
         covered = layers.keys() | {layer.bias_name for layer in layers.values()}
         if vector_names := [name for name in gradients if name not in covered]:
-            self._directions.append(VectorDirection(vector_names))
+            self._directions.append(VectorDirection(vector_names, gradients))
             shares = np.append(shares, _VECTOR_SHARE)
         self._shares = shares
         self._weight_norms = [0.0] * len(shares)
