@@ -8,6 +8,8 @@ from mirabel.harness.data.assets import Assets, anchor_assets, prepare_assets
 from mirabel.harness.data.pools import ScenePools, load_pools
 from mirabel.harness.scenario import Scenario
 from mirabel.harness.traffic import Traffic
+from mirabel.learning.model.backbone import Weights
+from mirabel.learning.model.base_weights import ModelFiles, split_model
 from mirabel.learning.model.model import Model, load_model
 from mirabel.learning.policy.policies import Policy
 
@@ -25,6 +27,7 @@ class SimulationContext:
     policy: Policy
     assets: Assets
     model: Model
+    first_model: ModelFiles  # version 1, as the coordinators store it
     pools: ScenePools
     traffic: Traffic
     output_directory: Path | None  # None records no history
@@ -32,6 +35,10 @@ class SimulationContext:
     @property
     def shard_count(self) -> int:
         return max(1, min(self.scenario.box_count // _BOXES_PER_SHARD_MIN, SHARD_COUNT_MAX))
+
+    def read_weights(self, content: bytes) -> Weights:
+        """Every version shares the base weights of version 1, if it has any."""
+        return self.model.deserialize(content, lambda _: self.first_model.base_content or b"")
 
 
 def _check_size(scenario: Scenario, traffic: Traffic) -> None:
@@ -54,5 +61,9 @@ def create_context(
     traffic = Traffic(scenario, pools)
     _check_size(scenario, traffic)
     assets = anchor_assets(prepare_assets(scenario.data, scenario.seed), policy.training)
-    model = load_model(assets.spec).read_architecture(assets.initial_model_file.read_bytes())
-    return SimulationContext(scenario, policy, assets, model, pools, traffic, output_directory)
+    content = assets.initial_model_file.read_bytes()
+    model = load_model(assets.spec).read_architecture(content)
+    files = split_model(model, model.deserialize(content))
+    return SimulationContext(
+        scenario, policy, assets, model, files, pools, traffic, output_directory
+    )

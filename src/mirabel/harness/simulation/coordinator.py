@@ -51,7 +51,7 @@ class SimulatedCoordinator:
     def __init__(self, context: SimulationContext) -> None:
         self._context = context
         model, policy, assets = context.model, context.policy, context.assets
-        content = assets.initial_model_file.read_bytes()
+        content = context.first_model.content
         validation = read_dataset_for_model(assets.validation_file, assets.spec)
         self._closer = RoundCloser(model, policy, validation, thread_count=1)
         blobs = NewBlobs(0)
@@ -66,7 +66,7 @@ class SimulatedCoordinator:
         )
         self._weights: dict[str, Weights] = {}  # by digest
         self._unsent_version: CommittedVersion | None = None
-        self._commit_version(first, self._closer.create_table(model.deserialize(content)), blobs)
+        self._commit_version(first, self._closer.create_table(context.read_weights(content)), blobs)
         self._oracle = None if policy.central is None else Oracle(context, policy.central)
         self._leader_changes_s = find_leader_changes(context.scenario)
         self._start_leader((1 / model.task_count,) * model.task_count)
@@ -167,8 +167,8 @@ class SimulatedCoordinator:
         items = blobs.contents.items()
         contents = {key.digest: content for key, content in items if key.kind == "model"}
         sizes = {key.digest: len(content) for key, content in items if key.kind == "delta"}
-        deserialize = self._context.model.deserialize
-        weights = self._weights | {digest: deserialize(contents[digest]) for digest in contents}
+        read_weights = self._context.read_weights
+        weights = self._weights | {digest: read_weights(contents[digest]) for digest in contents}
         digests = [item.model.digest for item in version.models.values()]
         self._weights = {digest: weights[digest] for digest in digests}
         self._head, self._table = replace(self._head, current=version), table

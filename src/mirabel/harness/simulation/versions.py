@@ -8,11 +8,11 @@ from numpy.typing import NDArray
 from mirabel.box.storage.models import ModelFile
 from mirabel.coordinator.offers import create_box_pointer
 from mirabel.coordinator.protocol.records import StoredVersion
-from mirabel.harness.data.pools import ScenePools
+from mirabel.harness.simulation.context import SimulationContext
 from mirabel.harness.simulation.messages import CommittedVersion
 from mirabel.learning.exchange.variants import STABLE, VariantTable
 from mirabel.learning.model.backbone import Array, FloatArray, Weights
-from mirabel.learning.model.model import Model, PreparedModel
+from mirabel.learning.model.model import PreparedModel
 from mirabel.wire.boxes import ModelPointer
 
 _BLOCK_ROW_COUNT = 512
@@ -22,8 +22,9 @@ _UNKNOWN = -1
 class VersionCache:
     """Models are keyed by digest."""
 
-    def __init__(self, model: Model, pools: ScenePools) -> None:
-        self._model = model
+    def __init__(self, context: SimulationContext) -> None:
+        self._model, pools = context.model, context.pools
+        self._read_weights = context.read_weights
         self._inputs = pools.inputs
         self._versions: dict[int, tuple[StoredVersion, VariantTable]] = {}
         self._predictions: dict[str, NDArray[np.int64]] = {}  # [rows, tasks]
@@ -39,7 +40,7 @@ class VersionCache:
             if model.delta is not None and model.delta.digest in delta_byte_counts:
                 self.delta_byte_counts[model.model.digest] = delta_byte_counts[model.delta.digest]
         for digest, content in contents.items():
-            self.weights[digest] = self._model.deserialize(content)
+            self.weights[digest] = self._read_weights(content)
             self._predictions[digest] = np.full(
                 (len(self._inputs), self._model.task_count), _UNKNOWN
             )

@@ -14,7 +14,7 @@ from mirabel.learning.aggregation.closing import RoundPlan
 
 def run_worker(context: SimulationContext, shard_indices: Sequence[int], channel: Channel) -> None:
     scenario = context.scenario
-    versions = VersionCache(context.model, context.pools)
+    versions = VersionCache(context)
     recorders = {index: ShardRecorder(context.output_directory, index) for index in shard_indices}
     shards: dict[int, list[SimulatedBox]] = {}
     boxes: list[SimulatedBox] = []
