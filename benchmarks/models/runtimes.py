@@ -50,7 +50,10 @@ def measure_size(side):
     weights = model.initialize_weights(0)
     versions = {
         "fp32": weights,
-        "int8": {**weights, INT8_RANGES: model.backbone.calibrate(weights, frames[16:])},
+        "int8": {
+            **weights,
+            INT8_RANGES: next(model.backbone.generate_int8_candidates(weights, frames[16:])).ranges,
+        },
     }
     calibration = json.loads(versions["int8"][INT8_RANGES].tobytes())
     print(f"{side} px: {len(calibration['layers'])} layers in INT8")

@@ -53,7 +53,8 @@ class Comparison:
         self.model, self.weights = load_resnet(arguments.size)
         frames = create_frames(arguments.size)
         if name == "int8":
-            self.weights[INT8_RANGES] = self.model.backbone.calibrate(self.weights, frames)
+            candidates = self.model.backbone.generate_int8_candidates(self.weights, frames)
+            self.weights[INT8_RANGES] = next(candidates).ranges
         tensor = {"name": "image", "datatype": "UINT8", "shape": [1, *frames.shape[1:]]}
         self.tensors = [(tensor, frame.tobytes()) for frame in frames]
         if name == "jpeg":

@@ -74,6 +74,11 @@ class Squeeze(Dense):
         return values[:, :, None].squeeze()
 
 
+class IllConditioned(Dense):
+    def adapt(self, values):
+        return (values * 20_000).sin()
+
+
 class SqueezeBeforeNormalization(Dense):
     def __init__(self):
         super().__init__()
@@ -166,10 +171,18 @@ def test_a_cached_or_captured_parameter_has_a_gradient_at_every_step(module_type
         assert expand_gradient(run_backward(np.ones_like(features))["adapter"]).min() >= 4
 
 
+def test_amplified_rounding_errors_are_not_a_mismatch():
+    model = load_model(IllConditioned)
+    assert model.prepare(draw_weights(model, 1)).runtime == "onnxruntime"
+
+
 def test_an_int8_version_whose_graph_is_stale_is_served_by_pytorch():
     model = load_model(DataAttribute)
     weights = model.initialize_weights(0)
-    weights = {**weights, INT8_RANGES: model.backbone.calibrate(weights, INPUTS)}
+    weights = {
+        **weights,
+        INT8_RANGES: next(model.backbone.generate_int8_candidates(weights, INPUTS)).ranges,
+    }
     assert model.prepare(weights).precision == "int8"
     weights["adapter"] = np.full(8, 0.002, np.float32)  # less than the rounding error
     prepared = model.prepare(weights)
@@ -179,7 +192,10 @@ def test_an_int8_version_whose_graph_is_stale_is_served_by_pytorch():
 def test_integer_kernels_that_differ_from_the_quantized_model_are_not_used(monkeypatch, caplog):
     model = load_model(Dense)
     weights = model.initialize_weights(0)
-    weights = {**weights, INT8_RANGES: model.backbone.calibrate(weights, INPUTS)}
+    weights = {
+        **weights,
+        INT8_RANGES: next(model.backbone.generate_int8_candidates(weights, INPUTS)).ranges,
+    }
     create_session = OnnxSession.__init__
 
     def create_saturating_session(self, graph, tensors, thread_count, is_optimized=True):

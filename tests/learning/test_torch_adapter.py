@@ -167,7 +167,10 @@ def test_each_prepared_version_computes_the_features_of_its_own_weights(name, ru
 
 def test_int8_is_close_to_float32_and_passes_to_the_next_version(model, data):
     weights = train_centrally(model, model.initialize_weights(0), data, SETTINGS, 0, True)
-    weights = {**weights, INT8_RANGES: model.backbone.calibrate(weights, data.inputs)}
+    weights = {
+        **weights,
+        INT8_RANGES: next(model.backbone.generate_int8_candidates(weights, data.inputs)).ranges,
+    }
     step = np.random.default_rng(0).normal(0, 0.002, model.parameter_count).astype(np.float32)
     content = apply_delta(model, model.serialize(weights), encode_delta(model, step, 4))
     weights = model.deserialize(content)
@@ -175,7 +178,7 @@ def test_int8_is_close_to_float32_and_passes_to_the_next_version(model, data):
     assert prepared.precision == "int8"
     actual = prepared.compute_features(data.inputs)
     expected = model.backbone.compute_features(weights, data.inputs)
-    assert 1e-3 < np.linalg.norm(actual - expected) / np.linalg.norm(expected) < 0.05
+    assert 1e-4 < np.linalg.norm(actual - expected) / np.linalg.norm(expected) < 0.05
     np.testing.assert_array_equal(
         model.prepare(weights, 2).compute_features(data.inputs[:1]), actual[:1]
     )
@@ -183,7 +186,11 @@ def test_int8_is_close_to_float32_and_passes_to_the_next_version(model, data):
 
 def test_ranges_of_another_graph_are_served_in_float32_and_say_so(model, data, caplog):
     weights = model.initialize_weights(0)
-    ranges = model.backbone.calibrate(weights, data.inputs).tobytes().replace(b"Conv", b"Cone")
+    ranges = (
+        next(model.backbone.generate_int8_candidates(weights, data.inputs))
+        .ranges.tobytes()
+        .replace(b"Conv", b"Cone")
+    )
     prepared = model.prepare({**weights, INT8_RANGES: np.frombuffer(ranges, np.uint8)}, 1)
     assert (prepared.precision, caplog.messages) == ("fp32", ["serving_in_fp32"])
 

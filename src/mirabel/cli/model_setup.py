@@ -71,7 +71,7 @@ def create_model(sources: ModelSources, print_line: Callable[[str], None]) -> Cr
     for line in _describe_inputs(sources, inputs):
         print_line(line)
     acceptance.require_force(acceptance.find_data_defects(inputs), sources.force)
-    weights = create_weights(sources, inputs)
+    weights = create_weights(sources, inputs, print_line)
     prepared = inputs.model.prepare(weights)
     is_unchanged = acceptance.is_unchanged(inputs, weights)
     assessment = acceptance.assess_new_model(inputs, prepared)

@@ -45,11 +45,11 @@ ImageSizeOption = Annotated[
     ),
 ]
 PrecisionOption = Annotated[
-    Literal["fp32", "int8"] | None,
+    Literal["auto", "fp32", "int8"] | None,
     typer.Option(
         "--precision",
-        help="int8 serves a PyTorch model faster, at some cost in accuracy. "
-        "Default: that of --weights, or fp32.",
+        help="auto serves a PyTorch model in int8 if that is faster and within 1 point on the "
+        "gate's data. Default: auto, or the precision that --weights already has.",
     ),
 ]
 TrainingStepsOption = Annotated[

@@ -43,6 +43,7 @@ def fit_model(
     from mirabel.common.files import write_atomically
     from mirabel.learning.datasets.datasets import write_dataset
     from mirabel.learning.fitting.initial_model import ModelSources
+    from mirabel.learning.model.model_files import FP32_METADATA, encode_model
 
     if dataset is None and weights is None:
         raise InputError("pass --dataset, --weights or both")
@@ -56,6 +57,7 @@ def fit_model(
         validation=validation,
         weights_file=weights,
         precision=precision,
+        is_for_new_fleet=False,
         training_step_count=training_steps,
         force=force,
         refits_heads=refit_heads,
@@ -68,7 +70,8 @@ def fit_model(
             f"{dataset} adds no task or class, so the output would be the model in {weights}; pass "
             "--refit-heads to learn from it, or --force to write the same model"
         )
-    write_atomically(output_file, created.model.serialize(created.weights))
+    metadata = FP32_METADATA if precision == "fp32" else None
+    write_atomically(output_file, encode_model(created.model.spec, created.weights, None, metadata))
     print(f"Wrote {output_file}")
     if validation_output and created.validation:
         write_dataset(validation_output, created.model.spec, created.validation)

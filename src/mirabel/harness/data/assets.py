@@ -94,6 +94,7 @@ def _import_weights(
         validation=validation_file,
         weights_file=Path(settings.weights or ""),
         factory=settings.model,
+        precision=settings.precision,
         seed=seed,
     )
     inputs = read_model_inputs(sources)

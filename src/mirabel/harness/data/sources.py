@@ -3,7 +3,7 @@
 import enum
 import itertools
 from pathlib import Path
-from typing import Annotated, Protocol
+from typing import Annotated, Literal, Protocol
 
 import msgspec
 import numpy as np
@@ -49,6 +49,7 @@ class DataSettings(Settings, frozen=True):
     mosaic_size: Annotated[int, msgspec.Meta(ge=24, le=512)] | None = None
     model: str | None = None  # MODULE:FACTORY; the reference model by default
     weights: str | None = None  # version 1, or a checkpoint of its backbone
+    precision: Literal["auto", "fp32", "int8"] | None = None  # of `weights`, as in `mirabel init`
     # 0 keeps the factory's weights, such as pretrained ones, and only fits the heads.
     initial_step_count: Annotated[int, msgspec.Meta(ge=0, le=1_000_000)] = INITIAL_STEP_COUNT
 

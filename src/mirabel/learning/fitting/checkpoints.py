@@ -11,10 +11,12 @@ from mirabel.learning.model.backbone import INT8_RANGES, Array, Weights
 from mirabel.learning.model.heads import HEAD_BIAS, HEAD_WEIGHT
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.model_files import (
+    FP32_METADATA,
     InvalidModelError,
     ModelDescription,
     TensorType,
     decode_description,
+    decode_metadata,
     decode_tensors,
 )
 
@@ -26,6 +28,7 @@ class Checkpoint:
     path: Path
     description: ModelDescription | None  # None if another program wrote the file
     tensors: Weights
+    is_fp32: bool  # `fit --precision fp32` wrote it
 
 
 def read_checkpoint(path: Path) -> Checkpoint:
@@ -40,7 +43,8 @@ def read_checkpoint(path: Path) -> Checkpoint:
         description = decode_description(content)
         if description is not None and description.anchoring is not None:
             raise InvalidModelError("its scales are not folded; write it with `mirabel export`")
-        return Checkpoint(path, description, decode_tensors(content))
+        is_fp32 = FP32_METADATA.items() <= decode_metadata(content).items()
+        return Checkpoint(path, description, decode_tensors(content), is_fp32)
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from None
     except InvalidModelError as error:

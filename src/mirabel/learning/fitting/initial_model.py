@@ -1,14 +1,14 @@
 """Make a model file and the gate's data from a user's dataset and weights."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Literal
 
 import msgspec
 import numpy as np
 
 from mirabel.common.errors import InputError
-from mirabel.common.progress import report_progress
+from mirabel.common.progress import print_step, report_progress
 from mirabel.learning.datasets.datasets import (
     DatasetOptions,
     align_labels,
@@ -24,6 +24,7 @@ from mirabel.learning.fitting.checkpoints import (
 )
 from mirabel.learning.fitting.head_fitting import compute_all_features, fit_head
 from mirabel.learning.fitting.initial_training import INITIAL_STEP_COUNT, train_initial_model
+from mirabel.learning.fitting.precision import Precision, choose_precision
 from mirabel.learning.model.backbone import INT8_RANGES, Array, QuantizableBackbone, Weights
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.factories import (
@@ -60,10 +61,9 @@ class ModelSources:
     refits_heads: bool = False  # of every task that `dataset` has labels for
     force: bool = False  # accept a model with the defects of `fitting.acceptance`
     training_step_count: int | None = None  # the most, without `weights_file`
-    # INT8 serves ResNet-18 about twice as fast. It is off by default because it changes the
-    # features, and boxes train in float32; turn it on when a box refuses frames for lack of time
-    # and the accuracy that `fit` prints is acceptable. See journal/model-runtime.md.
-    precision: Literal["fp32", "int8"] | None = None  # None keeps that of `weights_file`
+    # None keeps a precision that was chosen for `weights_file`, and is "auto" otherwise.
+    precision: Precision | None = None
+    is_for_new_fleet: bool = True  # if not, every model file has the precision of its fleet
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -80,6 +80,7 @@ class ModelInputs:
     previous: tuple[Model, Weights] | None  # the model in the weights file, if it has heads
     unused_tensor_names: list[str]
     int8_ranges: Array | None
+    precision: Precision | None  # None keeps `int8_ranges`, or their absence
 
 
 def read_model_inputs(sources: ModelSources) -> ModelInputs:
@@ -115,6 +116,11 @@ def read_model_inputs(sources: ModelSources) -> ModelInputs:
             )
     if sources.precision == "int8" and not isinstance(model.backbone, QuantizableBackbone):
         raise InputError(f"--precision int8 needs a TorchBackbone, and {model.spec.factory} is not")
+    int8_ranges = checkpoint.tensors.get(INT8_RANGES) if checkpoint else None
+    precision = sources.precision or ("fp32" if checkpoint and checkpoint.is_fp32 else None)
+    is_from_fleet = checkpoint and checkpoint.description and not sources.is_for_new_fleet
+    if precision is None and int8_ranges is None and not is_from_fleet:
+        precision = "auto"
     return ModelInputs(
         model=model,
         data=data,
@@ -124,11 +130,14 @@ def read_model_inputs(sources: ModelSources) -> ModelInputs:
         heads_by_task=heads,
         previous=previous,
         unused_tensor_names=unused_names,
-        int8_ranges=checkpoint.tensors.get(INT8_RANGES) if checkpoint else None,
+        int8_ranges=int8_ranges,
+        precision=precision,
     )
 
 
-def create_weights(sources: ModelSources, inputs: ModelInputs) -> Weights:
+def create_weights(
+    sources: ModelSources, inputs: ModelInputs, print_line: Callable[[str], None] = print_step
+) -> Weights:
     """Train the whole model if there are no weights, or else fit only the heads that they lack."""
     model, training, seed = inputs.model, inputs.training, sources.seed
     if inputs.backbone_weights is None:
@@ -157,13 +166,12 @@ def create_weights(sources: ModelSources, inputs: ModelInputs) -> Weights:
     # Initial weights can hide this, for example behind a scale that starts at zero.
     if defect := find_row_dependence(model.spec, model.backbone, weights):
         raise InputError(f"model {model.spec.factory!r}: {defect}")
-    if sources.precision == "int8" and isinstance(model.backbone, QuantizableBackbone):
-        if not (data := inputs.data or inputs.validation):
-            raise InputError("--precision int8 needs --dataset, to measure the activations' ranges")
-        rows = np.random.default_rng(seed).permutation(len(data))[:_CALIBRATION_ROW_COUNT]
-        return {**weights, INT8_RANGES: model.backbone.calibrate(weights, data.inputs[rows])}
-    if sources.precision is None and inputs.int8_ranges is not None:
-        return {**weights, INT8_RANGES: inputs.int8_ranges}
+    if inputs.precision is None:
+        ranges = inputs.int8_ranges
+        return weights if ranges is None else {**weights, INT8_RANGES: ranges}
+    weights, note = choose_precision(model, weights, inputs.validation, inputs.precision, training)
+    if note:
+        print_line(note)
     return weights
 
 

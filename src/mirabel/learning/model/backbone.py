@@ -1,6 +1,6 @@
 """The interface that a user's model implements. The framework owns the task heads."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NamedTuple, Protocol, runtime_checkable
 
 import numpy as np
@@ -12,7 +12,7 @@ FloatArray = NDArray[np.float32]
 # Named tensors. The arrays may be read-only views of a mapped file.
 Weights = Mapping[str, Array]
 
-# A model that has this tensor is served in 8-bit integers. It holds what `calibrate` returned,
+# A model that has this tensor is served in 8-bit integers. It holds `Int8Candidate.ranges`,
 # and passes unchanged from each version to the next, as a buffer does.
 INT8_RANGES = "int8.ranges"
 
@@ -83,7 +83,14 @@ class PreparableBackbone(Backbone, Protocol):
         """Runs beside the serving thread, so it must not hold the GIL for long."""
 
 
+class Int8Candidate(NamedTuple):
+    ranges: Array  # the tensor `INT8_RANGES`
+    layer_count: int  # in integers
+    total_layer_count: int
+    feature_error: float  # relative to the norm of the float32 features, in the worst lighting
+
+
 @runtime_checkable
 class QuantizableBackbone(PreparableBackbone, Protocol):
-    def calibrate(self, weights: Weights, inputs: Array) -> Array:
-        """Return the tensor `INT8_RANGES`, measured on typical `inputs`."""
+    def generate_int8_candidates(self, weights: Weights, inputs: Array) -> Iterator[Int8Candidate]:
+        """Yield ever more accurate candidates with fewer layers. The first has every layer."""

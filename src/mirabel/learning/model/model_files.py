@@ -23,6 +23,8 @@ from mirabel.learning.model.spec import ModelSpec, Tasks, TaskSpec
 
 NEWEST_FORMAT = 3
 HEADER_BYTES_MAX = 64 << 20
+# `fit` adds this on request, so that a new fleet does not try INT8. No version has it.
+FP32_METADATA = {"mirabel.precision": "fp32"}
 # In format 3, a file with this tensor holds only the parameters. The tensor is the digest of the
 # base file, which has the others, and it passes unchanged from each version to the next.
 BASE_DIGEST = "base.digest"
@@ -91,28 +93,39 @@ def describe_model(spec: ModelSpec, anchoring: Anchoring | None = None) -> Model
     )
 
 
-def encode_model(spec: ModelSpec, weights: Weights, anchoring: Anchoring | None = None) -> bytes:
-    """Equal specs and weights give equal bytes."""
+def encode_model(
+    spec: ModelSpec,
+    weights: Weights,
+    anchoring: Anchoring | None = None,
+    metadata: Mapping[str, str] | None = None,
+) -> bytes:
+    """Without `metadata`, equal specs and weights give equal bytes."""
     tasks, input_type, _ = describe_model(spec, anchoring)
     description: _Format1 | _Format2 = _Format1({task.name: task.class_count for task in tasks})
     if input_type is not None:
         description = (
             _Format3(tasks, input_type, anchoring) if anchoring else _Format2(tasks, input_type)
         )
-    # safetensors writes metadata keys in hash order, so there must be only one.
+    # safetensors writes metadata keys in hash order, so a version has only one.
     return safetensors.numpy.save(
         {name: np.asarray(tensor, order="C") for name, tensor in weights.items()},
-        metadata={_METADATA_KEY: msgspec.json.encode(description).decode()},
+        metadata={_METADATA_KEY: msgspec.json.encode(description).decode(), **(metadata or {})},
     )
+
+
+def decode_metadata(buffer: Bytes | mmap) -> dict[str, str]:
+    entries, _ = _decode_header(buffer)
+    try:
+        return msgspec.convert(entries.get("__metadata__"), dict[str, str] | None) or {}
+    except msgspec.ValidationError as error:
+        raise InvalidModelError(f"the metadata is not text: {error}") from None
 
 
 def decode_description(buffer: Bytes | mmap) -> ModelDescription | None:
     """Return `None` for a safetensors file that another program wrote."""
-    entries, _ = _decode_header(buffer)
+    if _METADATA_KEY not in (metadata := decode_metadata(buffer)):
+        return None
     try:
-        metadata = msgspec.convert(entries.get("__metadata__"), dict[str, str] | None) or {}
-        if _METADATA_KEY not in metadata:
-            return None
         description = msgspec.json.decode(
             metadata[_METADATA_KEY], type=_Format1 | _Format2 | _Format3
         )

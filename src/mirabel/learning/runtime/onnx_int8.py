@@ -1,66 +1,45 @@
 """Rewrite an ONNX graph so that its convolutions and dense layers compute in 8-bit integers.
 
 The ranges of the activations are measured once and committed with the model. Each version's
-weights are then rounded by a fixed rule, so the gate and every box run the same integers.
-ONNX Runtime's own quantiser needs the calibration data, and holds the GIL for seconds.
+weights are then rounded by a fixed rule, so the gate and every box run the same integers. ONNX
+Runtime's own quantiser would cost each box seconds per version: see journal/int8-by-default.md.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
-from typing import Literal, NamedTuple
+from collections.abc import Collection, Iterable
+from typing import Any, Literal, NamedTuple
 
 import msgspec
 import numpy as np
 import onnx
 
-from mirabel.common.progress import track_progress
 from mirabel.learning.model.backbone import Array, Weights
 from mirabel.learning.runtime.onnx_runtime import OnnxGraph, OnnxSession
 
-_Ranges = dict[str, tuple[float, float]]
+Ranges = dict[str, tuple[float, float]]
 
-FEATURE_ERROR_MAX = 0.12  # relative to the norm of the float32 features
-
+# Integer and float arithmetic round a few activations differently, and later layers amplify that.
+_KERNEL_ERROR_MAX = 0.12
 _WEIGHT_LEVEL_MAX = 127
 _ACTIVATION_LEVEL_MAX = 255
-# Clipping the rarest values leaves more levels for all others.
-_CLIPPED_FRACTION = 1e-5
+_BLOCK_VALUE_COUNT = 1 << 17  # weights are rounded in blocks that stay in the L2 cache
+# The runtime convolves one row of the batch at a time, and reads a larger kernel from memory each
+# time. Such a layer gets its batch as the depth of a single row.
+_CACHED_KERNEL_BYTES_MAX = 1 << 20
+
+
+class Calibration(msgspec.Struct, frozen=True):
+    """The content of the tensor `INT8_RANGES`, as JSON."""
+
+    layers: list[str]  # the outputs of the nodes that compute in integers
+    ranges: Ranges
+    format_version: Literal[1, 2] = 2  # format 1 rounds every weight to the nearest level
 
 
 class _Layer(NamedTuple):
     node: onnx.NodeProto
-    normalization: onnx.NodeProto | None  # a batch normalisation that is folded into the layer
-
-
-class _Calibration(msgspec.Struct, frozen=True):
-    layers: list[str]  # the outputs of the nodes that compute in integers
-    ranges: _Ranges
-    format_version: Literal[1] = 1
-
-
-def calibrate_graph(graph: OnnxGraph, weights: Weights, batches: list[Array]) -> bytes:
-    """Measure the ranges, and choose the layers. Raise `ValueError` if none can be rounded.
-
-    A few layers cause most of the error, so the worst stay in float32 until it is tolerable.
-    """
-    names = _Int8Graph(graph, None).layer_names
-    if not names:
-        raise ValueError("the module has no convolution or dense layer")
-    ranges = _Int8Graph(graph, None).measure_ranges(weights, batches)
-    (expected,) = graph.create_session(weights, 1).compute_outputs(batches[0])
-
-    def measure_error(layers: list[str]) -> float:
-        session = OnnxSession(*_Int8Graph(graph, layers).quantize(weights, ranges), 1)
-        return _compute_error(session.compute_outputs(batches[0])[0], expected)
-
-    if measure_error(names) > FEATURE_ERROR_MAX:
-        errors = {name: measure_error([name]) for name in track_progress("Rounding layers", names)}
-        names.sort(key=errors.__getitem__)
-        while names and measure_error(names) > FEATURE_ERROR_MAX:
-            names.pop()
-    if not names:
-        raise ValueError(f"every layer changes the features by over {FEATURE_ERROR_MAX:.0%}")
-    return msgspec.json.encode(_Calibration(names, ranges))
+    tensor_names: list[str]  # the kernel, which is `[outputs, ...]`, and any bias
+    normalization: onnx.NodeProto | None = None  # a batch normalisation that is folded into it
 
 
 def create_int8_session(
@@ -68,35 +47,37 @@ def create_int8_session(
 ) -> OnnxSession:
     """Raise `ValueError` if the calibration is that of another graph, or if this CPU's integer
     kernels do not compute the quantised model on `probe`."""
-    calibration = msgspec.json.decode(calibration_json, type=_Calibration)
-    int8_graph = _Int8Graph(graph, calibration.layers)
+    calibration = msgspec.json.decode(calibration_json, type=Calibration)
+    int8_graph = Int8Graph(graph, calibration.layers)
     if set(int8_graph.layer_names) != set(calibration.layers):
         raise ValueError("the INT8 ranges were measured with another module or PyTorch version")
-    proto, tensors = int8_graph.quantize(weights, calibration.ranges)
+    proto, tensors = int8_graph.quantize_weights(weights, calibration)
     session = OnnxSession(proto, tensors, thread_count)
     (expected,) = OnnxSession(proto, tensors, 1, is_optimized=False).compute_outputs(probe)
-    error = _compute_error(session.compute_outputs(probe)[0], expected)
-    if not error <= FEATURE_ERROR_MAX:
+    error = compute_relative_error(session.compute_outputs(probe)[0], expected)
+    if not error <= _KERNEL_ERROR_MAX:
         raise ValueError(f"the integer kernels differ from the quantised model by {error:.0%}")
     return session
 
 
-def _compute_error(actual: Array, expected: Array) -> float:
+def compute_relative_error(actual: Array, expected: Array) -> float:
     return float(np.linalg.norm(actual - expected) / (np.linalg.norm(expected) or 1))
 
 
-class _Int8Graph:
-    def __init__(self, graph: OnnxGraph, layer_names: list[str] | None) -> None:
+class Int8Graph:
+    def __init__(self, graph: OnnxGraph, layer_names: Collection[str] | None) -> None:
         """Round the layers in `layer_names`, or all that can be."""
         self._graph = graph
         self._selected_names = layer_names
+        self._stored_names = set(graph.tensor_names)
         self._consumers: dict[str, list[onnx.NodeProto]] = defaultdict(list)
+        self._transposed_names: dict[str, str] = {}  # stored matrices, by their transpose
+        self._layers: dict[str, _Layer] = {}  # by the node's output
+        # Each rounded activation, and the activation whose range it has.
+        self.range_names: dict[str, str] = {}
         for node in graph.proto.graph.node:
             for name in node.input:
                 self._consumers[name].append(node)
-        self._layers: dict[str, _Layer] = {}  # by the node's output
-        # Each rounded activation, and the activation whose range it has.
-        self._range_names: dict[str, str] = {}
         for node in graph.proto.graph.node:
             self._plan_node(node)
 
@@ -104,26 +85,17 @@ class _Int8Graph:
     def layer_names(self) -> list[str]:
         return list(self._layers)
 
-    def measure_ranges(self, weights: Weights, batches: list[Array]) -> _Ranges:
-        """Return the mean over `batches` of each activation's range."""
-        names = sorted(self._range_names)
-        proto = onnx.ModelProto()
-        proto.CopyFrom(self._graph.proto)
-        del proto.graph.output[:]
-        proto.graph.output.extend(map(onnx.helper.make_empty_tensor_value_info, names))
-        session = OnnxSession(proto, {name: weights[name] for name in self._graph.tensor_names}, 1)
-        quantiles = (_CLIPPED_FRACTION, 1 - _CLIPPED_FRACTION)
-        ranges = [
-            [np.quantile(values, quantiles) for values in session.compute_outputs(batch)]
-            for batch in track_progress("Measuring ranges", batches)
-        ]
-        return dict(zip(names, np.mean(ranges, axis=0).tolist(), strict=True))
-
-    def quantize(self, weights: Weights, ranges: _Ranges) -> tuple[onnx.ModelProto, Weights]:
-        if missing := set(self._range_names.values()) - ranges.keys():
+    def quantize_weights(
+        self, weights: Weights, calibration: Calibration
+    ) -> tuple[onnx.ModelProto, Weights]:
+        """Return the graph and tensors of an `OnnxSession`."""
+        ranges = calibration.ranges
+        if missing := set(self.range_names.values()) - ranges.keys():
             raise ValueError(f"the INT8 ranges lack the activation {min(missing)}")
         builder = _GraphBuilder(
-            weights, {key: ranges[name] for key, name in self._range_names.items()}
+            weights,
+            {key: ranges[name] for key, name in self.range_names.items()},
+            calibration.format_version > 1,
         )
         source = self._graph.proto.graph
         builder.round_activations([source.input[0].name])
@@ -131,44 +103,62 @@ class _Int8Graph:
             layer.normalization.output[0] for layer in self._layers.values() if layer.normalization
         }
         for node in source.node:
-            if node.output[0] in self._layers:
-                builder.add_layer(self._layers[node.output[0]])
+            if layer := self._layers.get(node.output[0]):
+                builder.add_layer(layer, self._skip_relu((layer.normalization or node).output[0]))
             elif node.output[0] not in folded:
                 builder.add_node(node)
         proto = onnx.ModelProto()
         proto.CopyFrom(self._graph.proto)
         del proto.graph.node[:]
-        proto.graph.node.extend(builder.nodes)
+        # The runtime would also run the nodes whose results are no longer read.
+        used_names, nodes = {source.output[0].name}, []
+        for node in reversed(builder.nodes):
+            if not used_names.isdisjoint(node.output):
+                used_names.update(node.input)
+                nodes.append(node)
+        proto.graph.node.extend(reversed(nodes))
         proto.graph.initializer.extend(builder.constants)
-        used_names = {name for node in builder.nodes for name in node.input}
         tensors = {name: weights[name] for name in self._graph.tensor_names if name in used_names}
         return proto, tensors | builder.tensors
 
     def _plan_node(self, node: onnx.NodeProto) -> None:
-        rounded, output = self._range_names, node.output[0]
-        is_layer = node.op_type == "Conv" or (
-            node.op_type == "Gemm" and _get_attributes(node) == {"alpha": 1, "beta": 1, "transB": 1}
-        )
+        rounded, output = self.range_names, node.output[0]
         is_selected = self._selected_names is None or output in self._selected_names
-        if is_layer and is_selected and self._has_only_stored_parameters(node):
-            normalization = self._find_only_consumer(output, "BatchNormalization")
-            if normalization and not self._has_only_stored_parameters(normalization):
-                normalization = None
-            self._layers[output] = _Layer(node, normalization)
+        if is_selected and (layer := self._find_layer(node)):
+            self._layers[output] = layer
             rounded.setdefault(node.input[0], node.input[0])
-            output = (normalization or node).output[0]
+            if node.op_type == "MatMul":  # its kernel can write float32, which attention needs
+                return
+            output = (layer.normalization or node).output[0]
+        elif node.op_type == "Transpose" and node.input[0] in self._stored_names:
+            if _get_attributes(node) == {"perm": [1, 0]}:
+                self._transposed_names[output] = node.input[0]
+            return
         elif node.op_type == "MaxPool" and node.input[0] in rounded:
             rounded[output] = rounded[node.input[0]]
             return
         elif node.op_type != "Add" or not all(name in rounded for name in node.input):
             return
-        # Rounding to a range that starts at zero does the work of a ReLU.
-        if activation := self._find_only_consumer(output, "Relu"):
-            output = activation.output[0]
+        output = self._skip_relu(output)
         rounded[output] = output
 
-    def _has_only_stored_parameters(self, node: onnx.NodeProto) -> bool:
-        return set(node.input[1:]) <= set(self._graph.tensor_names)
+    def _skip_relu(self, name: str) -> str:
+        """Rounding to a range that starts at zero does the work of a ReLU."""
+        activation = self._find_only_consumer(name, "Relu")
+        return activation.output[0] if activation else name
+
+    def _find_layer(self, node: onnx.NodeProto) -> _Layer | None:
+        if node.op_type == "MatMul" and node.input[1] in self._transposed_names:
+            return _Layer(node, [self._transposed_names[node.input[1]]])
+        is_layer = node.op_type == "Conv" or (
+            node.op_type == "Gemm" and _get_attributes(node) == {"alpha": 1, "beta": 1, "transB": 1}
+        )
+        if not is_layer or not self._stored_names.issuperset(node.input[1:]):
+            return None
+        normalization = self._find_only_consumer(node.output[0], "BatchNormalization")
+        if normalization and not self._stored_names.issuperset(normalization.input[1:]):
+            normalization = None
+        return _Layer(node, node.input[1:], normalization)
 
     def _find_only_consumer(self, name: str, operation: str) -> onnx.NodeProto | None:
         consumers = self._consumers[name]
@@ -180,12 +170,13 @@ class _Int8Graph:
 class _GraphBuilder:
     """Writes the QuantizeLinear and DequantizeLinear pairs that the runtime fuses into kernels."""
 
-    def __init__(self, weights: Weights, ranges: _Ranges) -> None:
+    def __init__(self, weights: Weights, ranges: Ranges, diffuses_errors: bool) -> None:
         self.nodes: list[onnx.NodeProto] = []
         self.constants: list[onnx.TensorProto] = []
         self.tensors: dict[str, Array] = {}
         self._weights = weights
         self._ranges = ranges
+        self._diffuses_errors = diffuses_errors
         self._scales: dict[str, np.float32] = {}
 
     def add_node(self, node: onnx.NodeProto) -> None:
@@ -207,9 +198,10 @@ class _GraphBuilder:
                 ),
             ]
 
-    def add_layer(self, layer: _Layer) -> None:
-        node, normalization = layer
-        kernel, *biases = (self._weights[name] for name in node.input[1:])
+    def add_layer(self, layer: _Layer, rounded_name: str) -> None:
+        """`rounded_name` is the layer's output, or that of the ReLU that follows it."""
+        node, tensor_names, normalization = layer
+        kernel, *biases = (self._weights[name] for name in tensor_names)
         bias = biases[0] if biases else np.zeros(len(kernel), np.float32)
         gain: Array = np.ones(len(kernel), np.float32)
         if normalization is not None:
@@ -218,40 +210,109 @@ class _GraphBuilder:
                 variance + np.float32(_get_attributes(normalization).get("epsilon", 1e-5))
             )
             bias = (bias - mean) * gain + shift
-        rows = kernel.reshape(len(kernel), -1) * gain[:, None]
         input_scale = self._scales[node.input[0]]
-        # The second bound keeps the bias of a channel with tiny weights within 32 bits.
-        scales = np.maximum(
-            np.abs(rows).max(axis=1) / _WEIGHT_LEVEL_MAX, np.abs(bias) / input_scale / 2**30
-        )
-        scales = np.maximum(scales, np.float32(1e-20))
-        rows /= scales[:, None]
-        levels = np.rint(rows, out=rows).astype(np.int8).reshape(kernel.shape)
-        bias_levels = np.rint(bias / (scales * input_scale)).astype(np.int32)
+        # This bound keeps the bias of a channel with tiny weights within 32 bits.
+        scales_min = np.maximum(np.abs(bias) / input_scale / 2**30, np.float32(1e-20))
+        levels, scales = _round_kernel(kernel, gain, scales_min, self._diffuses_errors)
         output = (normalization or node).output[0]
+        is_batched = (
+            levels.ndim == 4
+            and levels.nbytes > _CACHED_KERNEL_BYTES_MAX
+            and "pads" in _get_attributes(node)
+        )
+        if is_batched:
+            levels = levels[:, :, None]
+        if node.op_type == "MatMul":
+            operands = [self._add_levels(f"{output}/weight", levels.T.copy(), scales, axis=1)]
+        else:
+            bias_levels = np.rint(bias / (scales * input_scale)).astype(np.int32)
+            operands = [
+                self._add_levels(f"{output}/weight", levels, scales),
+                self._add_levels(f"{output}/bias", bias_levels, scales * input_scale),
+            ]
         copy = onnx.NodeProto()
         copy.CopyFrom(node)
-        copy.input[1:] = [
-            self._add_levels(f"{output}/weight", levels, scales),
-            self._add_levels(f"{output}/bias", bias_levels, scales * input_scale),
-        ]
-        copy.output[0] = output
-        self.add_node(copy)
+        copy.input[1:], copy.output[0] = operands, output
+        if is_batched:
+            self._add_batch_convolution(copy, rounded_name)
+        else:
+            self.add_node(copy)
 
-    def _add_levels(self, name: str, levels: Array, scales: Array) -> str:
+    def _add_batch_convolution(self, node: onnx.NodeProto, rounded_name: str) -> None:
+        """Add a 2-D convolution as a 3-D one whose depth is the batch."""
+        attributes, source, output = _get_attributes(node), node.input[0], node.output[0]
+        attributes |= {
+            name: [1, *attributes[name]] for name in ("dilations", "kernel_shape", "strides")
+        }
+        attributes["pads"] = [0, *attributes["pads"][:2], 0, *attributes["pads"][2:]]
+        axes = f"{output}/axes"
+        self.constants.append(onnx.numpy_helper.from_array(np.zeros(1, np.int64), axes))
+        # The runtime's kernels take channels last, so these transposes cancel against its own.
+        steps: list[tuple[str, Iterable[str], dict[str, Any]]] = [
+            ("Transpose", [], {"perm": [0, 2, 3, 1]}),
+            ("Unsqueeze", [axes], {}),
+            ("Transpose", [], {"perm": [0, 4, 1, 2, 3]}),
+            ("DequantizeLinear", _get_parameter_names(source), {}),
+            ("Conv", node.input[1:], attributes),
+            ("QuantizeLinear", _get_parameter_names(rounded_name), {}),
+            ("Transpose", [], {"perm": [0, 2, 3, 4, 1]}),
+            ("Squeeze", [axes], {}),
+            ("Transpose", [], {"perm": [0, 3, 1, 2]}),
+            ("DequantizeLinear", _get_parameter_names(rounded_name), {}),
+        ]
+        names = [f"{source}/q", *(f"{output}/{index}" for index in range(len(steps) - 1)), output]
+        for index, (operation, operands, options) in enumerate(steps):
+            inputs = [names[index], *operands]
+            self.nodes.append(
+                onnx.helper.make_node(operation, inputs, [names[index + 1]], **options)
+            )
+        self.round_activations([output])
+
+    def _add_levels(self, name: str, levels: Array, scales: Array, axis: int = 0) -> str:
         self.tensors[f"{name}/q"] = levels
         parameters = self._add_parameters(name, scales, np.zeros(len(scales), levels.dtype))
         self.nodes.append(
-            onnx.helper.make_node("DequantizeLinear", [f"{name}/q", *parameters], [name], axis=0)
+            onnx.helper.make_node("DequantizeLinear", [f"{name}/q", *parameters], [name], axis=axis)
         )
         return name
 
     def _add_parameters(self, name: str, scale: object, zero_point: object) -> list[str]:
-        names = [f"{name}/scale", f"{name}/zero_point"]
+        names = _get_parameter_names(name)
         for value, value_name in zip((scale, zero_point), names, strict=True):
             self.constants.append(onnx.numpy_helper.from_array(np.asarray(value), value_name))
         return names
 
 
-def _get_attributes(node: onnx.NodeProto) -> dict[str, float]:
+def _get_parameter_names(name: str) -> list[str]:
+    return [f"{name}/scale", f"{name}/zero_point"]
+
+
+def _round_kernel(
+    kernel: Array, gain: Array, scales_min: Array, diffuses_errors: bool
+) -> tuple[Array, Array]:
+    """Return the levels of `kernel` times each output's `gain`, and each output's scale.
+
+    At night or in fog an image is nearly constant, and a filter's response to it is the sum of its
+    taps. Carrying each tap's rounding error to the next keeps that sum. The first layers need
+    this, and their kernels are small.
+    """
+    tap_count = kernel[0, 0].size if diffuses_errors and kernel.size <= _BLOCK_VALUE_COUNT else 1
+    matrix = kernel.reshape(len(kernel), -1)
+    levels, scales = np.empty(matrix.shape, np.int8), np.empty(len(matrix), np.float32)
+    row_count = max(_BLOCK_VALUE_COUNT // matrix.shape[1], 1)
+    for start in range(0, len(matrix), row_count):
+        rows = slice(start, start + row_count)
+        block = matrix[rows] * gain[rows, None]
+        magnitudes = np.maximum(block.max(axis=1), -block.min(axis=1))
+        scales[rows] = np.maximum(magnitudes / _WEIGHT_LEVEL_MAX, scales_min[rows])
+        block /= scales[rows, None]
+        if tap_count > 1:
+            sums = np.rint(block.reshape(-1, tap_count).cumsum(axis=1))
+            block = np.diff(sums, prepend=0).reshape(block.shape)
+            block = block.clip(-_WEIGHT_LEVEL_MAX, _WEIGHT_LEVEL_MAX)
+        levels[rows] = np.rint(block, out=block)
+    return levels.reshape(kernel.shape), scales
+
+
+def _get_attributes(node: onnx.NodeProto) -> dict[str, Any]:
     return {entry.name: onnx.helper.get_attribute_value(entry) for entry in node.attribute}

@@ -2,11 +2,10 @@
 
 import functools
 import logging
-import math
 import threading
 import warnings
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -17,6 +16,7 @@ from mirabel.learning.model.backbone import (
     Array,
     FloatArray,
     ForwardPass,
+    Int8Candidate,
     PreparedBackbone,
     Weights,
 )
@@ -28,7 +28,8 @@ try:
     import torch
 
     from mirabel.learning.runtime import torch_modules, torch_scales
-    from mirabel.learning.runtime.onnx_int8 import calibrate_graph, create_int8_session
+    from mirabel.learning.runtime.int8_calibration import generate_candidates
+    from mirabel.learning.runtime.onnx_int8 import create_int8_session
     from mirabel.learning.runtime.onnx_runtime import OnnxGraph, OnnxSession
     from mirabel.learning.runtime.torch_export import export_module
     from mirabel.learning.runtime.torch_training import (
@@ -45,8 +46,8 @@ logger = logging.getLogger(__name__)
 # writes to no tensor.
 warnings.filterwarnings("ignore", "The given NumPy array is not writable", module=r"mirabel\.")
 
+_ROUNDING_ERROR = 1e-5  # relative, after the sums of a few layers in float32
 _PASS_VALUE_COUNT_MAX = 1 << 20  # input values; a larger pass is no faster per row
-_CALIBRATION_BATCH_SIZE = 8
 
 
 class TorchBackbone:
@@ -155,16 +156,10 @@ class TorchBackbone:
         except Exception as error:  # the runtime's exceptions share no narrower base class
             return self._prepare_module(weights, thread_count, _describe_error(error))
 
-    def calibrate(self, weights: Weights, inputs: Array) -> Array:
+    def generate_int8_candidates(self, weights: Weights, inputs: Array) -> Iterator[Int8Candidate]:
         graph = self._get_export(weights)
-        if isinstance(graph, str):
-            raise InputError(f"INT8 needs a module that can be exported to ONNX: {graph}")
-        batch_count = math.ceil(len(inputs) / _CALIBRATION_BATCH_SIZE)
-        batches = np.array_split(self._scale_inputs(inputs), batch_count)
-        try:
-            return np.frombuffer(calibrate_graph(graph, weights, batches), np.uint8)
-        except ValueError as error:
-            raise InputError(f"model {self._spec.factory!r} cannot use INT8: {error}") from None
+        if not isinstance(graph, str):
+            yield from generate_candidates(graph, weights, self._scale_inputs(inputs))
 
     def _probe_module(self, module: Any) -> tuple[Any, int]:
         """Return a template, or `None` if its copies differ from `module`, and the feature count.
@@ -207,7 +202,7 @@ class TorchBackbone:
         A trace keeps as a constant what the module reads through `.data`, and may miss an
         in-place write through a view, so a graph that suits one version need not suit the next.
         """
-        inputs = create_probe_inputs(self._spec, 1)
+        inputs = create_probe_inputs(self._spec, 2)[1:]  # the dimmer row
         session, precision = None, "fp32"
         if INT8_RANGES in weights:
             calibration = weights[INT8_RANGES].tobytes()
@@ -219,7 +214,7 @@ class TorchBackbone:
             except Exception as error:
                 logger.warning("serving_in_fp32", extra={"reason": _describe_error(error)})
         float_session = graph.create_session(weights, thread_count, is_optimized=session is None)
-        self._check_session(float_session, inputs, self.compute_features(weights, inputs))
+        self._check_session(float_session, weights, inputs)
         run_session = functools.partial(self._run_session, session or float_session)
         return PreparedBackbone(
             functools.partial(_run_in_passes, run_session), "onnxruntime", precision
@@ -237,13 +232,23 @@ class TorchBackbone:
         try:
             graph = export_module(self.create_module(weights), self._scale_inputs(inputs[:2]))
             session = graph.create_session(weights, 1, is_optimized=False)
-            self._check_session(session, inputs, self.compute_features(weights, inputs))
+            self._check_session(session, weights, inputs)
         except Exception as error:  # the exporter and the runtime share no narrower base class
             return _describe_error(error)
         return graph
 
-    def _check_session(self, session: OnnxSession, inputs: Array, expected: FloatArray) -> None:
-        if not are_features_close(self._run_session(session, inputs), expected):
+    def _check_session(self, session: OnnxSession, weights: Weights, inputs: Array) -> None:
+        """Raise `ValueError` if a row differs from a fresh module's by more than rounding does."""
+        actual, expected = (
+            self._run_session(session, inputs),
+            self.compute_features(weights, inputs),
+        )
+        is_close = np.array(list(map(are_features_close, actual, expected)))
+        if not is_close.all() and actual.shape == expected.shape:
+            # On inputs unlike its data, a network can amplify a rounding error many thousand times.
+            nudged = self.compute_features(weights, inputs * np.float32(1 + _ROUNDING_ERROR))
+            is_close |= np.abs(actual - expected).max(1) <= np.abs(nudged - expected).max(1)
+        if not is_close.all():
             raise ValueError("the exported graph computes other features than the module")
 
     def _run_module(self, module: Any, inputs: Array) -> FloatArray:

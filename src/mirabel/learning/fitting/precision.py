@@ -1,0 +1,97 @@
+"""Decide whether a model is served in 8-bit integers. See journal/int8-by-default.md."""
+
+import time
+from typing import Literal, NamedTuple
+
+import numpy as np
+
+from mirabel.common.errors import InputError
+from mirabel.learning.model.backbone import INT8_RANGES, Array, QuantizableBackbone, Weights
+from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.model.model import Model, PreparedModel
+from mirabel.learning.model.quality import assess_model
+
+Precision = Literal["auto", "fp32", "int8"]
+
+ACCURACY_LOSS_MAX = 0.01
+FEATURE_ERROR_MAX = 0.12
+GATE_ROW_COUNT_MIN = 100  # with fewer, one row is more than `ACCURACY_LOSS_MAX`
+SPEEDUP_MIN = 1.2
+
+_COMPARED_ROW_COUNT_MAX = 2000
+_CALIBRATION_ROW_COUNT = 128
+_TIMED_ROW_COUNT = 4
+_TIMING_COUNT = 7
+# What a box spends on a request in any precision. It leaves a tiny model with nothing to gain.
+_REQUEST_OVERHEAD_S = 0.00025
+
+
+class PrecisionChoice(NamedTuple):
+    weights: Weights
+    note: str  # tells the operator what INT8 gains, or why it is not used
+
+
+def choose_precision(
+    model: Model,
+    weights: Weights,
+    gate_data: LabelledData | None,
+    precision: Precision,
+    calibration_data: LabelledData | None = None,
+) -> PrecisionChoice:
+    """Return `weights`, which must be folded, with or without the tensor `INT8_RANGES`.
+
+    The ranges are measured on `calibration_data`, or else on `gate_data`.
+    """
+    weights = {name: tensor for name, tensor in weights.items() if name != INT8_RANGES}
+    if precision == "fp32" or not isinstance(model.backbone, QuantizableBackbone):
+        return PrecisionChoice(weights, "")
+    if precision == "auto" and len(gate_data or ()) < GATE_ROW_COUNT_MIN:
+        return PrecisionChoice(
+            weights,
+            f"INT8 is not used: checking it needs {GATE_ROW_COUNT_MIN} rows of gate data, and "
+            f"there are {len(gate_data or ())}; see --validation",
+        )
+    if not (data := calibration_data or gate_data):
+        raise InputError("--precision int8 needs --dataset, to measure the activations' ranges")
+    inputs = _sample_rows(data, _CALIBRATION_ROW_COUNT).inputs
+    gate_data = _sample_rows(gate_data or data, _COMPARED_ROW_COUNT_MAX)
+    float_model, float_accuracies = model.prepare(weights, 1), None
+    reason = "the module has no convolution or dense layer that ONNX Runtime can serve"
+    for candidate in model.backbone.generate_int8_candidates(weights, inputs):
+        int8_model = model.prepare({**weights, INT8_RANGES: candidate.ranges}, 1)
+        float_s, int8_s = _measure_row_times([float_model, int8_model], inputs[:_TIMED_ROW_COUNT])
+        speedup = (float_s + _REQUEST_OVERHEAD_S) / (int8_s + _REQUEST_OVERHEAD_S)
+        summary = (
+            f"with {candidate.layer_count} of {candidate.total_layer_count} layers in INT8, a row "
+            f"takes {1000 * int8_s:.2f} ms here against {1000 * float_s:.2f} ms"
+        )
+        if precision == "auto" and speedup < SPEEDUP_MIN:
+            reason = f"{summary}, which gains too little"
+            break
+        summary += f", the features differ by up to {candidate.feature_error:.0%}"
+        if candidate.feature_error > FEATURE_ERROR_MAX or int8_model.precision != "int8":
+            reason = summary
+            continue
+        float_accuracies = float_accuracies or assess_model(float_model, gate_data).accuracies
+        accuracies = assess_model(int8_model, gate_data).accuracies
+        loss = max((float_accuracies[name] - accuracies[name] for name in accuracies), default=1)
+        reason = summary = f"{summary}, and the worst task changes by {-100 * loss:+.1f} points"
+        if precision == "int8" or round(loss, 9) <= ACCURACY_LOSS_MAX:
+            return PrecisionChoice(int8_model.weights, f"INT8 is used: {summary}")
+    if precision == "int8":
+        raise InputError(f"model {model.spec.factory!r} cannot use INT8: {reason}")
+    return PrecisionChoice(weights, f"INT8 is not used: {reason}")
+
+
+def _sample_rows(data: LabelledData, row_count: int) -> LabelledData:
+    return data.select_rows(np.random.default_rng(0).permutation(len(data))[:row_count])
+
+
+def _measure_row_times(models: list[PreparedModel], inputs: Array) -> list[float]:
+    """Return each model's least CPU time per row. They alternate, since a CPU's speed varies."""
+    times_s = np.empty((_TIMING_COUNT, len(models)))
+    for repeat, index in np.ndindex(times_s.shape):
+        started_at_s = time.thread_time()
+        models[index].compute_features(inputs)
+        times_s[repeat, index] = (time.thread_time() - started_at_s) / len(inputs)
+    return list(times_s.min(axis=0))

@@ -1,0 +1,97 @@
+"""Measure the ranges of a graph's activations, and choose the layers that compute in integers."""
+
+import bisect
+import functools
+import math
+from collections.abc import Iterator
+
+import msgspec
+import numpy as np
+import onnx
+
+from mirabel.common.progress import track_progress
+from mirabel.learning.model.backbone import FloatArray, Int8Candidate, Weights
+from mirabel.learning.runtime.onnx_int8 import (
+    Calibration,
+    Int8Graph,
+    Ranges,
+    compute_relative_error,
+)
+from mirabel.learning.runtime.onnx_runtime import OnnxGraph, OnnxSession
+
+_FEATURE_ERROR_LIMITS = (0.12, 0.06, 0.03)
+_BATCH_SIZE = 8
+# Clipping the rarest values leaves more levels for all others.
+_CLIPPED_FRACTION = 1e-5
+
+
+def generate_candidates(
+    graph: OnnxGraph, weights: Weights, inputs: FloatArray
+) -> Iterator[Int8Candidate]:
+    """A few layers cause most of the error, so each candidate leaves the worst in float32."""
+    names = Int8Graph(graph, None).layer_names
+    if not names:
+        return
+    conditions = _vary_lighting(inputs)
+    ranges = _measure_ranges(graph, weights, conditions)
+    batches = [condition[:_BATCH_SIZE] for condition in conditions]
+    float_session = graph.create_session(weights, 1)
+    expected = [float_session.compute_outputs(batch)[0] for batch in batches]
+
+    @functools.cache
+    def measure_error(*layers: str) -> float:
+        calibration = Calibration(list(layers), ranges)
+        session = OnnxSession(*Int8Graph(graph, layers).quantize_weights(weights, calibration), 1)
+        actual = (session.compute_outputs(batch)[0] for batch in batches)
+        return max(map(compute_relative_error, actual, expected))
+
+    def create_candidate(layers: list[str]) -> Int8Candidate:
+        content = np.frombuffer(msgspec.json.encode(Calibration(layers, ranges)), np.uint8)
+        return Int8Candidate(content, len(layers), len(names), measure_error(*layers))
+
+    yield create_candidate(names)
+    errors = {name: measure_error(name) for name in track_progress("Rounding layers", names)}
+    layers = sorted(names, key=errors.__getitem__)
+    for limit in _FEATURE_ERROR_LIMITS:
+        counts = range(1, len(layers) + 1)
+        count = bisect.bisect(counts, limit, key=lambda count: measure_error(*layers[:count]))
+        if 0 < count < len(layers):
+            yield create_candidate(layers[:count])
+        del layers[count:]
+
+
+def _vary_lighting(inputs: FloatArray) -> list[FloatArray]:
+    """Return `inputs`, and some of them at full contrast, brighter, darker and in fog.
+
+    The ranges stay for the life of the model, so they must hold in light that `inputs` lack.
+    """
+    lowest, highest = min(inputs.min(), 0), max(inputs.max(), 1)
+    rows = (inputs[: math.ceil(len(inputs) / 4)] - lowest) / (highest - lowest)
+    axes = tuple(range(1, rows.ndim))
+    deviations = rows.std(axes, keepdims=True) + np.float32(1e-6)
+    stretched = 0.5 + 0.25 * (rows - rows.mean(axes, keepdims=True)) / deviations
+    variations = (stretched, stretched + 0.3, 0.3 * rows, 0.5 + 0.3 * stretched)
+    return [inputs, *(lowest + (highest - lowest) * values.clip(0, 1) for values in variations)]
+
+
+def _measure_ranges(graph: OnnxGraph, weights: Weights, conditions: list[FloatArray]) -> Ranges:
+    """Return for each activation the widest of the conditions' mean ranges."""
+    names = sorted(Int8Graph(graph, None).range_names)
+    proto = onnx.ModelProto()
+    proto.CopyFrom(graph.proto)
+    del proto.graph.output[:]
+    proto.graph.output.extend(map(onnx.helper.make_empty_tensor_value_info, names))
+    session = OnnxSession(proto, {name: weights[name] for name in graph.tensor_names}, 1)
+    quantiles = (_CLIPPED_FRACTION, 1 - _CLIPPED_FRACTION)
+
+    def measure_condition(inputs: FloatArray) -> FloatArray:
+        batches = np.array_split(inputs, math.ceil(len(inputs) / _BATCH_SIZE))
+        ranges = [
+            [np.quantile(values, quantiles) for values in session.compute_outputs(batch)]
+            for batch in batches
+        ]
+        return np.asarray(np.mean(ranges, axis=0))
+
+    ranges = np.stack(list(map(measure_condition, track_progress("Measuring ranges", conditions))))
+    widest = np.stack([ranges[..., 0].min(axis=0), ranges[..., 1].max(axis=0)], axis=1)
+    return dict(zip(names, widest.tolist(), strict=True))

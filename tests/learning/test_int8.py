@@ -1,0 +1,206 @@
+"""INT8 graphs, their calibration, and the choice of precision."""
+
+import msgspec
+import numpy as np
+import pytest
+import safetensors.numpy
+import torch
+from torch import nn
+
+import mirabel
+from mirabel.learning.datasets.datasets import write_dataset
+from mirabel.learning.fitting import precision
+from mirabel.learning.fitting.initial_model import ModelSources, read_model_inputs
+from mirabel.learning.model.backbone import INT8_RANGES
+from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.runtime import onnx_int8
+from mirabel.learning.runtime.onnx_int8 import Calibration, compute_relative_error
+from tests.support.commands import invoke_command
+
+SHAPE = (12, 12, 3)
+GENERATOR = np.random.default_rng(0)
+FRAMES = GENERATOR.integers(256, size=(200, *SHAPE), dtype=np.uint8)
+
+
+class Convnet(nn.Module):
+    mean = (0.4, 0.5, 0.6)
+
+    def __init__(self):
+        super().__init__()
+        self.first = nn.Conv2d(3, 8, 7, stride=2, bias=False)
+        self.normalization = nn.BatchNorm2d(8)
+        self.second = nn.Conv2d(8, 16, (3, 1), stride=(1, 2), padding=(1, 0))
+
+    def forward(self, images):
+        values = (images - torch.tensor(self.mean)).permute(0, 3, 1, 2) / 0.25
+        return self.second(self.normalization(self.first(values)).relu()).flatten(1)
+
+
+class ExactInputConvnet(Convnet):
+    mean = (200 / 255,) * 3  # its normalised pixels have one level each
+
+
+def create_transformer():
+    return nn.Sequential(
+        nn.Flatten(2), nn.Linear(36, 16), nn.LayerNorm(16), nn.Linear(16, 8), nn.Flatten()
+    )
+
+
+class Outlier(nn.Module):
+    """One output of `first` takes nearly all of its levels, and `second` ignores that one."""
+
+    def __init__(self):
+        super().__init__()
+        self.first, self.second = nn.Linear(432, 9), nn.Linear(8, 8, bias=False)
+        nn.init.constant_(self.first.bias[:1], 300)
+
+    def forward(self, images):
+        return self.second(self.first(images.flatten(1))[:, 1:])
+
+
+def create_backbone(spec):
+    return mirabel.TorchBackbone(globals()[spec.input_name], spec)
+
+
+def create_convnet_backbone(spec):
+    return mirabel.TorchBackbone(Convnet, spec)
+
+
+def load_model(create_module):
+    tasks, factory = (mirabel.TaskSpec("task", 2),), f"{__name__}:create_backbone"
+    model = mirabel.load_model(mirabel.ModelSpec(tasks, factory, create_module.__name__, SHAPE))
+    return model, model.initialize_weights(0)
+
+
+def measure_error(model, weights, ranges, frames):
+    prepared = model.prepare({**weights, INT8_RANGES: ranges}, 1)
+    assert prepared.precision == "int8"
+    expected = model.backbone.compute_features(weights, frames)
+    return compute_relative_error(prepared.compute_features(frames), expected)
+
+
+def label_frames(model, weights):
+    answers = model.prepare(weights).predict_all(FRAMES)[:, 0].argmax(axis=1)
+    return LabelledData(FRAMES, (answers,))
+
+
+@pytest.fixture
+def set_row_times(monkeypatch):
+    def set_times(float_s, int8_s):
+        monkeypatch.setattr(precision, "_measure_row_times", lambda *_: [float_s, int8_s])
+
+    set_times(0.008, 0.002)
+    return set_times
+
+
+@pytest.mark.parametrize(
+    ("calibration_frames", "frames"),
+    [(FRAMES // 10, FRAMES), (FRAMES // 10, FRAMES // 3 + 170), (FRAMES // 8 + 180, FRAMES)],
+    ids=["dark to clear", "dark to bright", "fog to clear"],
+)
+def test_ranges_hold_in_light_that_the_calibration_lacked(calibration_frames, frames):
+    model, weights = load_model(Convnet)
+    candidate = next(model.backbone.generate_int8_candidates(weights, calibration_frames))
+    assert measure_error(model, weights, candidate.ranges, frames) < 0.04
+
+
+def test_rounding_keeps_the_sum_of_taps_once_statistics_have_followed_a_dark_drift():
+    model, weights = load_model(ExactInputConvnet)
+    ranges = next(model.backbone.generate_int8_candidates(weights, FRAMES)).ranges
+    frames, module = FRAMES // 16, model.backbone.create_module(weights).train()
+    module.normalization.momentum = 1.0
+    model.backbone.call_module(module, frames)  # writes the statistics to `weights`
+    calibration = msgspec.json.decode(ranges.tobytes(), type=Calibration)
+    format_1 = msgspec.json.encode(msgspec.structs.replace(calibration, format_version=1))
+    nearest_error = measure_error(model, weights, np.frombuffer(format_1, np.uint8), frames)
+    assert measure_error(model, weights, ranges, frames) < 0.7 * nearest_error
+
+
+def test_dense_layers_on_tokens_are_quantized():
+    model, weights = load_model(create_transformer)
+    candidate = next(model.backbone.generate_int8_candidates(weights, FRAMES))
+    assert (candidate.layer_count, candidate.total_layer_count) == (2, 2)
+    assert 1e-3 < measure_error(model, weights, candidate.ranges, FRAMES) < 0.03
+
+
+def test_a_convolution_over_the_whole_batch_gives_the_same_integers(monkeypatch):
+    model, weights = load_model(Convnet)
+    weights[INT8_RANGES] = next(model.backbone.generate_int8_candidates(weights, FRAMES)).ranges
+    expected = model.prepare(weights).compute_features(FRAMES[:5])
+    monkeypatch.setattr(onnx_int8, "_CACHED_KERNEL_BYTES_MAX", 0)
+    prepared = model.prepare(weights)
+    assert prepared.precision == "int8"
+    np.testing.assert_allclose(prepared.compute_features(FRAMES[:5]), expected, atol=1e-5)
+
+
+def test_auto_leaves_the_layer_with_the_most_error_in_float32(set_row_times):
+    model, weights = load_model(Outlier)
+    weights["heads.bias"][0] = 100  # no rounding changes an answer
+    choice = precision.choose_precision(model, weights, label_frames(model, weights), "auto")
+    assert "INT8 is used: with 1 of 2 layers in INT8, a row takes 2.00 ms" in choice.note
+    assert measure_error(model, weights, choice.weights[INT8_RANGES], FRAMES) < 0.05
+
+
+@pytest.mark.parametrize("row_times_s", [(0.008, 0.007), (0.00006, 0.00002)])
+def test_auto_keeps_float32_where_int8_gains_too_little(set_row_times, row_times_s):
+    model, weights = load_model(Convnet)
+    set_row_times(*row_times_s)
+    choice = precision.choose_precision(model, weights, label_frames(model, weights), "auto")
+    assert INT8_RANGES not in choice.weights
+    assert "gains too little" in choice.note
+
+
+def test_only_a_requested_int8_may_lose_over_one_point(set_row_times):
+    model, weights = load_model(Convnet)
+    # The head reads the direction in which the features vary least.
+    features = model.backbone.compute_features(weights, FRAMES)
+    direction = np.linalg.svd(features - features.mean(0))[2][-1]
+    weights["heads.weight"] = np.stack([direction, -direction], axis=1)
+    weights["heads.bias"] = -features.mean(0) @ weights["heads.weight"]
+    data = label_frames(model, weights)
+    choice = precision.choose_precision(model, weights, data, "auto")
+    assert INT8_RANGES not in choice.weights
+    assert "the worst task changes by -" in choice.note
+    assert INT8_RANGES in precision.choose_precision(model, weights, data, "int8").weights
+
+
+@pytest.mark.parametrize("row_count", [0, 99])
+def test_auto_keeps_float32_without_enough_gate_data(set_row_times, row_count):
+    model, weights = load_model(Convnet)
+    data = label_frames(model, weights).select_rows(np.arange(row_count))
+    choice = precision.choose_precision(model, weights, data or None, "auto")
+    assert INT8_RANGES not in choice.weights
+    assert f"needs 100 rows of gate data, and there are {row_count}" in choice.note
+
+
+def test_only_a_new_model_gets_auto_by_default(tmp_path, set_row_times):
+    model, _ = load_model(Convnet)
+    labels = np.arange(len(FRAMES)) % 2
+    frames = (FRAMES // 2 + 100 * labels[:, None, None, None]).astype(np.uint8)
+    spec = msgspec.structs.replace(model.spec, input_name="image")
+    write_dataset(tmp_path / "data.npz", spec, LabelledData(frames, (labels,)))
+    backbone_weights = model.backbone.initialize_weights(0)
+    safetensors.numpy.save_file(backbone_weights, tmp_path / "checkpoint")
+    factory = f"{__name__}:create_convnet_backbone"
+
+    def fit_model(source_name, output_name, *options):
+        return invoke_command(
+            *("fit", "--model", factory, "--validation", tmp_path / "data.npz", *options),
+            *("--weights", tmp_path / source_name, "-o", tmp_path / output_name),
+        )
+
+    def get_precision_of_new_fleet(name):
+        sources = ModelSources(
+            weights_file=tmp_path / name, validation=tmp_path / "data.npz", factory=factory
+        )
+        return read_model_inputs(sources).precision
+
+    assert "in int8" in fit_model("checkpoint", "int8", "--dataset", tmp_path / "data.npz")
+    assert "in int8" in fit_model("int8", "kept")
+    assert "in fp32" in fit_model("int8", "fp32", "--precision", "fp32")
+    model = mirabel.load_model(msgspec.structs.replace(spec, factory=factory))
+    exported = model.serialize(model.deserialize((tmp_path / "fp32").read_bytes()))
+    (tmp_path / "exported").write_bytes(exported)
+    assert "in fp32" in fit_model("exported", "kept")
+    precisions = [get_precision_of_new_fleet(name) for name in ("int8", "fp32", "exported")]
+    assert precisions == [None, "fp32", "auto"]
