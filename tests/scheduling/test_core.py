@@ -1,3 +1,4 @@
+import itertools
 import math
 
 import numpy as np
@@ -5,6 +6,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from mirabel.harness.runner.planning import DENSE_TARGET_LATENCY_MS
 from mirabel.scheduling.core import ServingCore
 from mirabel.scheduling.latency import LatencyModel
 from mirabel.scheduling.settings import ServingSettings
@@ -63,7 +65,21 @@ def test_overload_stays_near_the_bound_and_spares_light_tasks():
 def test_two_overloaded_tasks_get_similar_rates():
     outcomes = simulate_box(*draw_arrivals((900, 250, 4), 30))
     answered = np.bincount(outcomes.task_indices[~np.isnan(outcomes.latencies_s)])
-    assert answered[0] / answered[1] == pytest.approx(1, abs=0.3)
+    assert answered[0] / answered[1] == pytest.approx(1, abs=0.15)
+
+
+def test_light_task_is_spared_beside_one_that_overloads_the_box():
+    outcomes = simulate_box(*draw_arrivals((900, 100), 30))
+    assert outcomes.get_refused_fraction(outcomes.task_indices == 1) < 0.01
+
+
+def test_every_subset_of_the_tasks_is_one_route():
+    """Otherwise each new subset would count as a light route, and would be remembered."""
+    server, subsets = create_server(), itertools.combinations(range(40), 3)
+    times_s, kinds = draw_arrivals((900, 100), 10)
+    tasks = [(0,) if kind else next(subsets) for kind in kinds]
+    server.run_until(11, zip(times_s.tolist(), tasks, [1] * 10_000, [0.15] * 10_000, strict=True))
+    assert sum(kinds[indices[0]] for indices, _ in server.refused) < 10
 
 
 def test_static_share_gives_training_a_fixed_rate():
@@ -80,7 +96,7 @@ def test_slowdown_causes_misses_only_in_its_first_second_and_capacity_recovers(f
     outcomes = simulate_box(*draw_arrivals(SURGE, 40), on_tick=set_speed)
     late_arrivals_s = outcomes.arrivals_s[outcomes.latencies_s > DEADLINE_S]
     assert np.all((late_arrivals_s > 10 - DEADLINE_S) & (late_arrivals_s < 11))
-    assert outcomes.get_refused_fraction(outcomes.arrivals_s > 24) < 0.005
+    assert outcomes.get_refused_fraction(outcomes.arrivals_s > 22) < 0.005
 
 
 @settings(max_examples=150, deadline=None)
@@ -118,7 +134,7 @@ def test_admission_counts_from_arrival_and_charges_several_tasks_one_pass():
     core.plan_wait(0.125, math.inf)
     assert core.submit("old", (0,), 1, 0.0, 0.15, now_s=0.125) == "deadline"
     assert core.submit("new", (1, 2), 30, 0.1, 0.25, now_s=0.125) is None
-    assert core.load.count_backlog(3) == [0, 30, 30]
+    assert core.count_backlog(3) == [0, 30, 30]
     assert core.start_batch(0.125) == (["new"], 30, [])
 
 
@@ -133,6 +149,14 @@ def test_late_start_splits_the_batch_and_expires_only_what_cannot_finish():
     core.finish_batch((2 + first.row_count) / 350, 0.3)
     assert first.requests + core.start_batch(0.3).expired == list(range(16))
     assert core.start_batch(0.3) is None
+
+
+def test_request_is_not_given_up_on_a_prediction():
+    core = create_server().core
+    assert core.submit("request", (0,), 10, 0.0, DEADLINE_S, 0.0) is None
+    for _ in range(3):
+        core.latency.record_batch(10, 0.14, 0.0, DEADLINE_S)
+    assert core.start_batch(0.05) == (["request"], 10, [])  # 34 ms at full speed
 
 
 def draw_onset(warm_up_rates_per_s, warm_up_s, overload_rates_per_s, seed, clump_size=1):
@@ -177,7 +201,7 @@ def test_box_that_is_stopped_periodically_is_on_time_after_a_second(rates_per_s,
     is_short = (outcomes.arrivals_s > 6) & (outcomes.arrivals_s < 60)
     possible_fraction = min(1, (1 - stop_s / period_s) * 300 / sum(rates_per_s))
     assert 1 - outcomes.get_refused_fraction(is_short) > 0.8 * possible_fraction
-    assert outcomes.get_refused_fraction(outcomes.arrivals_s > 70) < 0.005
+    assert outcomes.get_refused_fraction(outcomes.arrivals_s > 62) < 0.005
 
 
 def test_stop_between_admission_and_start_does_not_expire_a_request_that_can_finish():
@@ -189,11 +213,11 @@ def test_stop_between_admission_and_start_does_not_expire_a_request_that_can_fin
     assert core.start_batch(2.075) == (["request"], 1, [])
 
 
-def test_single_stall_costs_refusals_for_only_a_few_seconds():
+def test_single_stall_costs_refusals_for_under_two_seconds():
     outcomes = simulate_box(
         *draw_arrivals(SURGE, 30), get_resume_time=stop_periodically(0.1, 100, start_s=5)
     )
-    assert outcomes.get_refused_fraction(outcomes.arrivals_s > 10) < 0.005
+    assert outcomes.get_refused_fraction(outcomes.arrivals_s > 7) < 0.005
 
 
 def test_target_latency_makes_a_quiet_box_batch():
@@ -204,24 +228,27 @@ def test_target_latency_makes_a_quiet_box_batch():
     assert np.percentile(outcomes.latencies_s, 99) < 0.095
 
 
-def test_box_with_a_target_starts_fewer_batches_while_its_timers_are_late():
-    arrivals = draw_arrivals(SURGE, 30)
-    idle = simulate_box(*arrivals, target_latency_ms=90)
-    loaded = simulate_box(*arrivals, target_latency_ms=90, get_resume_time=lambda s: s + 0.001)
-    assert loaded.batch_count < 0.8 * idle.batch_count
-    assert loaded.get_refused_fraction() < 0.45
-    assert len(loaded.list_late_arrivals()) == 0
-
-
 @pytest.mark.parametrize("queued_s", [0.0, 0.06])
 def test_stall_in_the_run_queue_makes_a_box_sleep_and_a_stop_makes_it_watch_the_clock(queued_s):
-    core = create_server().core
-    assert core.submit("request", (0,), 10, 0.0, DEADLINE_S, 0.0) is None
-    core.record_delay(0.06, 0.0)
-    core.host.record_run_queue(queued_s)
-    core.host.update_margin(0.01, 0.0)
+    core = ServingCore(ServingSettings(), DEADLINE_S, LatencyModel(0.01, 0.002), lambda: queued_s)
+    core.plan_wait(-0.06, math.inf)
+    assert core.submit("request", (0,), 10, -0.06, 0.09 + 0.06, 0.0) is None
     core.start_batch(0.0)
     assert core.plan_wait(0.0, 0.03) == ((0.03, True) if queued_s else (0.003, False))
+
+
+@pytest.mark.parametrize(
+    ("rates_per_s", "pause_s"), [(SURGE, 0.03), (SURGE, 0.06), (SURGE, 0.1), ((8, 8, 4), 0.07)]
+)
+def test_paused_client_gets_no_late_answer(rates_per_s, pause_s):
+    """The client pauses once a second, and catches up at three times its rate."""
+    scheduled_s, task_indices = draw_arrivals(rates_per_s, 120)
+    pause_starts_s = np.floor(scheduled_s)
+    catch_up_s = pause_starts_s + pause_s + (scheduled_s - pause_starts_s) / 3
+    arrivals_s = np.maximum(scheduled_s, catch_up_s)
+    outcomes = simulate_box(arrivals_s, task_indices, target_latency_ms=DENSE_TARGET_LATENCY_MS)
+    is_late = outcomes.latencies_s + arrivals_s - scheduled_s > DEADLINE_S
+    assert is_late[scheduled_s > 5].sum() == 0
 
 
 def test_lazy_box_replies_within_short_timeouts():
@@ -240,16 +267,14 @@ def test_slack_is_the_time_until_an_admitted_request_enters_its_margin():
     assert core.get_slack(0) == pytest.approx(0.13)
 
 
-def test_paced_box_admits_again_after_a_pause_during_a_native_batch():
-    core = ServingCore(ServingSettings(), DEADLINE_S, LatencyModel(1e-4, 2e-5))
+def test_contended_box_admits_again_after_a_pause_during_a_native_batch():
+    core = ServingCore(ServingSettings(), DEADLINE_S, LatencyModel(1e-4, 2e-5), lambda: 0.9)
     assert core.submit("paused", (0,), 1, 0.0, DEADLINE_S, 0.0) is None
     assert core.start_batch(0.0).requests == ["paused"]
     core.finish_batch(0.9, 0.9)  # on the native device, the pause counts as the batch's duration
-    core.host.record_run_queue(0.1)  # a contended box spaces its batches
-    core.host.update_margin(core.latency.predict_duration(1), 0.9)
     answered_times_s = []
     for now_s in np.arange(0.91, 10.0, 0.005):
-        if core.check_arrival((0,), now_s, now_s) is None:
+        if core.check_arrival(now_s, now_s) is None:
             core.submit(now_s, (0,), 1, now_s, now_s + DEADLINE_S, now_s)
         if (batch := core.start_batch(now_s)) and batch.row_count:
             core.finish_batch(1.2e-4, now_s + 1.2e-4)

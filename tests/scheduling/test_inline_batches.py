@@ -4,7 +4,7 @@ from mirabel.scheduling.settings import ServingSettings
 
 
 def test_batches_on_the_callers_thread_are_not_taken_for_stalls():
-    core = ServingCore(ServingSettings(), 0.15, LatencyModel(0.0001, 0.0001))
+    core = ServingCore(ServingSettings(batching="greedy"), 0.15, LatencyModel(0.002, 0.0001))
     now_s, margin_s = 0.0, core.host.margin_s
     for _ in range(20):
         core.plan_wait(now_s, float("inf"))

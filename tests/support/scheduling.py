@@ -31,9 +31,9 @@ class Outcomes:
         return self.arrivals_s[(self.reply_delays_s > DEADLINE_S) | np.isinf(self.latencies_s)]
 
 
-def create_server(budget=BUDGET_UNITS_PER_S, get_resume_time=None, **settings):
+def create_server(budget=BUDGET_UNITS_PER_S, get_resume_time=None, costs=None, **settings):
     settings = ServingSettings(**settings)
-    meter = Meter(budget, ComputeCosts(), settings.serving_share)
+    meter = Meter(budget, costs or ComputeCosts(), settings.serving_share)
     return VirtualServer(settings, DEADLINE_S, meter, get_resume_time)
 
 

@@ -1,13 +1,15 @@
 """Decode the JPEG and PNG files of a request, at a cost that is predicted and limited.
 
-Call these functions off the event loop. They raise `InputError`.
+A request is admitted on its headers, and decoded with its batch. Both steps raise `InputError`.
 """
 
 import contextlib
 import math
 import sys
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
+
+import numpy as np
 
 # Pillow would import these during the first request.
 from PIL import Image, JpegImagePlugin, MpoImagePlugin, PngImagePlugin  # noqa: F401
@@ -17,12 +19,12 @@ from mirabel.learning.datasets.images import decode_image, open_image
 
 PIXEL_COUNT_MAX = 1 << 25  # 8K UHD fits
 
-_HEADER_CPU_MAX_S = 0.05
+_HEADER_CPU_MAX_S = 0.02
 # Python calls and returns. A camera's file with EXIF data takes about 1,500 in each phase.
 _EVENT_COUNT_MAX = 8000
 _EVENT_COUNT_PER_IMAGE = 2000
 _BYTES_PER_EVENT = 64  # a PNG's data can be split into chunks of a few kilobytes
-_START_OF_SCAN = b"\xff\xda"
+_START_OF_SCAN = 0xDA  # after 0xFF
 
 Image.preinit()
 
@@ -31,27 +33,29 @@ class _LimitExceeded(BaseException):
     """Pillow's parsers catch `Exception`."""
 
 
-def open_images(
-    contents: Sequence[bytes], input_shape: tuple[int, ...]
-) -> tuple[list[Image.Image], float]:
-    """Parse the headers, and predict the duration of `decode_images` on the reference CPU."""
-    images, duration_s = [], 0.0
-    with _limit_work(len(contents), 0, _HEADER_CPU_MAX_S):
-        for content in contents:
-            images.append(open_image(content, PIXEL_COUNT_MAX))
-            duration_s += _predict_duration(images[-1], content, input_shape)
-    return images, duration_s
+class EncodedImages:
+    """The files of one request."""
 
+    def __init__(self, input_shape: tuple[int, ...], cpu_max_s: float) -> None:
+        self.decode_s = 0.0  # the predicted duration of `decode_rows` on the reference CPU
+        self._input_shape = input_shape
+        self._cpu_max_s = cpu_max_s
+        self._images: list[Image.Image] = []
+        self._byte_count = 0
 
-def decode_images(
-    images: list[Image.Image],
-    contents: Sequence[bytes],
-    input_shape: tuple[int, ...],
-    cpu_max_s: float,
-) -> bytes:
-    """Return the rows. `images` is emptied on the way, so one full-size image exists at a time."""
-    with _limit_work(len(contents), sum(map(len, contents)), cpu_max_s):
-        return b"".join([decode_image(images.pop(0), input_shape).tobytes() for _ in contents])
+    def add_file(self, content: bytes) -> None:
+        """Parse the header only."""
+        with _limit_work(1, 0, _HEADER_CPU_MAX_S):
+            self._images.append(open_image(content, PIXEL_COUNT_MAX))
+        self.decode_s += _predict_duration(self._images[-1], content, self._input_shape)
+        self._byte_count += len(content)
+
+    def decode_rows(self) -> bytes:
+        """Call this once. Only one full-size image exists at a time."""
+        images, shape = self._images, self._input_shape
+        with _limit_work(len(images), self._byte_count, self._cpu_max_s):
+            rows = [decode_image(images.pop(0), shape).tobytes() for _ in range(len(images))]
+        return b"".join(rows)
 
 
 def _predict_duration(image: Image.Image, content: bytes, input_shape: tuple[int, ...]) -> float:
@@ -61,7 +65,9 @@ def _predict_duration(image: Image.Image, content: bytes, input_shape: tuple[int
     if image.format == "PNG":
         return 1e-9 * (resize_ns + 24 * pixel_count + 2 * len(content))
     byte_ns = 40 if image.info.get("progressive") else 10
-    scan_count = content.count(_START_OF_SCAN)  # each scan visits every block
+    # Each scan visits every block. `bytes.count` would take a tenth of the decoding time.
+    data = np.frombuffer(content, np.uint8)
+    scan_count = int(np.count_nonzero((data[:-1] == 0xFF) & (data[1:] == _START_OF_SCAN)))
     return 1e-9 * (resize_ns + byte_ns * len(content) + 0.4 * pixel_count * (1 + scan_count))
 
 

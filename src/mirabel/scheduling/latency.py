@@ -17,25 +17,30 @@ _SAMPLE_COUNT = 5
 class LatencyModel:
     def __init__(self, overhead_s: float, row_s: float) -> None:
         self.overhead_s = self.calibrated_overhead_s = overhead_s
-        self.row_s = self._calibrated_row_s = row_s
+        self.row_s = self.calibrated_row_s = row_s
         self._slowdowns = deque([1.0] * _SAMPLE_COUNT, _SAMPLE_COUNT)
 
     def predict_duration(self, row_count: float) -> float:
         return self.overhead_s + self.row_s * row_count
 
+    def get_shortest_duration(self, row_count: int) -> float:
+        """Return the duration at the calibrated speed, or at the present one if that is faster."""
+        calibrated_s = self.calibrated_overhead_s + self.calibrated_row_s * row_count
+        return min(calibrated_s, self.predict_duration(row_count))
+
     def record_batch(
-        self, row_count: int, duration_s: float, wake_s: float, deadline_s: float
+        self, row_count: float, duration_s: float, wake_s: float, deadline_s: float
     ) -> None:
         """`wake_s` passed between its end and its replies, and is expected after the next too.
 
         A batch that took longer than `deadline_s` sets the estimate by itself.
         """
-        calibrated_s = self.calibrated_overhead_s + self._calibrated_row_s * row_count
+        calibrated_s = self.calibrated_overhead_s + self.calibrated_row_s * row_count
         weight = _SAMPLE_COUNT // 2 + 1 if duration_s > deadline_s else 1
         self._slowdowns.extend([duration_s / calibrated_s] * weight)
         slowdown = sorted(self._slowdowns)[_SAMPLE_COUNT // 2]
         self.overhead_s = self.calibrated_overhead_s * slowdown + wake_s
-        self.row_s = self._calibrated_row_s * slowdown
+        self.row_s = self.calibrated_row_s * slowdown
 
 
 def calibrate_latency(

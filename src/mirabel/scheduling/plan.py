@@ -1,68 +1,76 @@
 """The queue of admitted requests, already divided into batches."""
 
-import functools
 import math
 from collections import deque
+from collections.abc import Callable
 from typing import Generic, TypeVar
 
 import msgspec
 
-from mirabel.scheduling.host import HostModel
 from mirabel.scheduling.latency import LatencyModel
 
 R = TypeVar("R")
 
 # A delayed plan is divided again with the first of these fractions of the margin that suffices.
-_MARGIN_FRACTIONS = (1.0, 0.6, 0.3, 0.05)
+_MARGIN_FRACTIONS = (1.0, 0.5, 0.1)
 
 
 class Entry(msgspec.Struct, Generic[R], gc=False):
     request: R
     task_indices: tuple[int, ...]
     row_count: int
+    cost: float  # in rows, with its decoding
     deadline_s: float
     timeout_s: float
 
 
 class PlannedBatch(msgspec.Struct, Generic[R], gc=False):
     entries: list[Entry[R]]
-    row_count: int
-    due_s: float  # the earliest deadline less its margin
+    row_count: int = 0
+    cost: float = 0.0
+    due_s: float = math.inf  # the earliest deadline less its margin
+
+    def add_entry(self, entry: Entry[R], due_s: float) -> None:
+        self.entries.append(entry)
+        self.row_count += entry.row_count
+        self.cost += entry.cost
+        if due_s < self.due_s:
+            self.due_s = due_s
 
 
-def repair_plan(
-    plan: deque[PlannedBatch[R]],
+def divide_entries(
+    entries: list[Entry[R]],
+    compute_margin: Callable[[Entry[R]], float],
     latency: LatencyModel,
-    host: HostModel,
     batch_rows_max: int,
     now_s: float,
-) -> tuple[deque[PlannedBatch[R]], list[Entry[R]]]:
-    """Divide the queue again after a stall or a slowdown. Return it and the expired entries.
+) -> deque[PlannedBatch[R]]:
+    """Plan `entries` again after a stall or a slowdown.
 
     A late start is usually absorbed: the oldest requests run in a smaller batch, and the newer
-    ones, whose deadlines are later, move to the next.
+    ones move to the next. Requests that are predicted to miss go last, where they delay no other.
     """
-    entries = [entry for batch in plan for entry in batch.entries]
     for margin_fraction in _MARGIN_FRACTIONS:
-        plan, expired = deque(), []
-        start_s = finish_s = now_s
-        batch_limit_s = -math.inf
+        plan, missing = deque[PlannedBatch[R]](), []
+        finish_s, batch_limit_s = now_s, -math.inf
         for entry in entries:
-            compute_due_time = functools.partial(host.compute_due_time, entry.deadline_s)
-            timeout_s, rows_s = margin_fraction * entry.timeout_s, entry.row_count * latency.row_s
-            limit_s = min(batch_limit_s, compute_due_time(timeout_s, now_s, start_s))
-            if finish_s + rows_s > limit_s or plan[-1].row_count + entry.row_count > batch_rows_max:
-                limit_s = compute_due_time(timeout_s, now_s, finish_s)
+            margin_s, rows_s = compute_margin(entry), entry.cost * latency.row_s
+            limit_s = entry.deadline_s - margin_fraction * margin_s
+            if (
+                finish_s + rows_s > min(batch_limit_s, limit_s)
+                or plan[-1].row_count + entry.row_count > batch_rows_max
+            ):
                 if finish_s + latency.overhead_s + rows_s > limit_s:
-                    expired.append(entry)
+                    missing.append(entry)
                     continue
-                plan.append(PlannedBatch([], 0, math.inf))
-                start_s, finish_s = finish_s, finish_s + latency.overhead_s
-            finish_s, batch_limit_s = finish_s + rows_s, limit_s
-            batch = plan[-1]
-            batch.entries.append(entry)
-            batch.row_count += entry.row_count
-            batch.due_s = min(batch.due_s, compute_due_time(entry.timeout_s, now_s, start_s))
-        if not expired:
+                plan.append(PlannedBatch([]))
+                finish_s, batch_limit_s = finish_s + latency.overhead_s, limit_s
+            finish_s, batch_limit_s = finish_s + rows_s, min(batch_limit_s, limit_s)
+            plan[-1].add_entry(entry, entry.deadline_s - margin_s)
+        if not missing:
             break
-    return plan, expired
+    for index, entry in enumerate(missing):
+        if not index or plan[-1].row_count + entry.row_count > batch_rows_max:
+            plan.append(PlannedBatch([]))
+        plan[-1].add_entry(entry, -math.inf)
+    return plan

@@ -143,13 +143,18 @@ def test_box_that_boots_on_a_busy_cpu_refuses_and_then_recovers(tmp_path, monkey
 def test_box_swaps_between_variants_of_one_version(tmp_path):
     with run_server_process(tmp_path, version=2) as server:
         for variant in (1, 0):
-            server.shared_state.announce_model(2, tmp_path / "2.safetensors", variant)
+            path = tmp_path / f"variant-{variant}.safetensors"
+            path.write_bytes(server.model.serialize(server.model.initialize_weights(7 + variant)))
+            server.shared_state.announce_model(2, path, variant)
             wait_until(
                 lambda variant=variant: (
                     server.send_request(encode_inference(IMAGE)).document["parameters"]
                     == {"model_variant": variant}
                 )
             )
+            outputs = server.send_request(encode_inference(IMAGE)).document["outputs"]
+            expected = server.predict_probabilities(7 + variant, IMAGE)[0]
+            assert outputs[1]["data"] == pytest.approx(expected, abs=1e-5)
 
 
 @pytest.mark.cluster

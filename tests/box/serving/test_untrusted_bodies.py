@@ -86,8 +86,8 @@ def list_steps(request):
         job = endpoint.handle_request(head, None, body, 0, 0)
     else:
         engine = Mock(loaded=None, **{"check_arrival.return_value": None})
-        engine.submit.return_value = engine.reserve_decoding.return_value = None
-        endpoint = inference.InferenceEndpoint(model, engine, answers, None, None, 0.15, 256)
+        engine.submit.return_value = None
+        endpoint = inference.InferenceEndpoint(model, engine, answers, None, 0.15, 256)
         route = inference.InferenceRoute(head, "crowding", None, None)
         job = endpoint.handle_request(route, None, body, 0.0, 0.0)
     yield 0.0

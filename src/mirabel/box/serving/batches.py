@@ -8,7 +8,9 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from mirabel.box.encoded_images import EncodedImages
 from mirabel.box.serving.adaptation import AdaptedModelReader
+from mirabel.common.errors import InputError
 from mirabel.learning.model.backbone import Array, FloatArray
 from mirabel.learning.model.model import Model, PreparedModel
 
@@ -30,6 +32,8 @@ class Inference(msgspec.Struct, gc=False):
     deadline_s: float
     inputs: bytes | bytearray
     is_pinned: bool
+    images: EncodedImages | None  # `decode_images` replaces them with `inputs`, or with `error`
+    error: str | None
 
 
 class BatchResult(msgspec.Struct, frozen=True, gc=False):
@@ -43,6 +47,18 @@ class BatchResult(msgspec.Struct, frozen=True, gc=False):
     labels: list[int]  # by pair
     is_finite: bool
     is_adapted: bool
+
+
+def decode_images(model: Model, requests: Sequence[Inference]) -> None:
+    """A request with an invalid file keeps its rows in the batch, as zeros."""
+    for request in requests:
+        if (images := request.images) is not None:
+            request.images = None
+            try:
+                request.inputs = images.decode_rows()
+            except InputError as error:
+                request.inputs = bytes(request.row_count * model.spec.input_bytes)
+                request.error = str(error)
 
 
 def compute_batch(loaded: LoadedModel, requests: Sequence[Inference]) -> BatchResult | None:
@@ -77,7 +93,7 @@ def compute_batch(loaded: LoadedModel, requests: Sequence[Inference]) -> BatchRe
 def create_probe(model: Model, row_count: int) -> Inference:
     """Return a request of zeros, with which to measure the device."""
     inputs = np.zeros((row_count, *model.spec.input_shape), model.input_dtype)
-    return Inference((0,), row_count, 0.0, math.inf, inputs.tobytes(), False)
+    return Inference((0,), row_count, 0.0, math.inf, inputs.tobytes(), False, None, None)
 
 
 def _list_pairs(requests: Sequence[Inference]) -> tuple[list[int], Array]:

@@ -16,12 +16,14 @@ from mirabel.box.serving.batches import (
     LoadedModel,
     compute_batch,
     create_probe,
+    decode_images,
 )
 from mirabel.box.shared_state import SharedState
 from mirabel.scheduling.meter import IdleAccount, Meter
 
-# Longer arithmetic runs in a thread, so that the event loop can refuse requests meanwhile.
-_INLINE_COMPUTE_MAX_S = 0.008
+# Longer arithmetic runs in a thread, so that the event loop can refuse requests meanwhile. Each
+# such interruption costs several times what reading the request between two batches does.
+_INLINE_COMPUTE_MAX_S = 0.035
 _NO_IDLE_UNITS = IdleAccount(0.0, 0.0, 0.0)
 
 
@@ -29,6 +31,7 @@ class Completion(msgspec.Struct, frozen=True, gc=False):
     result: BatchResult | None  # None if the model raised an exception
     duration_s: float  # on the device, as an accelerator's event timer would report it
     completed_at_s: float
+    decode_s: float  # by how much its images have lengthened it
 
 
 class Device:
@@ -75,7 +78,8 @@ class Device:
     def start_batch(self, loaded: LoadedModel, requests: Sequence[Inference], now_s: float) -> None:
         row_count = sum([request.row_count for request in requests])
         metered_s = self._start_meter(row_count, now_s)
-        if self._compute_row_s * row_count <= _INLINE_COMPUTE_MAX_S:
+        decode_s = sum([request.images.decode_s for request in requests if request.images])
+        if self._compute_row_s * row_count + decode_s <= _INLINE_COMPUTE_MAX_S:
             self._completion = self._compute_batch(loaded, requests, now_s, metered_s)
         else:
             compute = functools.partial(self._compute_batch, loaded, requests, now_s, metered_s)
@@ -112,22 +116,24 @@ class Device:
         started_at_s: float,
         metered_s: float | None,
     ) -> Completion:
-        cpu_before_s = time.thread_time()
+        cpu_before_s, decode_s = time.thread_time(), 0.0
+        if any(request.images for request in requests):
+            decode_images(loaded.model, requests)
+            decode_s = time.thread_time() - cpu_before_s
         result = compute_batch(loaded, requests)
         row_count = len(result.inputs) if result else len(requests)
         cpu_s = time.thread_time() - cpu_before_s
         now_s = time.monotonic()
+        compute_s = cpu_s if metered_s else now_s - started_at_s
+        self._record_compute_time(compute_s - decode_s, row_count)
         if metered_s is not None:
             # A preemption of this process delays the batch, but says nothing of the meter's speed.
-            self._record_compute_time(cpu_s, row_count)
             duration_s = max(metered_s, cpu_s)
-            return Completion(result, duration_s, started_at_s + duration_s)
-        compute_s = now_s - started_at_s
-        self._record_compute_time(compute_s, row_count)
+            return Completion(result, duration_s, started_at_s + duration_s, duration_s - metered_s)
         self._native_busy_s += compute_s
         self._shared_state.publish_device(self._native_busy_s, _NO_IDLE_UNITS)
         duration_s = compute_s / (self._serving_share or 1.0)
-        return Completion(result, duration_s, started_at_s + duration_s)
+        return Completion(result, duration_s, started_at_s + duration_s, decode_s)
 
     def _record_compute_time(self, compute_s: float, row_count: int) -> None:
         """Track the lower envelope of the time per row, which small batches overstate."""

@@ -8,22 +8,19 @@ from typing import Protocol
 
 from mirabel.box.serving.batches import BatchResult, Inference, LoadedModel, create_probe
 from mirabel.box.serving.device import Device
+from mirabel.box.serving.inputs import get_cpu_slowdown
 from mirabel.box.serving.metrics import ServingCounters
-from mirabel.box.serving.priority import RunQueueMeter, get_lateness_floor
 from mirabel.box.shared_state import SharedState
-from mirabel.scheduling.core import ServingCore, Wait
+from mirabel.scheduling.core import SATURATED_FRACTION, ServingCore, Wait
 
 logger = logging.getLogger(__name__)
 
-# A loop that has not slept for this fraction of the deadline is saturated.
-_SATURATED_FRACTION = 0.3
-_LABEL_INTERVAL_S = 2.5
 _LOG_INTERVAL_S = 1.0
 
 
 class Responder(Protocol):
-    def send_answers(self, requests: Sequence[Inference], result: BatchResult | None, /) -> int:
-        """Return how many were late. `result` is None if the model raised an exception."""
+    def send_answers(self, requests: Sequence[Inference], result: BatchResult | None, /) -> None:
+        """`result` is None if the model raised an exception."""
 
     def send_late(self, requests: Sequence[Inference], /) -> None: ...
 
@@ -43,17 +40,15 @@ class InferenceEngine:
         self._device = device
         self._shared_state = shared_state
         self._deadline_s = deadline_s
-        self._saturated_s = _SATURATED_FRACTION * deadline_s
+        self._saturated_s = SATURATED_FRACTION * deadline_s
         self._pinned_count = 0
         self._running: list[Inference] | None = None
         self._predicted_s = 0.0
-        self._run_queue = RunQueueMeter()
-        self._slowed_at_s = self._labelled_at_s = -math.inf
+        self._slowed_at_s = -math.inf
         self._stall_logged_at_s = self._late_logged_at_s = -math.inf
 
     def start_serving(self, core: ServingCore[Inference]) -> None:
         self.core = core
-        core.host.lateness_floor_s = get_lateness_floor()
         self.swap_model()
         if self.closed_reason == "no_model":
             self.closed_reason = None
@@ -77,7 +72,6 @@ class InferenceEngine:
         if self.next_loaded and self.core:
             self.loaded = loaded = self.next_loaded
             self.next_loaded = None
-            self.core.budget.record_swap([task.importance for task in loaded.model.spec.tasks])
             task_count = loaded.model.task_count
             self._shared_state.set_serving_version(loaded.version, loaded.variant, task_count)
             runtime, precision = loaded.prepared.runtime, loaded.prepared.precision
@@ -88,18 +82,8 @@ class InferenceEngine:
         self, task_indices: tuple[int, ...], arrival_s: float, now_s: float
     ) -> str | None:
         """Refuse a request that has waited too long to be worth decoding."""
-        if self.core and (reason := self.core.check_arrival(task_indices, arrival_s, now_s)):
+        if self.core and (reason := self.core.check_arrival(arrival_s, now_s)):
             return self.count_refusal(reason, task_indices, 1)
-        return None
-
-    def reserve_decoding(self, request: Inference, decode_s: float, now_s: float) -> str | None:
-        """Refuse `request` before `decode_s` of CPU time is spent on it, if it would not fit."""
-        if self._device.is_metered:  # the device does not wait for the decoder
-            now_s, decode_s = now_s + decode_s, 0.0
-        if self.core and not self.core.reserve_time(
-            request.row_count, request.arrival_s, request.deadline_s, decode_s, now_s
-        ):
-            return self.count_refusal("deadline", request.task_indices, request.row_count)
         return None
 
     def submit(self, request: Inference, now_s: float) -> str | None:
@@ -107,8 +91,11 @@ class InferenceEngine:
         core, task_indices, row_count = self.core, request.task_indices, request.row_count
         if self.closed_reason or not core or (self.next_loaded and self._needs_empty_queue()):
             return self.count_refusal(self.closed_reason or "no_model", task_indices, row_count)
+        decode_s = request.images.decode_s * get_cpu_slowdown() if request.images else 0.0
+        if decode_s and self._device.is_metered:  # the CPU decodes while that device works
+            decode_s = max(0.0, decode_s - row_count * core.latency.row_s)
         if reason := core.submit(
-            request, task_indices, row_count, request.arrival_s, request.deadline_s, now_s
+            request, task_indices, row_count, request.arrival_s, request.deadline_s, now_s, decode_s
         ):
             return self.count_refusal(reason, task_indices, row_count)
         self._pinned_count += request.is_pinned
@@ -131,17 +118,15 @@ class InferenceEngine:
             return math.inf
         return min(self._saturated_s, self.core.get_slack(now_s) + self.core.host.guard_s)
 
-    def plan_wait(self, may_defer_input: bool, busy_since_s: float, now_s: float) -> Wait:
+    def plan_wait(
+        self, may_defer_input: bool, job_count: int, busy_since_s: float, now_s: float
+    ) -> Wait:
         """`busy_since_s` is when the event loop last slept."""
         if not (core := self.core):
             return Wait(math.inf, False)
-        core.is_saturated = now_s - busy_since_s > self._saturated_s
-        if core.host.unexplained_s or now_s - self._labelled_at_s >= _LABEL_INTERVAL_S:
-            core.host.record_run_queue(self._run_queue.measure_wait())
-            core.host.update_margin(core.latency.predict_duration(1), now_s)
-        if now_s - self._labelled_at_s >= _LABEL_INTERVAL_S:
-            self._labelled_at_s = now_s
-            core.record_labels(self._shared_state.labelled, self._shared_state.wrong, now_s)
+        core.is_saturated = job_count > 1 or now_s - busy_since_s > self._saturated_s
+        core.has_drift = bool(self._shared_state.has_drift[0])
+        may_defer_input = may_defer_input and not job_count
         completion_s = self._device.get_completion_time()
         return core.plan_wait(now_s, completion_s, may_defer_input and not core.is_saturated)
 
@@ -157,7 +142,7 @@ class InferenceEngine:
         if requests is None or not core or not (completion := self._device.take_completion(now_s)):
             return
         self._running = None
-        if completion.duration_s > 1.1 * self._predicted_s:
+        if completion.duration_s - completion.decode_s > 1.1 * self._predicted_s:
             self._slowed_at_s = now_s
         self.responder.send_answers(requests, completion.result)
         self._remove_requests(requests)
@@ -167,9 +152,8 @@ class InferenceEngine:
             self._stall_logged_at_s = now_s
             logger.warning("server_stalled", extra={"lateness_ms": round(1000 * delay_s)})
         # On the native device, the CPU time of the replies is part of the service time.
-        core.finish_batch(
-            completion.duration_s + (0 if self._device.is_metered else delay_s), now_s
-        )
+        duration_s = completion.duration_s + (0 if self._device.is_metered else delay_s)
+        core.finish_batch(duration_s, now_s, completion.decode_s)
 
     def start_batch(self, now_s: float) -> None:
         """Start the next batch if it is due."""

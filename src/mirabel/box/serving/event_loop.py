@@ -27,6 +27,7 @@ class EventLoop:
         self._handlers: dict[int, Callable[[int], None]] = {}
         self._events: deque[tuple[int, int]] = deque()
         self._deferred: deque[Callable[[], None]] = deque()
+        self._is_rearmed = False  # since the last poll
         self._emptied_at_s = time.monotonic()
         # The input that is being handled arrived no earlier than this, scheduling delay aside.
         self.unread_since_s = self._emptied_at_s
@@ -46,6 +47,7 @@ class EventLoop:
     def rearm(self, descriptor: int) -> None:
         """Report `descriptor` again, after the others, if it is still ready."""
         self._epoll.modify(descriptor, _EVENT_MASK)
+        self._is_rearmed = True
 
     def defer(self, callback: Callable[[], None]) -> None:
         """Run `callback` in a later iteration. Each iteration runs one."""
@@ -72,6 +74,8 @@ class EventLoop:
                 handler(mask)
             if time.monotonic() > slice_end_s:
                 break
+            if self._is_rearmed and not events:  # or each part of a body would wait for a batch
+                self._poll(-math.inf, False)
         # SCHED_RR's own time slice is 100 ms, so a server with a backlog would make the other
         # servers on its core late.
         if self._is_real_time and time.monotonic() - self._running_since_s > _TIME_SLICE_S:
@@ -79,7 +83,7 @@ class EventLoop:
             self._running_since_s = time.monotonic()
 
     def _poll(self, wake_at_s: float, defers_input: bool) -> None:
-        before_s = time.monotonic()
+        before_s, self._is_rearmed = time.monotonic(), False
         timeout_s = max(0.0, wake_at_s - before_s)
         if defers_input and timeout_s:
             time.sleep(timeout_s)

@@ -7,7 +7,6 @@ import ssl
 from mirabel.box.config import BoxConfig
 from mirabel.box.serving.acceptor import Acceptor
 from mirabel.box.serving.arrival import ArrivalClock
-from mirabel.box.serving.background import BackgroundWorker
 from mirabel.box.serving.connection import ConnectionPool
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.event_loop import EventLoop
@@ -41,10 +40,9 @@ class HttpFrontend:
             settings.label_store_bytes_max or compute_default_bytes(model), settings.label_timeout_s
         )
         self._frames = frames = _open_frames(config, model, shared_state)
-        image_worker = BackgroundWorker(shared_state.announcement_descriptor)
         deadline_s = config.fleet.deadline_ms / 1000
         engine.responder = inference = InferenceEndpoint(
-            model, engine, answers, frames, image_worker, deadline_s, row_count_max
+            model, engine, answers, frames, deadline_s, row_count_max
         )
         labels = LabelEndpoint(model, inference.get_tasks, answers, frames, shared_state)
         router = Router(settings, listener, shared_state, engine, inference, labels)

@@ -9,14 +9,13 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from mirabel.box.encoded_images import decode_images, open_images
-from mirabel.box.serving.background import BackgroundWorker
+from mirabel.box.encoded_images import EncodedImages
 from mirabel.box.serving.batches import BatchResult, Inference
 from mirabel.box.serving.connection import Connection
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.http import Body, HttpError, RequestHead, decompress_body
-from mirabel.box.serving.inputs import JSON_STEP_BYTES, get_cpu_slowdown
-from mirabel.box.serving.jobs import Job, Reply, Steps, wait_for
+from mirabel.box.serving.inputs import JSON_STEP_BYTES
+from mirabel.box.serving.jobs import Job, Reply, Steps
 from mirabel.box.serving.metrics import LATENCY_BOUNDS_S
 from mirabel.box.serving.outputs import ALL_TASKS, Layout, encode_provenance
 from mirabel.box.serving.protocol import (
@@ -61,7 +60,6 @@ class InferenceEndpoint:
         engine: InferenceEngine,
         answers: RecentAnswers,
         frames: FrameQueue | None,
-        image_worker: BackgroundWorker,
         deadline_s: float,
         row_count_max: int,
     ) -> None:
@@ -69,7 +67,6 @@ class InferenceEndpoint:
         self._engine = engine
         self._answers = answers
         self._frames = frames
-        self._image_worker = image_worker
         self._deadline_s = deadline_s
         self.row_count_max = row_count_max
         self._decoders: dict[str, RequestDecoder] = {}
@@ -129,14 +126,13 @@ class InferenceEndpoint:
         steps = self._decode_request(route, connection, decoder, body, arrival_s)
         return Job(steps, len(body), functools.partial(self._check_arrival, decoder, arrival_s))
 
-    def send_answers(self, exchanges: Sequence[Any], result: BatchResult | None) -> int:
-        """Return how many were late."""
+    def send_answers(self, exchanges: Sequence[Any], result: BatchResult | None) -> None:
         if result is None or not exchanges:
             _send_replies(exchanges, _FAILURE_REPLY)
-            return 0
+            return
         counters, version, variant = self._engine.counters, result.version, result.variant
         provenance = encode_provenance(version, variant, result.precision, result.is_adapted)
-        late_count = first_pair = 0
+        first_pair = 0
         connection, frames = exchanges[0].connection, self._frames
         for exchange in exchanges:
             if exchange.connection is not connection:
@@ -147,7 +143,8 @@ class InferenceEndpoint:
             content = exchange.layout.encode_reply(request_id, provenance, result, first_pair)
             if (now_s := time.monotonic()) > exchange.deadline_s:
                 content = LATE_REPLIES[self._engine.record_late_request(now_s)]
-                late_count += 1
+            elif exchange.error is not None:
+                content = _create_image_error(exchange.error).encode_reply()
             elif result.is_finite or np.isfinite(result.probabilities[first_pair:end_pair]).all():
                 latency_s = now_s - exchange.arrival_s
                 counters.latency_counts[bisect_left(LATENCY_BOUNDS_S, latency_s)] += 1
@@ -172,7 +169,6 @@ class InferenceEndpoint:
         connection.flush()
         if frames:
             frames.flush()
-        return late_count
 
     def send_late(self, exchanges: Sequence[Any]) -> None:
         for exchange in exchanges:
@@ -214,36 +210,28 @@ class InferenceEndpoint:
         else:
             request = yield from parse_request(memoryview(body)[:json_bytes])
         layout = decoder.get_layout(request)
-        exchange = self._create_exchange(route, connection, request, layout, arrival_s)
-        if reason := self._engine.reserve_decoding(exchange, 0.0, time.monotonic()):
-            return REFUSAL_REPLIES[reason]
         if len(body) > 8 * JSON_STEP_BYTES:
             yield len(body) * 1e-9  # for the copies
         inputs = yield from decoder.decode_inputs(request, body[json_bytes:])
+        images = None
         if isinstance(inputs, list):
-            pixels = yield from self._decode_images(exchange, inputs)
-            if isinstance(pixels, str):
-                return REFUSAL_REPLIES[pixels]
-            inputs = pixels
+            images, inputs = (yield from self._open_images(inputs)), b""
         if decoder.model is not self.get_model():  # a swap has changed the tasks
             layout = self._get_decoder(route.model_name).get_layout(request)
-            exchange = self._create_exchange(route, connection, request, layout, arrival_s)
+        exchange = self._create_exchange(route, connection, request, layout, arrival_s)
+        exchange.images = images
         return self._submit(route, exchange, inputs, time.monotonic())
 
-    def _decode_images(self, exchange: _Exchange, files: list[bytes]) -> Steps[bytes | str]:
-        """Return the rows, or the reason for a refusal."""
-        shape, submit = self._model.spec.input_shape, self._image_worker.submit
-        try:
-            images, decode_s = yield from wait_for(submit(lambda: open_images(files, shape)))
-            decode_s *= get_cpu_slowdown()
-            if (now_s := time.monotonic()) + decode_s > exchange.deadline_s:
-                return self._engine.count_refusal("deadline", exchange.task_indices, len(files))
-            if reason := self._engine.reserve_decoding(exchange, decode_s, now_s):
-                return reason
-            decode = functools.partial(decode_images, images, files, shape, self._deadline_s)
-            return (yield from wait_for(submit(decode)))
-        except InputError as error:
-            raise HttpError(400, f"invalid encoded_image: {str(error)[:200]}") from None
+    def _open_images(self, files: list[bytes]) -> Steps[EncodedImages]:
+        images = EncodedImages(self._model.spec.input_shape, self._deadline_s)
+        for index, file in enumerate(files):
+            if index:
+                yield 0.0
+            try:
+                images.add_file(file)
+            except InputError as error:
+                raise _create_image_error(str(error)) from None
+        return images
 
     def _create_exchange(
         self,
@@ -263,6 +251,8 @@ class InferenceEndpoint:
             arrival_s + timeout_s,
             b"",
             route.version is not None,
+            None,
+            None,
             connection,
             request.id or "",
             layout,
@@ -276,6 +266,10 @@ class InferenceEndpoint:
         exchange.inputs = inputs
         reason = self._engine.submit(exchange, now_s)
         return REFUSAL_REPLIES[reason] if reason else exchange
+
+
+def _create_image_error(message: str) -> HttpError:
+    return HttpError(400, f"invalid encoded_image: {message[:200]}")
 
 
 def _send_replies(exchanges: Sequence[_Exchange], content: bytes) -> None:

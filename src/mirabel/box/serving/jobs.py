@@ -42,7 +42,8 @@ Reply = bytes | PendingReply
 class Job:
     steps: Steps[Reply]
     byte_count: int
-    # A job with a deadline has this. It takes the time, and returns a reply that ends the job.
+    # A job with a deadline has this. It takes the time, and returns a reply that ends the job. It
+    # is called once, when the job's turn comes, so that no work is begun and then discarded.
     check_deadline: Callable[[float], bytes | None] | None = None
     next_step: float | Future[Any] = 0.0
 
@@ -100,6 +101,7 @@ class JobRunner:
             if reply is None:
                 if not self._try_start(job.next_step, now_s):
                     return now_s + _RETRY_INTERVAL_S
+                job.check_deadline = None
                 reply = _run_step(job)
             if reply is not None:
                 queue.popleft()

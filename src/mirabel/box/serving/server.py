@@ -23,6 +23,7 @@ from mirabel.box.serving.frontend import HttpFrontend
 from mirabel.box.serving.models import ModelLoader
 from mirabel.box.serving.priority import (
     SERVER_REAL_TIME_PRIORITY,
+    RunQueueMeter,
     lock_mapped_memory,
     raise_priority,
     shorten_time_slice,
@@ -157,6 +158,7 @@ class _Server:
         )
         self._pool, self._jobs = self._frontend.pool, self._frontend.jobs
 
+        self._run_queue = RunQueueMeter()
         self._calibration: Future[LatencyModel] | None = None
         self._check_interval_s = min(settings.transfer_timeout_s, settings.idle_timeout_s) / 2
         self._check_at_s = 0.0
@@ -174,7 +176,7 @@ class _Server:
             now_s = time.monotonic()
             prompt_until_s = pool.waited_on_at_s + _PROMPT_READ_S
             wake_at_s, defers_input = engine.plan_wait(
-                now_s > prompt_until_s and not self._jobs.job_count, loop.busy_since_s, now_s
+                now_s > prompt_until_s, self._jobs.job_count, loop.busy_since_s, now_s
             )
             loop.wait(min(wake_at_s, jobs_at_s, self._check_at_s), defers_input)
             engine.record_wake(time.monotonic())
@@ -200,22 +202,19 @@ class _Server:
             self._drain_started_at_s = self._check_at_s = now_s
             self._engine.start_draining()
             self._frontend.acceptor.stop_listening()
-        was_loading = self._loader.is_loading
         if loaded := self._loader.poll_model():
             self._engine.next_loaded = loaded
             self._swap_by_s = min(self._swap_by_s, now_s + _SWAP_TIMEOUT_S)
             self._check_at_s = min(self._check_at_s, self._swap_by_s)
             if self._calibration is None:
                 self._start_calibration(loaded)
-        if core := self._engine.core:
-            if self._loader.is_loading and not was_loading and not self._device.is_metered:
-                # The load takes its CPU time from the batches, at most half of theirs.
-                core.record_delay(min(self._loader.load_cpu_s, self._deadline_s / 2), now_s)
-        elif self._calibration and self._calibration.done():
+        if not self._engine.core and self._calibration and self._calibration.done():
             self._swap_by_s = math.inf
             gc.freeze()  # the backbone's objects, which a collection would take long to visit
             latency = self._calibration.result()
-            self._engine.start_serving(ServingCore(self._serving, self._deadline_s, latency))
+            self._engine.start_serving(
+                ServingCore(self._serving, self._deadline_s, latency, self._run_queue.measure_wait)
+            )
 
     def _start_calibration(self, loaded: LoadedModel) -> None:
         self._engine.stop_serving()

@@ -25,7 +25,7 @@ from mirabel.learning.policy.policies import split_deployable_policy
 from mirabel.wire.fleet import FleetSettings
 
 TARGET_LATENCY_KEY = "serving.target_latency_ms"
-_DENSE_TARGET_LATENCY_MS = 90.0
+DENSE_TARGET_LATENCY_MS = 90.0
 _DENSE_BOXES_PER_CORE = 10
 _BOX_MEMORY_BYTES_MIN = 25 << 20
 _BOXES_PER_PROXY = 250
@@ -42,7 +42,7 @@ def resolve_policy(text: str, box_count: int) -> tuple[str, dict[str, object]]:
     """Return the name and overrides in `text`. A dense fleet batches on quiet boxes too."""
     name, overrides = split_deployable_policy(text)
     if box_count > _DENSE_BOXES_PER_CORE * len(os.sched_getaffinity(0)):
-        overrides = {TARGET_LATENCY_KEY: _DENSE_TARGET_LATENCY_MS} | overrides
+        overrides = {TARGET_LATENCY_KEY: DENSE_TARGET_LATENCY_MS} | overrides
     return name, overrides
 
 

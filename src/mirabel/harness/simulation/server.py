@@ -80,7 +80,6 @@ class SimulatedServer:
     def swap_model(self, file: ModelFile, now_s: float) -> None:
         self.serve_until(now_s)
         self.model_file, self._answers = file, None
-        self._trace.record_swap()
 
     def replace_heads(self, heads: AdaptedHeads, now_s: float) -> None:
         self.serve_until(now_s)
@@ -96,12 +95,14 @@ class SimulatedServer:
         fraction = min(1.0, (time_s - start_s) / (end_s - start_s))
         return start_units + fraction * (end_units - start_units)
 
+    def set_drift(self, has_drift: bool) -> None:
+        self._trace.set_drift(has_drift)
+
     def get_busy_s(self, tick: int) -> float:
         return self._trace.busy_s[tick]
 
     def read_demand(self, tick: int) -> DemandReport:
-        """Call this after `serve_until` for the tick's time. It also informs the core."""
-        self._trace.record_labels(self._labelled, self._wrong, self.tick_times_s[tick])
+        """Call this after `serve_until` for the tick's time."""
         return DemandReport(
             0,
             tick,

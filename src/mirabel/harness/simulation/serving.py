@@ -6,7 +6,6 @@ later arrivals. Labels reach the core that much later than on a real box.
 
 import math
 from collections import deque
-from collections.abc import Sequence
 from itertools import chain, repeat
 from typing import Any
 
@@ -49,7 +48,6 @@ class ServingTrace:
             Meter(conditions.budget_units_per_s, scenario.compute.costs, settings.serving_share),
             self._get_resume_time if self._shortages else None,
         )
-        self.record_swap()
 
         # By tick of the box's agent. The first is at 0 and the last is after the scenario's end.
         interval_s = get_tick_interval_s(scenario.round_period_s)
@@ -98,12 +96,8 @@ class ServingTrace:
         ):
             self._run_tick()
 
-    def record_labels(self, labelled: Sequence[int], wrong: Sequence[int], now_s: float) -> None:
-        self._server.core.record_labels(labelled, wrong, now_s)
-
-    def record_swap(self) -> None:
-        tasks = self._context.model.spec.tasks
-        self._server.core.budget.record_swap([task.importance for task in tasks])
+    def set_drift(self, has_drift: bool) -> None:
+        self._server.core.has_drift = has_drift
 
     def _generate_window(self) -> None:
         start_s, traffic = self._window_count * WINDOW_S, self._context.traffic
@@ -133,7 +127,7 @@ class ServingTrace:
         self._run_server(tick_s)
         self.idle_units.append(server.meter.get_idle_units(tick_s))
         self.busy_s.append(server.meter.busy_s)
-        self.backlogs.append(server.core.load.count_backlog(self._context.model.task_count))
+        self.backlogs.append(server.core.count_backlog(self._context.model.task_count))
 
     def _run_server(self, end_s: float) -> None:
         server, count = self._server, self._times_s.searchsorted(end_s)

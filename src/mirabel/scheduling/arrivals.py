@@ -1,0 +1,56 @@
+"""What a box's recent arrivals show: their rate, each route's share, and a client's pause."""
+
+import math
+from collections import defaultdict
+
+ALL_TASKS_ROUTE = -1  # every request for more than one task; a single task's route is its index
+
+_RATE_TIME_CONSTANT_S = 0.5
+_HEAVY_FRACTION = 0.9  # of the rows that the busiest route was admitted
+# One interval in 400 between Poisson arrivals exceeds this multiple of their time-weighted mean.
+_PAUSE_FACTOR = 3.0
+
+
+class Arrivals:
+    """The core adds to `offered_row_count`, and calls `update_rate` now and then."""
+
+    def __init__(self, deadline_s: float) -> None:
+        self.offered_row_count = 0.0  # since the last update
+        self.rows_per_s = 0.0
+        self._deadline_s = deadline_s
+        self._admitted_counts = defaultdict[int, float](float)  # by route, decaying like the rate
+        self._mean_interval_s = deadline_s
+        self._arrived_at_s = self._delayed_until_s = -math.inf
+
+    def update_rate(self, elapsed_s: float) -> None:
+        decay = math.exp(-elapsed_s / _RATE_TIME_CONSTANT_S)
+        self.rows_per_s += (1 - decay) * (self.offered_row_count / elapsed_s - self.rows_per_s)
+        self.offered_row_count = 0.0
+        for route in self._admitted_counts:
+            self._admitted_counts[route] *= decay
+
+    def record_admission(self, route: int, row_count: float) -> None:
+        self._admitted_counts[route] += row_count
+
+    def is_heavy(self, route: int) -> bool:
+        """Return whether `route` has lately had about as much of the device as any other."""
+        counts = self._admitted_counts
+        return counts[route] >= _HEAVY_FRACTION * max(counts.values())
+
+    def get_hidden_pause(self) -> float:
+        """Return the longest pause of a client that passes for a gap, up to half the deadline."""
+        return min(_PAUSE_FACTOR * self._mean_interval_s, self._deadline_s / 2)
+
+    def estimate_client_delay(self, arrival_s: float) -> float:
+        """Record an arrival, and return how long the request may have waited in a paused client.
+
+        The first request after an unusual gap may be as old as the gap. A client that then sends
+        at twice its usual rate has caught up after the same time again.
+        """
+        if (interval_s := min(arrival_s - self._arrived_at_s, self._deadline_s)) > 0:
+            self._arrived_at_s, pause_min_s = arrival_s, _PAUSE_FACTOR * self._mean_interval_s
+            if pause_min_s < interval_s < self._deadline_s:
+                self._delayed_until_s = arrival_s + interval_s
+            gain = min(1.0, interval_s / _RATE_TIME_CONSTANT_S)
+            self._mean_interval_s += gain * (min(interval_s, pause_min_s) - self._mean_interval_s)
+        return self._delayed_until_s - arrival_s
