@@ -27,7 +27,7 @@ from mirabel.learning.exchange.updates import (
 )
 from mirabel.learning.exchange.variants import STABLE, GateReference
 from mirabel.learning.fitting.anchoring import anchor_model
-from mirabel.learning.model.backbone import FloatArray, Weights
+from mirabel.learning.model.backbone import FloatArray
 from mirabel.learning.model.base_weights import ModelFiles, split_model
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.model import (
@@ -147,7 +147,7 @@ class ModelAggregator:
     def compare_model(self, base: RoundBase, files: ModelFiles) -> Comparison:
         architecture = self.read_architecture(files.content)
         model = self.get_model(*architecture)
-        weights = _decode_files(model, files)
+        weights = files.decode_weights(model)
         with self._gate_lock:
             gate = self._load_closer(architecture, base.known_tasks).gate
             if defect := gate.check_finite(weights).defect:
@@ -218,7 +218,7 @@ class ModelAggregator:
     def _decode_base(self, base: RoundBase) -> BaseVersion:
         model = self.get_model(*base.details.architecture)
         weights = {
-            variant: _decode_files(model, ModelFiles(content, base.base_content))
+            variant: ModelFiles(content, base.base_content).decode_weights(model)
             for variant, content in base.models.items()
         }
         return BaseVersion(base.version, base.details.table, weights, base.box_count)
@@ -242,10 +242,6 @@ class ModelAggregator:
         except InputError as error:
             name = f"validation_file = '{path}'" if is_configured else "the gate's data"
             raise InputError(str(error).replace(str(path), name)) from None
-
-
-def _decode_files(model: Model, files: ModelFiles) -> Weights:
-    return model.deserialize(files.content, lambda _: files.base_content or b"")
 
 
 def _add_head_corrections(

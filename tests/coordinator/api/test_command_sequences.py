@@ -90,7 +90,7 @@ class Fleet:
         for group, (variant, score, size) in enumerate(groups):
             scores = (score, *[0] * (count - 1))
             record = TrainingRecord(
-                (100,) * count, (60,) * count, (1 / count,) * count, 10, version, variant, scores
+                (100,) * count, (60,) * count, (1 / count,) * count, 50, version, variant, scores
             )
             delta = 1e-3 * self._random.standard_normal(model.parameter_count, np.float32)
             payload = encode_update(model, record, delta)

@@ -22,6 +22,9 @@ class ModelFiles(NamedTuple):
     content: bytes
     base_content: bytes | None = None  # `None` if `content` has every tensor
 
+    def decode_weights(self, model: Model) -> Weights:
+        return model.deserialize(self.content, lambda _: self.base_content or b"")
+
 
 def split_model(model: Model, weights: Weights) -> ModelFiles:
     """`weights` must not name a base file. Equal weights give equal bytes."""

@@ -126,8 +126,12 @@ class Model(TaskHeads):
 
     @functools.cached_property
     def file_bytes(self) -> int:
+        """The size of one version's file, without the base file of a model that trains scales."""
         types = self.tensor_types.items()
-        return len(self.serialize({name: np.zeros(shape, dtype) for name, (dtype, shape) in types}))
+        weights = {name: np.zeros(shape, dtype) for name, (dtype, shape) in types}
+        if self.trains_scales:
+            weights[model_files.BASE_DIGEST] = np.zeros(32, np.uint8)
+        return len(self.serialize(weights))
 
     def initialize_weights(self, seed: int) -> Weights:
         column_count = sum(self.class_counts)
