@@ -3,7 +3,9 @@
     python benchmarks/chaos.py --output-dir results/chaos --first-seed 0 --seed-count 200
 
 Each run has its own cores. Odd seeds use TLS, every other pair of seeds has the second record, and
-every fifth seed has five coordinators. A round must be decided within 15 s of the end of a fault.
+every fifth seed has five coordinators. With `--damage`, a run lasts 60 s and three of one
+coordinator's files are damaged, each while a peer lags.
+A round must be decided within 15 s of the end of a fault.
 Each result has the CPU time that a hypervisor stole, which excuses nothing but explains lateness.
 Only the directories of failed runs are kept. `runs.jsonl` has one line per seed; to combine several
 machines, concatenate those files and pass the result to `--report`.
@@ -25,25 +27,44 @@ import psutil
 
 from mirabel.common.toml_files import encode_toml
 from mirabel.harness.checks.progress import RESUME_TIMEOUT_S, measure_resume_delays
+from mirabel.harness.faults.chaos import add_damage
 from mirabel.harness.history.events import Injection, read_events
 from mirabel.harness.scenario import load_scenario
 
+DAMAGE_RUN_DURATION_S = 60
 
-def build_command(seed, directory, scenario_name, device):
-    scenario = load_scenario(scenario_name)
+
+def build_command(seed, directory, arguments):
+    scenario, has_second_record = load_scenario(arguments.scenario), bool(seed // 2 % 2)
     if seed % 5 == 4:
         scenario = msgspec.structs.replace(scenario, coordinator_count=5)
+    if arguments.damage:
+        scenario = msgspec.structs.replace(scenario, duration_s=DAMAGE_RUN_DURATION_S)
+        scenario = add_damage(scenario, seed, has_second_record)
     scenario_file = directory / "scenario.toml"
     scenario_file.write_bytes(encode_toml(scenario))
     command = [sys.executable, "-m", "mirabel", "run", str(scenario_file), "--chaos", str(seed)]
-    options = ["--tls"] * (seed % 2) + ["--second-record"] * (seed // 2 % 2)
-    return [*command, "--output-dir", str(directory), "--device", device, *options]
+    options = ["--tls"] * (seed % 2) + ["--second-record"] * has_second_record
+    return [*command, "--output-dir", str(directory), "--device", arguments.device, *options]
 
 
 def name_fault(injection):
     target = injection.target if injection.kind in ("crash", "pause", "clock_skew") else ""
     disk = "" if injection.disk == "kept" else f"({injection.disk} disk)"
     return " ".join(filter(None, [injection.kind, target, disk]))
+
+
+def count_damage(directory):
+    counts = Counter()
+    for path in directory.glob("cluster/logs/coordinator*.log"):
+        for line in path.read_bytes().splitlines():
+            if (
+                line.startswith(b'{"event":"damage_injected"')
+                and (item := json.loads(line))["what"]
+            ):
+                counts[f"damaged {item['file']}: {item['what'].split()[0]}"] += 1
+            counts["etcd member replaced"] += b'"event":"etcd_learner_added"' in line
+    return counts
 
 
 def read_result(directory):
@@ -68,7 +89,7 @@ def read_result(directory):
     return {
         "problems": problems,
         "resume_s": round(resume_s, 2),
-        "faults": Counter(map(name_fault, events.get_events(Injection))),
+        "faults": Counter(map(name_fault, events.get_events(Injection))) + count_damage(directory),
         "totals": {key: summary[key] for key in ("offered", "rounds_committed", "rounds_skipped")},
     }
 
@@ -83,7 +104,7 @@ def run_seed(seed, arguments, free_core_sets):
     directory = arguments.output_dir / f"seed-{seed}"
     directory.mkdir(parents=True, exist_ok=True)
     (directory / "summary.json").unlink(missing_ok=True)
-    command = build_command(seed, directory, arguments.scenario, arguments.device)
+    command = build_command(seed, directory, arguments)
     cores = free_core_sets.get()
     try:
         os.sched_setaffinity(0, cores)  # applies to this thread, and the child inherits it
@@ -150,6 +171,7 @@ def main():
     parser.add_argument("--cores-per-run", type=int, default=2)
     parser.add_argument("--scenario", default="chaos")
     parser.add_argument("--device", choices=["metered", "native"], default="metered")
+    parser.add_argument("--damage", action="store_true")
     parser.add_argument("--report", type=Path, help="only summarize this runs.jsonl")
     arguments = parser.parse_args()
     sys.exit(0 if print_report(arguments.report or run_seeds(arguments)) else 1)

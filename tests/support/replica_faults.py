@@ -11,7 +11,7 @@ import time
 
 import psutil
 
-from mirabel.harness.faults.disks import damage_file
+from mirabel.harness.faults.damage import damage_file
 from tests.support.replicas import UnavailableError, start_replicas, wait_until_joined
 from tests.support.waiting import wait_until
 
@@ -252,10 +252,7 @@ class FaultInjector:
         )
         self.counts[kind] += 1
         if kind == "damaged_file":
-            config = replica.config
-            description = damage_file(
-                [config.data_dir, *filter(None, [config.progress_dir])], self._random
-            )
+            description = damage_file(replica.config, "any", self._random)
             with replica.log_file.open("a") as log:
                 print(f"injected: {description}", file=log)
         elif kind == "wipe":

@@ -18,6 +18,16 @@ Seconds = Annotated[float, msgspec.Meta(ge=0, le=DURATION_S_MAX)]
 PositiveSeconds = Annotated[float, msgspec.Meta(gt=0, le=DURATION_S_MAX)]
 RequestRate = Annotated[float, msgspec.Meta(ge=0, le=100_000)]
 LinkRate = Annotated[float, msgspec.Meta(ge=0, le=100_000)]  # Mbit/s; 0 is unlimited
+FileKind = Literal[
+    "any",
+    "etcd_log",
+    "etcd_database",
+    "etcd_snapshot",
+    "log_record",
+    "upload_log",
+    "blob",
+    "second_record",
+]
 
 ALL_BOXES = (0.0, 1.0)
 _TARGET_PATTERN = re.compile(r"coordinator:([0-9]{1,9}|leader|all)|box|trainer")
@@ -147,6 +157,7 @@ class ClockSkew(NodeEvent, frozen=True, kw_only=True, tag="clock_skew"):
 
 class Crash(NodeEvent, frozen=True, kw_only=True, tag="crash"):
     disk: Literal["kept", "empty", "old", "damaged"] = "kept"
+    file: FileKind = "any"  # what a "damaged" disk loses
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -154,6 +165,8 @@ class Crash(NodeEvent, frozen=True, kw_only=True, tag="crash"):
             raise ValueError(f"disk = {self.disk!r}: a trainer has no disk; use target 'box'")
         if self.disk == "damaged" and self.coordinator is None:
             raise ValueError(f"disk = 'damaged': target = {self.target!r} is not a coordinator")
+        if self.file != "any" and self.disk != "damaged":
+            raise ValueError(f"file = {self.file!r}: disk = {self.disk!r}, expected 'damaged'")
 
 
 class Pause(NodeEvent, frozen=True, kw_only=True, tag="pause"):

@@ -12,8 +12,8 @@ import pytest
 from mirabel.cluster.ports import PortReservation
 from mirabel.common.errors import OperationError
 from mirabel.coordinator.config import EtcdSettings, ReplicaAddress
-from mirabel.coordinator.consensus.etcd_client import EtcdGateway, KeyRange
-from mirabel.coordinator.consensus.etcd_process import EtcdProcess
+from mirabel.coordinator.consensus.etcd_client import KeyRange
+from mirabel.coordinator.consensus.etcd_process import EtcdProcess, create_gateway
 from mirabel.coordinator.consensus.etcd_storage import MemberStorage
 from mirabel.coordinator.consensus.membership import trust_disk
 from mirabel.coordinator.consensus.rejoin import get_restart_cluster
@@ -70,9 +70,13 @@ async def read_from_stock_etcd(replicas):
             process = EtcdProcess(config, config.etcd, read_secret(config.secret_file))
             stack.push_async_callback(process.close)
             await process.start(MemberStorage(config.data_dir, None), get_restart_cluster(config))
-        gateway = EtcdGateway(process.client_url, process.create_client_context(), timeout_s=30)
+        gateway = create_gateway(config, config.etcd, read_secret(config.secret_file))
         stack.push_async_callback(gateway.close)
-        return (await gateway.read_range(KeyRange(b"version"))).decode_records()[0].value.decode()
+        return (
+            (await gateway.read_range(KeyRange(b"version"), timeout_s=30))
+            .decode_records()[0]
+            .value.decode()
+        )
 
 
 def test_stock_etcd_loses_an_acknowledged_write(tmp_path):

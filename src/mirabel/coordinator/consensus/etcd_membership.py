@@ -12,8 +12,8 @@ from aiohttp import web
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings
 from mirabel.coordinator.consensus import rejoin
 from mirabel.coordinator.consensus.agreement import CHECKSUM_DEFECT, Agreement, DamagedDatabaseError
-from mirabel.coordinator.consensus.etcd_client import ALL_KEYS, EtcdGateway, Json
-from mirabel.coordinator.consensus.etcd_process import EtcdProcess, InitialCluster
+from mirabel.coordinator.consensus.etcd_client import ALL_KEYS, Json
+from mirabel.coordinator.consensus.etcd_process import EtcdProcess, InitialCluster, create_gateway
 from mirabel.coordinator.consensus.etcd_storage import MemberStorage
 from mirabel.coordinator.consensus.etcd_store import EtcdStore
 from mirabel.coordinator.consensus.etcd_trial import has_wrong_checksum
@@ -53,11 +53,7 @@ class EtcdMembership:
         self._catch_up_timeout_s = CATCH_UP_TIMEOUT_COUNT * settings.request_timeout_s
         self._process = EtcdProcess(config, settings, secret)
         self._storage = MemberStorage(config.data_dir, config.progress_dir, config.cluster_suffix)
-        self._gateway = EtcdGateway(
-            self._process.client_url,
-            self._process.create_client_context(),
-            settings.request_timeout_s,
-        )
+        self._gateway = create_gateway(config, settings, secret)
         self._peers = PeerClient(config, secret)
         self._record = LogRecord(self._storage.log_record_path, config.id, progress)
         self._agreement = Agreement(config, self._gateway, self._peers, self._record)

@@ -19,6 +19,7 @@ from urllib.parse import urlsplit
 from mirabel.common.errors import OperationError
 from mirabel.common.processes import exit_with_parent
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings, ReplicaAddress
+from mirabel.coordinator.consensus.etcd_client import EtcdGateway
 from mirabel.coordinator.consensus.etcd_storage import MemberStorage
 from mirabel.security.certificates import derive_authority, issue_certificate
 
@@ -69,7 +70,7 @@ class EtcdProcess:
         self._executable, self._version = _find_executable(settings.executable)
         self._peer_host = _check_port(config.host, settings.peer_port)
         _check_port("127.0.0.1", settings.client_port)
-        self.client_url = f"https://127.0.0.1:{settings.client_port}"
+        self._client_url = _format_client_url(settings)
         self._descriptors = _create_tls_files(config, secret)
         self._ca_path, self._key_pair_path = (f"/proc/self/fd/{fd}" for fd in self._descriptors)
         self._process: asyncio.subprocess.Process | None = None
@@ -77,11 +78,6 @@ class EtcdProcess:
     @property
     def is_running(self) -> bool:
         return self._process is not None and self._process.returncode is None
-
-    def create_client_context(self) -> ssl.SSLContext:
-        context = ssl.create_default_context(cafile=self._ca_path)
-        context.load_cert_chain(self._key_pair_path)
-        return context
 
     async def start(self, storage: MemberStorage, cluster: InitialCluster) -> None:
         """Start the member. The kernel kills it when the calling thread exits."""
@@ -139,8 +135,8 @@ class EtcdProcess:
             "name": self._config.id,
             "data-dir": storage.data_directory,
             "wal-dir": storage.wal_directory,
-            "listen-client-urls": self.client_url,
-            "advertise-client-urls": self.client_url,
+            "listen-client-urls": self._client_url,
+            "advertise-client-urls": self._client_url,
             "listen-peer-urls": f"https://{self._peer_host}:{self._settings.peer_port}",
             "initial-advertise-peer-urls": peer_urls[self._config.id],
             "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
@@ -168,6 +164,23 @@ class EtcdProcess:
         # Behind NAT or a proxy, a peer's source address is not in its certificate.
         flags["experimental-peer-skip-client-san-verification"] = "true"
         return flags
+
+
+def create_gateway(config: CoordinatorConfig, settings: EtcdSettings, secret: bytes) -> EtcdGateway:
+    """Return a client for the member that runs, or will run, with these arguments."""
+    descriptors = _create_tls_files(config, secret)
+    try:
+        ca_path, key_pair_path = (f"/proc/self/fd/{fd}" for fd in descriptors)
+        context = ssl.create_default_context(cafile=ca_path)
+        context.load_cert_chain(key_pair_path)
+    finally:
+        for descriptor in descriptors:
+            os.close(descriptor)
+    return EtcdGateway(_format_client_url(settings), context, settings.request_timeout_s)
+
+
+def _format_client_url(settings: EtcdSettings) -> str:
+    return f"https://127.0.0.1:{settings.client_port}"
 
 
 def _find_executable(name: str) -> tuple[str, tuple[int, ...]]:

@@ -15,8 +15,13 @@ from msgspec.structs import replace
 
 from mirabel.common.files import copy_sparse_file
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings
-from mirabel.coordinator.consensus.etcd_client import ALL_KEYS, EtcdGateway
-from mirabel.coordinator.consensus.etcd_process import EtcdProcess, InitialCluster, format_peer_url
+from mirabel.coordinator.consensus.etcd_client import ALL_KEYS
+from mirabel.coordinator.consensus.etcd_process import (
+    EtcdProcess,
+    InitialCluster,
+    create_gateway,
+    format_peer_url,
+)
 from mirabel.coordinator.consensus.etcd_storage import MemberStorage
 from mirabel.coordinator.consensus.etcd_store import has_valid_checksums
 from mirabel.security.credentials import generate_secret
@@ -43,16 +48,12 @@ async def has_wrong_checksum(
                 shutil.copytree, source, destination, copy_function=copy_sparse_file
             )
         # With another secret and other ports, it and the real members cannot reach each other.
-        client_port, peer_port = _find_free_ports()
-        process = EtcdProcess(
-            replace(config, host="127.0.0.1"),
-            EtcdSettings(client_port, peer_port, settings.executable, ELECTION_TIMEOUT_MS),
-            generate_secret(),
-        )
+        config, secret = replace(config, host="127.0.0.1"), generate_secret()
+        settings = EtcdSettings(*_find_free_ports(), settings.executable, ELECTION_TIMEOUT_MS)
+        process = EtcdProcess(config, settings, secret)
         stack.push_async_callback(process.close)
         await process.start(copy, InitialCluster("alone", (format_peer_url(config.address),)))
-        context = process.create_client_context()
-        gateway = EtcdGateway(process.client_url, context, settings.request_timeout_s)
+        gateway = create_gateway(config, settings, secret)
         stack.push_async_callback(gateway.close)
         reading = asyncio.create_task(gateway.read_range(ALL_KEYS))
         exiting = asyncio.create_task(process.wait_for_exit())

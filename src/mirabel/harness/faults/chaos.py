@@ -6,13 +6,13 @@ coordinators loses its disk. A recovery has no time bound, so that limit covers 
 
 import math
 from collections.abc import Sequence
-from typing import Any, TypeVar
+from typing import Any, TypeVar, get_args
 
 import msgspec
 import numpy as np
 
 from mirabel.common.toml_files import convert_settings
-from mirabel.harness.events import EVENT_KINDS, Crash, Pause
+from mirabel.harness.events import EVENT_KINDS, Crash, Event, FileKind, Partition, Pause
 from mirabel.harness.scenario import RandomStream, Scenario
 
 T = TypeVar("T")
@@ -22,6 +22,7 @@ _NODE_EVENTS_PER_ROUND = 0.8  # in addition to one event of each kind
 _EXTRA_EVENT_COUNT_MAX = 1000
 _SNAPSHOT_ENTRY_COUNT = 10  # so that a short run has a compacted log, as every older fleet has
 _REJOIN_DURATION_S = 1.0
+_DAMAGE_INTERVAL_ROUNDS = 5
 _PAUSED_GROUP_COUNT = 10
 _PAUSES_PER_GROUP_MAX = 20
 _PAUSE_INTERVAL_S = 100.0
@@ -37,6 +38,46 @@ def add_chaos(scenario: Scenario, chaos_seed: int, task_names: Sequence[str]) ->
     document["etcd_snapshot_entry_count"] = _SNAPSHOT_ENTRY_COUNT
     document["events"] = [*document["events"], *sorted(events, key=lambda item: item["start_s"])]
     return convert_settings(document, Scenario, f"--chaos {chaos_seed}")
+
+
+def add_damage(scenario: Scenario, seed: int, has_second_record: bool) -> Scenario:
+    """Return `scenario` with one coordinator's files damaged in turn, each while a peer lags.
+
+    A minority is killed or cut off, and misses a round. It returns with the damaged coordinator,
+    while the other holders of that round are down or cut off. `add_chaos` then loses no other disk.
+    """
+    generator = np.random.default_rng([seed, RandomStream.CHAOS, 2])
+    period_s, count = scenario.round_period_s, scenario.coordinator_count
+    kinds = [kind for kind in get_args(FileKind) if kind != "any"]
+    kinds += ["etcd_log", "etcd_database"]  # only they can make a replica answer wrongly
+    if not has_second_record:
+        kinds.remove("second_record")
+    damaged, *others = (f"coordinator:{index}" for index in generator.permutation(count))
+    events: list[Event] = []
+
+    def draw_outage(target: str, start_s: float, end_s: float) -> Event:
+        kind = Crash if generator.random() < 0.6 else Partition
+        return kind(start_s=start_s, duration_s=round(end_s - start_s, 3), target=target)
+
+    interval_s = _DAMAGE_INTERVAL_ROUNDS * period_s
+    for index in range(int(scenario.duration_s / interval_s)):
+        start_s = round(index * interval_s + generator.uniform(0.3, 1) * period_s, 3)
+        damage_s = round(start_s + generator.uniform(1.1, 1.6) * period_s, 3)
+        restart_s = damage_s + _REJOIN_DURATION_S / 2
+        holder_return_s = restart_s + generator.uniform(0.5, 1.3) * period_s
+        generator.shuffle(others)
+        events += [draw_outage(target, start_s, restart_s) for target in others[: count // 2]]
+        events += [draw_outage(item, damage_s, holder_return_s) for item in others[count // 2 :]]
+        events.append(
+            Crash(
+                start_s=damage_s,
+                duration_s=_REJOIN_DURATION_S / 2,
+                target=damaged,
+                disk="damaged",
+                file=kinds[generator.integers(len(kinds))],
+            )
+        )
+    return msgspec.structs.replace(scenario, events=(*scenario.events, *events))
 
 
 def add_trainer_pauses(scenario: Scenario) -> Scenario:

@@ -1,8 +1,7 @@
-"""Faults of a node's disk: an old copy, an empty one, a damaged file and hung writes."""
+"""Faults of a node's disk: an old copy, an empty one and hung writes."""
 
 import contextlib
 import os
-import random
 import shutil
 import time
 from collections.abc import Callable
@@ -12,7 +11,6 @@ from typing import Any
 from mirabel.common.files import copy_sparse_file
 
 _TIMESTAMP_RESOLUTION_NS = 20_000_000
-_PAGE_BYTES = 4096
 _HANG_POLL_INTERVAL_S = 0.02
 
 
@@ -59,36 +57,6 @@ def empty_disk(data_directory: Path) -> None:
     """The node must be dead."""
     shutil.rmtree(data_directory)
     data_directory.mkdir()
-
-
-def damage_file(directories: list[Path], generator: random.Random) -> str:
-    """Zero a page, flip a bit or cut off the end of one file, and say which. The node is dead.
-
-    Each subdirectory is equally likely, so that etcd's few files are hit as often as the blobs.
-    """
-    groups = [
-        paths
-        for directory in directories
-        for parent, _, names in sorted(os.walk(directory))
-        if (paths := [Path(parent, name) for name in sorted(names) if name != "FORMAT"])
-    ]
-    if not groups:
-        return "no file to damage"
-    path = generator.choice(generator.choice(groups))
-    with path.open("r+b") as file:
-        # A log is preallocated, and its unwritten part holds nothing to damage.
-        used_bytes = os.lseek(file.fileno(), 0, os.SEEK_HOLE) if path.stat().st_size else 0
-        content = bytearray(os.pread(file.fileno(), used_bytes, 0).rstrip(b"\0") or b"\0")
-        offset = generator.randrange(len(content))
-        mode = generator.choice(["zero_page", "flip_bit", "truncate"])
-        if mode == "zero_page":
-            offset -= offset % _PAGE_BYTES
-            os.pwrite(file.fileno(), bytes(len(content[offset : offset + _PAGE_BYTES])), offset)
-        elif mode == "flip_bit":
-            os.pwrite(file.fileno(), bytes([content[offset] ^ 1 << generator.randrange(8)]), offset)
-        else:
-            file.truncate(offset)
-    return f"{mode} at byte {offset} of {path}"
 
 
 def hang_disk_while(is_hung: Callable[[], bool]) -> None:

@@ -22,7 +22,8 @@ from mirabel.harness.events import (
     Pause,
     Throttle,
 )
-from mirabel.harness.faults.disks import Snapshot, damage_file, empty_disk
+from mirabel.harness.faults.damage import damage_file
+from mirabel.harness.faults.disks import Snapshot, empty_disk
 from mirabel.harness.faults.hooks import RunFiles
 from mirabel.harness.faults.partitions import Partitions
 from mirabel.harness.faults.processes import ProcessController, Scope
@@ -184,12 +185,10 @@ class FaultInjector:
 
     def _damage_disk(self, node_id: str, event: Crash) -> None:
         config = read_toml(self._layout.get_config_file(node_id), CoordinatorConfig)
-        directories = [path for path in (config.data_dir, config.progress_dir) if path]
-        description = damage_file(directories, random.Random(f"{node_id} {event.start_s}"))
+        what = damage_file(config, event.file, random.Random(f"{node_id} {event.start_s}"))
+        line = {"event": "damage_injected", "file": event.file, "what": what}
         with self._layout.get_log_file(node_id).open("ab") as log:
-            log.write(
-                msgspec.json.encode({"event": "damage_injected", "what": description}) + b"\n"
-            )
+            log.write(msgspec.json.encode(line) + b"\n")
 
     async def _take_snapshots(self, index: int, event: Crash) -> dict[str, Snapshot]:
         """Copy the disk of each node that `event` may hit. A box's server keeps running."""

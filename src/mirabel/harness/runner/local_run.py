@@ -46,7 +46,11 @@ from mirabel.harness.runner.planning import (
     plan_proxies,
     resolve_policy,
 )
-from mirabel.harness.runner.recovery import freeze_after_last_round, wait_for_boxes
+from mirabel.harness.runner.recovery import (
+    freeze_after_last_round,
+    wait_for_boxes,
+    wait_for_equal_stores,
+)
 from mirabel.harness.runner.resources import ResourceSampler
 from mirabel.harness.scenario import Scenario
 from mirabel.harness.workers import Workers
@@ -205,5 +209,6 @@ async def _play_scenario(
                     client, observer, scenario.round_period_s, had_faults
                 )
                 await wait_for_boxes(cluster.read_nodes().boxes, task_names[0], version)
+                await wait_for_equal_stores(cluster.layout)
             await observer.record_final_state()
         await playback.wait_for_threads()

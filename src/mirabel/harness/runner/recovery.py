@@ -8,10 +8,12 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from mirabel.cluster.layout import BoxNode
+from mirabel.cluster.backups import read_coordinator_configs
+from mirabel.cluster.layout import BoxNode, FleetLayout
 from mirabel.cluster.operator_client import OperatorClient
 from mirabel.common.errors import OperationError
 from mirabel.harness.runner.observer import ReplicaObserver
+from mirabel.harness.runner.stores import find_store_difference
 from mirabel.wire.operator import FleetState
 
 _TIMEOUT_S = 60.0
@@ -88,6 +90,11 @@ async def wait_for_boxes(nodes: list[BoxNode], task_name: str, version: int) -> 
         return None
 
     await _wait_for_no_problem(lambda: asyncio.to_thread(find_problem))
+
+
+async def wait_for_equal_stores(layout: FleetLayout) -> None:
+    configs = list(read_coordinator_configs(layout).values())
+    await _wait_for_no_problem(lambda: find_store_difference(configs))
 
 
 async def _wait_for_no_problem(find_problem: Callable[[], Awaitable[str | None]]) -> None:
