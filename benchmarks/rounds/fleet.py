@@ -15,7 +15,7 @@ import numpy as np
 from benchmarks.rounds.generator import MARKER, RoundOrder, run_generator
 from benchmarks.rounds.measurement import ResourceMeter, use_checkout, use_cores
 from mirabel.cluster.local import LocalCluster, plan_local_coordinator
-from mirabel.cluster.plan import FleetPlan
+from mirabel.cluster.plan import LOCAL_RECORD_ROOT, FleetPlan
 from mirabel.cluster.ports import PortReservation
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.aggregation import ModelAggregator
@@ -171,7 +171,7 @@ def summarize_outcomes(outcomes, ends_at):
 
 
 @contextlib.contextmanager
-def run_fleet(options, box_count, round_period_s, traffic, replica_count=3):
+def run_fleet(options, box_count, round_period_s, traffic, replica_count=3, has_record=False):
     assets = prepare_assets(DataSettings(), seed=1)
     with contextlib.ExitStack() as stack:
         directory = stack.enter_context(tempfile.TemporaryDirectory(dir=options.directory))
@@ -189,6 +189,7 @@ def run_fleet(options, box_count, round_period_s, traffic, replica_count=3):
             boxes=(),
             tls=traffic.tls,
             start_frozen=True,
+            record_root=LOCAL_RECORD_ROOT if has_record else None,
         )
         with use_cores(options.server_cores), use_checkout(options.checkout):
             cluster = stack.enter_context(LocalCluster(Path(directory), plan))

@@ -2,7 +2,7 @@
 
 import asyncio
 import zlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from itertools import islice
 
 import msgspec
@@ -16,6 +16,7 @@ from mirabel.learning.policy.early_commits import EarlyCommitRule
 from mirabel.learning.policy.policies import Policy
 from mirabel.scheduling.controller import TaskWeightController
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
+from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.scheduling.upload_timing import scale_to_period
 from mirabel.wire.boxes import Report
 from mirabel.wire.fleet import FleetSettings
@@ -117,6 +118,12 @@ class GuidanceService:
     def take_unsent_reports(self, peer_id: str) -> tuple[Report, ...]:
         unsent = self._unsent[peer_id]
         return tuple(map(unsent.pop, list(islice(unsent, RELAYED_REPORT_COUNT_MAX))))
+
+    def estimate_upload_time_s(self, uploader_ids: Set[str]) -> float:
+        """Return how long the other boxes need after an outage, to report and then to upload."""
+        interval_s = get_report_interval_s(self._fleet.round_period_s)
+        waiting_count = len(self._monitor.telemetry.boxes.keys() - uploader_ids)
+        return interval_s + max(interval_s, waiting_count / PACED_UPLOADS_PER_S)
 
     def compute_upload_lead_s(self, box_id: str) -> float:
         """Return how long before the round's end this box's upload should end."""

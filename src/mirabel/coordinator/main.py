@@ -28,6 +28,7 @@ from mirabel.coordinator.api.publishing_routes import PublishingRoutes
 from mirabel.coordinator.api.replies import convert_errors
 from mirabel.coordinator.backup import seed_from_backup
 from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.coordinator.deadline import keep_deadline
 from mirabel.coordinator.event_loop import EventLoop
 from mirabel.coordinator.memory import release_memory_after_rounds
 from mirabel.coordinator.monitoring.last_reports import keep_last_reports
@@ -129,6 +130,7 @@ async def _run_tasks(node: Node) -> None:
             tasks.create_task(disk.probe_periodically())
         tasks.create_task(node.follow_leader())
         tasks.create_task(node.follow_manifests())
+        tasks.create_task(keep_deadline(node))
         tasks.create_task(RoundTimer(node).close_rounds())
         period_s = node.config.fleet.round_period_s
         tasks.create_task(

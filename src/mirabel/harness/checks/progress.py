@@ -40,7 +40,7 @@ def measure_resume_delays(events: EventLog) -> Iterator[tuple[float, float]]:
 
 
 def check_progress(run: RunInfo, events: EventLog) -> Iterator[Case]:
-    """A restart of every replica gives the open round a full period again."""
+    """After a restart of every replica, the open round can take up to a full period again."""
     limit_s = RESUME_TIMEOUT_S + run.round_period_s
     for start_s, delay_s in measure_resume_delays(events):
         if delay_s > limit_s:

@@ -24,7 +24,10 @@ _PATTERNS: dict[FileKind, str] = {
 }
 _GENERIC_MODES = ["zero_page", "flip_bit", "truncate"]
 # etcd notices neither of these, so they make up most of the damage to their kind of file.
-_SILENT_MODES: dict[FileKind, str] = {"etcd_log": "zero_tail", "etcd_database": "flip_version"}
+_SILENT_MODES: dict[FileKind, list[str]] = {
+    "etcd_log": ["zero_tail"],
+    "etcd_database": ["flip_version"],
+}
 _VERSION_PATTERN = re.compile(rb'%b.{0,200}?"version":[0-9]*([0-9])' % HEAD_KEY.encode(), re.DOTALL)
 
 
@@ -34,9 +37,7 @@ def damage_file(config: CoordinatorConfig, kind: FileKind, generator: random.Ran
     if not groups:
         return None
     path = generator.choice(generator.choice(groups))
-    mode = generator.choice(
-        _GENERIC_MODES + [_SILENT_MODES.get(kind)] * 5 * (kind in _SILENT_MODES)
-    )
+    mode = generator.choice(_GENERIC_MODES + 5 * _SILENT_MODES.get(kind, []))
     with path.open("r+b") as file:
         # A log is preallocated, and its unwritten part holds nothing to damage.
         used_bytes = os.lseek(file.fileno(), 0, os.SEEK_HOLE) if path.stat().st_size else 0

@@ -1,0 +1,44 @@
+"""Keeps the open round's deadline across a restart of every replica.
+
+The head has only the round's duration, since the replicas' clocks may disagree. So each replica
+saves the deadline by its own wall clock. A wrong clock can only change the length of one round.
+"""
+
+import asyncio
+import contextlib
+import time
+from typing import Literal
+
+import msgspec
+
+from mirabel.common.files import write_atomically
+from mirabel.common.structs import Message
+from mirabel.coordinator.node import Node
+
+POLL_INTERVAL_S = 0.1
+
+
+class _SavedDeadline(Message, frozen=True):
+    format: Literal[1]
+    sequence: int  # of the head
+    ends_at: float  # Unix time
+
+
+async def keep_deadline(node: Node) -> None:
+    """Restore the saved deadline, and then save that of each head until cancelled."""
+    view, path = node.replica.view, node.config.data_dir / "deadline"
+    while node.waiting_reason is not None:  # no box can upload yet
+        await asyncio.sleep(POLL_INTERVAL_S)
+    with contextlib.suppress(OSError, msgspec.DecodeError):
+        saved = msgspec.json.decode(await asyncio.to_thread(path.read_bytes), type=_SavedDeadline)
+        if saved.sequence == (head := view.get_head()).sequence:
+            uploader_ids = {item.box_id for item in node.replica.uploads.list_entries(head.round)}
+            upload_time_s = node.guidance.estimate_upload_time_s(uploader_ids)
+            view.observe_head(head, max(saved.ends_at - time.time(), upload_time_s))
+    while True:
+        head = view.get_head()
+        saved = _SavedDeadline(1, head.sequence, time.time() + view.get_remaining_s())
+        with contextlib.suppress(OSError):  # the replica's health reports a failing disk
+            await asyncio.to_thread(write_atomically, path, msgspec.json.encode(saved))
+        while view.head is head:
+            await view.wait_for_change(head, 60.0)

@@ -1,0 +1,30 @@
+import asyncio
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from mirabel.coordinator import deadline
+from tests.support.coordinators import run_embedded_replica
+from tests.support.waiting import wait_until_async
+
+
+@pytest.mark.parametrize(("outage_s", "expected_s"), [(700, 300), (5000, 20)])
+async def test_restart_keeps_the_deadline_but_leaves_time_to_upload(
+    tmp_path, monkeypatch, outage_s, expected_s
+):
+    async def read_remaining_s():
+        status = await asyncio.to_thread(replica.operator.get_replica_status, replica.urls[0])
+        return status.fleet.remaining_s < 500 and status.fleet.remaining_s
+
+    async def is_saved():
+        return path.exists() and b'"sequence":2' in path.read_bytes()
+
+    async with run_embedded_replica(tmp_path, round_period_s=1000.0) as replica:
+        path = replica.config.data_dir / "deadline"
+        await asyncio.to_thread(replica.operator.resume_fleet)
+        await wait_until_async(is_saved)
+        await replica.stop()
+        monkeypatch.setattr(deadline, "time", SimpleNamespace(time=lambda: time.time() + outage_s))
+        await replica.start()
+        assert expected_s - 10 < await wait_until_async(read_remaining_s) <= expected_s
