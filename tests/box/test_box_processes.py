@@ -191,7 +191,7 @@ async def test_box_switches_to_the_variant_that_fits_its_labels_and_trains_it(bo
 
     box.process.terminate()
     await box.wait_for_exit()
-    periods = read_periods(box.config.data_dir)
+    periods = read_periods(box.config.data_dir, time.time())
     assert [(period.version, period.variant) for period in periods] == [(2, 0), (2, 1)]
     assert periods[-1].end_time == pytest.approx(time.time(), abs=10)
 
