@@ -61,9 +61,6 @@ class ModelAggregator:
             raise InputError(
                 f"initial_model_file = '{config.initial_model_file}': {error}"
             ) from None
-        self.expected_update_bytes = estimate_update_bytes(
-            first_model, self.policy.codec.get_update_bits(first_model.trains_scales)
-        )
         if config.validation_file is not None and not config.validation_file.exists():
             raise InputError(f"validation_file = '{config.validation_file}' does not exist")
         self._running_sums = RunningSums()
@@ -80,6 +77,10 @@ class ModelAggregator:
 
     def list_task_names(self, tasks: Tasks) -> tuple[str, ...]:
         return tuple(task.name for task in tasks or self._model.spec.tasks)
+
+    def estimate_update_bytes(self, architecture: Architecture) -> float:
+        model = self.get_model(*architecture)
+        return estimate_update_bytes(model, self.policy.codec.get_update_bits(model.trains_scales))
 
     def summarize_update(self, architecture: Architecture, payload: Bytes) -> bytes:
         """Return the `UploadEntry.summary` of `payload`, or raise `InvalidUpdateError`."""

@@ -41,13 +41,12 @@ class GuidanceService:
         self,
         fleet: FleetSettings,
         policy: Policy,
-        update_bytes: float,
         monitor: FleetMonitor,
         peer_ids: Iterable[str],
     ) -> None:
         self._fleet = fleet
         self._policy = policy
-        self._update_bytes = update_bytes
+        self.update_bytes = 0.0  # the expected size of an update of the current stable model
         self._monitor = monitor
         self.tasks = fleet.model.tasks  # of the current stable model
         self._controller: TaskWeightController | None = None
@@ -131,7 +130,7 @@ class GuidanceService:
             self._fleet.round_period_s,
             box_id,
             len(self._monitor.telemetry.boxes),
-            self._update_bytes,
+            self.update_bytes,
         )
 
 

@@ -67,7 +67,6 @@ class Node:
         self.guidance = GuidanceService(
             config.fleet,
             self.aggregator.policy,
-            self.aggregator.expected_update_bytes,
             self.monitor,
             self.peers.states,
         )
@@ -245,6 +244,9 @@ class Node:
             with contextlib.suppress(UnavailableError):
                 details = await self.replica.versions.read_details(head.current)
                 self.guidance.follow_tasks(head, details.tasks)
+                self.guidance.update_bytes = self.aggregator.estimate_update_bytes(
+                    details.architecture
+                )
                 for key in (await archive.read_catalog(head)).manifests[-ROUND_COUNT_MAX:]:
                     last = self.monitor.last_manifest
                     if last is None or key.round > last.round:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from mirabel.cluster.backups import write_backup
 from mirabel.common.errors import OperationError
+from mirabel.coordinator import guidance
 from mirabel.coordinator.consensus.membership import bootstrap_replica
 from mirabel.coordinator.protocol import formats
 from mirabel.learning.datasets.datasets import write_dataset
@@ -21,6 +22,7 @@ from mirabel.wire.client import RefusedError
 from tests.coordinator.api.test_publishing import commit_updates, run_command
 from tests.support.anchored_fleets import FRAMES, MODEL, create_anchored_model
 from tests.support.coordinators import restore_replica, run_embedded_replica
+from tests.support.waiting import wait_until_async
 
 
 @pytest.fixture
@@ -64,7 +66,7 @@ async def train_scales(replica):
 async def send_report(replica, box_id, model_format):
     demand = DemandReport(1, 1, 1.0, *[(0,)] * 5)
     report = Report(box_id, demand, 1, 0, 0, software_version="0.2.0", model_format=model_format)
-    await replica.create_client(box_id).send_report(report)
+    return await replica.create_client(box_id).send_report(report)
 
 
 def count_bases(replica):
@@ -103,6 +105,19 @@ async def test_versions_share_a_base_through_publishes_rollbacks_and_a_restore(r
     assert await asyncio.to_thread(replica.operator.download_model, version) == exported
     await train_scales(replica)
     assert count_bases(replica) == 2
+
+
+async def test_uploads_are_paced_by_the_size_of_the_current_model(replica, monkeypatch):
+    async def read_lead_s():
+        return (await send_report(replica, "box-a", model_format=3)).upload_lead_s
+
+    async def has_short_lead():
+        return await read_lead_s() < whole_lead_s / 2
+
+    monkeypatch.setattr(guidance, "PACED_BYTES_PER_S", 10)
+    whole_lead_s = await read_lead_s()
+    await publish_seed(replica, 2)
+    await wait_until_async(has_short_lead)
 
 
 async def test_version_1_may_be_anchored(replica):
