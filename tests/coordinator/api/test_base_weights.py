@@ -109,7 +109,7 @@ async def test_versions_share_a_base_through_publishes_rollbacks_and_a_restore(r
 
 async def test_uploads_are_paced_by_the_size_of_the_current_model(replica, monkeypatch):
     async def read_lead_s():
-        return (await send_report(replica, "box-a", model_format=3)).upload_lead_s
+        return (await send_report(replica, "box-b", model_format=3)).upload_lead_s
 
     async def has_short_lead():
         return await read_lead_s() < whole_lead_s / 2
