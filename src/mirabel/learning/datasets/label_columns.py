@@ -78,12 +78,23 @@ class _Column:
         self._cells = table.columns[name]
 
     def convert(self) -> tuple[TaskSpec, Array]:
+        if self._kind is None:
+            self._refuse_identifiers()
         items = self._split_cells()
         if self._kind == "multi_label" and _has_only_masks(items):
             task, labels = self._convert_masks(items)
         else:
             task, labels = self._convert_classes(items)
         return task, np.array([labels.get(cell, NO_LABEL) for cell in self._cells], np.int64)
+
+    def _refuse_identifiers(self) -> None:
+        missing = self._table.missing_values | {""}
+        labels = [cell for cell in map(str.lower, self._cells) if cell not in missing]
+        if _IDENTIFIER_COLUMN_ROWS_MIN <= len(labels) < 2 * (value_count := len(set(labels))):
+            raise self._create_error(
+                f"has {value_count} distinct values in {len(labels)} rows, so it does not hold "
+                "classes; select the tasks with --task"
+            )
 
     def _split_cells(self) -> _Items:
         items, is_set = {}, self._kind == "multi_label"
@@ -160,12 +171,6 @@ class _Column:
                     raise ValueError(
                         f"looks like a list; {self._suggest_multi_label()} or --task {name}"
                     )
-        label_count = sum(cell in items for cell in self._cells)
-        if kind is None and _IDENTIFIER_COLUMN_ROWS_MIN <= label_count < 2 * len(classes):
-            raise self._create_error(
-                f"has {len(classes)} distinct values in {label_count} rows, so it does not hold "
-                "classes; select the tasks with --task"
-            )
         if kind == "multi_label" and max(map(len, items.values())) < 2:
             words = set(classes)
             for phrase in (item for item in classes if " " in item and words >= {*item.split()}):
