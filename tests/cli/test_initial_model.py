@@ -140,6 +140,14 @@ def test_fit_needs_force_to_forget_classes_or_learn_nothing(
     assert (tmp_path / "next.safetensors").exists()
 
 
+def test_fit_describes_a_plain_file_that_has_heads(tmp_path, dataset_file, model_file):
+    plain_file, output_file = tmp_path / "plain.safetensors", tmp_path / "next.safetensors"
+    safetensors.numpy.save_file(safetensors.numpy.load_file(model_file), plain_file)
+    options = ("--weights", plain_file, "--dataset", dataset_file, "--model", SMALL_SPEC.factory)
+    invoke_command("fit", *options, "-o", output_file)
+    assert output_file.read_bytes() == model_file.read_bytes()
+
+
 def test_refitted_head_is_compared_with_the_old_one(tmp_path, dataset_file, model_file):
     options = ("--weights", model_file, "--refit-heads", "--validation", dataset_file)
     assert "% (was " in fit_labels(tmp_path, *options, labels_first=DATA.labels[0])

@@ -77,7 +77,7 @@ class ModelInputs:
     # The rest is empty without a weights file.
     backbone_weights: Weights | None
     heads_by_task: dict[str, _Head]  # those that are kept
-    previous: tuple[Model, Weights] | None  # the model in the weights file, if it has heads
+    previous: tuple[Model, Weights] | None  # the weights file's, if it is a model file
     unused_tensor_names: list[str]
     int8_ranges: Array | None
     precision: Precision | None  # None keeps `int8_ranges`, or their absence
@@ -128,7 +128,7 @@ def read_model_inputs(sources: ModelSources) -> ModelInputs:
         validation=validation,
         backbone_weights=backbone_weights,
         heads_by_task=heads,
-        previous=previous,
+        previous=previous if checkpoint and checkpoint.description else None,
         unused_tensor_names=unused_names,
         int8_ranges=int8_ranges,
         precision=precision,
