@@ -17,6 +17,7 @@ from mirabel.learning.model.model import HEAD_BIAS, HEAD_WEIGHT, Model
 
 # A dense layer is updated in blocks, so that the temporary product stays in the cache.
 _BLOCK_BYTES = 120_000
+_ERROR_MIN = 1e-12
 
 
 class Batch(NamedTuple):
@@ -47,6 +48,8 @@ def compute_gradients(
     features, run_backward = model.backbone.run_forward(weights, batch.inputs, update_buffers)
     probabilities = model.classify_features(weights, features, batch.task_indices)
     errors = model.compute_errors(probabilities, batch.labels, batch.task_indices)
+    # A confident model's errors lead to subnormal products, which make a step 20 times slower.
+    errors[np.abs(errors) < _ERROR_MIN] = 0
     errors /= len(errors)
     logit_gradients = model.scatter_logits(errors, batch.task_indices)
     gradients = run_backward(logit_gradients @ weights[HEAD_WEIGHT].T)
