@@ -15,17 +15,10 @@ import numpy as np
 import resnet18
 import resnet_workload
 import torch
+from mosec_sockets import receive_exactly
 
 SIZE = int(os.environ["SIZE"])
 TIMEOUT_MS = 150
-
-
-def receive_exactly(connection, byte_count, receive=socket.socket.recv):
-    """Complete a short read of a frame's header, after which a mosec 0.9.8 worker would hang."""
-    data = receive(connection, byte_count)
-    while len(data) < byte_count and (part := receive(connection, byte_count - len(data))):
-        data += part
-    return data
 
 
 def create_feature_function(runtime, model, weights):
