@@ -20,6 +20,7 @@ import mirabel
 from benchmarks.photographs.ordinary_settings import read_settings
 from mirabel.common.files import open_replacement, write_atomically
 from mirabel.learning.model.backbone import INT8_RANGES
+from mirabel.learning.runtime.torch_scales import has_fast_bfloat16
 
 BATCH_SIZE = 16
 RECENT_EXAMPLE_COUNT = 3000
@@ -45,7 +46,9 @@ class Network(nn.Module):
         for module in self.modules():
             if isinstance(module, nn.BatchNorm2d):
                 module.momentum = max(0.1, 1 / self.step_count)
-        logits = self.backbone(torch.from_numpy(frames) / 255) @ self.head_weight + self.head_bias
+        with torch.autocast("cpu", enabled=has_fast_bfloat16()):
+            features = self.backbone(torch.from_numpy(frames) / 255)
+        logits = features.float() @ self.head_weight + self.head_bias
         all_logits = logits.split([task.class_count for task in self.spec.tasks], dim=1)
         self.optimizer.zero_grad()
         sum(map(compute_loss, self.spec.tasks, all_logits, torch.from_numpy(labels).T)).backward()

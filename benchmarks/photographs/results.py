@@ -2,6 +2,7 @@
 
 import json
 import sys
+from datetime import datetime
 from pathlib import Path
 
 import numpy as np
@@ -65,7 +66,20 @@ def summarize_history(directory):
 
 
 def measure_kilobytes(directory, run):
-    return None
+    """Return a box's mean traffic per round period, from the end of its first round on.
+
+    That round includes the download of version 1.
+    """
+    rates = []
+    for path in directory.glob("logs/box-*.log"):
+        lines = [line for line in path.read_text().splitlines() if '"round_traffic"' in line]
+        if len(entries := list(map(json.loads, lines))) > 1:
+            first, last = (datetime.fromisoformat(entries[i]["time"]) for i in (0, -1))
+            byte_count = sum(
+                e.get("sent_bytes", 0) + e.get("received_bytes", 0) for e in entries[1:]
+            )
+            rates.append(byte_count / 1000 * run.round_period_s / (last - first).total_seconds())
+    return round(np.mean(rates)) if rates else None
 
 
 if __name__ == "__main__":

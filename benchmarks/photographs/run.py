@@ -1,7 +1,7 @@
 """The main job on real processes: six of eight boxes surge into a drift, under one system.
 
-    python -m benchmarks.photographs.run SYSTEM --dataset photographs.npz --weights v1.safetensors \\
-        --drift snow --output-dir results/snow
+    python -m benchmarks.photographs.run SYSTEM --dataset photographs.npz \\
+        --weights v1.safetensors --drift snow --output-dir results/snow
 
 SYSTEM is mirabel, mosec-fp32 or mosec-int8. Each surging box gets a core. With ten cores or more
 so does each quiet box; otherwise they share the rest with the coordinators and the load.
