@@ -113,7 +113,7 @@ def run_aggregator(settings, model):
     gate_frames = mirabel.read_dataset(Path(settings.gate_file))[1].inputs[:CALIBRATION_ROW_COUNT]
 
     def publish_version(version, weights):
-        if settings.tuning.precision == "int8":
+        if settings.tuning.precision == "int8" and version == 1:
             weights[INT8_RANGES] = model.backbone.calibrate(weights, gate_frames)
         write_atomically(settings.get_model_file(version), model.serialize(weights))
 
