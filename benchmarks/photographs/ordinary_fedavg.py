@@ -13,18 +13,17 @@ from pathlib import Path
 import numpy as np
 import torch
 from fine_tune import compute_loss
+from mirabel.learning.fitting.precision import choose_precision
 from resnet18 import ResNet18
 from torch import nn
 
 import mirabel
 from benchmarks.photographs.ordinary_settings import read_settings
 from mirabel.common.files import open_replacement, write_atomically
-from mirabel.learning.model.backbone import INT8_RANGES
 from mirabel.learning.runtime.torch_scales import has_fast_bfloat16
 
 BATCH_SIZE = 16
 RECENT_EXAMPLE_COUNT = 3000
-CALIBRATION_ROW_COUNT = 128
 UPLOAD_S = 1.5  # before the end of the round
 
 
@@ -90,19 +89,18 @@ def run_trainer(settings, model, box_index):
         weights = model.deserialize(wait_for_file(settings.get_model_file(version)))
         network, cpu_start_s = Network(model.spec, weights), time.process_time()
         time.sleep(max(end_time - UPLOAD_S - tuning.training_s - time.time(), 0))
-        while True:
+        while (remaining_s := end_time - UPLOAD_S - time.time()) > 0:
             count = example_file.stat().st_size // dtype.itemsize
             recent_count = min(count, RECENT_EXAMPLE_COUNT)
-            remaining_fraction = min(
-                (end_time - UPLOAD_S - time.time()) / tuning.training_s,
-                1 - network.step_count * BATCH_SIZE / (tuning.epoch_count_max * recent_count + 1),
-            )
-            if remaining_fraction <= 0 or count < BATCH_SIZE:
-                break
+            drawn_count = network.step_count * BATCH_SIZE
+            if count < BATCH_SIZE or drawn_count > tuning.epoch_count_max * recent_count:
+                time.sleep(0.2)
+                continue
             rows = count - 1 - generator.choice(recent_count, BATCH_SIZE, replace=False)
             examples = np.memmap(example_file, dtype, "r", shape=count)
-            learning_rate = tuning.learning_rate * remaining_fraction
+            learning_rate = tuning.learning_rate * remaining_s / tuning.training_s
             network.run_step(examples["frame"][rows], examples["labels"][rows], learning_rate)
+        count = example_file.stat().st_size // dtype.itemsize
         with open_replacement(settings.get_update_file(version, box_index)) as file:
             np.savez(file, example_count=count - counted_example_count, **network.get_weights())
         counted_example_count, cpu_s = count, time.process_time() - cpu_start_s
@@ -110,15 +108,10 @@ def run_trainer(settings, model, box_index):
 
 
 def run_aggregator(settings, model):
-    gate_frames = mirabel.read_dataset(Path(settings.gate_file))[1].inputs[:CALIBRATION_ROW_COUNT]
-
-    def publish_version(version, weights):
-        if settings.tuning.precision == "int8" and version == 1:
-            weights[INT8_RANGES] = model.backbone.calibrate(weights, gate_frames)
-        write_atomically(settings.get_model_file(version), model.serialize(weights))
-
-    weights = dict(model.deserialize(settings.get_model_file(0).read_bytes()))
-    publish_version(1, weights)
+    gate = mirabel.read_dataset(Path(settings.gate_file))[1]
+    weights = model.deserialize(settings.get_model_file(0).read_bytes())
+    weights = dict(choose_precision(model, weights, gate, settings.tuning.precision).weights)
+    write_atomically(settings.get_model_file(1), model.serialize(weights))
     for version, end_time in iterate_rounds(settings):
         paths = [settings.get_update_file(version, index) for index in range(settings.box_count)]
         while not all(path.exists() for path in paths) and time.time() < end_time + 5:
@@ -129,7 +122,7 @@ def run_aggregator(settings, model):
             if weights[name].dtype == np.float32:
                 shares = zip(counts / counts.sum(), updates, strict=True)
                 weights[name] = sum(share * update[name] for share, update in shares)
-        publish_version(version + 1, weights)
+        write_atomically(settings.get_model_file(version + 1), model.serialize(weights))
         print(f"round {version}: examples {counts}, {time.time() - end_time:.1f} s", flush=True)
 
 

@@ -85,6 +85,16 @@ def prepare_setup(arguments):
     return Setup(scenario, spec, *files, arguments.port, cores, *assign_cores(scenario, cores))
 
 
+def measure_runtime_rates(setup):
+    """Return the frames per second of the runtime alone, with every surging box's core busy."""
+    boxes = setup.scenario.select_events(Drift)[0].select_boxes(setup.scenario.box_count)
+    cores = [setup.box_cores[index][0] for index in boxes]
+    arguments = (setup.spec.factory, setup.weights_file, setup.gate_file, *cores)
+    with fleets.Processes(setup.directory / "logs") as processes:
+        processes.run_module("rates", setup.all_cores, f"{__package__}.runtime_rates", *arguments)
+    return json.loads((processes.log_directory / "rates.log").read_text().splitlines()[-1])
+
+
 def play_scenario(setup, fleet):
     directory = setup.directory
     with fleet as (urls, start_rounds), fleets.Processes(directory / "logs") as processes:
@@ -127,8 +137,9 @@ def main():
     else:
         values = msgspec.structs.asdict(TUNINGS[arguments.system]) | arguments.tuning
         fleet = fleets.run_ordinary_stack(setup, msgspec.convert(values, Tuning))
+    runtime_rates = measure_runtime_rates(setup)
     play_scenario(setup, fleet)
-    summary = json.dumps(summarize_history(setup.directory))
+    summary = json.dumps(summarize_history(setup.directory) | {"runtime_rates": runtime_rates})
     (setup.directory / "figures.json").write_text(summary)
     print(summary)
 

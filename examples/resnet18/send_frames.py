@@ -4,6 +4,8 @@ Every few seconds it prints, for each model that answered, the share of right an
 """
 
 import argparse
+import csv
+import itertools
 import json
 import random
 import struct
@@ -14,14 +16,7 @@ import urllib.request
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from scenes import HAZARDS, OBJECTS, SKY_COLOURS, Labels, draw_frame
-
-# A CSV file's classes get their indices in alphabetical order.
-CLASS_NAMES = {
-    "hazard": sorted(HAZARDS),
-    "objects": sorted(OBJECTS),
-    "weather": sorted(SKY_COLOURS),
-}
+COUNT_TASK = "count"
 DEADLINE_S = 0.150
 REPORT_INTERVAL_S = 10
 
@@ -45,28 +40,37 @@ def infer_all_tasks(box_url: str, frame_id: str, jpeg: bytes) -> dict:
     return post(f"{box_url}/v2/models/_all/infer", header + tensor, headers)
 
 
-def check_answers(reply: dict, labels: Labels) -> dict[str, bool]:
+def check_answers(reply: dict, labels: dict, class_names: dict[str, list[str]]) -> dict[str, bool]:
     """Return whether each task's answer is right."""
     checks = {}
     for output in reply["outputs"]:
         task, _, name = output["name"].partition(".")
         if name != "label":
             continue
-        values, label = output["data"], labels[task]
-        if task == "people":
-            checks[task] = abs(values[0] - label) <= 0.2 * label
-        elif task == "objects":
-            checks[task] = values == [item in label for item in CLASS_NAMES[task]]
+        answer, label = output["data"][0], labels[task]
+        if task == COUNT_TASK:
+            checks[task] = abs(answer - label) <= 0.2 * label
         else:
-            checks[task] = CLASS_NAMES[task][values[0]] == label
+            checks[task] = class_names[task][answer] == label
     return checks
 
 
-def run_camera(box: dict, arguments: argparse.Namespace, stop: threading.Event) -> None:
+def read_labels(directory: Path) -> list[dict]:
+    with (directory / "labels.csv").open(newline="") as file:
+        return [row | {COUNT_TASK: int(row[COUNT_TASK])} for row in csv.DictReader(file)]
+
+
+def run_camera(
+    box: dict, rows: list[dict], arguments: argparse.Namespace, stop: threading.Event
+) -> None:
+    # A CSV file's classes get their indices in alphabetical order.
+    class_names = {task: sorted({row[task] for row in rows}) for task in rows[0]}
     generator, newest_version, due_s = random.Random(), 0, time.monotonic()
-    while not stop.wait(max(due_s - time.monotonic(), 0)):
+    for labels in itertools.cycle(rows):
+        if stop.wait(max(due_s - time.monotonic(), 0)):
+            return
         due_s = max(due_s + 1 / arguments.rate, time.monotonic())
-        jpeg, labels = draw_frame(generator, arguments.drift)
+        jpeg = (arguments.directory / labels["file"]).read_bytes()
         frame_id, sent_at_s = f"frame-{generator.getrandbits(64):x}", time.monotonic()
         try:
             reply = infer_all_tasks(box["url"], frame_id, jpeg)
@@ -76,13 +80,15 @@ def run_camera(box: dict, arguments: argparse.Namespace, stop: threading.Event) 
                 outcomes[{503: "refused", 504: "late"}.get(status, "failed")] += 1
             continue
         is_late = time.monotonic() - sent_at_s > DEADLINE_S
-        version, checks = int(reply["model_version"]), check_answers(reply, labels)
+        version, checks = int(reply["model_version"]), check_answers(reply, labels, class_names)
         with lock:
             outcomes["late" if is_late else "on time"] += 1
             outcomes["from an older version"] += version < newest_version
             for task, is_right in checks.items():
                 results[version, reply["parameters"]["model_variant"]][task].append(is_right)
         newest_version = max(version, newest_version)
+        if generator.random() >= arguments.label_fraction:
+            continue
         entries = [{"id": frame_id, "task": task, "label": labels[task]} for task in checks]
         try:
             post(f"{box['url']}/v1/labels", json.dumps({"labels": entries}).encode(), {})
@@ -97,7 +103,7 @@ def print_results(elapsed_s: float) -> None:
             shares = [f"{task} {sum(row) / len(row):4.0%}" for task, row in tasks.items()]
             model = f"version {version}, variant {variant}"
             print(
-                f"{elapsed_s:4.0f} s  {model}: {len(tasks['hazard']):3} frames ",
+                f"{elapsed_s:4.0f} s  {model}: {len(tasks[COUNT_TASK]):4} frames ",
                 *shares,
                 sep="  ",
                 flush=True,
@@ -107,14 +113,19 @@ def print_results(elapsed_s: float) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path, help="JPEG files and labels.csv")
     parser.add_argument("--data-dir", type=Path, required=True, help="as given to `mirabel up`")
     parser.add_argument("--duration", type=float, default=20, help="seconds")
-    parser.add_argument("--rate", type=float, default=5, help="frames per second to each box")
-    parser.add_argument("--drift", action="store_true", help="turn every camera upside down")
+    parser.add_argument("--rate", type=float, default=30, help="frames per second to each box")
+    parser.add_argument("--label-fraction", type=float, default=0.25)
     arguments = parser.parse_args()
     boxes = json.loads((arguments.data_dir / "cluster.json").read_text())["boxes"]
     stop, started_at_s = threading.Event(), time.monotonic()
-    threads = [threading.Thread(target=run_camera, args=(box, arguments, stop)) for box in boxes]
+    rows = read_labels(arguments.directory)
+    threads = [
+        threading.Thread(target=run_camera, args=(box, rows[index :: len(boxes)], arguments, stop))
+        for index, box in enumerate(boxes)
+    ]
     for thread in threads:
         thread.start()
     try:

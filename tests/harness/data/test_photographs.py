@@ -7,7 +7,9 @@ from mirabel.harness.data.photograph_drifts import PHOTOGRAPH_DRIFTS, apply_phot
 from mirabel.harness.data.pools import load_pools
 from mirabel.harness.data.sources import DataSettings, MosaicSource, Part, open_source
 from mirabel.harness.traffic import NO_LABEL, Traffic
+from mirabel.learning.datasets.datasets import DatasetOptions, read_dataset
 from mirabel.learning.datasets.images import decode_image, open_image
+from tests.support.commands import invoke_command
 from tests.support.photographs import COLOURS, write_photographs
 from tests.support.scenarios import create_event, create_scenario
 
@@ -109,3 +111,13 @@ def test_synthetic_scenes_make_neither_mosaics_nor_requests_to_all_tasks():
         open_source(DataSettings(mosaic_size=96), 1)
     with pytest.raises(InputError, match="need a dataset"):
         load_pools(create_scenario(traffic={"task_mix": {"_all": 1}}))
+
+
+def test_composed_jpeg_files_are_a_dataset_with_the_archives_labels(dataset_file, tmp_path):
+    options = ("--count", 40, "--mosaic-size", 24, "--part", "requests")
+    invoke_command("compose-frames", dataset_file, tmp_path / "day.npz", *options)
+    invoke_command("compose-frames", dataset_file, tmp_path / "night", *options, "--drift", "night")
+    day = read_dataset(tmp_path / "day.npz")[1]
+    night = read_dataset(tmp_path / "night", DatasetOptions(image_shape=(24, 24, 3)))[1]
+    assert np.array_equal(day.labels, night.labels)
+    assert night.inputs.mean() < 0.5 * day.inputs.mean()

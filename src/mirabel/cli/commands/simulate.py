@@ -1,12 +1,13 @@
 """The commands that work in virtual time, and the converter for their second data set."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
 from mirabel.cli.commands.run import BoxCountOption, OutputOption, ScenarioArgument, SeedOption
 from mirabel.cli.options import DatasetOption, ModelOption, WeightsOption
+from mirabel.common.errors import InputError
 from mirabel.common.progress import report_progress
 
 application = typer.Typer()
@@ -129,18 +130,36 @@ def compose_frames(
     dataset_file: Annotated[
         Path, typer.Argument(metavar="PHOTOGRAPHS", help="A dataset of classified photographs.")
     ],
-    output_file: Annotated[Path, typer.Argument(metavar="FILE", help="The .npz file to write.")],
+    output_path: Annotated[
+        Path,
+        typer.Argument(metavar="OUTPUT", help="An .npz file, or a new directory for JPEG files."),
+    ],
     frame_count: Annotated[int, typer.Option("--count", min=1, max=1_000_000)] = 10_000,
     side: Annotated[int, typer.Option("--mosaic-size", min=24, max=512)] = 96,
-    is_for_validation: Annotated[
-        bool, typer.Option("--for-validation", help="Use the photographs of the gate.")
-    ] = False,
+    part: Annotated[
+        Literal["training", "validation", "requests"],
+        typer.Option(help="The parts share no photograph."),
+    ] = "training",
+    drift: Annotated[str | None, typer.Option(help="Such as night, rain or fog.")] = None,
 ) -> None:
-    """Write mosaics to train version 1 on. No scenario's request shows their photographs."""
+    """Write labelled frames that are mosaics of photographs, as in the scenario `photographs`."""
+    import numpy as np
+
+    from mirabel.harness.data.frame_files import write_frame_files
+    from mirabel.harness.data.photograph_drifts import PHOTOGRAPH_DRIFTS, apply_photograph_drift
     from mirabel.harness.data.sources import MosaicSource, Part, draw_part
+    from mirabel.learning.datasets.array_datasets import DATASET_BYTES_MAX
     from mirabel.learning.datasets.datasets import write_dataset
 
+    if drift is not None and drift not in PHOTOGRAPH_DRIFTS:
+        raise InputError(f"--drift {drift!r}: expected one of {', '.join(PHOTOGRAPH_DRIFTS)}")
+    if frame_count > (count_max := DATASET_BYTES_MAX // (3 * side**2)):
+        raise InputError(f"--count {frame_count}: a dataset holds {count_max} frames of {side} px")
     source = MosaicSource(dataset_file, side, seed=0)
-    data = draw_part(source, Part.VALIDATION if is_for_validation else Part.VERSION_1, frame_count)
-    write_dataset(output_file, source.spec, data)
-    typer.echo(f"Wrote {len(data):,} frames to {output_file}")
+    parts = {"training": Part.VERSION_1, "validation": Part.VALIDATION}
+    data = draw_part(source, parts.get(part, Part.LABELLED_REQUESTS), frame_count)
+    if drift is not None:
+        data.inputs[:] = apply_photograph_drift(drift, 1, data.inputs, np.random.default_rng(0))
+    write_files = write_dataset if output_path.suffix == ".npz" else write_frame_files
+    write_files(output_path, source.spec, data)
+    typer.echo(f"Wrote {len(data):,} frames to {output_path}")

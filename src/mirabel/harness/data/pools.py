@@ -5,7 +5,6 @@ one part of it and all others from another, so the accuracy of the latter is mea
 no model has trained on.
 """
 
-import io
 import itertools
 import math
 from collections.abc import Sequence
@@ -15,11 +14,11 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from PIL import Image
 
 from mirabel.common.errors import InputError
 from mirabel.harness.data.cache import get_cached_directory
 from mirabel.harness.data.drifts import TILT_DEGREES, apply_drift, create_drift, rotate_images
+from mirabel.harness.data.frame_files import encode_jpeg
 from mirabel.harness.data.photograph_drifts import PHOTOGRAPH_DRIFTS, apply_photograph_drift
 from mirabel.harness.data.sources import CHUNK_ROW_COUNT, MosaicSource, Part, Source, open_source
 from mirabel.harness.events import ALL_TASKS, Drift, Surge
@@ -37,7 +36,6 @@ _MOSAIC_ROW_COUNT_MIN = 256
 _MOSAIC_UNLABELLED_ROW_COUNT_MAX = 1024
 _MOSAIC_LABELLED_ROW_COUNT_MAX = 2048
 _DISTRIBUTION_COUNT_MAX = 256
-_JPEG_QUALITY = 85
 
 
 class PoolKey(NamedTuple):
@@ -193,14 +191,6 @@ def _create_pools(
         offsets=np.cumsum([0, *map(len, all_labels)]),
         file_offsets=file_offsets,
     )
-
-
-def encode_jpeg(pixels: Array, size: tuple[int, int]) -> bytes:
-    """Stretch the image to `size`, as width and height, and encode it."""
-    image = Image.fromarray(pixels[..., :3] if pixels.ndim == 3 else pixels)
-    content = io.BytesIO()
-    image.resize(size, Image.Resampling.BICUBIC).save(content, "JPEG", quality=_JPEG_QUALITY)
-    return content.getvalue()
 
 
 def drift_images(
