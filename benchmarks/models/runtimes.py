@@ -1,6 +1,7 @@
 """ResNet-18 in each runtime: time per row, error of the features, and the cost of a model swap.
 
-Run it on the cores that a box would have: `taskset -c 0 python benchmarks/models/runtimes.py`.
+Run it on the cores that a box would have, with a dataset of photographs:
+`taskset -c 0 python benchmarks/models/runtimes.py photographs.npz`.
 """
 
 import argparse
@@ -8,7 +9,6 @@ import functools
 import gc
 import json
 import os
-import random
 import statistics
 import sys
 import threading
@@ -20,11 +20,10 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 sys.path.append(str(Path(__file__).parents[2] / "examples" / "resnet18"))
 
 import numpy as np
-from scenes import draw_frame
 
 import mirabel
 from mirabel.common.allocator import keep_freed_memory
-from mirabel.learning.datasets.images import decode_image
+from mirabel.harness.data.sources import MosaicSource, Part, draw_part
 from mirabel.learning.model.backbone import INT8_RANGES
 
 
@@ -40,9 +39,9 @@ def measure_gil_hold(function):
     return 1000 * (time.perf_counter() - started_at_s), 1000 * gap_s
 
 
-def measure_size(side):
-    shape, generator = (side, side, 3), random.Random(0)
-    frames = np.stack([decode_image(draw_frame(generator)[0], shape) for _ in range(144)])
+def measure_size(dataset_file, side):
+    shape = (side, side, 3)
+    frames = draw_part(MosaicSource(dataset_file, side, 0), Part.VALIDATION, 144).inputs
     tasks = (mirabel.TaskSpec("hazard", 4),)
     model = mirabel.load_model(
         mirabel.ModelSpec(tasks, "resnet18:create_pretrained_backbone", input_shape=shape)
@@ -91,7 +90,9 @@ def measure_size(side):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("dataset_file", type=Path)
     parser.add_argument("sides", type=int, nargs="*", default=[96, 224])
     keep_freed_memory()  # as the server does
-    for image_side in parser.parse_args().sides:
-        measure_size(image_side)
+    arguments = parser.parse_args()
+    for image_side in arguments.sides:
+        measure_size(arguments.dataset_file, image_side)

@@ -3,10 +3,11 @@
 # directory. It uses the `mirabel` and `python` on PATH.
 set -euo pipefail
 root=$(realpath "$(dirname "$0")/../..")
-cp -rT "$root/examples/resnet18" "${1:?usage: $0 OUTPUT_DIRECTORY}"
+cp -rT "$root/examples/resnet18" "${1:?usage: $0 OUTPUT_DIRECTORY PHOTOGRAPHS}"
+cp "${2:?expected the file that tools/convert_cifar10.py wrote}" "$1/photographs.npz"
 cd "$1"
 commands=$(awk '
-    /^## Start the fleet/ { started = 1 }
+    /^## Train version 1/ { started = 1 }
     /^```$/ && in_block { print "echo \"[$SECONDS s]\""; in_block = 0 }
     in_block { print }
     /^```sh$/ && started { in_block = 1 }

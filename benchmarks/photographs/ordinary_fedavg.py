@@ -13,13 +13,13 @@ from pathlib import Path
 import numpy as np
 import torch
 from fine_tune import compute_loss
-from mirabel.learning.fitting.precision import choose_precision
 from resnet18 import ResNet18
 from torch import nn
 
 import mirabel
 from benchmarks.photographs.ordinary_settings import read_settings
 from mirabel.common.files import open_replacement, write_atomically
+from mirabel.learning.fitting.precision import choose_precision
 from mirabel.learning.runtime.torch_scales import has_fast_bfloat16
 
 BATCH_SIZE = 16

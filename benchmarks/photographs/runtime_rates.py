@@ -10,9 +10,9 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
-from mirabel.learning.fitting.precision import choose_precision
 
 import mirabel
+from mirabel.learning.fitting.precision import choose_precision
 
 BATCH_SIZE = 8
 DURATION_S = 2

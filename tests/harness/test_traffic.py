@@ -77,7 +77,9 @@ def test_labels_clumps_and_class_skew():
     assert set(np.unique(arrivals.time_s, return_counts=True)[1]) == {3}
     assert is_labelled.mean() == pytest.approx(0.3, abs=0.02)
     np.testing.assert_array_equal(arrivals.rows // 100 % 2, is_labelled)
-    np.testing.assert_array_equal(arrivals.labels, POOLS.labels[arrivals.rows, arrivals.task_indices])
+    np.testing.assert_array_equal(
+        arrivals.labels, POOLS.labels[arrivals.rows, arrivals.task_indices]
+    )
     is_wrong = arrivals.sent_labels != arrivals.labels
     assert is_wrong[is_labelled].mean() == pytest.approx(0.2, abs=0.02)
     counts = np.bincount(arrivals.labels[arrivals.task_indices == 0])
@@ -151,6 +153,8 @@ def test_counts_and_class_sets_keep_their_values_through_label_noise():
     pools = SimpleNamespace(spec=ModelSpec(tasks), labels=values[POOLS.labels], get_rows=get_rows)
     scenario = create_scenario(traffic={"label_fraction": 1, "label_noise": 0.2})
     arrivals = Traffic(scenario, pools).generate_arrivals(0, 0, 400)
-    np.testing.assert_array_equal(arrivals.labels, pools.labels[arrivals.rows, arrivals.task_indices])
+    np.testing.assert_array_equal(
+        arrivals.labels, pools.labels[arrivals.rows, arrivals.task_indices]
+    )
     assert set(arrivals.sent_labels) == set(values)
     assert np.mean(arrivals.sent_labels != arrivals.labels) == pytest.approx(0.2, abs=0.03)
