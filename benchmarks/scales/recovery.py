@@ -55,17 +55,15 @@ def change_frames(drift, data, generator):
 
 def draw_frames(source, part, box, count, drift, seed):
     """Each box has its own camera and class mix."""
-    inputs, labels = source.draw_examples(part, len(source.spec.tasks), 2 * count, box)
-    generator, weights = np.random.default_rng([seed, box]), np.ones(len(inputs))
+    pool_size = count * (6 if "crowd" in drift else 2)
+    inputs, labels = source.draw_examples(part, len(source.spec.tasks), pool_size, box)
+    generator, weights = np.random.default_rng([seed, box]), np.ones(pool_size)
     for task, task_labels in zip(source.spec.tasks, labels.T, strict=True):
         if task.kind == "classification":
             weights *= generator.dirichlet([CLASS_SKEW_ALPHA] * task.class_count)[task_labels]
-        elif "crowd" in drift:
-            weights *= 3.0**task_labels
-    rows = generator.choice(
-        len(inputs), count // 2 if "crowd" in drift else count, False, weights / weights.sum()
-    )
-    rows = np.resize(generator.permutation(rows), count)
+    if "crowd" in drift:  # on every box, high counts and the first subjects become common
+        weights *= 2.0 ** (labels[:, 1] - labels[:, 0])
+    rows = generator.permutation(generator.choice(pool_size, count, False, weights / weights.sum()))
     return change_frames(drift, LabelledData(inputs[rows], tuple(labels[rows].T)), generator)
 
 

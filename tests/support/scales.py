@@ -58,15 +58,15 @@ def create_spec(factory=f"{__name__}:create_backbone"):
     return ModelSpec(TASKS, factory, input_shape=(SIDE, SIDE, 5))
 
 
-def create_frames(row_count, seed, is_dark=False, count_max=50, kind_shares=None):
-    """Channels 0 and 1 show the kind, 2 has one bright pixel per object, and 3 and 4 the flags."""
+def create_frames(row_count, seed, is_dark=False, kind_shares=None):
+    """Channels 0 and 1 show the kind, 2 the count, and 3 and 4 the flags."""
     generator = np.random.default_rng(seed)
     kinds = generator.choice(3, row_count, p=kind_shares)
-    counts = generator.integers(count_max + 1, size=row_count)
+    counts = generator.integers(51, size=row_count)
     flags = generator.integers(4, size=row_count)
     values = generator.normal(80, 8, (row_count, SIDE * SIDE, 5))
     values[..., :2] += 40 * np.eye(3)[kinds][:, None, :2]
-    values[..., 2] += 120 * (generator.random(values.shape[:2]).argsort() < counts[:, None])
+    values[..., 2] += 20 * np.sqrt(counts)[:, None]
     values[..., 3:] += 40 * (flags[:, None] >> np.arange(2) & 1)[:, None]
     if is_dark:
         values *= np.array([0.3, 0.5, 0.4, 0.6, 0.3])

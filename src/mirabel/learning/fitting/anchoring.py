@@ -76,13 +76,14 @@ def _measure_anchors(
     if not (layers or trains_base):
         raise InputError(f"{model.spec.factory} has no trainable layer with a bias to scale")
     rows = np.random.default_rng(0).permutation(len(gate_data))[: scales.ANCHOR_ROW_COUNT]
-    anchoring = scales.Anchoring(layers, trains_base)
+    inputs, anchoring = gate_data.inputs[rows], scales.Anchoring(layers, trains_base)
     labels = np.full((model.task_count, scales.ANCHOR_ROW_COUNT), NO_LABEL, np.int64)
     for task_labels, gate_labels in zip(labels, gate_data.labels, strict=False):
         task_labels[: len(rows)] = gate_labels[rows]
     return model.replace_anchoring(anchoring), {
         **weights,
-        **backbone.measure_anchors(weights, layers, gate_data.inputs[rows]),
+        **backbone.measure_anchors(weights, layers, inputs),
         **{name: np.zeros(anchoring.channel_count, np.float32) for name in scales.PARAMETER_NAMES},
         scales.ANCHOR_LABELS: labels,
+        scales.ANCHOR_VARIATION: np.array([scales.measure_variation(inputs)], np.float32),
     }

@@ -26,7 +26,7 @@ HEAD_WEIGHT = "heads.weight"
 HEAD_BIAS = "heads.bias"
 
 # The width of a soft hinge, as a fraction of the interval between the square roots.
-_INTERVAL_SOFTNESS = 0.1
+_INTERVAL_SOFTNESS = 0.3
 _BIT_INDICES = np.arange(MULTI_LABEL_CLASS_COUNT_MAX)
 
 

@@ -105,7 +105,7 @@ class Model(TaskHeads):
         return (
             types
             | dict.fromkeys(scales.CHANNEL_TENSOR_NAMES, channels)
-            | {scales.ANCHOR_LABELS: labels}
+            | {scales.ANCHOR_LABELS: labels, scales.ANCHOR_VARIATION: TensorType(float32, (1,))}
         )
 
     @functools.cached_property

@@ -29,13 +29,16 @@ ANCHOR_DEVIATION = "anchors.deviation"
 # `[task_count, ANCHOR_ROW_COUNT]`: the labels of the frames that the anchors were measured on.
 ANCHOR_LABELS = "anchors.labels"
 ANCHOR_ROW_COUNT = 256
+ANCHOR_VARIATION = "anchors.variation"  # `[1]`: `measure_variation` of those frames
 
 PARAMETER_NAMES = (GAIN, SHIFT, RUNNING_MEAN, RUNNING_LOG_DEVIATION)
 CHANNEL_TENSOR_NAMES = (*PARAMETER_NAMES, ANCHOR_MEAN, ANCHOR_DEVIATION)
 
-# The largest magnitudes. A constant input has a deviation of zero, which would amplify any other.
-STATISTIC_LIMITS = {RUNNING_MEAN: 16.0, RUNNING_LOG_DEVIATION: math.log(16)}
+# A constant input has a deviation of zero, which would amplify any other input without bound.
+DEVIATION_RATIO_MAX = 16.0
+STATISTIC_LIMITS = {RUNNING_MEAN: 16.0, RUNNING_LOG_DEVIATION: math.log(DEVIATION_RATIO_MAX)}
 
+_RUN_LENGTH = 32
 _LAYER_COUNT_MAX = 4096
 
 
@@ -86,9 +89,20 @@ class ScalableBackbone(Protocol):
         """`weights` are those of the anchored model, not folded."""
 
 
+def measure_variation(inputs: Array) -> float:
+    """Return the standard deviation between rows. Averaging runs of values removes sensor noise."""
+    rows = inputs.reshape(len(inputs), -1)
+    sums = np.add.reduceat(rows, range(0, rows.shape[1], _RUN_LENGTH), axis=1, dtype=np.float32)
+    return math.sqrt(sums.var(axis=0).mean()) / _RUN_LENGTH
+
+
 def fold_scales(anchoring: Anchoring, weights: Weights) -> dict[str, Array]:
     """Return ordinary weights. The tensors of other layers are the same objects as in `weights`."""
-    folded = {name: tensor for name, tensor in weights.items() if name != ANCHOR_LABELS}
+    folded = {
+        name: tensor
+        for name, tensor in weights.items()
+        if name not in (ANCHOR_LABELS, ANCHOR_VARIATION)
+    }
     gain, shift, mean, log_deviation, anchor_mean, anchor_deviation = (
         folded.pop(name).astype(np.float64) for name in CHANNEL_TENSOR_NAMES
     )

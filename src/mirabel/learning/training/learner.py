@@ -5,10 +5,10 @@ from dataclasses import dataclass
 import numpy as np
 
 from mirabel.learning.exchange.updates import TrainingRecord, encode_update
+from mirabel.learning.model import scales
 from mirabel.learning.model.backbone import Array, FloatArray, Weights
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.model import Model
-from mirabel.learning.model.scales import ANCHOR_LABELS
 from mirabel.learning.policy.policies import Policy
 from mirabel.learning.policy.settings import FLOAT_BITS
 from mirabel.learning.training.gradients import Batch, BatchGradient, compute_gradients
@@ -168,10 +168,16 @@ class LocalLearner:
             return self._store.draw_batch(slots, priorities, now_s)
         batch_size, anchor_labels = self._settings.batch_size, None
         if self._model.trains_scales:
-            batch_size, anchor_labels = self._settings.scales.batch_size, weights[ANCHOR_LABELS]
-        return self._store.draw_frames(
+            batch_size, anchor_labels = (
+                self._settings.scales.batch_size,
+                weights[scales.ANCHOR_LABELS],
+            )
+        batch = self._store.draw_frames(
             slots, batch_size, self._task_priorities, anchor_labels, now_s
         )
+        # A covered lens or a frozen frame has nothing to learn, and no usable statistics.
+        variation_min = weights[scales.ANCHOR_VARIATION][0] / scales.DEVIATION_RATIO_MAX
+        return batch if batch and scales.measure_variation(batch.inputs) > variation_min else None
 
     def _compute_gradients(self, state: _Round, batch: Batch) -> BatchGradient:
         if self._model.anchoring is None:

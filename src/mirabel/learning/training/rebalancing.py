@@ -37,6 +37,25 @@ def compute_frame_weights(tasks: Sequence[TaskSpec], labels: Array, anchor_label
     return normalized
 
 
+def draw_strata(
+    tasks: Sequence[TaskSpec],
+    labels: Array,
+    weights: Array,
+    count: int,
+    generator: np.random.Generator,
+) -> Array:
+    """Return up to `count` distinct frames, one from each stratum in the order of their labels.
+
+    Every batch then has the same mean count, which its statistics would otherwise subtract from
+    each estimate.
+    """
+    keys = [labels[index] for index in np.argsort([task.kind == "count" for task in tasks])]
+    order = np.lexsort([generator.random(len(weights)), *keys])  # the last key decides first
+    cumulative = weights[order].cumsum()
+    positions = (np.arange(count) + generator.random(count)) / count * cumulative[-1]
+    return np.unique(order[cumulative.searchsorted(positions)])
+
+
 def _categorize(task: TaskSpec, labels: Array) -> Array:
     """Group counts by their square root, and sets of classes by their size."""
     if task.kind == "count":

@@ -12,7 +12,7 @@ from mirabel.learning.model.spec import NO_LABEL
 from mirabel.learning.policy.settings import TrainingSettings
 from mirabel.learning.training.gradients import Batch
 from mirabel.learning.training.operations import OperationCounter
-from mirabel.learning.training.rebalancing import compute_frame_weights
+from mirabel.learning.training.rebalancing import compute_frame_weights, draw_strata
 from mirabel.learning.training.restyling import Restyler
 
 _RING_CAPACITY_MIN = 64
@@ -144,16 +144,18 @@ class ExampleStore:
         _, first_indices, frames = np.unique(
             self._frame_keys[slots], return_index=True, return_inverse=True
         )
-        if len(first_indices) < batch_size // 2:
-            return None
         labels = np.full((self._task_count, len(first_indices)), NO_LABEL)
         labels[self._task_indices[slots], frames] = self._labels[slots]
-        # The smallest of these keys are a weighted sample without replacement.
-        keys = self._generator.exponential(size=len(first_indices))
+        is_replayed = first_indices >= len(recent_slots)
+        recent, replayed = np.flatnonzero(~is_replayed), np.flatnonzero(is_replayed)
+        if len(recent) < batch_size // 2:
+            return None
+        weights = np.ones(len(recent))
         if anchor_labels is not None:
-            keys /= compute_frame_weights(self._tasks, labels, anchor_labels)
-        keys[first_indices >= len(recent_slots)] = 0  # replayed
-        frames = keys.argsort()[:batch_size]
+            weights = compute_frame_weights(self._tasks, labels[:, recent], anchor_labels)
+        count = batch_size - len(replayed)
+        sample = draw_strata(self._tasks, labels[:, recent], weights, count, self._generator)
+        frames = np.concatenate([recent[sample], replayed])
         task_indices, rows = np.nonzero(labels[:, frames] >= 0)
         inputs = self._read_inputs(slots[first_indices[frames]])
         loss_weights = task_weights[task_indices] / task_weights[task_indices].mean()

@@ -1,0 +1,164 @@
+import msgspec
+import numpy as np
+import pytest
+from torch import nn
+
+from mirabel.common.errors import InputError
+from mirabel.learning.fitting import anchoring
+from mirabel.learning.fitting.anchoring import anchor_model
+from mirabel.learning.fitting.checkpoints import read_checkpoint
+from mirabel.learning.model import scales
+from mirabel.learning.model.model import InvalidModelError, Model
+from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.runtime import torch_scales
+from mirabel.learning.runtime.torch_adapter import TorchBackbone
+from tests.support.learning import create_data, load_small_model
+from tests.support.scales import (
+    SCALES_POLICY,
+    anchor_version_1,
+    create_frames,
+    create_spec,
+    train_version_1,
+)
+
+
+class IrregularNetwork(nn.Module):
+    """Only `norm`, `strided` and `last` can be scaled. `view` fails on a channels-last tensor."""
+
+    def __init__(self):
+        super().__init__()
+        self.normalized = nn.Conv2d(5, 8, 1)
+        self.norm = nn.GroupNorm(2, 8)
+        self.repeated = nn.Conv2d(8, 8, 1)
+        self.unbiased = nn.Conv2d(8, 8, 1, bias=False)
+        self.frozen = nn.Conv2d(8, 8, 1).requires_grad_(False)
+        self.strided = nn.Conv2d(8, 8, 3, stride=2, groups=8)
+        self.last = nn.Linear(72, 6)
+
+    def forward(self, images):
+        values = self.norm(self.normalized(images.permute(0, 3, 1, 2).contiguous()))
+        values = self.frozen(self.unbiased(self.repeated(self.repeated(values))))
+        return self.last(self.strided(values).view(len(images), -1))
+
+
+def create_irregular_backbone(spec):
+    return TorchBackbone(IrregularNetwork, spec)
+
+
+def anchor_irregular_model():
+    model = Model(create_spec(f"{__name__}:create_irregular_backbone"))
+    weights = model.initialize_weights(0)
+    return anchor_model(model, weights, create_frames(64, 1), SCALES_POLICY.training)[:2]
+
+
+def list_layer_names(model):
+    return [layer.weight_name.removesuffix(".weight") for layer in model.anchoring.layers]
+
+
+def test_a_layer_is_scaled_only_if_the_scale_can_be_folded_into_it():
+    assert list_layer_names(anchor_version_1()[0]) == ["norm", "mixer", "block", "pooled"]
+    assert list_layer_names(anchor_irregular_model()[0]) == ["norm", "strided", "last"]
+
+
+def test_anchoring_changes_no_answer_and_leaves_few_parameters():
+    (plain, plain_weights), (model, weights) = train_version_1(), anchor_version_1()
+    assert model.parameter_shapes.keys() == {*scales.PARAMETER_NAMES, "heads.weight", "heads.bias"}
+    assert plain.serialize(model.fold_weights(weights)) == plain.serialize(plain_weights)
+
+
+@pytest.mark.parametrize("create_model", [anchor_version_1, anchor_irregular_model])
+@pytest.mark.parametrize(("has_bfloat16", "tolerance"), [(False, 0.01), (True, 0.1)])
+def test_folded_weights_compute_the_training_pass(
+    create_model, has_bfloat16, tolerance, monkeypatch
+):
+    monkeypatch.setattr(torch_scales, "has_fast_bfloat16", lambda: has_bfloat16)
+    model, weights = create_model()
+    gain, shift = np.random.default_rng(0).normal(0, 0.3, (2, model.anchoring.channel_count))
+    gain, shift = gain.astype(np.float32), shift.astype(np.float32)
+    inputs = create_frames(64, 2, is_dark=True).inputs
+    network = model.backbone.create_scaled_network(weights, model.anchoring)
+    features, mean, log_deviation, run_backward = network.run_forward(inputs, gain, shift)
+    assert np.abs(mean).max() > 0.5
+    trained = weights | dict(
+        zip(scales.PARAMETER_NAMES, (gain, shift, mean, log_deviation), strict=True)
+    )
+    errors = model.prepare(trained).compute_features(inputs) - features
+    assert np.linalg.norm(errors) < tolerance * np.linalg.norm(features)
+    assert all(gradient.any() for gradient in run_backward(features)[:2])
+
+
+def test_the_anchors_are_the_statistics_of_the_gate_data():
+    model, weights = anchor_version_1()
+    network = model.backbone.create_scaled_network(weights, model.anchoring)
+    zeros = weights[scales.GAIN]
+    forward = network.run_forward(create_frames(256, 1).inputs, zeros, zeros)
+    assert max(np.abs(forward.mean).max(), np.abs(forward.log_deviation).max()) < 0.05
+
+
+def test_a_pooled_layer_before_another_layer_has_a_gradient():
+    class Excitation(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.pooled, self.last = nn.Linear(5, 5), nn.Linear(5, 4)
+
+        def forward(self, images):
+            return self.last(images * self.pooled(images.mean((1, 2)))[:, None, None]).amax((1, 2))
+
+    backbone, inputs = TorchBackbone(Excitation, create_spec()), create_frames(8, 0).inputs
+    weights = backbone.initialize_weights(0)
+    layers = backbone.find_scaled_layers(weights, batch_norm_only=False)
+    weights |= backbone.measure_anchors(weights, layers, inputs)
+    network, zeros = (
+        backbone.create_scaled_network(weights, scales.Anchoring(layers)),
+        np.zeros(9, np.float32),
+    )
+    forward = network.run_forward(inputs, zeros, zeros)
+    assert forward.backward(forward.features)[0].all()
+
+
+@pytest.mark.parametrize(
+    ("policy", "is_large", "has_gate_data", "expected"),
+    [
+        (
+            "dpp",
+            True,
+            True,
+            "Boxes train scales, shifts and heads: 438 values for 1,870 parameters",
+        ),
+        ("dpp", False, True, "Boxes train all 1,870 parameters"),
+        ("dpp", True, False, "Boxes train all 1,870 parameters, since the anchors of scales need"),
+        ("lazy-fedavg", True, True, "Boxes train all 1,870 parameters"),
+    ],
+)
+def test_only_a_large_model_with_gate_data_trains_scales(
+    policy, is_large, has_gate_data, expected, monkeypatch
+):
+    if is_large:
+        monkeypatch.setattr(anchoring, "SCALES_PARAMETER_COUNT_MIN", 1000)
+    gate_data = create_frames(40, 1) if has_gate_data else None
+    model, _, note = anchor_model(*train_version_1(), gate_data, get_policy(policy).training)
+    assert note.startswith(expected)
+    assert (model.anchoring is not None) == ("scales, shifts" in expected)
+
+
+def test_an_explicit_request_for_scales_that_cannot_be_met_is_an_error():
+    with pytest.raises(InputError, match="need 32 rows of gate data, and there are 31"):
+        anchor_model(*train_version_1(), create_frames(31, 1), SCALES_POLICY.training)
+    model = load_small_model()
+    with pytest.raises(InputError, match="need a TorchBackbone"):
+        anchor_model(model, model.initialize_weights(0), create_data(64, 0), SCALES_POLICY.training)
+
+
+def test_a_file_names_its_scaled_layers(tmp_path):
+    (plain, _), (model, weights) = train_version_1(), anchor_version_1()
+    content = model.serialize(weights)
+    assert plain.read_architecture(content) is model
+    with pytest.raises(InvalidModelError, match="other scaled layers"):
+        plain.deserialize(content)
+    layers = (scales.ScaledLayer("norm.weight", "norm.bias", 17),)
+    other = plain.replace_anchoring(msgspec.structs.replace(model.anchoring, layers=layers))
+    with pytest.raises(InvalidModelError, match="expected 17 channels"):
+        other.deserialize(other.serialize(weights))
+    (tmp_path / "model").write_bytes(content)
+    with pytest.raises(InputError, match="not folded"):
+        read_checkpoint(tmp_path / "model")
