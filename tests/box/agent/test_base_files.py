@@ -2,6 +2,7 @@
 
 import pytest
 
+from mirabel.box.agent.byte_budget import ByteBudget
 from mirabel.box.serving.models import ModelLoader
 from mirabel.box.storage import models
 from mirabel.common.files import compute_digest
@@ -63,6 +64,21 @@ async def test_a_new_version_does_not_restart_the_download_of_its_base(box, flee
         fleet.commit_version()
         await box.wait_for_requests("/v1/reports", 1)
     assert len(fleet.list_paths(path)) <= 9
+
+
+async def test_the_byte_budget_reserves_room_for_a_version_and_not_for_its_base(
+    box, fleet, monkeypatch
+):
+    sizes = []
+    monkeypatch.setattr(
+        ByteBudget, "allows_transfer", lambda self, *_: sizes.append(self.model_bytes) or True
+    )
+    publish_seed(fleet, 1)
+    await box.boot()
+    await box.wait_for_version(2)
+    await wait_until_async(lambda: sizes[-1] == len(fleet.get_model_bytes(2)))
+    box.state.get_announcement().path.unlink()  # must not stop the next installation
+    await box.wait_for_version(fleet.commit_version().version)
 
 
 async def test_a_corrupt_base_is_never_served_and_is_replaced(box, fleet, tmp_path):

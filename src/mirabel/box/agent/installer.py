@@ -7,6 +7,7 @@ always: verify, fsync the model, fsync the floor, announce.
 """
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable
 
@@ -127,7 +128,8 @@ class ModelInstaller:
         file = self.planner.installed
         if not (file and self._is_minimum_proven and file.version >= self.planner.minimum_version):
             return
-        self._context.budget.model_bytes = self._store.get_path(file).stat().st_size
+        with contextlib.suppress(OSError):
+            self._context.budget.model_bytes = self._store.get_path(file).stat().st_size
         if self._floor and file.version > self._get_announced_version():
             try:
                 await self._context.disk.run(self._floor.write_version, file.version)

@@ -1,0 +1,34 @@
+# Versions share their base weights
+
+**Problem.** A round that trains scales changes 28,000 of ResNet-18's 11 million values, and early
+commits come seconds apart. Deltas were already small, but every version was still a 45 MB file: each
+replica and each box wrote, hashed and fsynced it, and a rollback or a missed delta downloaded it.
+
+| Option | Verdict |
+| --- | --- |
+| Store only deltas, with a whole file now and then | Not built. Every read replays a chain, and retention must keep the chain's start |
+| Keep one file per version, with the frozen tensors first, and store its prefix once | Not built. Digests and downloads stay as they are, but a version's digest is no longer its blob's, so every check of a blob changes. A box that runs 0.2.0 would download 45 MB per version, only to refuse it |
+| Two files: the version's file holds the parameters, and the base file's digest | Chosen |
+
+The digest is a tensor, so it passes from version to version as a buffer does. Closes, deltas,
+manifests, witnesses and the box's file names are unchanged, and work on the small file. A base file
+is one more blob that a version names, which gives it majority storage, repair, pruning and backups
+(P2). A box makes it durable before the file that names it, whose name still bounds the version (P3).
+
+What it costs: `GET /v1/models/{digest}` alone is no longer a whole model, so `export` joins the two
+files and folds the scales. A base file lives for months, so the agent verifies it at each start and
+whenever its inode, size or time changes, and the server verifies the copy that it makes.
+
+**Older releases.** Serving folded weights to 0.2.0 boxes would need a second digest and a 45 MB file
+for each version. Instead `publish` anchors nothing while such a box or replica is known.
+
+**An upgrade.** Once, with three TLS replicas and two boxes as real processes, a ResNet-18 fleet that
+0.2.0 created went through these steps. Every box served each version within 2.5 s of its commit.
+
+| Step | Result |
+| --- | --- |
+| `publish` with one box still on 0.2.0 | Stays a whole model; both boxes serve it |
+| `publish` after its upgrade | Anchored; the probe frame's probabilities are unchanged |
+| Two rounds, then a rollback | 113 kB a version on each box, beside one base file |
+| Rollbacks to version 1, and with one box downgraded, to the anchored version | Refused. With `--force` that box keeps serving its version, and follows after its upgrade |
+| A backup, a restore onto empty disks, and a round | Same answers; the round commits |
