@@ -158,6 +158,7 @@ class ClockSkew(NodeEvent, frozen=True, kw_only=True, tag="clock_skew"):
 class Crash(NodeEvent, frozen=True, kw_only=True, tag="crash"):
     disk: Literal["kept", "empty", "old", "damaged"] = "kept"
     file: FileKind = "any"  # what a "damaged" disk loses
+    waits_for_round: bool = False  # the start moves to the next decision of a round
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -174,6 +175,8 @@ class Pause(NodeEvent, frozen=True, kw_only=True, tag="pause"):
 
 
 class Partition(NodeEvent, frozen=True, kw_only=True, tag="partition"):
+    includes_etcd: bool = True
+
     def __post_init__(self) -> None:
         super().__post_init__()
         if self.coordinator is None:

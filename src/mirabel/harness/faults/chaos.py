@@ -43,8 +43,10 @@ def add_chaos(scenario: Scenario, chaos_seed: int, task_names: Sequence[str]) ->
 def add_damage(scenario: Scenario, seed: int, has_second_record: bool) -> Scenario:
     """Return `scenario` with one coordinator's files damaged in turn, each while a peer lags.
 
-    A minority is killed or cut off, and misses a round. It returns with the damaged coordinator,
-    while the other holders of that round are down or cut off. `add_chaos` then loses no other disk.
+    A minority is killed or cut off. Just after the next round is decided, the others are killed.
+    The minority returns with the damaged coordinator. Either the rest of that round's holders
+    return later, or the damaged coordinator first reaches only its peers' etcd members.
+    `add_chaos` then loses no other disk.
     """
     generator = np.random.default_rng([seed, RandomStream.CHAOS, 2])
     period_s, count = scenario.round_period_s, scenario.coordinator_count
@@ -55,28 +57,27 @@ def add_damage(scenario: Scenario, seed: int, has_second_record: bool) -> Scenar
     damaged, *others = (f"coordinator:{index}" for index in generator.permutation(count))
     events: list[Event] = []
 
-    def draw_outage(target: str, start_s: float, end_s: float) -> Event:
-        kind = Crash if generator.random() < 0.6 else Partition
-        return kind(start_s=start_s, duration_s=round(end_s - start_s, 3), target=target)
+    def add_event(kind: Any, target: str, start_s: float, end_s: float, **keys: Any) -> None:
+        times = {"start_s": round(start_s, 3), "duration_s": round(end_s - start_s, 3)}
+        events.append(kind(target=target, **times, **keys))
 
     interval_s = _DAMAGE_INTERVAL_ROUNDS * period_s
     for index in range(int(scenario.duration_s / interval_s)):
-        start_s = round(index * interval_s + generator.uniform(0.3, 1) * period_s, 3)
-        damage_s = round(start_s + generator.uniform(1.1, 1.6) * period_s, 3)
-        restart_s = damage_s + _REJOIN_DURATION_S / 2
-        holder_return_s = restart_s + generator.uniform(0.5, 1.3) * period_s
+        start_s = index * interval_s + generator.uniform(0.3, 1) * period_s
+        damage_s = start_s + generator.uniform(0.1, 0.8) * period_s
+        restart_s = damage_s + 1.2 * period_s
+        end_s = restart_s + generator.uniform(0.8, 1.6) * period_s
+        file = kinds[generator.integers(len(kinds))]
+        keys = {"disk": "damaged", "file": file, "waits_for_round": True}
+        add_event(Crash, damaged, damage_s, restart_s, **keys)
         generator.shuffle(others)
-        events += [draw_outage(target, start_s, restart_s) for target in others[: count // 2]]
-        events += [draw_outage(item, damage_s, holder_return_s) for item in others[count // 2 :]]
-        events.append(
-            Crash(
-                start_s=damage_s,
-                duration_s=_REJOIN_DURATION_S / 2,
-                target=damaged,
-                disk="damaged",
-                file=kinds[generator.integers(len(kinds))],
-            )
-        )
+        for target in others[: count // 2]:
+            add_event(Crash if generator.random() < 0.6 else Partition, target, start_s, restart_s)
+        if generator.random() < 0.3:
+            add_event(Partition, damaged, restart_s, end_s, includes_etcd=False)
+        else:
+            for target in others[count // 2 :]:
+                add_event(Crash, target, damage_s, end_s, waits_for_round=True)
     return msgspec.structs.replace(scenario, events=(*scenario.events, *events))
 
 

@@ -1,6 +1,8 @@
 """Applies a scenario's events to a local cluster and records when each took effect."""
 
 import asyncio
+import contextlib
+import os
 import random
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -32,6 +34,7 @@ from mirabel.harness.injections import describe_event
 from mirabel.harness.scenario import Scenario
 
 _OLD_DISK_AGE_ROUNDS = 2
+_LOG_POLL_INTERVAL_S = 0.01
 # A native device has no budget to lower, so a throttle stops it for a part of each period.
 _NATIVE_THROTTLE_PERIOD_S = 0.02
 
@@ -79,6 +82,8 @@ class FaultInjector:
         if isinstance(event, Crash) and event.disk == "old":
             snapshots = await self._take_snapshots(index, event)
         await self._clock.sleep_until(event.start_s)
+        if isinstance(event, Crash) and event.waits_for_round:
+            await self._wait_for_decision(min(event.end_s, self._scenario.duration_s))
         replica_ids = self._resolve_coordinators(event) if isinstance(event, NodeEvent) else ()
         injection = describe_event(self._scenario, event, replica_ids)
         self.active_injections[index] = injection
@@ -92,8 +97,10 @@ class FaultInjector:
         elif isinstance(event, Partition):
             indices = [self._coordinator_ids.index(replica_id) for replica_id in replica_ids]
             self._partitions.event_counts[indices] += 1
+            self._partitions.etcd_event_counts[indices] += event.includes_etcd
             await self._clock.sleep_until(injection.end_s)
             self._partitions.event_counts[indices] -= 1
+            self._partitions.etcd_event_counts[indices] -= event.includes_etcd
         elif isinstance(event, DiskHang):
             await self._hang_disks(event, injection)
         elif isinstance(event, ClockSkew):
@@ -106,6 +113,18 @@ class FaultInjector:
             await self._clock.sleep_until(injection.end_s)
         self._writer.append_event(injection)
         del self.active_injections[index]
+
+    async def _wait_for_decision(self, deadline_s: float) -> None:
+        """Follow the coordinators' logs, which is much faster than the polls of their status."""
+        with contextlib.ExitStack() as stack:
+            paths = map(self._layout.get_log_file, self._coordinator_ids)
+            logs = [stack.enter_context(path.open("rb")) for path in paths]
+            for log in logs:
+                log.seek(0, os.SEEK_END)
+            while self._clock.get_time_s() < deadline_s:
+                if any(b'"event":"round_decided"' in log.read() for log in logs):
+                    return
+                await asyncio.sleep(_LOG_POLL_INTERVAL_S)
 
     def _resolve_coordinators(self, event: NodeEvent) -> tuple[str, ...]:
         match event.coordinator:

@@ -11,6 +11,7 @@ import struct
 from pathlib import Path
 
 import numpy as np
+from numpy.typing import NDArray
 
 from mirabel.cluster.layout import FleetLayout
 from mirabel.harness.faults.proxy import OUTAGE_POLL_INTERVAL_S
@@ -32,20 +33,27 @@ class Partitions:
         self.layout = layout
         # How many active events isolate each coordinator. The injector writes, the proxy reads.
         self.event_counts = create_shared_array(coordinator_count, np.int32)
+        self.etcd_event_counts = create_shared_array(coordinator_count, np.int32)
 
-    def create_channel(self, target_index: int, stream: socket.socket) -> "_PeerChannel":
-        return _PeerChannel(self, target_index, stream.getpeername(), stream.getsockname())
+    def create_channel(
+        self, target_index: int, stream: socket.socket, is_etcd: bool = False
+    ) -> "_PeerChannel":
+        counts = self.etcd_event_counts if is_etcd else self.event_counts
+        addresses = stream.getpeername(), stream.getsockname()
+        return _PeerChannel(self.layout, counts, target_index, *addresses)
 
 
 class _PeerChannel:
     def __init__(
         self,
-        partitions: Partitions,
+        layout: FleetLayout,
+        event_counts: NDArray[np.int32],
         target_index: int,
         source_address: tuple[str, int],
         proxy_address: tuple[str, int],
     ) -> None:
-        self._partitions = partitions
+        self._layout = layout
+        self._event_counts = event_counts
         self._target_index = target_index
         self._addresses = (source_address, proxy_address)
         self._source_index: int | None = None
@@ -58,7 +66,7 @@ class _PeerChannel:
             await asyncio.sleep(OUTAGE_POLL_INTERVAL_S)
 
     def _is_blocked(self) -> bool:
-        counts = self._partitions.event_counts
+        counts = self._event_counts
         if not counts.any():
             return False
         if self._source_index is None:
@@ -70,7 +78,7 @@ class _PeerChannel:
 
     def _find_source(self) -> int | None:
         if inode := find_socket_inode(*self._addresses):
-            for index, node in enumerate(self._partitions.layout.read_nodes().coordinators):
+            for index, node in enumerate(self._layout.read_nodes().coordinators):
                 if any(_owns_socket(pid, inode) for pid in node.pids):
                     return index
         return None

@@ -82,11 +82,13 @@ def plan_proxies(
 ) -> list[list[Route]]:
     """Return the routes of each proxy process."""
     peer_routes = [
-        Route(proxy_port, port, functools.partial(partitions.create_channel, index))
+        Route(
+            proxy_port, port, functools.partial(partitions.create_channel, index, is_etcd=is_etcd)
+        )
         for index, coordinator in enumerate(plan.coordinators)
-        for proxy_port, port in (
-            (coordinator.replica_proxy_port, coordinator.port),
-            (coordinator.etcd_proxy_port, coordinator.etcd_peer_port),
+        for proxy_port, port, is_etcd in (
+            (coordinator.replica_proxy_port, coordinator.port, False),
+            (coordinator.etcd_proxy_port, coordinator.etcd_peer_port, True),
         )
         if proxy_port is not None
     ]
