@@ -15,7 +15,6 @@ import aiohttp
 import msgspec
 
 from mirabel.common.backoff import generate_backoffs
-from mirabel.common.connection_pool import LifoConnector
 from mirabel.common.files import Bytes
 from mirabel.wire.boxes import (
     BASE_VERSION_HEADER,
@@ -76,7 +75,7 @@ def create_session(
 ) -> aiohttp.ClientSession:
     """Create a session that sends no optional header. Several clients may share it."""
     return aiohttp.ClientSession(
-        connector=LifoConnector(
+        connector=aiohttp.TCPConnector(
             ssl=ssl_context or True,
             limit=0,
             keepalive_timeout=KEEPALIVE_S,

@@ -18,7 +18,6 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from mirabel.common.connection_pool import LifoConnector
 from mirabel.common.files import Bytes
 from mirabel.coordinator.api.append_batches import (
     BATCHES_IN_FLIGHT_MAX,
@@ -104,7 +103,7 @@ class PeerClient:
             for peer_id, state in self.states.items()
         }
         self._session = aiohttp.ClientSession(
-            connector=LifoConnector(ssl=context or True, limit=0, keepalive_timeout=240),
+            connector=aiohttp.TCPConnector(ssl=context or True, limit=0, keepalive_timeout=240),
             headers=headers,
             cookie_jar=aiohttp.DummyCookieJar(),
             timeout=aiohttp.ClientTimeout(),

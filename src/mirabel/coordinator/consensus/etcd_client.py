@@ -11,7 +11,6 @@ from typing import Any, NamedTuple
 import aiohttp
 import msgspec
 
-from mirabel.common.connection_pool import LifoConnector
 from mirabel.common.files import compute_digest
 from mirabel.common.structs import Message
 from mirabel.coordinator.metadata import MetadataUnavailableError
@@ -68,7 +67,7 @@ class EtcdGateway:
     def __init__(self, url: str, tls_context: ssl.SSLContext, timeout_s: float) -> None:
         self._timeout_s = timeout_s
         self._url = url
-        self._session = aiohttp.ClientSession(connector=LifoConnector(ssl=tls_context))
+        self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=tls_context))
 
     async def call(
         self, method: str, request: Json | KeyRange, timeout_s: float | None = None
