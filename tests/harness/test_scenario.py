@@ -3,8 +3,8 @@ from typing import get_args
 import pytest
 
 from mirabel.common.errors import InputError
-from mirabel.harness.events import Crash, Drift, Event
-from mirabel.harness.faults.chaos import add_chaos
+from mirabel.harness.events import Crash, Drift, Event, FileKind
+from mirabel.harness.faults.chaos import add_chaos, add_damage
 from mirabel.harness.scenario import DEFAULT_TASK_MIX, list_bundled_scenarios, load_scenario
 from tests.support.scenarios import create_event, create_scenario
 
@@ -96,3 +96,14 @@ def test_chaos_has_every_kind_and_loses_only_a_minority_of_disks(coordinator_cou
         crashes = [crash for crash in scenario.select_events(Crash) if crash.coordinator]
         loss_counts.add(sum(crash.disk != "kept" for crash in crashes))
     assert max(loss_counts) == coordinator_count // 2
+
+
+def test_damage_reaches_every_kind_of_file_on_one_coordinator_a_run():
+    base = create_scenario(coordinator_count=3, duration_s=60, round_period_s=4)
+    kinds = set()
+    for seed in range(20):
+        scenario = add_chaos(add_damage(base, seed, True), seed, list(DEFAULT_TASK_MIX))
+        crashes = [crash for crash in scenario.select_events(Crash) if crash.coordinator]
+        assert len({crash.target for crash in crashes if crash.disk != "kept"}) == 1
+        kinds |= {crash.file for crash in crashes}
+    assert kinds == set(get_args(FileKind))

@@ -10,6 +10,7 @@ import collections
 import contextlib
 from collections.abc import Callable
 
+from mirabel.common.backoff import generate_backoffs
 from mirabel.coordinator.config import CoordinatorConfig, ReplicaAddress
 from mirabel.coordinator.consensus.etcd_client import (
     ALL_KEYS,
@@ -24,7 +25,8 @@ from mirabel.coordinator.consensus.log_record import LogRecord
 from mirabel.coordinator.consensus.peers import Confirmation, ConfirmRequest, PeerClient, PeerError
 from mirabel.coordinator.metadata import MetadataUnavailableError
 
-RETRY_INTERVAL_S = 0.1
+TIMEOUT_PER_RECORD_S = 0.0005
+RETRY_BACKOFF_RANGE_S = (0.05, 1.0)
 # Every read is confirmed anyway. This finds damage in keys that are seldom read.
 DATABASE_CHECK_INTERVAL_S = 60.0
 LOG_RECORD_INTERVAL_S = 0.5
@@ -57,7 +59,7 @@ class Agreement:
         await self._observe_revision(result.key_range.revision)
         own_digest = result.compute_digest()
         request = ConfirmRequest(result.key_range, self._record.own_position.last_index)
-        timeout_s = 3 * self._gateway.get_timeout_s(result.key_range)
+        timeout_s = 3 * self._peers.timeout_s + TIMEOUT_PER_RECORD_S * len(result.raw_records)
 
         async def collect_vote(replica: ReplicaAddress) -> str | Exception:
             try:
@@ -112,7 +114,7 @@ class Agreement:
     async def verify_database(self, report_wait: Callable[[str], None]) -> None:
         """Return once a majority has confirmed every key, or raise `DamagedDatabaseError`."""
         self._observed_revision = 0  # a new member may have fewer revisions than a damaged one
-        while True:
+        for backoff_s in generate_backoffs(*RETRY_BACKOFF_RANGE_S):
             try:
                 await self.confirm_result(await self._gateway.read_range(ALL_KEYS))
                 return self._has_disagreed.clear()
@@ -120,7 +122,7 @@ class Agreement:
                 raise
             except MetadataUnavailableError as error:
                 report_wait(str(error))
-            await asyncio.sleep(RETRY_INTERVAL_S)
+            await asyncio.sleep(backoff_s)
 
     async def wait_for_next_check(self) -> None:
         with contextlib.suppress(TimeoutError):

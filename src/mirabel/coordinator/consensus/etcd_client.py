@@ -95,13 +95,11 @@ class EtcdGateway:
             f"etcd {method}: {reason}"
         )
 
-    def get_timeout_s(self, key_range: KeyRange) -> float:
-        return BULK_TIMEOUT_S if key_range.has_all_keys else self._timeout_s
-
     async def read_range(self, key_range: KeyRange, timeout_s: float | None = None) -> RangeResult:
         """Read linearizably. etcd fails pending reads when the leader changes, so retry those."""
         loop = asyncio.get_running_loop()
-        deadline_s = loop.time() + (timeout_s or self.get_timeout_s(key_range))
+        timeout_s = timeout_s or (BULK_TIMEOUT_S if key_range.has_all_keys else self._timeout_s)
+        deadline_s = loop.time() + timeout_s
         while True:
             try:
                 reply = await self.call("kv/range", key_range, round(deadline_s - loop.time(), 3))
