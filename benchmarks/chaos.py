@@ -12,6 +12,7 @@ machines, concatenate those files and pass the result to `--report`.
 """
 
 import argparse
+import itertools
 import json
 import os
 import queue
@@ -27,11 +28,12 @@ import psutil
 
 from mirabel.common.toml_files import encode_toml
 from mirabel.harness.checks.progress import RESUME_TIMEOUT_S, measure_resume_delays
+from mirabel.harness.events import Drift
 from mirabel.harness.faults.chaos import add_damage
 from mirabel.harness.history.events import Injection, read_events
-from mirabel.harness.scenario import load_scenario
+from mirabel.harness.scenario import DEFAULT_TASK_MIX, load_scenario
 
-DAMAGE_RUN_DURATION_S = 60
+DRIFT_DURATION_S = 20
 
 
 def build_command(seed, directory, arguments):
@@ -39,7 +41,14 @@ def build_command(seed, directory, arguments):
     if seed % 5 == 4:
         scenario = msgspec.structs.replace(scenario, coordinator_count=5)
     if arguments.damage:
-        scenario = msgspec.structs.replace(scenario, duration_s=DAMAGE_RUN_DURATION_S)
+        # Without a drift most rounds have no updates, and so no receipt or version to lose.
+        drifts = [
+            Drift(start_s=start_s, duration_s=DRIFT_DURATION_S, task=task)
+            for start_s, task in zip(itertools.count(0, DRIFT_DURATION_S), DEFAULT_TASK_MIX)
+        ]
+        scenario = msgspec.structs.replace(
+            scenario, duration_s=len(drifts) * DRIFT_DURATION_S, events=(*scenario.events, *drifts)
+        )
         scenario = add_damage(scenario, seed, has_second_record)
     scenario_file = directory / "scenario.toml"
     scenario_file.write_bytes(encode_toml(scenario))

@@ -117,7 +117,8 @@ class Agreement:
         for backoff_s in generate_backoffs(*RETRY_BACKOFF_RANGE_S):
             try:
                 await self.confirm_result(await self._gateway.read_range(ALL_KEYS))
-                return self._has_disagreed.clear()
+                self._has_disagreed.clear()
+                return
             except DamagedDatabaseError:
                 raise
             except MetadataUnavailableError as error:

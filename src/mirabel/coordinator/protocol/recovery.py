@@ -32,7 +32,7 @@ from mirabel.coordinator.storage.upload_log import UploadLog
 logger = logging.getLogger(__name__)
 
 INCARNATION_PREFIX = "incarnations/"
-COPY_CONCURRENCY = 8
+COPY_CONCURRENCY = 64  # each copy takes a round trip, and a full round has thousands
 
 
 async def begin_incarnation(metadata: MetadataStore, replica_id: str) -> dict[str, int]:

@@ -72,7 +72,7 @@ def add_damage(scenario: Scenario, seed: int, has_second_record: bool) -> Scenar
         add_event(Crash, damaged, damage_s, restart_s, **keys)
         generator.shuffle(others)
         for target in others[: count // 2]:
-            add_event(Crash if generator.random() < 0.6 else Partition, target, start_s, restart_s)
+            add_event(Crash if generator.random() < 0.8 else Partition, target, start_s, restart_s)
         if generator.random() < 0.3:
             add_event(Partition, damaged, restart_s, end_s, includes_etcd=False)
         else:

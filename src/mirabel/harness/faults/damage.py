@@ -11,7 +11,7 @@ from mirabel.harness.events import FileKind
 
 _PAGE_BYTES = 4096
 _SECTOR_BYTES = 512
-_TAIL_SECTOR_COUNT_MAX = 8
+_TAIL_SECTOR_COUNT_MAX = 6
 _NEWEST_FILE_COUNT = 4  # older uploads and blobs are seldom read again
 _PATTERNS: dict[FileKind, str] = {
     "etcd_log": "etcd-wal*/*/*.wal",

@@ -1,8 +1,6 @@
 """Applies a scenario's events to a local cluster and records when each took effect."""
 
 import asyncio
-import contextlib
-import os
 import random
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -34,7 +32,7 @@ from mirabel.harness.injections import describe_event
 from mirabel.harness.scenario import Scenario
 
 _OLD_DISK_AGE_ROUNDS = 2
-_LOG_POLL_INTERVAL_S = 0.01
+_POLL_INTERVAL_S = 0.01
 # A native device has no budget to lower, so a throttle stops it for a part of each period.
 _NATIVE_THROTTLE_PERIOD_S = 0.02
 
@@ -53,6 +51,7 @@ class FaultInjector:
         partitions: Partitions,
         writer: EventWriter,
         get_leader_id: Callable[[], str],
+        count_rounds: Callable[[], int],
         is_native: bool = False,
     ) -> None:
         files = RunFiles(cluster.layout.directory)
@@ -67,6 +66,7 @@ class FaultInjector:
         self._partitions = partitions
         self._writer = writer
         self._get_leader_id = get_leader_id
+        self._count_rounds = count_rounds
         self._coordinator_ids = list(map(format_coordinator_id, range(scenario.coordinator_count)))
         self._disk_lock = asyncio.Lock()  # keeps a snapshot and a disk's replacement apart
         self._skews: dict[int, tuple[float, Sequence[str]]] = {}  # by event index, oldest first
@@ -115,16 +115,10 @@ class FaultInjector:
         del self.active_injections[index]
 
     async def _wait_for_decision(self, deadline_s: float) -> None:
-        """Follow the coordinators' logs, which is much faster than the polls of their status."""
-        with contextlib.ExitStack() as stack:
-            paths = map(self._layout.get_log_file, self._coordinator_ids)
-            logs = [stack.enter_context(path.open("rb")) for path in paths]
-            for log in logs:
-                log.seek(0, os.SEEK_END)
-            while self._clock.get_time_s() < deadline_s:
-                if any(b'"event":"round_decided"' in log.read() for log in logs):
-                    return
-                await asyncio.sleep(_LOG_POLL_INTERVAL_S)
+        """Wait until the history has one more round, so that losing it would be noticed."""
+        round_count = self._count_rounds()
+        while self._count_rounds() == round_count and self._clock.get_time_s() < deadline_s:
+            await asyncio.sleep(_POLL_INTERVAL_S)
 
     def _resolve_coordinators(self, event: NodeEvent) -> tuple[str, ...]:
         match event.coordinator:

@@ -188,6 +188,7 @@ async def _play_scenario(
             partitions,
             writer,
             observer.get_leader_id,
+            lambda: len(observer.manifests),
             options.device == "native",
         )
         sampler = ResourceSampler(cluster, shards.list_pids(), clock, writer)
