@@ -47,6 +47,7 @@ logger = logging.getLogger(__name__)
 warnings.filterwarnings("ignore", "The given NumPy array is not writable", module=r"mirabel\.")
 
 _ROUNDING_ERROR = 1e-5  # relative, after the sums of a few layers in float32
+_BLOCK_SIDE = 8
 _PASS_VALUE_COUNT_MAX = 1 << 20  # input values; a larger pass is no faster per row
 
 
@@ -202,7 +203,7 @@ class TorchBackbone:
         A trace keeps as a constant what the module reads through `.data`, and may miss an
         in-place write through a view, so a graph that suits one version need not suit the next.
         """
-        inputs = create_probe_inputs(self._spec, 2)[1:]  # the dimmer row
+        inputs = _create_block_inputs(self._spec)
         session, precision = None, "fp32"
         if INT8_RANGES in weights:
             calibration = weights[INT8_RANGES].tobytes()
@@ -285,6 +286,15 @@ def _check_module(module: Any, spec: ModelSpec) -> None:
                 f"model {spec.factory!r}: tensor {name!r} is uninitialised, bfloat16 or not on "
                 "the CPU; run a lazy module once, and return module.float().cpu()"
             )
+
+
+def _create_block_inputs(spec: ModelSpec) -> Array:
+    """Return one row of constant blocks. Filters average plain noise out, which hides overflow."""
+    inputs = create_probe_inputs(spec, 1)
+    for axis, size in enumerate(inputs.shape):
+        if size > _BLOCK_SIDE:
+            inputs = inputs.take(np.arange(size) // _BLOCK_SIDE, axis)
+    return inputs
 
 
 def _perturb_weights(weights: Weights) -> Weights:

@@ -4,6 +4,7 @@ A module may cache what it derives from its weights, so one never holds two sets
 """
 
 import copy
+from collections import OrderedDict
 from collections.abc import Callable
 from typing import Any
 
@@ -16,18 +17,12 @@ SCRIPT_MODULE_TYPE = getattr(torch.jit, "ScriptModule", ())  # PyTorch is removi
 
 def create_template(module: Any) -> Any:
     """Copy a module that has not run, with parameters that take no memory."""
-    placeholders = {
-        id(tensor): torch.nn.Parameter(
-            tensor.new_zeros(()).expand(tensor.shape), tensor.requires_grad
-        )
-        for tensor in module.parameters()
-    }
-    return _reset_mode(copy.deepcopy(module, placeholders))
+    return _reset_mode(_copy_structure(module))
 
 
 def copy_template(template: Any, weights: Weights) -> Any:
     """Return a module whose tensors are views of `weights`."""
-    module = copy.deepcopy(template)
+    module = _copy_structure(template)
     for name, tensor in get_tensors(module).items():
         tensor.data = torch.from_numpy(weights[name])
     return module
@@ -55,6 +50,23 @@ def get_arrays(module: Any) -> dict[str, Array]:
     return {
         name: tensor.detach().contiguous().numpy() for name, tensor in get_tensors(module).items()
     }
+
+
+def _copy_structure(module: Any) -> Any:
+    placeholders = {
+        id(tensor): torch.nn.Parameter(
+            tensor.new_zeros(()).expand(tensor.shape), tensor.requires_grad
+        )
+        for tensor in module.parameters()
+    }
+    # Each module has a dozen empty tables of hooks, on which `deepcopy` would spend most time.
+    tables = {
+        id(value): value.copy()
+        for child in module.modules()
+        for value in vars(child).values()
+        if type(value) is OrderedDict and not value
+    }
+    return copy.deepcopy(module, placeholders | tables)
 
 
 def _reset_mode(module: Any) -> Any:
