@@ -75,4 +75,4 @@ def test_announcement_crosses_a_fork():
     state = SharedState(MODEL)
     assert state.get_announcement() is None
     os.waitpid(fork_process(lambda: state.announce_model(3, Path("/models/é"), 2)), 0)
-    assert state.get_announcement() == (3, Path("/models/é"), 2)
+    assert state.get_announcement() == (3, Path("/models/é"), 2, None, ())

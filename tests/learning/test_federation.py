@@ -7,6 +7,7 @@ import pytest
 
 from mirabel.learning.aggregation.closing import BaseVersion, RoundCloser
 from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.variants.selection import VariantSelector
 from mirabel.learning.variants.variant_learner import VariantLearner
 from mirabel.scheduling.costs import ComputeCosts
 from tests.support.learning import (
@@ -28,6 +29,7 @@ class Fleet:
         self._learners = [
             VariantLearner(MODEL, policy, ComputeCosts(), i) for i in range(box_count)
         ]
+        self._selectors = [VariantSelector(MODEL.task_count) for _ in range(box_count)]
         self._now_s = 0.0
         self._served = [(0, 1)] * box_count  # each box's variant and version
         self.base = BaseVersion(1, self._closer.create_table(weights), {0: weights})
@@ -57,22 +59,30 @@ class Fleet:
     def _train_box(self, index, distribution, label_offset):
         learner, (version, table, weights, _) = self._learners[index], self.base
         offer, variant = table.create_offer(version, f"box-{index}"), self.get_variant(index)
-        learner.start_round(weights[variant], offer, variant)
+        selector = self._selectors[index]
+        selector.start_model(offer, variant, self._now_s)
+        learner.start_round(weights[variant], version, variant)
         for now_s in self._now_s + np.arange(0, 120, 12):
             for task, class_count in enumerate(MODEL.class_counts):
                 data = create_data(12, [int(now_s), index, task], distribution * (task == 0))
                 labels = tuple((column + label_offset) % class_count for column in data.labels)
                 data = replace(data, labels=labels)
                 examples = serve_examples(MODEL, weights[variant], data, task, version, variant)
+                selector.observe_labels(examples, now_s)
+                selector.review_choice(now_s)
+                learner.set_focus(selector.get_focus())
                 learner.add_examples(examples, now_s)
+            if trial := selector.trial:
+                step = learner.plan_trial(trial, {key: weights[key] for key in trial.variants})
+                selector.record_trial(learner.run_step(step), now_s)
+            if selector.requested_variant is not None:
+                variant = selector.requested_variant
+                selector.start_model(offer, variant, now_s)
+                learner.start_round(weights[variant], version, variant)
+                learner.set_focus(selector.get_focus())
             for _ in range(12):
                 if step := learner.plan_step(now_s):
                     learner.run_step(step)
-                if (request := learner.get_request(now_s)) and request.action == "try":
-                    learner.add_candidate(request.variant, weights[request.variant])
-                elif request:
-                    variant = request.variant
-                    learner.start_round(weights[variant], offer, variant)
         self._served[index] = (variant, version)
         return learner.build_update()
 

@@ -1,124 +1,292 @@
-"""Detection and the choice of a variant. A model here is its error rate on the box's labels."""
+"""A box's choice of a variant. A model here is its error rate on the box's labels."""
 
 import numpy as np
 import pytest
+from hypothesis import given, settings, strategies
+from msgspec.structs import replace
 
 from mirabel.learning.exchange.variants import VariantOffer, VersionOffer
-from mirabel.learning.variants.selection import LabelledRow, VariantSelector
-from mirabel.scheduling.detection import ALARM_SCORE, ErrorDetector
+from mirabel.learning.model.examples import Examples
+from mirabel.learning.variants.selection import VariantSelector
+from mirabel.learning.variants.signatures import ALL_TASKS_CAMERA, SAMPLE_VALUE_COUNT
+from mirabel.learning.variants.trials import TrialResult, TrialRows, TrialScore
+
+DAY, NIGHT, FOG = 120, 60, 180  # mean brightness
+
+
+def create_offer(variant, contributor_count=10, task_indices=(0,), **fields):
+    return VariantOffer(variant, 3, task_indices, contributor_count, (0.2, 0.2), **fields)
 
 
 class Box:
-    """Gets a label for task 0 every second, and acts on every request as an agent would."""
+    """Gets one label a second for each of `tasks`, and acts on the selector as an agent would."""
 
-    def __init__(self, *variants, start_variant=0):
-        self.offer = VersionOffer(5, variants, error_rates=(0.1, 0.1))
-        self.selector = VariantSelector(2)
-        self.selector.start_model({"variant": start_variant}, self.offer, start_variant)
-        self.generator = np.random.default_rng(0)
+    def __init__(self, *variants, start_variant=0, tasks=(0,), error_rate=0.1, seed=0):
+        self.offer = VersionOffer(5, variants, error_rates=(error_rate,) * 2)
+        self.selector, self.rows = VariantSelector(2), TrialRows()
+        self.selector.start_model(self.offer, start_variant, 0.0)
+        self.selector.take_switches()
+        self.generator = np.random.default_rng(seed)
+        self.tasks, self.cameras = tasks, tasks
         self.now_s = 0.0
-        self.downloads = []
-        self.trial_row_count = 0
+        self.trials = []
 
-    def run(self, duration_s, error_rates, has_compute=True):
+    def run(self, duration_s, error_rates, brightness=DAY, has_compute=True):
+        """`error_rates` is by variant. It and `brightness` may be a dict by task."""
         selector = self.selector
         for _ in range(duration_s):
             self.now_s += 1
-            # One draw per input, so that a better model is right wherever a worse one is.
-            difficulty = self.generator.random()
-            is_wrong = difficulty < error_rates[selector.variant]
-            selector.observe_row(LabelledRow(self.now_s, 0, difficulty, 0, is_wrong))
-            if has_compute and (trial := selector.plan_trial(self.now_s)):
-                rate = error_rates[trial.weights["variant"]]
-                selector.record_trial(trial, [row.input < rate for row in trial.rows])
-                self.trial_row_count += len(trial.rows)
-            if request := selector.get_request(self.now_s):
-                weights = {"variant": request.variant}
-                if request.action == "try":
-                    self.downloads.append(request.variant)
-                    selector.add_candidate(request.variant, weights)
-                else:
-                    selector.start_model(weights, self.offer, request.variant)
+            for camera in self.cameras:
+                mean = brightness[camera] if isinstance(brightness, dict) else brightness
+                samples = self.generator.normal(mean, 30, (8, SAMPLE_VALUE_COUNT))
+                selector.observe_frames(camera, samples, self.now_s)
+            rates = error_rates if isinstance(error_rates, dict) else [error_rates] * 2
+            for task in self.tasks:
+                variant = 0 if task in selector.stable_task_indices else selector.variant
+                # One draw per input, so that a better model is right wherever a worse one is.
+                difficulty = self.generator.random()
+                is_wrong = difficulty < rates[task][variant]
+                self.add_label(task, is_wrong, self.offer.version, variant, difficulty)
+            selector.review_choice(self.now_s)
+            if has_compute and selector.trial:
+                self._run_trial(selector.trial, rates)
+            if selector.requested_variant is not None:
+                selector.start_model(self.offer, selector.requested_variant, self.now_s)
         return selector.variant
 
+    def add_label(self, task, is_wrong, version, variant=0, difficulty=0.0):
+        values = ([difficulty], task, 0, is_wrong, version, variant)
+        examples = Examples(*(np.array([value]) for value in values))
+        self.selector.observe_labels(examples, self.now_s)
+        self.rows.add_examples(examples, self.now_s)
 
-def create_offer(variant, contributor_count=10, task_index=0):
-    return VariantOffer(variant, 3, (task_index,), contributor_count)
+    def start_version(self, variant, **changes):
+        self.offer = replace(self.offer, version=self.offer.version + 1, **changes)
+        self.selector.start_model(self.offer, variant, self.now_s)
 
+    def take_reasons(self):
+        return [switch.reason for switch in self.selector.take_switches()]
 
-def list_scores(error_rates, seed):
-    detector, scores = ErrorDetector(0.1, 20), []
-    for is_wrong in np.random.default_rng(seed).random(len(error_rates)) < error_rates:
-        detector.observe_label(is_wrong, len(scores))
-        scores.append(detector.score)
-    return scores
-
-
-@pytest.mark.parametrize(("error_rate", "label_count_max"), [(0.7, 15), (0.35, 60)])
-def test_a_rise_is_detected(error_rate, label_count_max):
-    rates = [0.1] * 100 + [error_rate] * 100
-    scores = np.median([list_scores(rates, seed) for seed in range(21)], axis=0)
-    assert scores[99] < ALARM_SCORE <= scores[100 + label_count_max]
-
-
-def test_a_slow_rise_is_detected():
-    assert list_scores(np.linspace(0.1, 0.5, 5000), 0)[-1] >= ALARM_SCORE
-
-
-@pytest.mark.parametrize("error_rate", [0.02, 0.1, 0.25])
-def test_a_steady_error_rate_rarely_alarms_even_if_the_class_mix_is_hard(error_rate):
-    scores = np.array([list_scores([error_rate] * 500, seed) for seed in range(50)])
-    assert np.mean(scores >= ALARM_SCORE) < 0.05
+    def _run_trial(self, trial, rates):
+        self.trials.append(trial)
+        rows = self.rows.select_rows(trial, self.selector.variant)
+        was_wrong, scores = np.array([row.is_wrong for row in rows]), []
+        for variant in trial.variants if rows else ():
+            is_wrong = np.array([row.input[0] < rates[row.task_index][variant] for row in rows])
+            counts = np.sum(was_wrong > is_wrong), np.sum(is_wrong > was_wrong)
+            scores.append(TrialScore(variant, *counts, is_wrong.mean()))
+        self.selector.record_trial(TrialResult(trial, tuple(scores)), self.now_s)
 
 
-def test_a_box_without_a_drift_downloads_and_tries_nothing():
+def meet_night(*variants, **options):
+    """Return a box that has had a day on the stable model, and then a night on variant 1."""
+    box = Box(create_offer(1), *variants, **options)
+    box.run(60, [0.1, 0.3, 0.9])
+    assert box.run(90, [0.7, 0.2, 0.9], NIGHT) == 1
+    assert box.take_reasons() == ["labels"]
+    return box
+
+
+def test_a_box_without_a_drift_tries_nothing():
     box = Box(create_offer(1))
-    assert (box.run(600, [0.1, 0.3]), box.downloads, box.trial_row_count) == (0, [], 0)
+    assert (box.run(600, [0.1, 0.3]), box.trials) == (0, [])
 
 
-def test_a_drifted_box_moves_to_the_variant_that_fits_and_returns_afterwards():
-    box = Box(create_offer(1, 30), create_offer(2), create_offer(3, task_index=1))
+def test_a_drifted_box_moves_to_the_best_variant_for_its_task_and_then_tries_no_more():
+    box = Box(create_offer(1, 30), create_offer(2), create_offer(3, task_indices=(1,)))
     box.run(100, [0.1, 0.3, 0.3, 0.3])
-    assert box.run(40, [0.7, 0.7, 0.2, 0.7]) == 2
-    assert box.run(600, [0.7, 0.7, 0.2, 0.7]) == 2
-    assert set(box.downloads) == {1, 2}
-    assert box.trial_row_count < 500
-    assert box.run(90, [0.1, 0.3, 0.15, 0.3]) == 0
+    assert box.run(25, [0.9, 0.3, 0.0, 0.0], NIGHT) == 2
+    box.run(600, [0.9, 0.3, 0.0, 0.0], NIGHT)
+    assert {trial.variants for trial in box.trials if trial.created_at_s > 125} <= {(0,)}
+    assert {trial.variants for trial in box.trials if trial.created_at_s > 160} == set()
+    assert box.trials[0].variants == (1, 2)
 
 
-@pytest.mark.parametrize(("variant_error_rate", "expected"), [(0.01, 1), (0.4, 0)])
-def test_a_box_whose_error_is_high_but_steady_tries_a_new_variant(variant_error_rate, expected):
-    box = Box()
-    box.run(300, [0.27])
-    assert box.selector.detectors[0].score < 3
-    for version in range(6, 10):
-        box.offer = VersionOffer(version, (VariantOffer(1, 6, (0,), 10),))
-        box.selector.start_model({"variant": box.selector.variant}, box.offer, box.selector.variant)
-        box.run(40, [0.27, variant_error_rate])
-    assert box.selector.variant == expected
-    assert 1 <= len(box.downloads) <= 1 + expected
+def test_a_box_that_no_variant_fits_stays_and_tries_a_few_times_in_each_version():
+    box = Box(create_offer(1))
+    assert box.run(300, [0.7, 0.65]) == 0
+    assert 2 <= len(box.trials) <= 4
+    box.start_version(0)
+    assert box.run(1, [0.7, 0.1]) == 1
 
 
-def test_a_drifted_box_does_not_rejoin_the_stable_model_because_its_variant_is_worse():
+def test_inputs_alone_end_a_drift_and_find_its_variant_again():
+    box = meet_night()
+    box.tasks = ()
+    assert [box.run(3, [], brightness) for brightness in (DAY, NIGHT, FOG, DAY)] == [0, 1, 0, 0]
+    assert box.take_reasons() == ["inputs"] * 3
+    assert box.selector.get_focus().onsets_s[0] > 150
+
+
+def test_inputs_halfway_between_two_conditions_change_nothing():
+    box = meet_night()
+    box.tasks = ()
+    box.run(200, [], (DAY + NIGHT) / 2 + 3)
+    assert box.take_reasons() == []
+
+
+def test_the_frames_of_a_drift_do_not_become_the_stable_model_s_signature():
+    box = Box(create_offer(1))
+    box.run(40, [0.1, 0.9])
+    box.run(200, [0.7, 0.9], NIGHT)
+    box.start_version(1)
+    box.run(40, [0.7, 0.2], NIGHT)
+    assert box.run(3, [0.1, 0.1], DAY) == 0
+
+
+def test_labels_veto_a_signature_for_good():
+    box = meet_night()
+    assert box.run(300, [0.7, 0.2], DAY) == 1
+    assert box.take_reasons() == ["inputs", "labels"]
+
+
+def test_the_signature_of_an_evicted_variant_is_forgotten():
+    box = meet_night()
+    box.start_version(0, variants=(replace(create_offer(1), created_version=6),))
+    assert box.run(10, [0.1, 0.1], NIGHT) == 0
+    assert box.take_reasons() == ["withdrawn"]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_box_stays_on_its_variant_in_mid_drift_though_the_stable_model_ties(seed):
+    box = Box(create_offer(1), start_variant=1, error_rate=0.27, seed=seed)
+    assert box.run(1500, [0.5, 0.45]) == 1
+    assert box.trials
+    assert box.take_reasons() == []
+
+
+def test_a_drift_without_a_signature_ends_after_two_ties():
     box = Box(create_offer(1), start_variant=1)
-    assert box.run(1000, [0.45, 0.6]) == 1
-    assert box.downloads == [0]
+    assert [box.run(40, [0.02, 0.02]) for _ in range(2)] == [1, 0]
 
 
-def test_a_box_with_no_compute_for_a_trial_still_moves():
-    assert Box(create_offer(1)).run(40, [0.7, 0.2], has_compute=False) == 1
+def test_a_box_returns_at_once_if_its_variant_alarms_and_the_stable_model_wins():
+    box = Box(create_offer(1), start_variant=1)
+    assert box.run(20, [0.1, 0.9]) == 0
 
 
-def test_of_two_equal_variants_the_smaller_joins_the_larger():
-    offers = (create_offer(1, 3), create_offer(2, 30))
-    assert [Box(*offers, start_variant=v).run(60, [0.7, 0.2, 0.2]) for v in (1, 2)] == [2, 2]
+def test_a_box_with_no_compute_for_a_trial_moves_to_the_largest_variant():
+    box = Box(create_offer(1, 3), create_offer(2, 30))
+    assert box.run(30, [0.7, 0.2, 0.2], has_compute=False) == 2
+    assert box.take_reasons() == ["untested"]
 
 
-def test_a_box_that_does_badly_on_its_variant_tries_a_matured_one_again():
-    own = VariantOffer(1, 3, (0,), 30, error_rates=(0.2, 0.1))
-    box = Box(own, VariantOffer(2, 5, (0,), 10), start_variant=1)
-    assert box.run(200, [0.7, 0.35, 0.5]) == 1
-    for version in (6, 7):
-        box.offer = VersionOffer(version, box.offer.variants)
-        box.selector.start_model({"variant": 1}, box.offer, 1)
-        assert box.run(100, [0.7, 0.35, 0.05]) == version - 5
+@pytest.mark.parametrize(
+    ("start", "error_rate", "expected"), [(1, 0.2, 2), (1, 0.3, 1), (2, 0.2, 2)]
+)
+def test_a_box_leaves_a_variant_of_few_for_an_equal_one_of_many(start, error_rate, expected):
+    box = Box(create_offer(1, 1), create_offer(2, 30), create_offer(3, 1), start_variant=start)
+    assert box.run(100, [0.7, 0.2, error_rate, 0.2]) == expected
+    assert len(box.take_reasons()) == (start != expected)
+
+
+@pytest.mark.parametrize(("is_harmless", "expected"), [(False, (1,)), (True, ())])
+def test_a_clean_camera_stays_on_the_stable_model_unless_the_variant_is_harmless(
+    is_harmless, expected
+):
+    box = Box(create_offer(1, is_harmless=is_harmless), tasks=(0, 1))
+    assert box.run(60, {0: [0.7, 0.2], 1: [0.1, 0.1]}) == 1
+    assert box.selector.stable_task_indices == expected
+    assert box.selector.get_focus().clean_task_indices == (1,)
+    box.run(30, {0: [0.7, 0.2], 1: [0.7, 0.7]})
+    assert (box.selector.task_indices, box.selector.stable_task_indices) == ({0, 1}, ())
+
+
+def test_tasks_that_share_a_camera_are_never_clean():
+    box = Box(create_offer(1))
+    box.cameras = (ALL_TASKS_CAMERA,)
+    box.run(60, [0.1, 0.3])
+    assert box.run(60, [0.7, 0.2], NIGHT) == 1
+    assert (box.selector.stable_task_indices, box.selector.get_focus().clean_task_indices) == (
+        (),
+        (),
+    )
+    assert box.run(3, [0.1, 0.1], DAY) == 0
+
+
+def test_each_camera_follows_its_own_inputs():
+    box = Box(create_offer(1, task_indices=(0, 1)), tasks=(0, 1))
+    box.run(60, [0.1, 0.3])
+    box.run(90, [0.7, 0.2], NIGHT)
+    box.tasks = ()
+    for brightness, expected in (((NIGHT, DAY), {0}), ((NIGHT,) * 2, {0, 1}), ((DAY,) * 2, set())):
+        box.run(4, [], dict(enumerate(brightness)))
+        assert box.selector.task_indices == expected
+
+
+def test_a_camera_that_never_drifted_does_not_keep_its_box_on_the_variant():
+    box = Box(create_offer(1, task_indices=(0, 1)))
+    box.cameras = (0, 1)
+    box.run(60, [0.1, 0.3])
+    assert box.run(90, [0.7, 0.2], {0: NIGHT, 1: DAY}) == 1
+    assert box.run(3, [0.1, 0.1]) == 0
+
+
+@pytest.mark.parametrize(("version", "variant", "is_alarmed"), [(5, 0, 0), (6, 1, 0), (6, 0, 1)])
+def test_late_labels_for_another_model_raise_no_alarm(version, variant, is_alarmed):
+    box = Box()
+    box.start_version(0)
+    box.run(5, [0.1])
+    for _ in range(40):
+        box.add_label(0, True, version, variant)
+    assert len(box.selector.alarms.list_tasks()) == is_alarmed
+
+
+def test_labels_that_always_come_a_round_late_raise_an_alarm():
+    box = Box()
+    box.start_version(0)
+    for _ in range(10):
+        box.add_label(0, True, 5)
+    assert box.selector.alarms.list_tasks() == (0,)
+
+
+def test_a_variant_s_detector_expects_the_error_of_its_other_boxes():
+    offers = [replace(create_offer(1), error_rates=(rate, None)) for rate in (0.6, 0.1)]
+    box = Box(offers[0], start_variant=1)
+    box.run(300, [0.9, 0.6])
+    assert box.selector.alarms.list_tasks() == ()
+    box.start_version(1, variants=(offers[1],))
+    box.run(30, [0.9, 0.6])
+    assert box.selector.alarms.list_tasks() == (0,)
+
+
+def test_a_drift_is_learned_from_its_alarm_until_five_minutes_on_its_variant():
+    box, states = Box(), []
+    for duration_s, variant, rates in (
+        (50, 0, [0.1]),
+        (30, 0, [0.7]),
+        (250, 1, [0.7, 0.1]),
+        (60, 1, [0.7, 0.1]),
+    ):
+        box.start_version(variant, variants=(create_offer(1),) * variant)
+        box.run(duration_s, rates)
+        states.append(box.selector.has_drift(box.now_s))
+    assert states == [False, True, True, False]
+    assert 45 <= box.selector.get_focus().onsets_s[0] <= 55
+
+
+@settings(max_examples=25, deadline=None)
+@given(
+    strategies.lists(
+        strategies.tuples(
+            strategies.sets(strategies.integers(1, 3)),  # the variants that are offered
+            strategies.integers(0, 3),  # the one that the box is assigned, if it is offered
+            strategies.lists(strategies.sampled_from([0.05, 0.8]), min_size=4, max_size=4),
+            strategies.sampled_from([DAY, NIGHT, FOG]),
+            strategies.booleans(),
+        ),
+        max_size=6,
+    )
+)
+def test_the_choice_is_always_offered_and_settles(rounds):
+    box = Box(tasks=(0, 1))
+    for numbers, assigned, rates, brightness, has_compute in rounds:
+        variant = assigned or box.selector.variant
+        offers = tuple(create_offer(key, task_indices=(key % 2,)) for key in numbers)
+        box.start_version(variant if variant in numbers else 0, variants=offers)
+        assert box.run(40, rates, brightness, has_compute) in {0, *numbers}
+        selector = box.selector
+        assert bool(selector.task_indices) == bool(selector.variant)
+        assert selector.task_indices.isdisjoint(selector.stable_task_indices)
+        assert selector.trial is None or set(selector.trial.variants) <= {0, *numbers}
+        assert len(selector.take_switches()) <= 8

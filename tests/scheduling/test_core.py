@@ -135,7 +135,7 @@ def test_admission_counts_from_arrival_and_charges_several_tasks_one_pass():
     assert core.submit("old", (0,), 1, 0.0, 0.15, now_s=0.125) == "deadline"
     assert core.submit("new", (1, 2), 30, 0.1, 0.25, now_s=0.125) is None
     assert core.count_backlog(3) == [0, 30, 30]
-    assert core.start_batch(0.125) == (["new"], 30, [])
+    assert core.start_batch(0.125)[:3] == (["new"], 30, [])
 
 
 def test_late_start_splits_the_batch_and_expires_only_what_cannot_finish():
@@ -156,7 +156,7 @@ def test_request_is_not_given_up_on_a_prediction():
     assert core.submit("request", (0,), 10, 0.0, DEADLINE_S, 0.0) is None
     for _ in range(3):
         core.latency.record_batch(10, 0.14, 0.0, DEADLINE_S)
-    assert core.start_batch(0.05) == (["request"], 10, [])  # 34 ms at full speed
+    assert core.start_batch(0.05)[:3] == (["request"], 10, [])  # 34 ms at full speed
 
 
 def draw_onset(warm_up_rates_per_s, warm_up_s, overload_rates_per_s, seed, clump_size=1):
@@ -210,7 +210,7 @@ def test_stop_between_admission_and_start_does_not_expire_a_request_that_can_fin
     core = server.core
     core.record_wake(1.99)
     assert core.submit("request", (0,), 1, 1.99, 1.99 + DEADLINE_S, 1.99) is None
-    assert core.start_batch(2.075) == (["request"], 1, [])
+    assert core.start_batch(2.075)[:3] == (["request"], 1, [])
 
 
 def test_single_stall_costs_refusals_for_under_two_seconds():
@@ -281,3 +281,15 @@ def test_contended_box_admits_again_after_a_pause_during_a_native_batch():
             answered_times_s += batch.requests
     assert min(answered_times_s, default=np.inf) < 1.9
     assert sum(8.0 <= time_s < 9.0 for time_s in answered_times_s) == 200
+
+
+@pytest.mark.parametrize(("budget", "is_separated"), [(420, True), (350, True), (300, False)])
+def test_a_second_model_runs_only_in_spare_time(budget, is_separated):
+    arrivals_s, tasks = draw_arrivals(SURGE, 30)
+    server = create_server(budget)
+    server.core.stable_task_indices = (1, 2)
+    requests = [(s, (task,), 1, DEADLINE_S) for s, task in zip(arrivals_s, tasks, strict=True)]
+    server.run_until(31, requests)
+    assert max(time_s - arrivals_s[min(batch)] for batch, time_s in server.answered) <= WINDOW_S
+    mixed_fraction = np.count_nonzero(tasks[server.mixed]) / np.count_nonzero(tasks)
+    assert mixed_fraction < 0.4 if is_separated else mixed_fraction > 0.8

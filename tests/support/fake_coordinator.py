@@ -93,7 +93,9 @@ class FakeFleet:
             )
             self.files[f"/v1/deltas/{digest}"] = delta
             created = base[variant].created_version if variant == parent else previous.version + 1
-            models[variant] = VariantPointer(variant, created, digest, base_digest)
+            models[variant] = VariantPointer(
+                variant, created, digest, base_digest, task_indices=(0,)
+            )
         stable = models.pop(0)
         fields = {"variants": tuple(models.values())} | fields
         return self.add_version(stable.digest, stable.delta_base_digest, **fields)
@@ -118,6 +120,7 @@ class FakeFleet:
         )
 
     def add_version(self, digest, base_digest=None, **fields):
+        fields.setdefault("error_rates", (0.1,) * self.model.task_count)
         pointer = ModelPointer(len(self.pointers) + 1, digest, base_digest, **fields)
         self.pointers.append(pointer)
         self.round += 1

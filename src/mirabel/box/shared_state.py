@@ -17,11 +17,13 @@ from typing import NamedTuple
 
 import numpy as np
 
+from mirabel.box.frame_samples import FrameSamples
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import TASK_COUNT_MAX
 from mirabel.learning.training.adaptation import HEAD_BYTES_MAX, AdaptedHeads
+from mirabel.learning.variants.selection import SWITCH_REASONS
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.meter import IdleAccount
 
@@ -33,7 +35,7 @@ SWAP_COUNT_MAX = 32
 _PATH_BYTES_MAX = 4096
 _RECORD_HEADER = struct.Struct("II")  # checksum and length
 _DEVICE_FORMAT = struct.Struct("dddd")
-_VERSION_FORMAT = struct.Struct("qq")  # version and variant
+_VERSION_FORMAT = struct.Struct("qqQ")  # version, variant and a mask of tasks; two paths follow
 _HEADS_FORMAT = struct.Struct("qqq")  # version, variant and column count; the values follow
 _SWAP_FORMAT = struct.Struct("dqq")
 _READ_ATTEMPT_COUNT = 100
@@ -43,6 +45,9 @@ class Announcement(NamedTuple):
     version: int
     path: Path
     variant: int = 0
+    # The stable model of the same version, and the cameras that it answers in place of a variant.
+    stable_path: Path | None = None
+    stable_task_indices: tuple[int, ...] = ()
 
 
 class Swap(NamedTuple):
@@ -159,11 +164,14 @@ class SharedState:
         # Readable in the server after `wake_server`.
         self.announcement_descriptor = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self._announcement = _Record(
-            _VERSION_FORMAT.pack(0, 0), _VERSION_FORMAT.size + _PATH_BYTES_MAX
+            _VERSION_FORMAT.pack(0, 0, 0) + b"\0", _VERSION_FORMAT.size + 2 * _PATH_BYTES_MAX
         )
 
-        # The agent writes this: 1 while the box has a drift to learn.
-        self.has_drift = _allocate_counters(1)
+        # The agent writes these.
+        self.has_drift = _allocate_counters(1)  # 1 while the box has a drift to learn
+        self.drift_alarms = _allocate_counters(TASK_COUNT_MAX)  # 1 while a task alarms
+        self.alarm_count = _allocate_counters(1)
+        self.switch_counts = _allocate_counters(len(SWITCH_REASONS))
 
         # The trainer writes these.
         self._training_us = _allocate_counters(1)
@@ -189,15 +197,25 @@ class SharedState:
         )
         self._device = _Record(_DEVICE_FORMAT.pack(0, 0, 0, 0), _DEVICE_FORMAT.size)
         self._examples = _ExampleRing(model)
+        self.frame_samples = FrameSamples(model)
 
     # Called in the supervisor, the agent or the trainer.
 
-    def announce_model(self, version: int, path: Path, variant: int = 0) -> None:
+    def announce_model(
+        self,
+        version: int,
+        path: Path,
+        variant: int = 0,
+        stable_path: Path | None = None,
+        stable_task_indices: tuple[int, ...] = (),
+    ) -> None:
         """Have the server swap to `path`, which must be verified and durable already.
 
         The server ignores a version that is below the one that it serves.
         """
-        self._announcement.write(_VERSION_FORMAT.pack(version, variant) + os.fsencode(path))
+        mask = sum(1 << task for task in stable_task_indices)
+        paths = os.fsencode(path) + b"\0" + os.fsencode(stable_path or "")
+        self._announcement.write(_VERSION_FORMAT.pack(version, variant, mask) + paths)
         self.wake_server()
 
     def wake_server(self) -> None:
@@ -208,9 +226,13 @@ class SharedState:
 
     def get_announcement(self) -> Announcement | None:
         content = self._announcement.read()
-        version, variant = _VERSION_FORMAT.unpack_from(content)
-        path = Path(os.fsdecode(content[_VERSION_FORMAT.size :]))
-        return Announcement(version, path, variant) if version else None
+        version, variant, mask = _VERSION_FORMAT.unpack_from(content)
+        path, stable_path = os.fsdecode(content[_VERSION_FORMAT.size :]).split("\0")
+        tasks = tuple(task for task in range(mask.bit_length()) if mask >> task & 1)
+        announcement = Announcement(
+            version, Path(path), variant, Path(stable_path) if tasks else None, tasks
+        )
+        return announcement if version else None
 
     def get_serving_version(self) -> int:
         """Return the version that the server answers with, or 0 if it has none."""
@@ -254,6 +276,7 @@ class SharedState:
             labelled=tuple(self.labelled[tasks]),
             wrong=wrong,
             backlog=tuple(self.backlog[tasks]),
+            alarm_task_indices=tuple(np.flatnonzero(self.drift_alarms[tasks]).tolist()),
         )
 
     def read_live_error(self) -> tuple[Swap, tuple[int, ...], tuple[int, ...]]:

@@ -29,6 +29,8 @@ _PROBE_INTERVAL_S = 0.1
 # the second, so that batches stay large and other routes find room.
 _SLACK_FRACTION, _OVERLOAD_SLACK_FRACTION = 0.25, 0.7
 _OVERLOAD_UTILIZATION = 0.9  # of the device, by the offered rows without any overhead
+# Above this, a second model's overhead takes too much of the time that is left for training.
+_TWO_MODEL_UTILIZATION_MAX = 0.82
 # A box is busy once batches of one row would occupy this fraction of the device.
 _BUSY_UTILIZATION = 0.5
 # A batch is full once its rows take so many times its overhead, or the time of waking up for it.
@@ -56,6 +58,8 @@ class Batch(NamedTuple, Generic[R]):
     requests: list[R]
     row_count: int
     expired: list[R]  # admitted earlier, and too late even for an idle device at full speed
+    is_stable: bool = False  # all of its requests are for `stable_task_indices`
+    is_mixed: bool = False  # only some are, and there is no time to run them apart
 
 
 class ServingCore(Generic[R]):
@@ -71,6 +75,7 @@ class ServingCore(Generic[R]):
         self.latency = latency
         self.has_drift = False  # the caller sets this while the box has a drift to learn
         self.is_saturated = False  # the caller sets this while input waits for its loop
+        self.stable_task_indices: tuple[int, ...] = ()  # the routes that a second model answers
         self.is_lazy = False
         self._target_s = (settings.target_latency_ms or 0.0) / 1000
         # Half of the time after the target is margin, so a lower target shortens the tail too.
@@ -204,13 +209,18 @@ class ServingCore(Generic[R]):
             return Batch([], 0, expired)
         # With batches in line, the time for input between two of them is part of the service time.
         self._started_at_s = self._free_at_s if len(plan) > 1 else now_s
+        stable_count = self._separate_stable_entries(now_s) if self.stable_task_indices else 0
         self._running = batch = plan.popleft() if plan else PlannedBatch([], 1, 1.0)
         self._queued_cost = self._queued_cost - batch.cost if plan else 0.0
         self._needs_probe, self._stalled_s = False, 0.0
         self._free_at_s = now_s + latency.predict_duration(batch.cost)
         if self._target_s and self.host.is_contended and not plan:
             self._resume_at_s = now_s + self.host.margin_s
-        return Batch([entry.request for entry in batch.entries], batch.row_count, expired)
+        requests = [entry.request for entry in batch.entries]
+        is_mixed = 0 < stable_count < len(requests)
+        return Batch(
+            requests, batch.row_count, expired, stable_count > 0 and not is_mixed, is_mixed
+        )
 
     def finish_batch(self, duration_s: float, now_s: float, decode_s: float = 0.0) -> None:
         """Record that the running batch took `duration_s`, and was answered by `now_s`.
@@ -261,8 +271,25 @@ class ServingCore(Generic[R]):
             self.host.update_margin(self.latency.predict_duration(1), now_s)
 
     def _is_full(self, batch: PlannedBatch[R], row_count: int) -> bool:
-        is_large = batch.cost >= self._full_batch_cost
+        is_large = batch.is_closed or batch.cost >= self._full_batch_cost
         return is_large or batch.row_count + row_count > self._batch_rows_max
+
+    def _separate_stable_entries(self, now_s: float) -> int:
+        """Count the next batch's requests for the second model. If time allows, they run first."""
+        if not self._plan:
+            return 0
+        first, latency = self._plan[0], self.latency
+        stable, others = PlannedBatch[R]([]), PlannedBatch[R]([], is_closed=True)
+        for entry in first.entries:
+            tasks = entry.task_indices
+            is_stable = len(tasks) == 1 and tasks[0] in self.stable_task_indices
+            (stable if is_stable else others).add_entry(entry, first.due_s)
+        is_affordable = self._arrivals.rows_per_s * latency.row_s <= _TWO_MODEL_UTILIZATION_MAX
+        has_slack = self.get_slack(now_s) >= latency.overhead_s
+        if stable.entries and others.entries and is_affordable and has_slack:
+            self._plan[0] = others
+            self._plan.appendleft(stable)
+        return len(stable.entries)
 
     def _get_start_time(self, now_s: float) -> float:
         """Return when to start the first batch, which the expected arrivals will enlarge."""

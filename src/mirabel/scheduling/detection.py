@@ -1,49 +1,46 @@
 """Detects that a model's error on one box and task has risen, from the labels alone.
 
-This is Page's CUSUM for a Bernoulli rate, run for a small and a large rise at once. The rate before
-the change is estimated on the box, because it depends on the box's class mix.
+This is Page's CUSUM, run for a small and a large rise at once. Each label is judged against the
+accuracy that the gate measured on its class, so a change of the class mix is no evidence. The box
+estimates only one ratio, of its own accuracy to that, which absorbs noisy labels.
 """
 
 import math
 
-# A score is a log-likelihood ratio. A task that has not drifted spends about 0.3% of its labels at
-# or above `ALARM_SCORE`.
+# A score is a log-likelihood ratio.
 SCORE_MAX = 20.0
 SUSPECTED_SCORE = 3.0
 ALARM_SCORE = 6.0
 
-_RISES = (0.15, 0.4)
-_LEVEL_RANGE = (0.04, 0.7)
-# The level stays within this of its prior, so that a slow drift, or one that was there when the box
-# started, is not taken for the box's class mix.
-_LEVEL_EXCESS_MAX = 0.2
-_ELEVATED_EXCESS = 0.08
-_RAISED_LEVEL_MAX = 0.97
-_MEMORY_LABEL_COUNT = 200.0
-# Labels enter the level while the score is at most this. With 0, a level that starts too low would
-# never be corrected, and its score would rise without a drift.
-_ABSORBED_SCORE_MAX = 2.0
-
-
-def compute_evidence(is_wrong: bool, level: float, rise: float) -> float:
-    """Return one label's log-likelihood ratio for an error rate of `level + rise` over `level`."""
-    raised = min(level + rise, _RAISED_LEVEL_MAX)
-    return math.log(raised / level if is_wrong else (1 - raised) / (1 - level))
+_LOST_FRACTIONS = (0.18, 0.5)  # of the correct answers, under the two hypotheses of a drift
+_ERROR_RATE_MIN = 0.04
+# The ratio stays above this fraction of the offered one, so that neither a slow drift, nor one that
+# the box started in, becomes its normal state.
+_RATIO_FRACTION_MIN = 0.85
+_MEMORY_LABEL_COUNT = 400.0
+# The estimate starts at this fraction of the offered ratio, with the weight of this many labels.
+_PRIOR = (0.95, 20.0)
+_UNOFFERED_PRIOR = (0.5, 2.0)
 
 
 class ErrorDetector:
-    def __init__(self, error_rate: float, label_count: float) -> None:
-        """Start as if `label_count` labels had shown `error_rate`."""
-        self._label_count = label_count
-        self._wrong_count = error_rate * label_count
-        self.prior_error_rate = error_rate  # the caller may replace it with a newer figure
+    def __init__(self, offered_ratio: float | None) -> None:
+        """`offered_ratio` is the model's accuracy on other boxes over the gate's, if known."""
+        self.offered_ratio = offered_ratio  # the caller may replace it with a newer figure
+        # The counts of correct answers in the labels that showed no drift.
+        fraction, self._expected_count = _UNOFFERED_PRIOR if offered_ratio is None else _PRIOR
+        self._correct_count = (
+            fraction * self._expected_count * (1 if offered_ratio is None else offered_ratio)
+        )
         self.reset_scores()
 
     def reset_scores(self) -> None:
-        """Forget the labels that the level has not absorbed."""
-        self._scores = [0.0] * len(_RISES)
-        self._onsets_s = [0.0] * len(_RISES)
-        self._pending_label_count = self._pending_wrong_count = 0
+        """Forget the labels that are not part of the ratio yet."""
+        self.is_alarmed = False  # from `ALARM_SCORE` until the score is below `SUSPECTED_SCORE`
+        self._scores = [0.0] * len(_LOST_FRACTIONS)
+        self._onsets = [(-math.inf, 0)] * len(_LOST_FRACTIONS)  # a time, and the labels before it
+        self._label_count = 0
+        self._pending_expected_count = self._pending_correct_count = 0.0
 
     @property
     def score(self) -> float:
@@ -52,38 +49,38 @@ class ErrorDetector:
     @property
     def onset_s(self) -> float:
         """When the labels behind `score` began to arrive."""
-        return self._onsets_s[self._scores.index(self.score)]
+        return self._onsets[self._scores.index(self.score)][0]
 
     @property
-    def level(self) -> float:
-        """The error rate before any change, plus one standard error of that estimate."""
-        rate = self._wrong_count / self._label_count
-        rate += math.sqrt(rate * (1 - rate) / (self._label_count + 1))
-        level_max = min(self.prior_error_rate + _LEVEL_EXCESS_MAX, _LEVEL_RANGE[1])
-        return min(max(rate, _LEVEL_RANGE[0]), level_max)
+    def onset_label_count(self) -> int:
+        return self._label_count - self._onsets[self._scores.index(self.score)][1]
 
-    @property
-    def is_elevated(self) -> bool:
-        """Whether a drift is possible, though a hard class mix would look the same."""
-        excess = self._wrong_count / self._label_count - self.prior_error_rate
-        return excess >= _ELEVATED_EXCESS or self.score >= SUSPECTED_SCORE
+    def predict_error_rate(self, gate_accuracy: float) -> float:
+        """Return the error rate without a drift, plus one standard error of that estimate."""
+        accuracy = gate_accuracy * self._correct_count / self._expected_count
+        accuracy -= math.sqrt(max(accuracy * (1 - accuracy), 0) / self._expected_count)
+        accuracy_min = gate_accuracy * _RATIO_FRACTION_MIN * (self.offered_ratio or 0)
+        return max(1 - max(accuracy, accuracy_min), _ERROR_RATE_MIN)
 
-    def observe_label(self, is_wrong: bool, now_s: float) -> None:
-        level = self.level
-        for index, rise in enumerate(_RISES):
+    def observe_label(self, is_wrong: bool, gate_accuracy: float, now_s: float) -> None:
+        """`gate_accuracy` is the stable model's on this label's class, or 1 if it is unknown."""
+        error_rate = self.predict_error_rate(gate_accuracy)
+        for index, fraction in enumerate(_LOST_FRACTIONS):
             if self._scores[index] == 0:
-                self._onsets_s[index] = now_s
-            score = self._scores[index] + compute_evidence(is_wrong, level, rise)
+                self._onsets[index] = (now_s, self._label_count)
+            likelihood_ratio = 1 - fraction + is_wrong * fraction / error_rate
+            score = self._scores[index] + math.log(likelihood_ratio)
             self._scores[index] = min(max(score, 0.0), SCORE_MAX)
-        self._pending_label_count += 1
-        self._pending_wrong_count += is_wrong
-        if self.score <= _ABSORBED_SCORE_MAX:
+        self.is_alarmed = self.score >= (SUSPECTED_SCORE if self.is_alarmed else ALARM_SCORE)
+        self._label_count += 1
+        self._pending_expected_count += gate_accuracy
+        self._pending_correct_count += not is_wrong
+        if self.score < SUSPECTED_SCORE / 2:
             self._absorb_labels()
 
     def _absorb_labels(self) -> None:
-        self._label_count += self._pending_label_count
-        self._wrong_count += self._pending_wrong_count
-        retained = min(_MEMORY_LABEL_COUNT / self._label_count, 1.0)
-        self._label_count *= retained
-        self._wrong_count *= retained
-        self._pending_label_count = self._pending_wrong_count = 0
+        expected_count = self._expected_count + self._pending_expected_count
+        retained = min(_MEMORY_LABEL_COUNT / expected_count, 1.0)
+        self._expected_count = retained * expected_count
+        self._correct_count = retained * (self._correct_count + self._pending_correct_count)
+        self._pending_expected_count = self._pending_correct_count = 0.0

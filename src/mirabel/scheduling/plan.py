@@ -29,6 +29,7 @@ class PlannedBatch(msgspec.Struct, Generic[R], gc=False):
     row_count: int = 0
     cost: float = 0.0
     due_s: float = math.inf  # the earliest deadline less its margin
+    is_closed: bool = False  # no request joins it
 
     def add_entry(self, entry: Entry[R], due_s: float) -> None:
         self.entries.append(entry)

@@ -87,7 +87,7 @@ class Witness(Message, frozen=True, array_like=True):
 
 
 class DriftStatus(Message, frozen=True, array_like=True):
-    """A box's choice of a variant. The counts are since its agent started."""
+    """A box's choice of a variant. The counts are since its boot."""
 
     variant_task_indices: tuple[NonNegativeInt, ...] = ()  # the tasks that need its variant
     alarm_count: NonNegativeInt = 0

@@ -94,6 +94,6 @@ async def test_a_corrupt_base_is_never_served_and_is_replaced(box, fleet, tmp_pa
     corrupt_file(path)
     loader, announcement = ModelLoader(MODEL, box.state, None), box.state.get_announcement()
     with pytest.raises(InvalidModelError, match="corrupt"):
-        loader._read_model(announcement)
+        loader._read_models(announcement)
     await box.wait_for_version(fleet.commit_version().version)
-    assert loader._read_model(box.state.get_announcement()).model.trains_scales
+    assert loader._read_models(box.state.get_announcement()).model.trains_scales

@@ -14,6 +14,7 @@ from mirabel.box.agent.round_machine import (
 )
 from mirabel.box.storage.models import ModelFile
 from mirabel.box.training.messages import Checkpoint, CheckpointHeader, RoundKey
+from mirabel.learning.variants.selection import VariantSelector
 from mirabel.scheduling.demand import TaskGuidance
 from mirabel.wire.boxes import Directive, ModelPointer
 from mirabel.wire.client import Upload
@@ -34,7 +35,7 @@ def create_checkpoint(is_final=True, key=KEY):
 
 @pytest.fixture
 def machine():
-    machine = RoundMachine(120.0, ModelPlanner([BASE], BASE), None)
+    machine = RoundMachine(120.0, ModelPlanner([BASE], BASE, VariantSelector(3)), None)
     assert machine.accept_directive(create_directive(120.0), 0.0) == []
     return machine
 

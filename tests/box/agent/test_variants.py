@@ -1,12 +1,15 @@
 """A real agent's downloads when versions have variants, a canary or more tasks."""
 
+import asyncio
+import logging
+
+import numpy as np
 import pytest
 
 from mirabel.box.agent import model_planner
-from mirabel.box.training.messages import RequestChange
-from mirabel.learning.exchange.variants import VariantRequest
 from mirabel.learning.model.spec import TaskSpec
-from mirabel.wire.boxes import VariantPointer
+from mirabel.learning.variants.trials import TrialResult, TrialScore
+from mirabel.wire.boxes import DriftStatus, VariantPointer
 from tests.support.waiting import wait_until_async
 
 
@@ -16,8 +19,22 @@ async def boot_box(box):
     await box.wait_for_version(1)
 
 
-def send_request(box, *request):
-    box.channel.send_message(RequestChange(VariantRequest(*request)))
+def raise_alarm(box):
+    """Send wrong labels for the announced model's answers to the first task."""
+    announcement, inputs = box.state.get_announcement(), np.zeros((6, 8), np.uint8)
+    for _ in range(30):
+        box.state.record_label(inputs, 0, 0, True, announcement.version, announcement.variant)
+
+
+async def receive_trial(box):
+    async with asyncio.timeout(10):
+        while not (job := await box.receive_job()).trial:
+            pass
+    return job
+
+
+def send_winner(box, trial, variant):
+    box.channel.send_message(TrialResult(trial, (TrialScore(variant, 20, 0, 0.0),)))
 
 
 def count_downloads(fleet):
@@ -39,12 +56,11 @@ async def test_box_downloads_one_delta_of_only_the_model_that_it_serves(box, fle
 async def test_tried_variant_comes_by_deltas_and_is_served_only_after_a_switch(box, fleet):
     for parents in ({0: 0, 1: 0}, {0: 0}, {0: 0, 1: 1}):
         await box.wait_for_version(fleet.commit_version(parents).version)
-    send_request(box, "try", 4, 1)
-    while not (job := await box.receive_job()).candidates:
-        pass
+    raise_alarm(box)
+    job = await receive_trial(box)
     assert (job.base[:2], job.candidates[0][:2]) == ((4, 0), (4, 1))
     await box.wait_for_version(4, variant=0)
-    send_request(box, "switch", 4, 1)
+    send_winner(box, job.trial, 1)
     await box.wait_for_version(4, variant=1)
     assert count_downloads(fleet) == (3 + 2, 0)
 
@@ -52,7 +68,9 @@ async def test_tried_variant_comes_by_deltas_and_is_served_only_after_a_switch(b
 async def test_reboot_without_coordinators_serves_the_variant_of_before(box, fleet):
     await box.wait_for_version(fleet.commit_version({0: 0, 1: 0}).version)
     for variant in (1, 0):
-        send_request(box, "switch", 2, variant)
+        await box.receive_job()
+        raise_alarm(box)
+        send_winner(box, (await receive_trial(box)).trial, variant)
         await box.wait_for_version(2, variant)
         fleet.set_mode("unavailable")
         await box.boot(version_floor_file=box.config.version_floor_file)
@@ -60,14 +78,42 @@ async def test_reboot_without_coordinators_serves_the_variant_of_before(box, fle
         fleet.set_mode("healthy")
 
 
-async def test_request_for_an_older_version_or_an_unknown_variant_is_ignored(box, fleet):
+async def test_the_result_of_an_older_version_s_trial_is_ignored(box, fleet):
     await box.wait_for_version(fleet.commit_version({0: 0, 1: 0}).version)
+    raise_alarm(box)
+    trial = (await receive_trial(box)).trial
     await box.wait_for_version(fleet.commit_version({0: 0, 1: 1}).version)
-    for request in (("switch", 2, 1), ("switch", 3, 4)):
-        send_request(box, *request)
-        await box.wait_for_requests("/v1/reports", 1)
+    await receive_trial(box)
+    send_winner(box, trial, 1)
+    await box.wait_for_requests("/v1/reports", 2)
     await box.wait_for_version(3, variant=0)
-    assert count_downloads(fleet) == (2, 0)
+
+
+async def test_an_alarm_and_a_switch_are_logged_and_reported_with_no_trainer(
+    box, fleet, caplog, monkeypatch
+):
+    caplog.set_level(logging.INFO)
+    monkeypatch.setattr("mirabel.learning.variants.selection._TRIAL_TIMEOUT_S", 0.2)
+    await box.wait_for_requests("/v1/reports", 1)
+    raise_alarm(box)
+    await wait_until_async(lambda: fleet.reports[-1].drift.alarm_duration_s > 0.1)
+    assert (fleet.reports[-1].demand.alarm_task_indices, box.state.has_drift[0]) == ((0,), 1)
+    fleet.commit_version({0: 0, 1: 0})
+    await box.wait_for_version(2, variant=1)
+    await wait_until_async(
+        lambda: fleet.reports[-1].drift == DriftStatus((0,), 1, 0, 1, "untested")
+    )
+    assert {"drift_alarm", "variant_switched", "drift_alarm_ended"} <= set(caplog.messages)
+
+
+async def test_the_stable_model_of_each_version_is_announced_for_a_clean_camera(box, fleet):
+    box.state.frame_samples.add_frame((2,), bytes(48), 0.0)
+    for version, assigned_variant in ((2, 1), (3, None)):
+        fleet.commit_version({0: 0, 1: version - 2}, assigned_variant=assigned_variant)
+        await box.wait_for_version(version, variant=1)
+        await wait_until_async(lambda: box.state.get_announcement().stable_task_indices == (2,))
+        stable_path = box.state.get_announcement().stable_path
+        assert stable_path.read_bytes() == fleet.get_model_bytes(version, 0)
 
 
 async def test_box_leaves_an_evicted_variant_even_if_its_number_is_reused(box, fleet):
@@ -91,11 +137,13 @@ async def test_canary_with_a_new_task_is_binding_and_its_promotion_costs_no_down
     canary = VariantPointer(1, 2, digest, canary=True)
     fleet.add_version(fleet.pointers[0].digest, variants=(canary,), assigned_variant=1)
     await box.wait_for_version(2, variant=1)
-    send_request(box, "switch", 2, 0)
+    raise_alarm(box)
+    box.state.frame_samples.add_frame((2,), bytes(48), 0.0)
     fleet.set_remaining_s(1.0)
     await box.wait_for_result(2, "canary")
     await box.wait_for_version(2, variant=1)
     assert box.channel.receive_job() is None
+    assert box.state.get_announcement().stable_path is None
 
     fleet.add_version(digest)
     await box.wait_for_version(3)

@@ -157,6 +157,33 @@ def test_box_swaps_between_variants_of_one_version(tmp_path):
             assert outputs[1]["data"] == pytest.approx(expected, abs=1e-5)
 
 
+def test_a_clean_camera_gets_the_stable_model_beside_a_variant(tmp_path):
+    with run_server_process(tmp_path, version=2) as server:
+        path = tmp_path / "variant.safetensors"
+        path.write_bytes(server.model.serialize(server.model.initialize_weights(7)))
+        requests = [
+            encode_inference(IMAGE, f"/v2/models/{name}/infer") for name in SPEC.task_names[:2]
+        ]
+        for stable_tasks, expected in (((1,), [1, 0]), ((), [1, 1])):
+            server.shared_state.announce_model(2, path, 1, tmp_path / "2.safetensors", stable_tasks)
+
+            def list_variants():
+                replies = [server.send_request(request).document for request in requests]
+                return [reply["parameters"]["model_variant"] for reply in replies]
+
+            wait_until(lambda expected=expected: list_variants() == expected)
+            connection = server.connect()
+            connection.socket.sendall(b"".join(requests * 3))
+            for task in (0, 1) * 3:
+                reply = connection.read_reply().document
+                assert reply["parameters"]["model_variant"] == expected[task]
+                weights_seed = 7 if expected[task] else 2
+                probabilities = server.predict_probabilities(weights_seed, IMAGE, task)[0]
+                assert reply["outputs"][1]["data"] == pytest.approx(probabilities, abs=1e-5)
+        assert [swap.variant for swap in server.shared_state.list_swaps()[1:]] == [0, 1]
+        assert {camera for camera, _ in server.shared_state.frame_samples.take_samples()} == {0, 1}
+
+
 @pytest.mark.cluster
 def test_refusal_does_not_wait_for_a_long_native_batch(tmp_path):
     with run_server_process(tmp_path, spec=SLOW_SPEC, deadline_ms=700) as server:

@@ -1,3 +1,4 @@
+import contextlib
 import math
 import time
 
@@ -14,14 +15,15 @@ from mirabel.box.training.device import NativeDevice
 from mirabel.box.training.messages import RoundKey, TrainingJob
 from mirabel.box.training.trainer import Trainer
 from mirabel.learning.exchange.updates import inspect_update
-from mirabel.learning.exchange.variants import VersionOffer
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.spec import TaskSpec
 from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.variants.selection import TrainingFocus
+from mirabel.learning.variants.trials import Trial
 from mirabel.learning.variants.variant_learner import VariantLearner
 from mirabel.scheduling.costs import ComputeCosts
 from mirabel.scheduling.demand import TaskGuidance
-from tests.support.learning import create_data, load_small_model, serve_examples
+from tests.support.learning import create_data, load_small_model, serve_examples, train_small_model
 
 MODEL = load_small_model()
 BASE = ModelFile(1, 0, "0" * 64)
@@ -36,7 +38,7 @@ def job(tmp_path):
     writer.append_record(LabelRecord(time.time(), examples, round=1))
     writer.close()
     guidance = TaskGuidance((0.4, 0.3, 0.3), (1.0, 1.0, 1.0))
-    return TrainingJob(RoundKey(1, 1), BASE, VersionOffer(1), (), guidance, 100.0)
+    return TrainingJob(RoundKey(1, 1), BASE, TrainingFocus(), None, (), guidance, 100.0)
 
 
 @pytest.fixture
@@ -45,9 +47,11 @@ def channel():
 
 
 @pytest.fixture
-def trainer(tmp_path, channel):
+def trainer(tmp_path, channel, request):
     def create_learner(model):
-        return VariantLearner(model, get_policy("lazy-fedavg"), ComputeCosts(), seed=1)
+        return VariantLearner(
+            model, get_policy(getattr(request, "param", "lazy-fedavg")), ComputeCosts(), seed=1
+        )
 
     return Trainer(tmp_path, MODEL, create_learner, NativeDevice(), channel, SharedState(MODEL))
 
@@ -100,7 +104,7 @@ def test_label_of_an_appended_class_is_trained_on_once_the_model_has_it(
     ((_, checkpoint),) = collect_checkpoints(trainer, channel, [0, 100])
     assert inspect_update(MODEL, checkpoint.payload).record.example_counts == (200, 0, 0)
 
-    changes = {"key": RoundKey(2, 2), "base": file, "offer": VersionOffer(2), "stop_time_s": 200.0}
+    changes = {"key": RoundKey(2, 2), "base": file, "stop_time_s": 200.0}
     trainer.accept_job(msgspec.structs.replace(job, **changes), 101.0)
     ((_, checkpoint),) = collect_checkpoints(trainer, channel, [101, 200])
     assert inspect_update(larger, checkpoint.payload).record.example_counts == (0, 0, 0, 30)
@@ -146,3 +150,31 @@ def test_stopped_trainer_never_blocks_the_agent(channel, job):
     assert channel.receive_job() is None
     channel.send_job(job)
     assert channel.receive_job() == job
+
+
+@pytest.mark.parametrize("trainer", ["dpp"], indirect=True)
+def test_a_trial_runs_once_and_pairs_the_answers_of_the_served_model(
+    tmp_path, trainer, channel, job
+):
+    file = ModelFile(1, 2, "2" * 64)
+    ModelStore(tmp_path).write_model(file, MODEL.serialize(train_small_model()))
+    other = serve_examples(MODEL, train_small_model(), create_data(12, seed=3), 0, variant=2)
+    with contextlib.closing(LabelLogWriter(tmp_path, 1 << 20)) as writer:
+        writer.append_record(LabelRecord(time.time(), other, round=1))
+    trial = Trial(1, (2,), (0,), -math.inf, 0.0)
+    trainer.accept_job(msgspec.structs.replace(job, trial=trial, candidates=(file,)), 0.0)
+    [(_, result)] = collect_checkpoints(trainer, channel, range(5))
+    [score] = result.scores
+    assert (result.trial, score.variant, score.lost_count, score.error_rate) == (trial, 2, 0, 0)
+    assert 10 < score.gained_count <= 20
+
+
+@pytest.mark.parametrize("trainer", ["dpp"], indirect=True)
+@pytest.mark.parametrize(("onset_s", "is_trained"), [(-60.0, True), (0.5, False)])
+def test_labels_from_before_a_drift_are_not_trained_on(trainer, channel, job, onset_s, is_trained):
+    focus = TrainingFocus((20, 0, 0), (onset_s, -math.inf, -math.inf))
+    trainer.accept_job(msgspec.structs.replace(job, focus=focus), 0.0)
+    ((_, checkpoint),) = collect_checkpoints(trainer, channel, [1, 100])
+    assert (checkpoint.payload is not None) == is_trained
+    if is_trained:
+        assert inspect_update(MODEL, checkpoint.payload).record.drift_scores == (20, 0, 0)

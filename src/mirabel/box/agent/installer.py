@@ -17,10 +17,12 @@ from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.downloader import ModelDownloader
 from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.agent.model_planner import Fetch, ModelPlanner
+from mirabel.box.shared_state import Announcement
 from mirabel.box.storage.models import ModelFile, ModelStore, VersionFloor, read_base_digest
 from mirabel.common.backoff import generate_backoffs
 from mirabel.common.files import Bytes
 from mirabel.learning.model.model import InvalidModelError
+from mirabel.learning.variants.selection import VariantSelector
 from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.wire.client import RefusedError, UnavailableError
 
@@ -37,9 +39,14 @@ class ModelInstaller:
             config.version_floor_file, config.fleet.fleet_id
         )
         self._signal = Signal()
+        self._choice: object = (None, (None, ()))  # at the last `review_choice`
         self._selected, files = self._store.read_selection(), self._store.list_models()
         newest_version = max((file.version for file in files), default=0)
-        self.planner = ModelPlanner(files, self._find_intact_file(files, newest_version))
+        self.planner = ModelPlanner(
+            files,
+            self._find_intact_file(files, newest_version),
+            VariantSelector(context.model.task_count),
+        )
         self._downloader = ModelDownloader(context, self._store, self.planner)
         # The announcement outlives an agent, so a restarted agent needs no new proof.
         proof = self._get_announced_version() or (self._floor and self._floor.read_version())
@@ -47,8 +54,16 @@ class ModelInstaller:
         self._is_minimum_proven = bool(proof)  # the box has served no higher version
 
     def review_plan(self) -> None:
-        """Call this after a directive or a request. A waiting retry then starts at once."""
+        """Call this after a directive. A waiting retry then starts at once."""
         if not self._is_minimum_proven or self.planner.plan_fetch():
+            self._signal.notify()
+
+    def review_choice(self) -> None:
+        """Call this after the selector has acted. A failed fetch keeps its backoff."""
+        planner = self.planner
+        choice = (planner.plan_fetch(), planner.get_stable_cameras())
+        if choice != self._choice:
+            self._choice = choice
             self._signal.notify()
 
     async def run(self) -> None:
@@ -143,9 +158,13 @@ class ModelInstaller:
         self._announce_file(file)
 
     def _announce_file(self, file: ModelFile) -> None:
-        state, announcement = self._context.shared_state, (file.version, self._store.get_path(file))
-        if state.get_announcement() != (*announcement, file.variant):
-            state.announce_model(*announcement, file.variant)
+        announcement = Announcement(file.version, self._store.get_path(file), file.variant)
+        stable, tasks = self.planner.get_stable_cameras()
+        if stable is not None and stable.version == file.version:
+            path = self._store.get_path(stable)
+            announcement = announcement._replace(stable_path=path, stable_task_indices=tasks)
+        if self._context.shared_state.get_announcement() != announcement:
+            self._context.shared_state.announce_model(*announcement)
             logger.info("model_announced", extra=file._asdict())
 
     def _get_announced_version(self) -> int:

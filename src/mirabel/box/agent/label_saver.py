@@ -1,11 +1,13 @@
 """Moves labels from the server's ring to the label log."""
 
 import time
+from collections.abc import Callable
 
 from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.config import BoxConfig
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.label_log import SEGMENT_COUNT, LabelLogWriter, LabelRecord
+from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.spec import ModelSpec
 
 # By default the log holds this many rows, within these sizes.
@@ -33,8 +35,10 @@ class LabelSaver:
     def count_waiting_labels(self) -> int:
         return sum(self._shared_state.labelled) - self._saved_count
 
-    def save_labels(self, round_number: int) -> None:
-        """`round_number` is as in `LabelRecord`."""
+    def save_labels(
+        self, round_number: int, observe: Callable[[Examples], None] = lambda _: None
+    ) -> None:
+        """`round_number` is as in `LabelRecord`. `observe` gets each example once."""
         self._saved_count = sum(self._shared_state.labelled)
         # While the disk is full, newer labels wait in the server's bounded ring.
         if self._unsaved is not None:
@@ -42,6 +46,7 @@ class LabelSaver:
         while self._unsaved is None and (
             examples := self._shared_state.read_examples(self._record_bytes_max)
         ):
+            observe(examples)
             self._append_record(LabelRecord(time.time(), examples, round_number))
 
     def _append_record(self, record: LabelRecord) -> None:

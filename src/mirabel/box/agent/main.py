@@ -1,6 +1,7 @@
 """The agent's process: connects the reporter, the installer, the uploader and the trainer."""
 
 import asyncio
+import functools
 import importlib.metadata
 import logging
 import random
@@ -12,6 +13,7 @@ from collections import Counter
 from mirabel.box.agent.byte_budget import ByteBudget
 from mirabel.box.agent.concurrency import DiskThread
 from mirabel.box.agent.context import AgentContext
+from mirabel.box.agent.drift_recorder import DriftRecorder
 from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.agent.installer import ModelInstaller
 from mirabel.box.agent.label_saver import LabelSaver
@@ -23,10 +25,10 @@ from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
 from mirabel.box.training.channel import TrainerChannel
-from mirabel.box.training.messages import RequestChange
 from mirabel.common.allocator import release_free_memory, release_large_blocks_on_free
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.model_files import NEWEST_FORMAT
+from mirabel.learning.variants.trials import TrialResult
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.report_timing import get_tick_interval_s, is_flush_due
 from mirabel.scheduling.upload_timing import scale_to_period
@@ -61,6 +63,8 @@ class Agent:
         self._reporter = Reporter(context, self._create_report, self._accept_directive)
         self._labels = LabelSaver(config, context.shared_state)
         self._swaps = SwapRecorder(config.data_dir, context.shared_state)
+        self._selector = self._installer.planner.selector
+        self._drift = DriftRecorder(self._selector, context.shared_state)
         self._flush_time_s = 0.0
         self._round_bytes: Counter[str] = Counter()
         self._usage_failures = FailureLog("traffic_file_write")
@@ -77,12 +81,14 @@ class Agent:
             # Boxes that boot together must not tick together.
             await asyncio.sleep(interval_s * random.uniform(0.5, 1.5))
             while True:
-                self._reporter.sample_demand()
+                self._observe_frames()
                 elapsed_s = time.monotonic() - self._flush_time_s
                 if is_flush_due(period_s, self._labels.count_waiting_labels(), elapsed_s):
                     self._flush_state()
                 else:
+                    self._review_choice(time.monotonic())
                     self._record_swaps()
+                self._reporter.sample_demand()
                 await self._save_usage()
                 await asyncio.sleep(interval_s)
         finally:
@@ -98,10 +104,21 @@ class Agent:
         checkpoint, for which the agent is awake already.
         """
         self._flush_time_s = now_s = time.monotonic()
-        self._labels.save_labels(self._machine.get_label_round(now_s))
+        observe_labels = functools.partial(self._selector.observe_labels, now_s=now_s)
+        self._labels.save_labels(self._machine.get_label_round(now_s), observe_labels)
+        self._review_choice(now_s)
         self._channel.send_job(self._machine.get_job())
         self._record_swaps()
         self._count_traffic()
+
+    def _observe_frames(self) -> None:
+        for camera, samples in self._context.shared_state.frame_samples.take_samples():
+            self._selector.observe_frames(camera, samples, time.monotonic())
+
+    def _review_choice(self, now_s: float) -> None:
+        self._installer.planner.review_choice(now_s)
+        self._drift.record_changes(now_s)
+        self._installer.review_choice()
 
     def _record_swaps(self) -> None:
         wall_time_s = time.time() + self._context.hooks.get_wall_clock_offset_s()
@@ -126,6 +143,7 @@ class Agent:
             settings_checksums=self._settings_checksums,
             model_format=NEWEST_FORMAT,
             has_version_floor=self._context.config.version_floor_file is not None,
+            drift=self._drift.create_status(time.monotonic()),
         )
 
     def _accept_directive(self, directive: Directive) -> bool:
@@ -151,9 +169,9 @@ class Agent:
 
     def _receive_messages(self) -> None:
         while message := self._channel.receive_message():
-            if isinstance(message, RequestChange):
-                self._installer.planner.request = message.request
-                self._installer.review_plan()
+            if isinstance(message, TrialResult):
+                self._selector.record_trial(message, time.monotonic())
+                self._flush_state()
                 continue
             checkpoint = self._context.hooks.alter_checkpoint(message)
             self._uploader.perform_effects(

@@ -4,7 +4,8 @@ from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from mirabel.box.storage.models import ModelFile
-from mirabel.learning.exchange.variants import STABLE, VariantRequest
+from mirabel.learning.exchange.variants import STABLE, VersionOffer
+from mirabel.learning.variants.selection import VariantSelector
 from mirabel.wire.boxes import ModelPointer, VariantPointer
 
 # A delta is about an eighth of the model, so a longer chain would save little.
@@ -16,7 +17,7 @@ FILE_COUNT_MAX = 8
 
 class Fetch(NamedTuple):
     file: ModelFile
-    is_candidate: bool  # the trainer only scores it; otherwise the server swaps to it
+    is_candidate: bool  # for a trial or for clean cameras; otherwise the box moves to it
 
 
 class DeltaChain(NamedTuple):
@@ -27,14 +28,16 @@ class DeltaChain(NamedTuple):
 class ModelPlanner:
     """Never installs a version below `minimum_version`, nor a variant of an older version (P3)."""
 
-    def __init__(self, files: Iterable[ModelFile], installed: ModelFile | None) -> None:
+    def __init__(
+        self, files: Iterable[ModelFile], installed: ModelFile | None, selector: VariantSelector
+    ) -> None:
+        self.selector = selector
         self.files = set(files)  # on disk, and not verified
         self.installed = installed  # verified and durable
-        self.candidates: dict[int, ModelFile] = {}  # verified variants of the installed version
+        self.candidates: dict[int, ModelFile] = {}  # other verified models of that version
         # The box may have served this version.
         self.minimum_version = max((file.version for file in self.files), default=0)
         self.pointer: ModelPointer | None = None  # the newest version that the box knows of
-        self.request: VariantRequest | None = None
 
     def offer_pointer(self, pointer: ModelPointer) -> None:
         """Note a committed version. It may be stale."""
@@ -48,27 +51,46 @@ class ModelPlanner:
             return False
         return _find_canary(pointer) == installed.variant
 
+    def review_choice(self, now_s: float) -> None:
+        """Let the selector act on the installed model. To it, a canary is no variant at all."""
+        pointer, installed = self.pointer, self.installed
+        if pointer and installed and pointer.version == installed.version:
+            offer = VersionOffer(pointer.version) if self.is_on_canary else pointer.create_offer()
+            self.selector.start_model(offer, installed.variant, now_s)
+        self.selector.review_choice(now_s)
+
+    def get_stable_cameras(self) -> tuple[ModelFile | None, tuple[int, ...]]:
+        """Return the stable model, and the tasks that it answers in place of `installed`."""
+        tasks = self.selector.stable_task_indices
+        file = self.candidates.get(STABLE) if tasks else None
+        return file, tasks if file else ()
+
+    def get_trial_files(self) -> tuple[ModelFile, ...]:
+        """Return the files of the selector's trial, once all are here."""
+        trial = self.selector.trial
+        files = tuple(map(self.candidates.get, trial.variants if trial else ()))
+        return () if None in files else tuple(filter(None, files))
+
     def plan_fetch(self) -> Fetch | None:
-        pointer, installed, request = self.pointer, self.installed, self.request
+        pointer, installed, selector = self.pointer, self.installed, self.selector
         if pointer is None or pointer.version < self.minimum_version:
             return None
         variant, version = (installed.variant, installed.version) if installed else (STABLE, 0)
+        files = {
+            item.variant: ModelFile(pointer.version, item.variant, item.digest)
+            for item in _list_models(pointer)
+        }
         canary = _find_canary(pointer)
         target = canary or pointer.create_offer().resolve_variant(variant, version)
-        is_candidate = False
-        is_current = (version, variant) == (pointer.version, target)
-        if is_current and canary is None and request is not None and request.version == version:
-            target, is_candidate = request.variant, request.action == "try"
-        digests = {item.variant: item.digest for item in _list_models(pointer)}
-        if target not in digests:
-            if version == pointer.version:
-                return None
-            target = STABLE
-        if (version, variant) == (pointer.version, target):
-            return None
-        if is_candidate and target in self.candidates:
-            return None
-        return Fetch(ModelFile(pointer.version, target, digests[target]), is_candidate)
+        is_selected = canary is None and selector.version == version == pointer.version
+        if is_selected and selector.requested_variant is not None:
+            target = selector.requested_variant
+        if (version, variant) != (pointer.version, target if target in files else STABLE):
+            return Fetch(files.get(target, files[STABLE]), False)
+        needed = [STABLE] if selector.stable_task_indices else []
+        needed += selector.trial.variants if selector.trial else ()
+        missing = (key for key in needed if key != variant and key not in self.candidates)
+        return next((Fetch(files[key], True) for key in missing if is_selected), None)
 
     def remove_obsolete_files(self) -> list[ModelFile]:
         """Return the files to delete before another is written.
@@ -86,11 +108,14 @@ class ModelPlanner:
         """Call this once the file is verified and durable."""
         file = fetch.file
         self.files.add(file)
-        if fetch.is_candidate:
-            self.candidates[file.variant] = file
-        else:
+        held = [item for item in (*self.candidates.values(), self.installed, file) if item]
+        if not fetch.is_candidate:
             self.installed, self.minimum_version = file, file.version
-            self.candidates, self.request = {}, None
+        self.candidates = {
+            item.variant: item
+            for item in held
+            if item.version == file.version and item != self.installed
+        }
 
     def find_delta_chain(
         self, target: ModelFile, pointers: Mapping[int, ModelPointer]

@@ -172,11 +172,13 @@ class RoundMachine:
         directive, base = self._directive, self._models.installed
         if directive is None or base is None or not self._has_base() or self._models.is_on_canary:
             return None
+        selector, files = self._models.selector, self._models.get_trial_files()
         return TrainingJob(
             self.key,
             base,
-            directive.model.create_offer(),
-            tuple(self._models.candidates.values()),
+            selector.get_focus(),
+            selector.trial if files else None,
+            files,
             directive.guidance,
             self._get_stop_time_s(),
         )

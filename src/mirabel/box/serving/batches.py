@@ -23,6 +23,8 @@ class LoadedModel(NamedTuple):
     model: Model
     prepared: PreparedModel
     adaptation: AdaptedModelReader
+    stable: "LoadedModel | None" = None  # these two are as in `Announcement`
+    stable_task_indices: tuple[int, ...] = ()
 
 
 class Inference(msgspec.Struct, gc=False):

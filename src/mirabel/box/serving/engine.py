@@ -70,8 +70,11 @@ class InferenceEngine:
 
     def swap_model(self) -> None:
         if self.next_loaded and self.core:
-            self.loaded = loaded = self.next_loaded
-            self.next_loaded = None
+            previous, loaded = self.loaded, self.next_loaded
+            self.loaded, self.next_loaded = loaded, None
+            self.core.stable_task_indices = loaded.stable_task_indices
+            if previous and previous.prepared is loaded.prepared:
+                return  # only the stable model's cameras have changed
             task_count = loaded.model.task_count
             self._shared_state.set_serving_version(loaded.version, loaded.variant, task_count)
             runtime, precision = loaded.prepared.runtime, loaded.prepared.precision
@@ -145,6 +148,11 @@ class InferenceEngine:
         if completion.duration_s - completion.decode_s > 1.1 * self._predicted_s:
             self._slowed_at_s = now_s
         self.responder.send_answers(requests, completion.result)
+        for request in requests:
+            if request.error is None:
+                self._shared_state.frame_samples.add_frame(
+                    request.task_indices, request.inputs, request.arrival_s
+                )
         self._remove_requests(requests)
         now_s = time.monotonic()
         delay_s = now_s - completion.completed_at_s
@@ -160,7 +168,8 @@ class InferenceEngine:
         core, loaded = self.core, self.loaded
         if not core or not loaded or not (batch := core.start_batch(now_s)):
             return
-        requests, row_count, expired = batch
+        requests, row_count, expired, is_stable, _ = batch
+        loaded = loaded.stable if is_stable and loaded.stable else loaded
         if row_count:
             self._running = requests
             self._predicted_s = core.latency.predict_duration(row_count)

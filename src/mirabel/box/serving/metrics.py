@@ -17,6 +17,7 @@ from prometheus_client.registry import Collector
 from mirabel.box.serving.refusals import LATE_CAUSES, REFUSAL_REASONS
 from mirabel.box.shared_state import SharedState
 from mirabel.common.metrics import create_family
+from mirabel.learning.variants.selection import SWITCH_REASONS
 
 LATENCY_BOUNDS_S = (0.001, 0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.125, 0.15, 0.25, 1.0)
 
@@ -63,6 +64,7 @@ def _describe_tasks(task_names: tuple[str, ...], state: SharedState) -> Iterator
         ("box_refused_rows_total", "Rows refused at admission.", state.refused),
         ("box_labelled_rows_total", "Answered rows whose label has arrived.", state.labelled),
         ("box_wrong_rows_total", "Labelled rows that were answered wrongly.", state.wrong),
+        ("box_drift_alarm", "1 while the task's error is clearly too high.", state.drift_alarms),
     ):
         yield create_family(name, description, "task", zip(task_names, counts, strict=False))
     backlog = zip(task_names, state.backlog, strict=False)
@@ -84,6 +86,10 @@ def _describe_requests(
     yield create_family(
         "box_labels_total", "Entries posted to /v1/labels.", "result", label_counts.items()
     )
+    switches = zip(SWITCH_REASONS, state.switch_counts, strict=True)
+    description = "Changes of the variant, or of the cameras that it answers."
+    yield create_family("box_variant_switches_total", description, "reason", switches)
+    yield CounterMetricFamily("mirabel_box_drift_alarms", "Alarms begun.", state.alarm_count[0])
     yield CounterMetricFamily("mirabel_box_batches", "Batches run.", counters.batch_count)
     yield CounterMetricFamily(
         "mirabel_box_serving_seconds", "Device time spent on batches.", state.get_serving_s()

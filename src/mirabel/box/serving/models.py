@@ -15,6 +15,7 @@ from mirabel.box.serving.priority import lock_buffer
 from mirabel.box.shared_state import Announcement, SharedState
 from mirabel.box.storage.models import get_base_path
 from mirabel.common.files import compute_digest
+from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.model import InvalidModelError, Model
 
 logger = logging.getLogger(__name__)
@@ -32,7 +33,8 @@ class ModelLoader:
         self._model = model
         self._shared_state = shared_state
         self._copy_base = functools.lru_cache(1)(_copy_base)
-        self._loaded_version = self._loaded_variant = 0
+        self._announcement: Announcement | None = None  # the last one that was loaded
+        self._models: dict[tuple[Path, int, int], LoadedModel] = {}  # its one or two
         self.load_cpu_s = 0.0  # the CPU time of the last load
         self._loading: tuple[Announcement, Future[LoadedModel]] | None = None
 
@@ -50,7 +52,7 @@ class ModelLoader:
             self._loading = None
             try:
                 loaded = future.result()
-                self._loaded_version, self._loaded_variant = loaded.version, loaded.variant
+                self._announcement = announcement
             except Exception as error:
                 # The agent may have pruned the file, and the user's backbone may raise anything.
                 logger.warning(
@@ -60,26 +62,33 @@ class ModelLoader:
                 if self._shared_state.get_announcement() == announcement:
                     return None  # a repeated announcement retries
         latest = self._shared_state.get_announcement()
-        if latest is not None and (
-            latest.version > self._loaded_version
-            or (latest.version == self._loaded_version and latest.variant != self._loaded_variant)
-        ):
-            load = functools.partial(self._read_model, latest)
+        version_min = self._announcement.version if self._announcement else 0
+        if latest is not None and latest != self._announcement and latest.version >= version_min:
+            load = functools.partial(self._read_models, latest)
             self._loading = (latest, self._worker.submit(load))
         return loaded
 
-    def _read_model(self, announcement: Announcement) -> LoadedModel:
+    def _read_models(self, announcement: Announcement) -> LoadedModel:
+        version, path, variant, stable_path, stable_task_indices = announcement
+        keys = [
+            (path, version, variant),
+            *([(stable_path, version, STABLE)] if stable_path else ()),
+        ]
+        self._models = {key: self._models.get(key) or self._read_model(*key) for key in keys}
+        stable = self._models[keys[1]] if stable_path else None
+        return self._models[keys[0]]._replace(
+            stable=stable, stable_task_indices=stable_task_indices
+        )
+
+    def _read_model(self, path: Path, version: int, variant: int) -> LoadedModel:
         if self.load_cpu_s > _LONG_LOAD_S:
             time.sleep(_LONG_LOAD_DELAY_S)
         started_at_s = time.thread_time()
-        buffer = _copy_file(announcement.path)
+        buffer = _copy_file(path)
         model = self._model.read_architecture(buffer)
-        weights = model.deserialize(
-            buffer, lambda digest: self._copy_base(announcement.path.parent, digest)
-        )
+        weights = model.deserialize(buffer, lambda digest: self._copy_base(path.parent, digest))
         prepared = model.prepare(weights)
         self.load_cpu_s = time.thread_time() - started_at_s
-        version, _, variant = announcement
         adaptation = AdaptedModelReader(self._shared_state, version, variant, prepared)
         return LoadedModel(version, variant, model, prepared, adaptation)
 

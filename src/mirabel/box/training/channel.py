@@ -19,10 +19,10 @@ import msgspec
 from mirabel.box.training.messages import (
     Checkpoint,
     CheckpointHeader,
-    RequestChange,
     TrainerMessage,
     TrainingJob,
 )
+from mirabel.learning.variants.trials import TrialResult
 
 _MESSAGE_BYTES_MAX = 1 << 14
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -55,7 +55,7 @@ class TrainerChannel:
             payload = memoryview(mmap.mmap(descriptor, 0, prot=mmap.PROT_READ))
             os.close(descriptor)
         header = _header_decoder.decode(content)
-        return header if isinstance(header, RequestChange) else Checkpoint(header, payload)
+        return header if isinstance(header, TrialResult) else Checkpoint(header, payload)
 
     # Called in the trainer.
 
@@ -92,8 +92,8 @@ def _create_memory_file() -> int:
     return descriptor
 
 
-_header_decoder: msgspec.msgpack.Decoder[CheckpointHeader | RequestChange] = (
-    msgspec.msgpack.Decoder(CheckpointHeader | RequestChange)
+_header_decoder: msgspec.msgpack.Decoder[CheckpointHeader | TrialResult] = msgspec.msgpack.Decoder(
+    CheckpointHeader | TrialResult
 )
 _job_decoder: msgspec.msgpack.Decoder[TrainingJob | None] = msgspec.msgpack.Decoder(
     TrainingJob | None

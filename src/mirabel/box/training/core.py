@@ -13,17 +13,16 @@ from mirabel.box.training.device import NativeDevice
 from mirabel.box.training.messages import (
     Checkpoint,
     CheckpointHeader,
-    RequestChange,
     TrainerMessage,
     TrainingJob,
 )
-from mirabel.learning.exchange.variants import VariantRequest
 from mirabel.learning.model.backbone import Weights
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.model import Model
 from mirabel.learning.training.adaptation import AdaptedHeads
 from mirabel.learning.training.learner import Step
-from mirabel.learning.variants.variant_learner import AnyStep, VariantLearner
+from mirabel.learning.variants.trials import Trial
+from mirabel.learning.variants.variant_learner import AnyStep, TrialStep, VariantLearner
 from mirabel.scheduling.demand import TaskGuidance
 
 # The host may give the trainer no CPU time near the round's end. The agent then sends the update
@@ -61,8 +60,7 @@ class TrainerCore:
         self._step: AnyStep | None = None
         self._checkpoint_count = 0  # how many of the fractions have passed
         self._is_final_sent = False
-        self._sent_request: VariantRequest | None = None
-        self._is_request_due = False
+        self._finished_trial: Trial | None = None
         self.job: TrainingJob | None = None
 
     def accept_job(self, job: TrainingJob | None, now_s: float) -> bool:
@@ -80,9 +78,8 @@ class TrainerCore:
                 return False  # a newer job follows
         if self._learner is not None and self._model is not None:
             self._learner.set_guidance(_resize_guidance(job.guidance, self._model.task_count))
+            self._learner.set_focus(job.focus)
         self.job = job
-        # The agent may have restarted since it was told.
-        self._is_request_due = self._sent_request is not None
         return self._learner is not previous_learner
 
     def add_labels(self, examples: Examples, time_s: float, round_number: int) -> None:
@@ -92,6 +89,7 @@ class TrainerCore:
         # A label adds weight to one round only, however often the log is read.
         is_counted = round_number - self.job.key.round in (0, 1)
         self._learner.add_examples(examples, time_s, is_counted=is_counted)
+        self._learner.set_focus(self.job.focus)  # a log that is read again has outdated labels
 
     def run_next_step(self, now_s: float) -> Progress:
         """Do at most one unit of work."""
@@ -99,15 +97,13 @@ class TrainerCore:
         if job is None or learner is None:
             self._stop_training()
             return Progress(math.inf)
-        if change := self._review_request(job, learner, now_s):
-            return Progress(now_s, change)
         if job.stop_time_s is None or now_s >= job.stop_time_s:
             if job.stop_time_s is not None and not self._is_final_sent:
                 self._is_final_sent = True
                 return Progress(now_s, self._build_checkpoint(job, learner, True))
             if isinstance(self._step, Step):
                 self._stop_training()
-            return self._advance_step(learner, now_s, math.inf, trials_only=True)
+            return self._advance_step(job, learner, now_s, math.inf)
         self._is_final_sent = False
         window_s = job.stop_time_s - self._start_time_s
         times_s = [self._start_time_s + window_s * part for part in self._checkpoint_fractions]
@@ -115,41 +111,36 @@ class TrainerCore:
         if passed_count > self._checkpoint_count:
             self._checkpoint_count = passed_count
             return Progress(now_s, self._build_checkpoint(job, learner, False))
-        return self._advance_step(learner, now_s, [*times_s, job.stop_time_s][passed_count])
+        return self._advance_step(job, learner, now_s, [*times_s, job.stop_time_s][passed_count])
 
     def take_adapted_heads(self) -> AdaptedHeads | None:
         """Return new heads for the server, if any. Call this after `run_next_step`."""
         return None if self._learner is None else self._learner.take_adapted_heads()
 
-    def _review_request(
-        self, job: TrainingJob, learner: VariantLearner, now_s: float
-    ) -> RequestChange | None:
-        """Pass a requested variant to the learner, or else tell the agent what is requested."""
-        request = learner.get_request(now_s)
-        for file in job.candidates:
-            if request == VariantRequest("try", file.version, file.variant):
-                with contextlib.suppress(FileNotFoundError):
-                    learner.add_candidate(file.variant, self._load_model_file(file)[1])
-                request = learner.get_request(now_s)
-        if request == self._sent_request and not self._is_request_due:
-            return None
-        self._sent_request, self._is_request_due = request, False
-        return RequestChange(request)
+    def _plan_trial(self, job: TrainingJob, learner: VariantLearner) -> TrialStep | None:
+        if job.trial is not None and job.trial != self._finished_trial:
+            with contextlib.suppress(FileNotFoundError):
+                weights = {file.variant: self._load_model_file(file)[1] for file in job.candidates}
+                return learner.plan_trial(job.trial, weights)
+        return None
 
     def _advance_step(
-        self, learner: VariantLearner, now_s: float, limit_s: float, trials_only: bool = False
+        self, job: TrainingJob, learner: VariantLearner, now_s: float, limit_s: float
     ) -> Progress:
+        """`limit_s` is infinite once the round takes no more training."""
         if self._step is None:
-            self._step = learner.plan_step(now_s, trials_only)
+            has_training = limit_s < math.inf
+            self._step = self._plan_trial(job, learner) or learner.plan_step(now_s, has_training)
             if self._step is None:
                 self._device.stop_training()
                 return Progress(limit_s)
             self._device.begin_step(self._step.units, now_s)
         if wait_s := self._device.get_wait_s(now_s):
             return Progress(min(now_s + wait_s, limit_s))
-        learner.run_step(self._step)
+        if result := learner.run_step(self._step):
+            self._finished_trial = result.trial
         self._step = None
-        return Progress(now_s, has_run_step=True)
+        return Progress(now_s, result, has_run_step=True)
 
     def _stop_training(self) -> None:
         self._step = None
@@ -160,7 +151,7 @@ class TrainerCore:
         if self._learner is None or model is not self._model:
             self._model, self._learner = model, self._create_learner(model)
         self._stop_training()
-        self._learner.start_round(weights, job.offer, job.base.variant)
+        self._learner.start_round(weights, job.base.version, job.base.variant)
         self._started, self._start_time_s = (job.key.round, job.base), now_s
         self._checkpoint_count, self._is_final_sent = 0, False
 

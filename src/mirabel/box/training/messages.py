@@ -6,7 +6,8 @@ import msgspec
 
 from mirabel.box.storage.models import ModelFile
 from mirabel.common.files import Bytes
-from mirabel.learning.exchange.variants import VariantRequest, VersionOffer
+from mirabel.learning.variants.selection import TrainingFocus
+from mirabel.learning.variants.trials import Trial, TrialResult
 from mirabel.scheduling.demand import TaskGuidance
 
 
@@ -18,8 +19,9 @@ class RoundKey(NamedTuple):
 class TrainingJob(msgspec.Struct, frozen=True, array_like=True):
     key: RoundKey
     base: ModelFile  # what the box serves
-    offer: VersionOffer
-    candidates: tuple[ModelFile, ...]  # the variants that the learner asked to try
+    focus: TrainingFocus
+    trial: Trial | None
+    candidates: tuple[ModelFile, ...]  # the files of `trial.variants`
     guidance: TaskGuidance
     stop_time_s: float | None  # on the monotonic clock; `None` if the round takes no more updates
 
@@ -35,8 +37,4 @@ class Checkpoint(NamedTuple):
     payload: Bytes | None  # `None` if nothing is worth sending
 
 
-class RequestChange(msgspec.Struct, frozen=True, array_like=True, tag=1):
-    request: VariantRequest | None
-
-
-TrainerMessage = Checkpoint | RequestChange
+TrainerMessage = Checkpoint | TrialResult

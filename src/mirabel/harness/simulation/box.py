@@ -1,7 +1,7 @@
 """A simulated box: the product's agent and trainer logic, on a virtual clock, link and disk."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import numpy as np
 
@@ -16,7 +16,8 @@ from mirabel.box.agent.round_machine import (
     StoreUpdate,
     UploadOutcome,
 )
-from mirabel.box.training.messages import Checkpoint, RequestChange
+from mirabel.box.storage.models import ModelFile
+from mirabel.box.training.messages import Checkpoint
 from mirabel.cluster.plan import format_box_id
 from mirabel.common.files import Bytes, compute_digest
 from mirabel.coordinator.guidance import compute_pacing_lead_s
@@ -34,9 +35,10 @@ from mirabel.harness.simulation.messages import (
     DeliveredReport,
     Interval,
     StoredUpdate,
+    VariantSwitch,
 )
 from mirabel.harness.simulation.recording import ShardRecorder
-from mirabel.harness.simulation.server import Label, SimulatedServer
+from mirabel.harness.simulation.server import Label, SimulatedServer, build_examples
 from mirabel.harness.simulation.trainer import SimulatedTrainer
 from mirabel.harness.simulation.versions import VersionCache
 from mirabel.learning.exchange.updates import (
@@ -44,6 +46,8 @@ from mirabel.learning.exchange.updates import (
     estimate_update_bytes,
     inspect_update,
 )
+from mirabel.learning.variants.selection import VariantSelector
+from mirabel.learning.variants.trials import TrialResult
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.report_timing import PollPlanner, ReportPlanner, is_flush_due
 from mirabel.scheduling.upload_timing import get_grace_s
@@ -99,12 +103,13 @@ class SimulatedBox:
         # What the interval, and the round, have produced so far.
         self._reports: list[DeliveredReport] = []
         self._oracle_labels: list[tuple[int, int, int]] = []
+        self._switches: list[VariantSwitch] = []
         self._requests: list[Requests] = []
         self._up_bytes = self._down_bytes = 0
         self._accepted: tuple[int, Bytes, StoredUpdate] | None = None  # with its round
         self.accepted_payload: Bytes | None = None  # of the round that was finished last
         first_file = self._server.model_file
-        self._start_agent(ModelPlanner([first_file], first_file), 0.0)
+        self._start_agent([first_file], first_file, 0.0)
 
     def play_interval(self, interval: Interval) -> BoxServing:
         if interval.round.round != self._interval.round.round:
@@ -121,8 +126,10 @@ class SimulatedBox:
         cells = requests["task_index"].astype(np.intp) * len(Outcome) + outcomes
         cell_count = self._context.model.task_count * len(Outcome)
         counts = np.bincount(cells, minlength=cell_count).reshape(-1, len(Outcome))
-        result = BoxServing(self._index, self._reports, counts.tolist(), self._oracle_labels)
-        self._reports, self._oracle_labels = [], []
+        result = BoxServing(
+            self._index, self._reports, counts.tolist(), self._oracle_labels, self._switches
+        )
+        self._reports, self._oracle_labels, self._switches = [], [], []
         return result
 
     def finish_round(self) -> BoxTraining:
@@ -147,8 +154,11 @@ class SimulatedBox:
         files = (self._server.model_file, fetch and fetch.file, pointer)
         return [item.version for item in files if item is not None]
 
-    def _start_agent(self, models: ModelPlanner, now_s: float) -> None:
-        self._models = models
+    def _start_agent(
+        self, files: Iterable[ModelFile], installed: ModelFile | None, now_s: float
+    ) -> None:
+        self._selector = VariantSelector(self._context.model.task_count)
+        self._models = models = ModelPlanner(files, installed, self._selector)
         period_s = self._context.scenario.round_period_s
         self._machine = RoundMachine(period_s, models, self._stored_upload)
         self._polls.poll_time_s = now_s
@@ -178,11 +188,11 @@ class SimulatedBox:
         outage = self._outages.pop(0)
         self._resume_time_s = max(self._resume_time_s, outage.end_s)
         if isinstance(outage, Crash):
-            models = ModelPlanner(self._models.files, self._models.installed)
+            files, installed = self._models.files, self._models.installed
             if outage.disk != "kept":
-                models, self._stored_upload = ModelPlanner([], None), None
+                files, installed, self._stored_upload = set(), None, None
             self._trainer.restart(keeps_log=outage.disk == "kept")
-            self._start_agent(models, now_s)
+            self._start_agent(files, installed, now_s)
 
     def _serve_until(self, now_s: float) -> None:
         self._server.serve_until(now_s)
@@ -196,15 +206,19 @@ class SimulatedBox:
         self._serve_until(now_s)
         if now_s < self._resume_time_s:
             return
-        demand = self._server.read_demand(tick)
+        for camera, samples in self._server.take_samples():
+            self._selector.observe_frames(camera, samples, now_s)
+        period_s = self._context.scenario.round_period_s
+        if is_flush_due(period_s, len(self._waiting_labels), now_s - self._flush_time_s):
+            self._flush_state(now_s)
+        else:
+            self._review_choice(now_s)
+        demand = self._server.read_demand(tick, self._selector.alarms.list_tasks())
         if self._report_planner.is_report_due(demand):
             self._report_planner.record_report(demand)
             delay_s = self._conditions.draw_report_delay_s(now_s, self._generator)
             self._delayed_reports.append((now_s + delay_s, demand))
             self._delayed_reports.sort(key=lambda item: item[0])
-        period_s = self._context.scenario.round_period_s
-        if is_flush_due(period_s, len(self._waiting_labels), now_s - self._flush_time_s):
-            self._flush_state(now_s)
         if tick % _TICKS_PER_COMPUTE_SAMPLE == 0:
             sample = ComputeSample(
                 time_s=now_s,
@@ -216,8 +230,22 @@ class SimulatedBox:
 
     def _flush_state(self, now_s: float) -> None:
         labels, self._waiting_labels, self._flush_time_s = self._waiting_labels, [], now_s
+        if labels:
+            self._selector.observe_labels(build_examples(labels, self._context.pools.inputs), now_s)
+        self._review_choice(now_s)
         self._trainer.append_labels(labels, now_s, self._machine.get_label_round(now_s))
         self._trainer.accept_job(self._machine.get_job(), now_s)
+
+    def _review_choice(self, now_s: float) -> None:
+        self._models.review_choice(now_s)
+        self._switches += [
+            VariantSwitch(now_s, self._index, switch.variant, switch.reason)
+            for switch in self._selector.take_switches()
+        ]
+        self._server.set_drift(self._selector.has_drift(now_s))
+        if installed := self._models.installed:
+            self._server.swap_models(installed, *self._models.get_stable_cameras(), now_s)
+        self._start_fetch(now_s)
 
     def _send_report(self, now_s: float) -> None:
         _, demand = self._delayed_reports.pop(0)
@@ -245,16 +273,15 @@ class SimulatedBox:
         directive = self._faults.alter_directive(directive, now_s)
         self._perform_effects(self._machine.accept_directive(directive, now_s), now_s)
         self._polls.record_reply(directive.remaining_s, now_s)
-        self._start_fetch(now_s)
         self._flush_state(now_s)
 
     def _run_trainer(self, now_s: float) -> None:
         message = self._trainer.run_next_step(now_s)
         if (heads := self._trainer.take_adapted_heads()) is not None:
             self._server.replace_heads(heads, now_s)
-        if isinstance(message, RequestChange):
-            self._models.request = message.request
-            self._start_fetch(now_s)
+        if isinstance(message, TrialResult):
+            self._selector.record_trial(message, now_s)
+            self._flush_state(now_s)
         elif message is not None:
             header, payload = message
             payload = self._faults.alter_update(payload, header.key.base_version, now_s)
@@ -284,10 +311,7 @@ class SimulatedBox:
             if fetch.file not in self._models.files:
                 self._models.remove_obsolete_files()
             self._models.finish_fetch(fetch)
-            if not fetch.is_candidate:
-                self._server.swap_model(fetch.file, now_s)
         self._flush_state(now_s)
-        self._start_fetch(now_s)
 
     def _handle_timer(self, now_s: float) -> None:
         self._perform_effects(self._machine.handle_timer(now_s), now_s)

@@ -43,12 +43,20 @@ class DeliveredReport(msgspec.Struct, frozen=True, array_like=True):
     report: DemandReport
 
 
+class VariantSwitch(msgspec.Struct, frozen=True, array_like=True):
+    time_s: float
+    box_index: int
+    variant: int
+    reason: str
+
+
 class BoxServing(msgspec.Struct, frozen=True, array_like=True):
     box_index: int
     reports: list[DeliveredReport]
     outcome_counts: list[list[int]]  # [task][outcome]
     # For the oracle: the pool row, task index and sent label of each label that arrived.
     labels: list[tuple[int, int, int]]
+    switches: list[VariantSwitch]
 
 
 class StoredUpdate(msgspec.Struct, frozen=True):

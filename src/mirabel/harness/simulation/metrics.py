@@ -11,7 +11,7 @@ from mirabel.cluster.plan import format_box_id
 from mirabel.harness.events import BadUpdate, Drift, Surge, TaskEvent, select_task_indices
 from mirabel.harness.history.requests import Outcome
 from mirabel.harness.scenario import Scenario
-from mirabel.harness.simulation.messages import OpenRound
+from mirabel.harness.simulation.messages import OpenRound, VariantSwitch
 from mirabel.wire.manifest import Manifest
 
 Counts = NDArray[np.int64]  # [period, box, task, outcome]
@@ -58,6 +58,7 @@ class Metrics(msgspec.Struct, frozen=True):
     bytes_per_box_per_round: float
     task_weights: list[tuple[float, ...]]  # the time, then each task's weight
     error_rates: dict[str, list[float]] = {}
+    switches: list[VariantSwitch] = []
 
     @property
     def bad_answer_rate(self) -> float:

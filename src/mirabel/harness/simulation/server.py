@@ -1,6 +1,7 @@
 """A simulated box's answers, the labels that come back, and its demand counters."""
 
 import bisect
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -17,9 +18,16 @@ from mirabel.harness.simulation.context import SimulationContext
 from mirabel.harness.simulation.serving import ServingTrace
 from mirabel.harness.simulation.versions import VersionCache
 from mirabel.harness.traffic import NO_LABEL, WINDOW_S, Arrivals
+from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.training.adaptation import AdaptedHeads
+from mirabel.learning.variants.signatures import (
+    ALL_TASKS_CAMERA,
+    FRAME_INTERVAL_S,
+    WINDOW_FRAME_COUNT,
+    list_sample_indices,
+)
 from mirabel.scheduling.demand import DemandReport
 
 
@@ -41,7 +49,7 @@ def build_examples(labels: list[Label], pool_inputs: Array) -> Examples:
 class SimulatedServer:
     """Combines a box's serving trace with the predictions of the model that it serves.
 
-    The box calls `serve_until` at each of `tick_times_s`, and `swap_model` in between.
+    The box calls `serve_until` at each of `tick_times_s`, and `swap_models` in between.
     """
 
     def __init__(self, context: SimulationContext, versions: VersionCache, box_index: int) -> None:
@@ -51,6 +59,9 @@ class SimulatedServer:
         self._trace = trace = ServingTrace(context, box_index)
         self.tick_times_s = trace.tick_times_s
         self.model_file = versions.get_stable_file(1)
+        self._stable_file: ModelFile | None = None
+        self._stable_tasks: tuple[int, ...] = ()  # the cameras that it answers
+        self._frames: list[tuple[Array, Array, Array]] = []  # cameras, times and rows; not sampled
         self._requests: list[Requests] = []
         self._labels_in_flight: list[Label] = []
         self._labels: list[Label] = []
@@ -77,9 +88,29 @@ class SimulatedServer:
         del self._labels_in_flight[:count]
         self._trace.run_past(end_s)
 
-    def swap_model(self, file: ModelFile, now_s: float) -> None:
-        self.serve_until(now_s)
-        self.model_file, self._answers = file, None
+    def swap_models(
+        self, file: ModelFile, stable_file: ModelFile | None, tasks: tuple[int, ...], now_s: float
+    ) -> None:
+        """`stable_file` answers the cameras of `tasks`."""
+        if (file, stable_file, tasks) != (self.model_file, self._stable_file, self._stable_tasks):
+            self.serve_until(now_s)
+            if file != self.model_file:
+                self._answers = None
+            self.model_file, self._stable_file, self._stable_tasks = file, stable_file, tasks
+            self._trace.set_stable_tasks(tasks)
+
+    def take_samples(self) -> Iterator[tuple[int, Array]]:
+        """As `FrameSamples.take_samples`."""
+        frames, self._frames, model = self._frames, [], self._context.model
+        if frames and self._context.policy.variants.enabled:
+            routes, times_s, rows = map(np.concatenate, zip(*frames, strict=True))
+            for route in np.unique(routes).tolist():
+                intervals = times_s[routes == route] // FRAME_INTERVAL_S
+                first = np.unique(intervals, return_index=True)[1][-WINDOW_FRAME_COUNT:]
+                inputs = self._context.pools.inputs[rows[routes == route][first]]
+                indices = list_sample_indices(model.spec.input_shape)
+                samples = inputs.reshape(len(inputs), -1)[:, indices]
+                yield route if route < model.task_count else ALL_TASKS_CAMERA, samples
 
     def replace_heads(self, heads: AdaptedHeads, now_s: float) -> None:
         self.serve_until(now_s)
@@ -101,7 +132,7 @@ class SimulatedServer:
     def get_busy_s(self, tick: int) -> float:
         return self._trace.busy_s[tick]
 
-    def read_demand(self, tick: int) -> DemandReport:
+    def read_demand(self, tick: int, alarm_task_indices: tuple[int, ...]) -> DemandReport:
         """Call this after `serve_until` for the tick's time."""
         return DemandReport(
             0,
@@ -112,6 +143,7 @@ class SimulatedServer:
             tuple(self._labelled),
             tuple(self._wrong),
             tuple(self._trace.backlogs[tick]),
+            alarm_task_indices,
         )
 
     def take_requests(self) -> Requests:
@@ -158,26 +190,33 @@ class SimulatedServer:
         model, (version, variant, _) = self._context.model, self.model_file
         part, self._answered_count = slice(self._answered_count, stop), stop
         arrivals = Arrivals._make(column[part] for column in self._arrivals)
-        times_s, tasks, rows, true_labels, sent_labels, _ = arrivals
-        answers = self._answers[part]
+        times_s, tasks, rows, true_labels, sent_labels, routes = arrivals
+        answers, variants = self._answers[part], np.full(count, variant)
 
         requests = np.zeros(count, REQUEST_DTYPE)
         requests["scheduled_us"] = times_s * 1e6
         requests["box_index"] = self._box_index
         requests["task_index"] = tasks
         starts = arrivals.find_request_starts()
-        statuses, reply_times_s = self._trace.take_replies(times_s[starts])
+        statuses, reply_times_s, is_mixed = self._trace.take_replies(times_s[starts])
         answer_counts = np.diff(starts, append=count)
         statuses, reply_times_s = (
             statuses.repeat(answer_counts),
             reply_times_s.repeat(answer_counts),
         )
+        is_stable = np.isin(routes, self._stable_tasks) & ~is_mixed.repeat(answer_counts)
+        if self._stable_file and is_stable.any():
+            variants[is_stable] = STABLE
+            answers[is_stable] = self._versions.compute_answers(
+                self._stable_file.digest, rows[is_stable], tasks[is_stable]
+            )
         requests["latency_us"] = np.minimum(np.rint((reply_times_s - times_s) * 1e6), 2**32 - 1)
         requests["status"] = statuses
         is_answered = statuses == STATUS_ANSWERED
         requests["version"] = is_answered * version
         requests["correct"] = is_answered & ~model.find_wrong(answers, true_labels, tasks)
         self._requests.append(requests)
+        self._frames.append((routes[is_answered], times_s[is_answered], rows[is_answered]))
         task_count = model.task_count
         self._offered += np.bincount(tasks[statuses != STATUS_NO_CONNECTION], minlength=task_count)
         self._refused += np.bincount(tasks[statuses == STATUS_REFUSED], minlength=task_count)
@@ -191,6 +230,8 @@ class SimulatedServer:
                 tasks,
                 sent_labels,
                 model.find_wrong(answers[labelled], sent_labels, tasks),
+                np.full(len(labelled), version),
+                variants[labelled],
             )
             values = zip(*(column.tolist() for column in columns), strict=True)
-            self._labels_in_flight += [Label._make((*row, version, variant)) for row in values]
+            self._labels_in_flight += map(Label._make, values)

@@ -78,16 +78,21 @@ class ServingTrace:
 
     def take_replies(
         self, arrival_times_s: NDArray[Any]
-    ) -> tuple[NDArray[np.uint16], NDArray[np.float64]]:
-        """Return the statuses and reply times of the next requests, given their arrivals."""
+    ) -> tuple[NDArray[np.uint16], NDArray[np.float64], NDArray[np.bool_]]:
+        """Return the next requests' statuses, reply times, and whether the variant ran them all.
+
+        That happens in a batch with both models' cameras that has no time for two passes.
+        """
         count = len(arrival_times_s)
         while np.isnan(self._reply_times_s[:count]).any():
             self._run_tick()
         statuses, self._statuses = self._statuses[:count], self._statuses[count:]
         times_s, self._reply_times_s = self._reply_times_s[:count], self._reply_times_s[count:]
+        mixed = np.array(self._server.mixed, np.intp) - self._taken_count
+        self._server.mixed = (mixed[mixed >= count] + self._taken_count).tolist()
         self._taken_count += count
         self._apply_outages(arrival_times_s, times_s, statuses)
-        return statuses, times_s
+        return statuses, times_s, np.isin(np.arange(count), mixed)
 
     def run_past(self, time_s: float) -> None:
         """Run through the first tick after `time_s`."""
@@ -98,6 +103,9 @@ class ServingTrace:
 
     def set_drift(self, has_drift: bool) -> None:
         self._server.core.has_drift = has_drift
+
+    def set_stable_tasks(self, task_indices: tuple[int, ...]) -> None:
+        self._server.core.stable_task_indices = task_indices
 
     def _generate_window(self) -> None:
         start_s, traffic = self._window_count * WINDOW_S, self._context.traffic

@@ -22,7 +22,13 @@ from mirabel.harness.simulation import metrics
 from mirabel.harness.simulation.context import SimulationContext, create_context
 from mirabel.harness.simulation.coordinator import SimulatedCoordinator
 from mirabel.harness.simulation.faults import find_leader_changes
-from mirabel.harness.simulation.messages import BoxServing, BoxTraining, OpenRound, PartialSum
+from mirabel.harness.simulation.messages import (
+    BoxServing,
+    BoxTraining,
+    OpenRound,
+    PartialSum,
+    VariantSwitch,
+)
 from mirabel.harness.simulation.processes import Channel, count_available_cores, start_worker
 from mirabel.harness.simulation.recording import EventRecorder
 from mirabel.harness.simulation.worker import run_worker
@@ -73,6 +79,7 @@ class _Simulation:
         self._observations: list[ManifestObservation] = []
         self._rounds: list[metrics.RoundMetrics] = []
         self._period_counts: dict[int, metrics.Counts] = {}
+        self._switches: list[VariantSwitch] = []
         self._byte_count = 0
         self.is_finished = False
 
@@ -99,6 +106,7 @@ class _Simulation:
             boxes = self._exchange(interval, list[BoxServing])
             boxes.sort(key=lambda box: box.box_index)
             served += boxes
+            self._switches += [switch for box in boxes for switch in box.switches]
             period = metrics.find_period(self._context.scenario, interval.start_s)
             counts = np.array([box.outcome_counts for box in boxes])
             self._period_counts[period] = counts + self._period_counts.get(period, 0)
@@ -139,6 +147,7 @@ class _Simulation:
             self._byte_count / (scenario.box_count * max(len(self._rounds), 1)),
             [(sample.time_s, *sample.weights) for sample in self._coordinator.weight_samples],
             metrics.compute_error_rates(scenario, task_names, counts),
+            self._switches,
         )
 
     def _exchange(self, message: object, reply_type: type[list[T]]) -> list[T]:

@@ -30,6 +30,7 @@ class VirtualServer:
         self.answered: list[tuple[list[int], float]] = []
         self.expired: list[tuple[list[int], float]] = []
         self.refused: list[tuple[list[int], float]] = []
+        self.mixed: list[int] = []  # the requests of the batches with `Batch.is_mixed`
         self._get_resume_time = get_resume_time
         self._unread: list[VirtualRequest] = []
         self._read_count = 0
@@ -70,6 +71,8 @@ class VirtualServer:
             if batch := core.start_batch(now_s):
                 if batch.expired:
                     self.expired.append((batch.expired, now_s))
+                if batch.is_mixed:
+                    self.mixed += batch.requests
                 if batch.row_count:
                     self._running = batch.requests
                     self._completion_s = self.meter.start_batch(batch.row_count, now_s)

@@ -4,8 +4,6 @@ A version holds the stable model and up to `VARIANT_COUNT_MAX` variants. A box s
 of them. docs/variants.md has the design.
 """
 
-from typing import Literal
-
 from mirabel.common.structs import Message
 
 STABLE = 0
@@ -42,14 +40,6 @@ class VersionOffer(Message, frozen=True):
             return self.assigned_variant
         offer = self.find_variant(variant)
         return variant if offer is not None and offer.created_version <= version else STABLE
-
-
-class VariantRequest(Message, frozen=True):
-    """What a box's learner asks of its agent. It is void once the box serves another version."""
-
-    action: Literal["try", "switch"]
-    version: int
-    variant: int
 
 
 class Variant(Message, frozen=True, kw_only=True):

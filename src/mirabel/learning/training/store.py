@@ -64,6 +64,7 @@ class ExampleStore:
         self._use_counts = np.zeros(capacity, np.float32)
         self._times_s = np.full(capacity, -np.inf)
         self._is_outdated = np.zeros(capacity, np.bool)
+        self._onsets_s = np.full(model.task_count, -np.inf)  # by task: when it last drifted
         self._restylers: dict[int, Restyler] = {}  # by task, until it gets new examples
         self._magnitudes = np.zeros(capacity)  # of float inputs
 
@@ -84,6 +85,7 @@ class ExampleStore:
             self._drop_outliers()
 
     def discard_examples(self, task_index: int, before_s: float) -> None:
+        self._onsets_s[task_index] = before_s
         mask = (self._task_indices == task_index) & (self._times_s < before_s)
         if self._groups_frames:
             mask |= np.isin(self._frame_keys, self._frame_keys[mask]) & (self._times_s < before_s)
@@ -92,9 +94,9 @@ class ExampleStore:
         self._is_outdated |= mask & (self._times_s > -np.inf)
 
     def find_drifted_tasks(self, now_s: float) -> Array:
-        """Return, by task, whether it has outdated examples within the replay window."""
-        is_drifted = np.zeros(self._task_count, np.bool)
-        is_drifted[self._task_indices[self._find_outdated_slots(now_s)]] = True
+        """Return, by task, whether it has drifted within the replay window."""
+        ages_s = now_s - self._onsets_s
+        is_drifted: Array = (ages_s >= 0) & (ages_s < self._settings.replay_window_s)
         return is_drifted
 
     def count_new_examples(self) -> Array:
@@ -108,9 +110,9 @@ class ExampleStore:
         settings, start = self._settings, self._ring_capacity
         start_s = now_s - settings.window_s
         slots = np.flatnonzero(self._times_s[: min(self._ring_count, start)] > start_s)
-        if not self._is_outdated.any():
+        if not (is_drifted := self.find_drifted_tasks(now_s)).any():
             return slots
-        is_kept = self.find_drifted_tasks(now_s)[self._task_indices[start:]]
+        is_kept = is_drifted[self._task_indices[start:]]
         is_kept &= ~self._is_outdated[start:]
         is_kept &= (self._times_s[start:] <= start_s) & (self._times_s[start:] > -np.inf)
         return np.concatenate([slots, start + np.flatnonzero(is_kept)])

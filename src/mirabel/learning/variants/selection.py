@@ -1,317 +1,299 @@
-"""Which variant a box should serve, from its own labels. docs/variants.md describes the rules.
+"""Which variant a box serves, and for which cameras: inputs choose, and labels check.
 
-The selector has no clock and runs no model: it asks for weights, and plans trials that its caller
-runs and pays for.
+The selector has no clock and runs no model. Its caller passes in frames, labels and the results of
+trials, and acts on `requested_variant`, `trial` and `stable_task_indices`. A camera is a task's
+index, or `ALL_TASKS_CAMERA`. docs/variants.md lists the rules.
 """
 
 import math
-from collections import deque
-from collections.abc import Sequence
-from dataclasses import dataclass
-from typing import NamedTuple
+from collections import Counter, defaultdict
+from collections.abc import Collection, Hashable, Iterable
+from typing import Literal, NamedTuple, get_args
 
-import numpy as np
-
-from mirabel.learning.exchange.variants import STABLE, VariantOffer, VariantRequest, VersionOffer
-from mirabel.learning.model.backbone import Array, Weights
-from mirabel.scheduling.detection import (
-    ALARM_SCORE,
-    SUSPECTED_SCORE,
-    ErrorDetector,
-    compute_evidence,
+from mirabel.learning.exchange.variants import (
+    PUBLIC_CONTRIBUTOR_COUNT_MIN,
+    STABLE,
+    VariantOffer,
+    VersionOffer,
 )
+from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.examples import Examples
+from mirabel.learning.variants.alarms import TaskAlarms
+from mirabel.learning.variants.signatures import ALL_TASKS_CAMERA, SignatureMemory
+from mirabel.learning.variants.trials import TRIAL_ROW_COUNT, Trial, TrialResult
+from mirabel.scheduling.detection import SUSPECTED_SCORE
 
-TRIAL_ROW_COUNT = 32
-_TRIAL_ROW_COUNT_MIN = 5
-# A model's offered error rate counts as this many labels. Without one, the prior is as follows.
-_PRIOR_LABEL_COUNT = 20.0
-_UNKNOWN_PRIOR = (0.5, 6.0)
-# A download may be a whole model, so it takes more evidence than a trial of weights that are held.
-_DOWNLOAD_SCORE = 5.0
-# Two models differ if their wrong counts on the same rows are this many standard errors apart.
-_DIFFERENCE_Z_SCORE = 2.2
-# After an alarm, a variant for that task is likely to fit. It need only avoid this many wrong
-# answers, and this share of them.
-_AVOIDED_COUNT_MIN = 3
-_AVOIDED_SHARE_MIN = 0.3
-# A new variant may be too young to win a trial. A box that does worse than the others on its own
-# variant tries it again this many versions later.
-_RETRY_VERSION_COUNT = 2
-# A box whose serving leaves no compute for a trial moves without one, at this score and delay.
-_UNTESTED_SWITCH_SCORE = 10.0
+_Z_SCORE_MIN = 1.7  # a model wins a trial with this paired statistic
 _TRIAL_TIMEOUT_S = 6.0
-# A box on a variant tries the stable model on a few labels, and more often once it looks good.
-_RETURN_ROW_COUNT = 12
-_RETURN_INTERVAL_S = 30.0
-_RETURN_FAST_INTERVAL_S = 4.0
-_RETURN_RISE = 0.25
-_RETURN_SCORE = 5.0
+_ROUTINE_TRIAL_INTERVAL_S = 30.0
+_TIE_COUNT_MIN = 2
+_STABLE_EXCESS_MAX = 0.03  # over its error before the drift, in a tie
+_LEARNING_DURATION_S = 300.0
+
+Reason = Literal["assigned", "inputs", "labels", "untested", "withdrawn"]
+SWITCH_REASONS: tuple[Reason, ...] = get_args(Reason)
 
 
-class LabelledRow(NamedTuple):
-    time_s: float
-    task_index: int
-    input: Array
-    label: int
-    is_wrong: bool  # the served model's answer
-
-
-class Trial(NamedTuple):
-    version: int
+class Switch(NamedTuple):
     variant: int
-    weights: Weights
-    rows: Sequence[LabelledRow]
+    task_indices: frozenset[int]  # the tasks that need it; none for the stable model
+    reason: Reason
 
 
-@dataclass(slots=True)
-class _Candidate:
-    offer: VariantOffer
-    weights: Weights | None = None  # possibly of an earlier version
-    is_due: bool = False  # compare it with the served model, even without an alarm
-    is_refuted: bool = False  # it was no better, so only an alarm tries it again
-    is_promising: bool = False  # it was better, but that may have been chance
-    tried_row_count: int = 0  # in its last trial of this version and alarm
+class TrainingFocus(NamedTuple):
+    """What the selector tells the learner. The first two have one element per task."""
 
-
-@dataclass(slots=True)
-class _ReturnEvidence:
-    """For the stable model being back at its old error, since `score` last left zero."""
-
-    score: float = 0.0
-    extra_wrong_count: int = 0  # the stable model's wrong answers less the served variant's
-    onset_s: float = 0.0
-    tried_at_s: float | None = None
+    drift_scores: tuple[int, ...] = ()
+    onsets_s: tuple[float, ...] = ()  # earlier labels describe conditions that have ended
+    clean_task_indices: tuple[int, ...] = ()  # on cameras without the drift that it is learning
 
 
 class VariantSelector:
-    def __init__(self, task_count: int, row_count_max: int = TRIAL_ROW_COUNT) -> None:
+    def __init__(self, task_count: int) -> None:
+        """`task_count` is the least that any version has."""
+        self.alarms = TaskAlarms()
+        self.task_indices = frozenset[int]()  # the tasks that need the served variant
+        self.trial: Trial | None = None  # until `record_trial`
+        self._switches: list[Switch] = []
         self._task_count = task_count
-        self._rows = [deque[LabelledRow](maxlen=row_count_max) for _ in range(task_count)]
-        self._row_count_max = row_count_max
         self._offer = VersionOffer(0)
         self._served: VariantOffer | None = None  # `None` is the stable model
-        self._stable_weights: Weights | None = None
-        self._stable_detectors: list[ErrorDetector] = []
-        self.detectors: list[ErrorDetector] = []  # by task, for the served model
-        self._candidates: dict[tuple[int, int], _Candidate] = {}
-        self._return = _ReturnEvidence()
-        self._switch_variant: int | None = None
-        self._trial_due_since_s: float | None = None
+        self._requested: Switch | None = None
+        self._cameras = defaultdict[int, SignatureMemory](SignatureMemory)
+        self._onsets_s: dict[int, float] = {}
+        self._alarmed_at_s = -math.inf
+        self._tried_row_count = 0  # in the last trial of this alarm and version
+        self._tie_counts = Counter[int]()  # by variant, in consecutive routine trials
+        self._tried_at_s = -math.inf
+        self._untried_label_count = 0  # of `task_indices`, since then
 
     @property
     def variant(self) -> int:
         return STABLE if self._served is None else self._served.variant
 
     @property
-    def drifted_tasks(self) -> tuple[int, ...]:
-        """The tasks for which the box is on its variant."""
-        tasks = () if self._served is None else self._served.task_indices
-        return tuple(task for task in tasks if task < self._task_count)
+    def version(self) -> int:
+        return self._offer.version
 
     @property
-    def return_onset_s(self) -> float:
-        """When the labels began on which the stable model looks good again."""
-        return self._return.onset_s
+    def requested_variant(self) -> int | None:
+        """It stands until `start_model` gets that variant, or another version."""
+        return None if self._requested is None else self._requested.variant
 
-    def start_model(self, weights: Weights, offer: VersionOffer, variant: int) -> None:
-        """Record that the box now serves `variant` of `offer`, which has `weights`."""
-        served = offer.find_variant(variant)
-        is_switch = _get_identity(served) != _get_identity(self._served)
-        if not is_switch and offer.version == self._offer.version:
-            return
-        if not self._stable_detectors:
-            self.detectors = self._stable_detectors = self._create_detectors(offer.error_rates)
+    @property
+    def stable_task_indices(self) -> tuple[int, ...]:
+        """The cameras that the stable model should answer while the box has a variant."""
+        if self._served is None or self._served.is_harmless:
+            return ()
+        return tuple(sorted(self._cameras.keys() - self.task_indices - {ALL_TASKS_CAMERA}))
+
+    def has_drift(self, now_s: float) -> bool:
+        """Return whether there is a drift to learn: an alarm, or a variant for a recent one."""
+        is_recent = now_s < self._alarmed_at_s + _LEARNING_DURATION_S
+        return bool(self.alarms.list_tasks() or (self._served and is_recent))
+
+    def take_switches(self) -> list[Switch]:
+        """Return the switches since the last call."""
+        switches, self._switches = self._switches, []
+        return switches
+
+    def get_focus(self) -> TrainingFocus:
+        detectors = self.alarms.detectors
+        tasks, drifted = range(len(detectors)), self.task_indices.union(self.alarms.list_tasks())
+        has_clean_cameras = drifted and ALL_TASKS_CAMERA not in self._cameras
+        return TrainingFocus(
+            tuple(int(item.score) for item in detectors),
+            tuple(self._onsets_s.get(task, -math.inf) for task in tasks),
+            tuple(task for task in tasks if has_clean_cameras and task not in drifted),
+        )
+
+    def start_model(self, offer: VersionOffer, variant: int, now_s: float) -> None:
+        """Record that the box serves `variant` of `offer`. It is harmless to repeat this."""
+        served, previous = offer.find_variant(variant), _get_identity(self._served)
+        switch, alarmed = self._requested, self.alarms.list_tasks()
+        if offer.version != self._offer.version:
+            self._requested = self.trial = None
+            self._tried_row_count = 0
         self._offer, self._served = offer, served
-        self._switch_variant = self._trial_due_since_s = None
-        if served is None:
-            self._stable_weights = weights
-        if is_switch:
-            self._restart_detection()
-        # A box whose error stays far above that of the model's other boxes has a drift of its own.
-        for detector, rate in zip(self.detectors, (served or offer).error_rates, strict=False):
-            detector.prior_error_rate = detector.prior_error_rate if rate is None else rate
-        if is_switch or served is not None:
-            for rows in self._rows:
-                rows.clear()  # another model answered them
-        self._update_candidates(is_switch)
-
-    def observe_row(self, row: LabelledRow) -> None:
-        """Take a label for an answer of the served variant."""
-        self.detectors[row.task_index].observe_label(row.is_wrong, row.time_s)
-        self._rows[row.task_index].append(row)
-
-    def add_candidate(self, variant: int, weights: Weights) -> None:
-        if variant == STABLE:
-            self._stable_weights = weights
-        elif candidate := self._candidates.get(_get_identity(self._offer.find_variant(variant))):
-            candidate.weights = weights
-
-    def get_request(self, now_s: float) -> VariantRequest | None:
-        version = self._offer.version
-        if self._switch_variant is None:
-            self._switch_variant = self._find_untested_switch(now_s)
-        if self._switch_variant is not None:
-            return VariantRequest("switch", version, self._switch_variant)
-        is_alarmed = bool(self._list_tasks(_DOWNLOAD_SCORE))
-        for candidate in self._list_due_candidates():
-            if candidate.weights is None and (is_alarmed or candidate.is_due):
-                return VariantRequest("try", version, candidate.offer.variant)
-        if self._served is not None and self._stable_weights is None:
-            return VariantRequest("try", version, STABLE)
-        return None
-
-    def plan_trial(self, now_s: float) -> Trial | None:
-        if self._switch_variant is not None:
-            return None
-        if trial := self._plan_candidate_trial():
-            return trial
-        if self._served is None or self._stable_weights is None:
-            return None
-        evidence = self._return
-        if evidence.tried_at_s is None:
-            evidence.tried_at_s = now_s
-        is_urgent = evidence.score > 0 or self._list_tasks(SUSPECTED_SCORE)
-        interval_s = _RETURN_FAST_INTERVAL_S if is_urgent else _RETURN_INTERVAL_S
-        if now_s < evidence.tried_at_s + interval_s:
-            return None
-        since_s = math.nextafter(evidence.tried_at_s, math.inf)
-        rows = self._select_rows(dict.fromkeys(self.drifted_tasks, since_s))[-_RETURN_ROW_COUNT:]
-        if len(rows) < _TRIAL_ROW_COUNT_MIN:
-            return None
-        return Trial(self._offer.version, STABLE, self._stable_weights, rows)
-
-    def record_trial(self, trial: Trial, is_wrong: Sequence[bool]) -> None:
-        """Take whether the tried model answers each of `trial.rows` wrongly."""
-        if trial.version != self._offer.version or trial.variant == self.variant:
+        self._task_count = max(self._task_count, len(offer.error_rates))
+        self.alarms.accept_offer(offer, served, self._task_count)
+        if _get_identity(served) == previous:
             return
-        if trial.variant == STABLE:
-            self._record_stable_trial(trial.rows, is_wrong)
+        if switch is None or switch.variant != variant:
+            reason: Reason = "assigned" if served else "withdrawn"
+            switch = Switch(variant, self._list_variant_tasks(served, alarmed), reason)
+        self._apply_switch(switch, previous, now_s)
+
+    def observe_frames(self, camera: int, samples: Array, now_s: float) -> None:
+        """`samples` is as in `SignatureMemory.add_frames`."""
+        memory, tasks = self._cameras[camera], self._list_camera_tasks(camera)
+        offers = {_get_identity(item): item.variant for item in self._offer.variants}
+        memory.retain_models({None, *offers})
+        memory.add_frames(samples)
+        if self._requested is not None:
             return
-        self._trial_due_since_s = None
-        candidate = self._candidates[_get_identity(self._offer.find_variant(trial.variant))]
-        candidate.tried_row_count = len(trial.rows)
-        gains = np.subtract([row.is_wrong for row in trial.rows], is_wrong, dtype=int)
-        z_score = gains.sum() / math.sqrt(np.count_nonzero(gains) or 1)
-        is_complete = len(trial.rows) >= self._row_count_max
-        # Of two equal variants, the one with more contributors learns faster.
-        is_merge = is_complete and z_score >= 0 and self._is_larger_sibling(candidate.offer)
-        wrong_count = sum(row.is_wrong for row in trial.rows)
-        gain_min = max(_AVOIDED_COUNT_MIN, _AVOIDED_SHARE_MIN * wrong_count)
-        is_remedy = gains.sum() >= gain_min and self._list_tasks(ALARM_SCORE)
-        if is_merge or is_remedy or z_score >= _DIFFERENCE_Z_SCORE:
-            self._switch_variant = trial.variant
-        candidate.is_promising = z_score > 0
-        if is_complete or z_score <= -_DIFFERENCE_Z_SCORE:
-            candidate.is_due, candidate.is_refuted = False, not candidate.is_promising
+        current = self._get_camera_model(camera, _get_identity(self._served))
+        match = memory.find_match(current)
+        if match == current:
+            detectors = self.alarms.detectors
+            if all(item.score < SUSPECTED_SCORE for i, item in enumerate(detectors) if i in tasks):
+                memory.record_signature(current, now_s)
+        elif match is None:
+            kept = self._list_confirmed_tasks() - tasks
+            self._request_switch(Switch(self.variant if kept else STABLE, kept, "inputs"), now_s)
+        elif offers[match] == self.variant or self.task_indices <= tasks:
+            self._request_switch(Switch(offers[match], self.task_indices | tasks, "inputs"), now_s)
 
-    def _record_stable_trial(self, rows: Sequence[LabelledRow], is_wrong: Sequence[bool]) -> None:
-        """Return only if the stable model is as good as before the drift, and as the variant.
+    def observe_labels(self, examples: Examples, now_s: float) -> None:
+        self.alarms.observe_labels(examples, self.stable_task_indices, now_s)
+        self._untried_label_count += sum(
+            task in self.task_indices for task in examples.task_indices.tolist()
+        )
 
-        Merely beating a young variant is not enough: the box would then train the stable model on
-        its drift.
-        """
-        evidence = self._return
-        evidence.tried_at_s = rows[-1].time_s
-        for row, is_stable_wrong in zip(rows, is_wrong, strict=True):
-            if evidence.score == 0:
-                evidence.extra_wrong_count, evidence.onset_s = 0, row.time_s
-            level = self._stable_detectors[row.task_index].level
-            score = evidence.score - compute_evidence(is_stable_wrong, level, _RETURN_RISE)
-            evidence.score = max(score, 0.0)
-            evidence.extra_wrong_count += is_stable_wrong - row.is_wrong
-        if evidence.score >= _RETURN_SCORE:
-            if evidence.extra_wrong_count <= 0:
-                self._switch_variant = STABLE
-            else:
-                evidence.score = 0.0
+    def review_choice(self, now_s: float) -> None:
+        """Act on the alarms. Call this after new labels, and regularly."""
+        alarmed = self.alarms.list_tasks()
+        for task in alarmed:
+            self._onsets_s[task], self._alarmed_at_s = self.alarms.detectors[task].onset_s, now_s
+        if self._requested is not None:
+            return
+        if self._served and not self.task_indices.issuperset(alarmed):
+            switch = Switch(self.variant, self.task_indices.union(alarmed), "labels")
+            self._request_switch(switch, now_s)
+        elif alarmed:
+            self._plan_alarm_trial(alarmed, now_s)
+        else:
+            self._plan_routine_trial(now_s)
 
-    def _plan_candidate_trial(self) -> Trial | None:
-        suspected = {
-            task: self.detectors[task].onset_s for task in self._list_tasks(SUSPECTED_SCORE)
-        }
-        for candidate in self._list_due_candidates():
-            since_s = {
-                task: suspected.get(task, -math.inf)
-                for task in candidate.offer.task_indices
-                if task in suspected or (candidate.is_due and task < self._task_count)
+    def record_trial(self, result: TrialResult, now_s: float) -> None:
+        trial, scores = result.trial, result.scores
+        if trial != self.trial:
+            return
+        self.trial = None
+        error_rate_max = self.alarms.predict_stable_error(trial.task_indices) + _STABLE_EXCESS_MAX
+        # Merely tying with a young variant is not enough: the stable model would get the drift.
+        tied = (s for s in scores if s.variant != STABLE or s.error_rate <= error_rate_max)
+        self._tie_counts = Counter(
+            {
+                score.variant: self._tie_counts[score.variant] + 1
+                for score in tied
+                if score.z_score >= 0 and not self._tried_row_count
             }
-            rows = self._select_rows(since_s)[-self._row_count_max :]
-            # Each trial has half as many rows again as the last, which bounds their total cost.
-            row_count_min = max(_TRIAL_ROW_COUNT_MIN, 1.5 * candidate.tried_row_count)
-            if not suspected:
-                row_count_min = max(row_count_min, _RETURN_ROW_COUNT)
-            if candidate.weights and len(rows) >= min(row_count_min, self._row_count_max):
-                return Trial(self._offer.version, candidate.offer.variant, candidate.weights, rows)
-        return None
+        )
+        winners = [
+            score
+            for score in scores
+            if score.z_score >= _Z_SCORE_MIN or self._tie_counts[score.variant] >= _TIE_COUNT_MIN
+        ]
+        # A few rows show that a model is better, but not which of several is the best.
+        if len(winners) == 1 or (winners and not 0 < self._tried_row_count < TRIAL_ROW_COUNT / 2):
+            best = min(winners, key=lambda score: score.error_rate)
+            self._request_variant(best.variant, "labels", now_s)
 
-    def _find_untested_switch(self, now_s: float) -> int | None:
-        is_alarmed = self._served is None and self._list_tasks(_UNTESTED_SWITCH_SCORE)
-        trial = self._plan_candidate_trial() if is_alarmed else None
-        if trial is None or self._trial_due_since_s is None:
-            self._trial_due_since_s = None if trial is None else now_s
-            return None
-        return trial.variant if now_s - self._trial_due_since_s >= _TRIAL_TIMEOUT_S else None
+    def _plan_alarm_trial(self, alarmed: tuple[int, ...], now_s: float) -> None:
+        """Try every model that may fit, again whenever the alarm's labels have doubled."""
+        if self.trial and self._tried_row_count:
+            if not self._served and now_s >= self.trial.created_at_s + _TRIAL_TIMEOUT_S:
+                self._request_variant(self.trial.variants[0], "untested", now_s)
+            return
+        detectors = [self.alarms.detectors[task] for task in alarmed]
+        row_count = sum(detector.onset_label_count for detector in detectors)
+        if self._tried_row_count < TRIAL_ROW_COUNT and row_count >= 2 * self._tried_row_count:
+            self._tried_row_count = row_count
+            variants = self._list_other_variants(alarmed) + [STABLE] * bool(self._served)
+            since_s = min(detector.onset_s for detector in detectors)
+            self._start_trial(variants, alarmed, since_s, now_s)
 
-    def _list_due_candidates(self) -> list[_Candidate]:
-        """Return the variants that may suit this box, those with the most contributors first."""
-        suspected = set(self._list_tasks(SUSPECTED_SCORE))
-        due = []
-        for candidate in self._candidates.values():
-            if not (candidate.is_due or suspected):
-                candidate.tried_row_count = 0
-            elif candidate.tried_row_count < self._row_count_max and (
-                candidate.is_due or suspected.intersection(candidate.offer.task_indices)
-            ):
-                due.append(candidate)
-        return sorted(due, key=lambda candidate: -candidate.offer.contributor_count)
+    def _plan_routine_trial(self, now_s: float) -> None:
+        """Notice the end of a drift that has no signature, and leave a variant of few boxes."""
+        if self._tried_row_count:
+            self._tried_row_count, self.trial = 0, None  # the alarm has ended
+        is_due = now_s >= self._tried_at_s + _ROUTINE_TRIAL_INTERVAL_S and self.trial is None
+        if self._served and is_due and self._untried_label_count >= TRIAL_ROW_COUNT:
+            variants = [] if self._list_confirmed_tasks() else [STABLE]
+            if self._served.contributor_count < PUBLIC_CONTRIBUTOR_COUNT_MIN:
+                variants += self._list_other_variants(
+                    self.task_indices, PUBLIC_CONTRIBUTOR_COUNT_MIN
+                )
+            self._start_trial(variants, self.task_indices, self._tried_at_s, now_s)
 
-    def _update_candidates(self, is_switch: bool) -> None:
-        previous, self._candidates = self._candidates, {}
-        elevated_tasks = {task for task, item in enumerate(self.detectors) if item.is_elevated}
-        relevant_tasks = elevated_tasks.union(self.drifted_tasks)
-        misfit_tasks = elevated_tasks.intersection(self.drifted_tasks)
-        for offer in self._offer.variants:
-            if offer.variant == self.variant:
-                continue
-            old = previous.get(_get_identity(offer), _Candidate(offer))
-            candidate = _Candidate(offer, is_refuted=old.is_refuted and not is_switch)
-            if not (candidate.is_refuted or relevant_tasks.isdisjoint(offer.task_indices)):
-                # A new variant is a small delta from its parent. A later try needs the whole model.
-                is_new = offer.created_version == self._offer.version
-                is_promising = old.is_promising and not is_switch
-                candidate.is_due = is_new or is_promising or self._is_larger_sibling(offer)
-            if self._offer.version == offer.created_version + _RETRY_VERSION_COUNT:
-                candidate.is_due |= not misfit_tasks.isdisjoint(offer.task_indices)
-            if not candidate.is_due and self._list_tasks(SUSPECTED_SCORE):
-                candidate.weights = old.weights
-            self._candidates[_get_identity(offer)] = candidate
+    def _start_trial(
+        self, variants: list[int], tasks: Iterable[int], since_s: float, now_s: float
+    ) -> None:
+        trial = Trial(self._offer.version, tuple(variants), tuple(sorted(tasks)), since_s, now_s)
+        self.trial = trial if variants else None
+        self._tried_at_s, self._untried_label_count = now_s, 0
 
-    def _restart_detection(self) -> None:
-        for detector in self._stable_detectors:
-            detector.reset_scores()
-        self.detectors = self._stable_detectors
-        if self._served is not None:
-            self.detectors = self._create_detectors(self._served.error_rates)
-            self._return = _ReturnEvidence()
+    def _request_variant(self, variant: int, reason: Reason, now_s: float) -> None:
+        tasks = self._list_variant_tasks(
+            self._offer.find_variant(variant), self.alarms.list_tasks()
+        )
+        self._request_switch(Switch(variant, tasks, reason), now_s)
 
-    def _create_detectors(self, error_rates: Sequence[float | None]) -> list[ErrorDetector]:
-        rates = (*error_rates, *[None] * self._task_count)[: self._task_count]
+    def _request_switch(self, switch: Switch, now_s: float) -> None:
+        self._requested, self.trial = switch, None
+        if switch.variant == self.variant:
+            self._apply_switch(switch, _get_identity(self._served), now_s)
+
+    def _apply_switch(self, switch: Switch, previous: Hashable, now_s: float) -> None:
+        """`previous` is the identity of the variant that the box served until now."""
+        identity, detectors = _get_identity(self._served), self.alarms.detectors
+        previous_models = {key: self._get_camera_model(key, previous) for key in self._cameras}
+        moved = switch.task_indices ^ self.task_indices
+        if identity != previous:
+            moved |= switch.task_indices
+        self.task_indices = switch.task_indices
+        for task in moved:
+            is_labelled_onset = task in switch.task_indices and switch.reason != "inputs"
+            if not is_labelled_onset:
+                self._onsets_s[task] = now_s
+            elif detectors[task].score >= SUSPECTED_SCORE:
+                self._onsets_s[task] = detectors[task].onset_s
+            self.alarms.restart_task(task, task in switch.task_indices)
+        # The labels overrule a signature, which would otherwise undo the switch.
+        for camera, model in previous_models.items():
+            memory = self._cameras[camera]
+            is_overruled = memory.prefers_model(model, self._get_camera_model(camera, identity))
+            if is_overruled and switch.reason != "inputs":
+                memory.forget_model(model)
+        self._requested = self.trial = None
+        self._tie_counts.clear()
+        self._tried_at_s, self._tried_row_count, self._untried_label_count = now_s, 0, 0
+        self._switches.append(switch)
+
+    def _list_other_variants(self, tasks: Collection[int], count_min: int = 0) -> list[int]:
+        offers = sorted(self._offer.variants, key=lambda item: -item.contributor_count)
         return [
-            ErrorDetector(*(_UNKNOWN_PRIOR if rate is None else (rate, _PRIOR_LABEL_COUNT)))
-            for rate in rates
+            item.variant
+            for item in offers
+            if item.variant != self.variant
+            and item.contributor_count >= count_min
+            and not set(item.task_indices).isdisjoint(tasks)
         ]
 
-    def _is_larger_sibling(self, offer: VariantOffer) -> bool:
-        return self._served is not None and offer.contributor_count > self._served.contributor_count
+    def _list_variant_tasks(
+        self, offer: VariantOffer | None, alarmed: Iterable[int]
+    ) -> frozenset[int]:
+        tasks = () if offer is None else (*offer.task_indices, *alarmed)
+        return frozenset(task for task in tasks if task < self._task_count)
 
-    def _list_tasks(self, score_min: float) -> list[int]:
-        return [task for task, item in enumerate(self.detectors) if item.score >= score_min]
+    def _list_confirmed_tasks(self) -> frozenset[int]:
+        """Return the tasks whose inputs are clearly still those of the served variant."""
+        return self.task_indices.intersection(
+            task
+            for camera, memory in self._cameras.items()
+            if memory.prefers_model(_get_identity(self._served), None)
+            for task in self._list_camera_tasks(camera)
+        )
 
-    def _select_rows(self, since_s: dict[int, float]) -> list[LabelledRow]:
-        """Return each task's rows from its time on, oldest first."""
-        rows = [row for task in since_s for row in self._rows[task] if row.time_s >= since_s[task]]
-        return sorted(rows, key=lambda row: row.time_s)
+    def _list_camera_tasks(self, camera: int) -> frozenset[int]:
+        tasks = range(self._task_count)
+        return frozenset(task for task in tasks if camera in (task, ALL_TASKS_CAMERA))
+
+    def _get_camera_model(self, camera: int, identity: Hashable) -> Hashable:
+        return None if self.task_indices.isdisjoint(self._list_camera_tasks(camera)) else identity
 
 
-def _get_identity(offer: VariantOffer | None) -> tuple[int, int]:
-    return (STABLE, 0) if offer is None else (offer.variant, offer.created_version)
+def _get_identity(offer: VariantOffer | None) -> Hashable:
+    """A number is reused after an eviction. `None` stands for the stable model."""
+    return None if offer is None else (offer.variant, offer.created_version)

@@ -1,0 +1,116 @@
+"""Recognises, with no labels, the conditions in which a camera has used a model before.
+
+A signature is the mean of a few statistics over a camera's latest frames. It is compared only with
+that camera's own earlier signatures, since two views differ as much as day and night. Signatures
+never leave the box.
+"""
+
+import functools
+import math
+from collections import deque
+from collections.abc import Collection, Hashable
+
+import numpy as np
+
+from mirabel.learning.model.backbone import Array
+from mirabel.learning.model.spec import TASK_COUNT_MAX
+
+ALL_TASKS_CAMERA = TASK_COUNT_MAX  # any other camera has the index of its task
+FRAME_INTERVAL_S = 0.1  # at most one frame of a camera is sampled in this time
+WINDOW_FRAME_COUNT = 24
+SAMPLE_VALUE_COUNT = 768
+
+_BAND_COUNT = 8
+_PROJECTION_COUNT = 16
+_CHANNEL_COUNT_MAX = 4
+_RIDGE = 0.02
+_COVARIANCE_FRAME_COUNT = 2000
+# A model's reference is the median of its latest signatures, once it has a few.
+_RECORD_INTERVAL_S = 5.0
+_RECORD_COUNT_MIN, _RECORD_COUNT_MAX = 4, 120
+# A signature matches a reference if it is at most this fraction as far from it as from another.
+_DISTANCE_RATIO_MAX = 0.5
+
+
+@functools.lru_cache(maxsize=1)
+def list_sample_indices(input_shape: tuple[int, ...]) -> Array:
+    """Return the flat indices that represent an input: scattered values, then their neighbours."""
+    size = math.prod(input_shape)
+    count = SAMPLE_VALUE_COUNT // 2
+    offsets = np.arange(count) + np.random.default_rng(0).random(count)
+    indices = (offsets * size / count).astype(np.intp)
+    step = input_shape[-1] if input_shape[-1] <= _CHANNEL_COUNT_MAX else 1
+    return np.concatenate([indices, (indices + step) % size])
+
+
+def _compute_statistics(samples: Array) -> Array:
+    """Return the brightness, contrast and sharpness of each band, and random projections."""
+    values = samples.astype(np.float64)
+    first, second = values.reshape(len(values), 2, _BAND_COUNT, -1).swapaxes(0, 1)
+    with np.errstate(all="ignore"):
+        projections = (values * _get_signs()).reshape(len(values), -1, _PROJECTION_COUNT)
+        parts = (first.mean(2), first.std(2), np.abs(first - second).mean(2), projections.mean(1))
+        statistics = np.concatenate(parts, axis=1)
+    finite: Array = statistics[np.isfinite(statistics).all(axis=1)]
+    return finite
+
+
+@functools.cache
+def _get_signs() -> Array:
+    return np.tile(np.random.default_rng(1).choice((-1, 1), SAMPLE_VALUE_COUNT // 2), 2)
+
+
+class SignatureMemory:
+    """One camera's latest frames, and a reference for each model that has answered it well."""
+
+    def __init__(self) -> None:
+        size = 3 * _BAND_COUNT + _PROJECTION_COUNT
+        self._window: Array = np.empty((0, size))
+        # Of the differences between consecutive frames, which a drift's onset does not inflate.
+        self._covariance: Array = np.zeros((size, size))
+        self._records: dict[Hashable, deque[Array]] = {}
+        self._references: dict[Hashable, Array] = {}
+        self._distances: dict[Hashable, float] = {}
+        self._recorded_at_s = -math.inf
+
+    def add_frames(self, samples: Array) -> None:
+        """Each row of `samples` has the values at `list_sample_indices` of one frame."""
+        statistics = _compute_statistics(samples)
+        differences = np.diff(np.concatenate([self._window[-1:], statistics]), axis=0)
+        self._covariance *= math.exp(-len(differences) / _COVARIANCE_FRAME_COUNT)
+        self._covariance += differences.T @ differences
+        self._window = np.concatenate([self._window, statistics])[-WINDOW_FRAME_COUNT:]
+        self._distances = {}
+        if len(self._references) > 1:
+            offsets = np.array(list(self._references.values())) - self._window.mean(axis=0)
+            metric = self._covariance + np.diag(_RIDGE * self._covariance.diagonal() + 1e-12)
+            squares = np.einsum("ij,ji->i", offsets, np.linalg.solve(metric, offsets.T))
+            self._distances = dict(zip(self._references, np.abs(squares) ** 0.5, strict=True))
+
+    def record_signature(self, model: Hashable, now_s: float) -> None:
+        """Note that `model` suits the latest frames."""
+        is_due = now_s >= self._recorded_at_s + _RECORD_INTERVAL_S
+        if is_due and len(self._window) == WINDOW_FRAME_COUNT:
+            self._recorded_at_s = now_s
+            records = self._records.setdefault(model, deque(maxlen=_RECORD_COUNT_MAX))
+            records.append(self._window.mean(axis=0))
+            if len(records) >= _RECORD_COUNT_MIN:
+                self._references[model] = np.sort(records, axis=0)[len(records) // 2]
+
+    def retain_models(self, models: Collection[Hashable]) -> None:
+        for model in self._records.keys() - models:
+            self.forget_model(model)
+
+    def forget_model(self, model: Hashable) -> None:
+        for table in (self._records, self._references, self._distances):
+            table.pop(model, None)
+
+    def prefers_model(self, model: Hashable, other: Hashable) -> bool:
+        """Return whether the latest frames are clearly those of `model`, and not of `other`."""
+        distances = self._distances
+        return distances.get(model, math.inf) < _DISTANCE_RATIO_MAX * distances.get(other, 0.0)
+
+    def find_match(self, current: Hashable) -> Hashable:
+        """Return the model that the latest frames clearly belong to, or else `current`."""
+        nearest = min(self._distances, key=self._distances.__getitem__, default=current)
+        return nearest if self.prefers_model(nearest, current) else current

@@ -1,0 +1,59 @@
+import numpy as np
+import pytest
+
+from mirabel.scheduling.detection import ALARM_SCORE, ErrorDetector
+
+
+def list_scores(error_rates, seed, gate_error_rates=0.1, offered_ratio=1.0):
+    detector, scores = ErrorDetector(offered_ratio), []
+    outcomes = np.random.default_rng(seed).random(len(error_rates)) < error_rates
+    for is_wrong, rate in np.broadcast(outcomes, gate_error_rates):
+        detector.observe_label(bool(is_wrong), 1 - float(rate), len(scores))
+        scores.append(detector.score)
+    return scores
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "label_count_max"),
+    [(0.1, 0.7, 15), (0.1, 0.35, 60), (0.1, 0.25, 250), (0.27, 0.46, 200)],
+)
+def test_a_rise_is_detected(before, after, label_count_max):
+    rates = [before] * 100 + [after] * 251
+    scores = np.median([list_scores(rates, seed, before) for seed in range(21)], axis=0)
+    assert scores[99] < ALARM_SCORE <= scores[100 + label_count_max]
+
+
+def test_a_drift_that_the_box_starts_in_is_detected():
+    assert (
+        np.median([list_scores([0.5] * 150, seed, 0.24)[-1] for seed in range(21)]) >= ALARM_SCORE
+    )
+
+
+def test_a_slow_rise_is_detected():
+    assert list_scores(np.linspace(0.1, 0.4, 5000), 0)[-1] >= ALARM_SCORE
+
+
+@pytest.mark.parametrize(
+    ("error_rate", "gate_error_rate", "offered_ratio"),
+    [(0.02, 0.0, 1.0), (0.1, 0.1, 1.0), (0.19, 0.1, 1.0), (0.8, 0.8, 1.0), (0.8, 0.0, None)],
+    ids=["easy", "usual", "noisy_labels", "hard", "hard_without_gate_data"],
+)
+def test_a_steady_error_rate_rarely_alarms(error_rate, gate_error_rate, offered_ratio):
+    runs = [
+        list_scores([error_rate] * 500, seed, gate_error_rate, offered_ratio) for seed in range(30)
+    ]
+    assert np.mean(np.array(runs) >= ALARM_SCORE) < 0.01
+
+
+def test_a_move_to_a_hard_class_is_no_drift():
+    rates = [0.05] * 200 + [0.5] * 200
+    assert np.median([max(list_scores(rates, seed, rates)) for seed in range(21)]) < ALARM_SCORE
+
+
+def test_an_alarm_outlasts_a_dip_of_its_score_and_ends_with_its_cause():
+    detector, states = ErrorDetector(1.0), []
+    for is_wrong, count in ((True, 7), (False, 4), (False, 20)):
+        for _ in range(count):
+            detector.observe_label(is_wrong, 0.9, 0.0)
+        states.append((detector.is_alarmed, detector.score >= ALARM_SCORE))
+    assert states == [(True, True), (True, False), (False, False)]
