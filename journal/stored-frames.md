@@ -12,7 +12,7 @@ be on disk. That is off by default, since they are images of passengers that nob
 | --- | --- |
 | One SQLite file | Rejected on paper. An index on random ids rewrites a 4 kB page per id, and again in the journal: about 2 MB/s in a surge, eight times the default limit on writes. Erasing an expired frame writes it once more |
 | The label log's format | It has no index, so every boot would parse every frame |
-| **Segments of an index and a data file** | Each byte is written once, and expiry is `unlink`. Memory holds 8 bytes per id and task |
+| **Segments of an index and a data file** | Each byte is written once, and expiry is `unlink`. Memory holds 12 bytes per id and task |
 
 ## Repeated ids
 
@@ -35,6 +35,19 @@ expired, and one whose later use was lost in a power cut.
 | 99th percentile | 2.7-4.2 ms | 2.6-4.0 ms |
 | 1,000 labels in one body | 65 ms, from memory | 680-760 ms, from disk |
 
-With 1.3 million ids of three tasks, which fills the default size, the store opens in 93 ms. A search
-takes 27 ms for one id and 117 ms for 256, in the store's thread. It is a linear pass over the hashes;
-a sorted index was not worth its code at that speed.
+With 1.3 million ids of three tasks, which fills the default size, in the store's thread (one run each):
+
+| Search | Opening | One id | 256 ids |
+| --- | --- | --- | --- |
+| A linear pass over the hashes, at first | 138 ms | 42 ms | 189 ms |
+| **Sorted hashes per segment**, 12 bytes per record | 727 ms | 0.3 ms | 13 ms |
+
+With the sorted hashes, 1,000 labels from disk take 380-410 ms.
+
+## Clocks and damage
+
+The store used to delete its oldest segment while any segment looked expired. One answer at 1970,
+followed by setting the clock, therefore deleted everything. Now only the oldest segment with a
+plausible time decides, and the headers of this boot are rewritten when the clock is set. A header with
+an unknown version used to stop the store from opening, so its frames never expired. Such a segment now
+takes its file's time, and the records' checksums decide whether it can be read.

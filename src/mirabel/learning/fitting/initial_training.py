@@ -19,7 +19,7 @@ INITIAL_TRAINING = CentralSettings(INITIAL_STEP_COUNT, 128, learning_rate=0.003,
 QUICK_INITIAL_STEP_COUNT = 1200
 _EPOCH_COUNT_MAX = 20
 _ASSESSED_ROW_COUNT = 1000
-# Transformers can stay at chance at the first rate. journal/model-quality.md has the figures.
+# Some networks stay at chance at the first rate. See journal/model-quality.md.
 _LEARNING_RATES = (INITIAL_TRAINING.learning_rate, 0.0004)
 
 
