@@ -94,7 +94,7 @@ class FakeFleet:
             self.files[f"/v1/deltas/{digest}"] = delta
             created = base[variant].created_version if variant == parent else previous.version + 1
             models[variant] = VariantPointer(
-                variant, created, digest, base_digest, task_indices=(0,)
+                variant, created, digest, base_digest, task_indices=(0,), error_rates=(0.1,)
             )
         stable = models.pop(0)
         fields = {"variants": tuple(models.values())} | fields
