@@ -72,8 +72,8 @@ def choose_precision(
         if candidate.feature_error > FEATURE_ERROR_MAX or int8_model.precision != "int8":
             reason = summary
             continue
-        float_accuracies = float_accuracies or assess_model(float_model, gate_data).accuracies
-        accuracies = assess_model(int8_model, gate_data).accuracies
+        float_accuracies = float_accuracies or _measure_accuracies(float_model, gate_data)
+        accuracies = _measure_accuracies(int8_model, gate_data)
         loss = max((float_accuracies[name] - accuracies[name] for name in accuracies), default=1)
         reason = summary = f"{summary}, and the worst task changes by {-100 * loss:+.1f} points"
         if precision == "int8" or round(loss, 9) <= ACCURACY_LOSS_MAX:
@@ -85,6 +85,11 @@ def choose_precision(
 
 def _sample_rows(data: LabelledData, row_count: int) -> LabelledData:
     return data.select_rows(np.random.default_rng(0).permutation(len(data))[:row_count])
+
+
+def _measure_accuracies(prepared: PreparedModel, data: LabelledData) -> dict[str, float]:
+    """Prepare the model again, for all cores."""
+    return assess_model(prepared.model.prepare(prepared.weights), data).accuracies
 
 
 def _measure_row_times(models: list[PreparedModel], inputs: Array) -> list[float]:

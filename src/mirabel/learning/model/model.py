@@ -159,7 +159,7 @@ class Model(TaskHeads):
         """Build what serves `weights` fastest, by default on the cores that this process has."""
         backbone, folded = self.backbone, self.fold_weights(weights)
         if isinstance(backbone, PreparableBackbone):
-            thread_count = thread_count or min(count_available_cores(), RUNTIME_THREAD_COUNT_MAX)
+            thread_count = thread_count or count_runtime_threads()
             prepared = backbone.prepare(folded, thread_count)
         else:
             compute_features = functools.partial(backbone.compute_features, folded)
@@ -277,6 +277,10 @@ class PreparedModel:
         shape = (len(inputs), self.model.task_count)
         rows, task_indices = np.indices(shape).reshape(2, -1)
         return self.predict(inputs, task_indices, rows).reshape(*shape, -1)
+
+
+def count_runtime_threads() -> int:
+    return min(count_available_cores(), RUNTIME_THREAD_COUNT_MAX)
 
 
 @functools.cache

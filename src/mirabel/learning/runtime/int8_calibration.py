@@ -1,9 +1,8 @@
 """Measure the ranges of a graph's activations, and choose the layers that compute in integers."""
 
 import bisect
-import functools
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import msgspec
 import numpy as np
@@ -11,6 +10,7 @@ import onnx
 
 from mirabel.common.progress import track_progress
 from mirabel.learning.model.backbone import FloatArray, Int8Candidate, Weights
+from mirabel.learning.model.model import count_runtime_threads
 from mirabel.learning.runtime.onnx_int8 import (
     Calibration,
     Int8Graph,
@@ -35,26 +35,34 @@ def generate_candidates(
     conditions = _vary_lighting(inputs)
     ranges = _measure_ranges(graph, weights, conditions)
     batches = [condition[:_BATCH_SIZE] for condition in conditions]
-    float_session = graph.create_session(weights, 1)
+    float_session = graph.create_session(weights, count_runtime_threads())
     expected = [float_session.compute_outputs(batch)[0] for batch in batches]
 
-    @functools.cache
-    def measure_error(*layers: str) -> float:
-        calibration = Calibration(list(layers), ranges)
-        session = OnnxSession(*Int8Graph(graph, layers).quantize_weights(weights, calibration), 1)
-        actual = (session.compute_outputs(batch)[0] for batch in batches)
-        return max(map(compute_relative_error, actual, expected))
+    def measure_errors(layers: list[str], indices: Iterable[int]) -> list[float]:
+        quantized = Int8Graph(graph, layers).quantize_weights(weights, Calibration(layers, ranges))
+        session = OnnxSession(*quantized, count_runtime_threads())
+        return [
+            compute_relative_error(session.compute_outputs(batches[index])[0], expected[index])
+            for index in indices
+        ]
 
     def create_candidate(layers: list[str]) -> Int8Candidate:
         content = np.frombuffer(msgspec.json.encode(Calibration(layers, ranges)), np.uint8)
-        return Int8Candidate(content, len(layers), len(names), measure_error(*layers))
+        error = max(measure_errors(layers, range(len(batches))))
+        return Int8Candidate(content, len(layers), len(names), error)
 
     yield create_candidate(names)
-    errors = {name: measure_error(name) for name in track_progress("Rounding layers", names)}
+    worst_index = int(np.argmax(measure_errors(names, range(len(batches)))))
+    errors = {
+        name: measure_errors([name], [worst_index])
+        for name in track_progress("Rounding layers", names)
+    }
     layers = sorted(names, key=errors.__getitem__)
     for limit in _FEATURE_ERROR_LIMITS:
         counts = range(1, len(layers) + 1)
-        count = bisect.bisect(counts, limit, key=lambda count: measure_error(*layers[:count]))
+        count = bisect.bisect(
+            counts, limit, key=lambda count: create_candidate(layers[:count]).feature_error
+        )
         if 0 < count < len(layers):
             yield create_candidate(layers[:count])
         del layers[count:]
@@ -81,7 +89,9 @@ def _measure_ranges(graph: OnnxGraph, weights: Weights, conditions: list[FloatAr
     proto.CopyFrom(graph.proto)
     del proto.graph.output[:]
     proto.graph.output.extend(map(onnx.helper.make_empty_tensor_value_info, names))
-    session = OnnxSession(proto, {name: weights[name] for name in graph.tensor_names}, 1)
+    session = OnnxSession(
+        proto, {name: weights[name] for name in graph.tensor_names}, count_runtime_threads()
+    )
     quantiles = (_CLIPPED_FRACTION, 1 - _CLIPPED_FRACTION)
 
     def measure_condition(inputs: FloatArray) -> FloatArray:
