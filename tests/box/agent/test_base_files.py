@@ -92,7 +92,7 @@ async def test_a_corrupt_base_is_never_served_and_is_replaced(box, fleet, tmp_pa
     assert compute_digest(path.read_bytes()) == path.stem
 
     corrupt_file(path)
-    loader, announcement = ModelLoader(MODEL, box.state, None), box.state.get_announcement()
+    loader, announcement = ModelLoader(MODEL, box.state), box.state.get_announcement()
     with pytest.raises(InvalidModelError, match="corrupt"):
         loader._read_models(announcement)
     await box.wait_for_version(fleet.commit_version().version)

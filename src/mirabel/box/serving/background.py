@@ -14,9 +14,10 @@ T = TypeVar("T")
 class BackgroundWorker:
     """One thread, which writes to the eventfd `wake_descriptor` whenever a result is set."""
 
-    def __init__(self, wake_descriptor: int) -> None:
+    def __init__(self, wake_descriptor: int, niceness: int = 0) -> None:
+        """`niceness` is added to that of the calling thread."""
         self._wake_descriptor = wake_descriptor
-        self._executor = ThreadPoolExecutor(max_workers=1)
+        self._executor = ThreadPoolExecutor(1, initializer=os.nice, initargs=(niceness,))
 
     def submit(self, function: Callable[[], T]) -> Future[T]:
         future = self._executor.submit(function)

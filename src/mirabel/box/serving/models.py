@@ -4,7 +4,6 @@ import functools
 import logging
 import mmap
 import os
-import time
 from concurrent.futures import Future
 from pathlib import Path
 
@@ -20,27 +19,22 @@ from mirabel.learning.model.model import InvalidModelError, Model
 
 logger = logging.getLogger(__name__)
 
-# A load that needs more CPU time than this first waits, while the server widens its margin.
-_LONG_LOAD_S = 0.02
-_LONG_LOAD_DELAY_S = 0.2
+# A load gets a quarter of a core that is full of batches, which their slack absorbs. At a lower
+# priority, other processes could keep it waiting for long while it holds the GIL.
+_LOAD_NICENESS = 5
 
 
 class ModelLoader:
     """Never yields an older version after a newer one, whatever is announced."""
 
-    def __init__(self, model: Model, shared_state: SharedState, worker: BackgroundWorker) -> None:
-        self._worker = worker
+    def __init__(self, model: Model, shared_state: SharedState) -> None:
+        self._worker = BackgroundWorker(shared_state.announcement_descriptor, _LOAD_NICENESS)
         self._model = model
         self._shared_state = shared_state
         self._copy_base = functools.lru_cache(1)(_copy_base)
         self._announcement: Announcement | None = None  # the last one that was loaded
         self._models: dict[tuple[Path, int, int], LoadedModel] = {}  # its one or two
-        self.load_cpu_s = 0.0  # the CPU time of the last load
         self._loading: tuple[Announcement, Future[LoadedModel]] | None = None
-
-    @property
-    def is_loading(self) -> bool:
-        return self._loading is not None
 
     def poll_model(self) -> LoadedModel | None:
         """Return a newly loaded model, if any. Call it whenever the announcement eventfd fires."""
@@ -81,14 +75,10 @@ class ModelLoader:
         )
 
     def _read_model(self, path: Path, version: int, variant: int) -> LoadedModel:
-        if self.load_cpu_s > _LONG_LOAD_S:
-            time.sleep(_LONG_LOAD_DELAY_S)
-        started_at_s = time.thread_time()
         buffer = _copy_file(path)
         model = self._model.read_architecture(buffer)
         weights = model.deserialize(buffer, lambda digest: self._copy_base(path.parent, digest))
         prepared = model.prepare(weights)
-        self.load_cpu_s = time.thread_time() - started_at_s
         adaptation = AdaptedModelReader(self._shared_state, version, variant, prepared)
         return LoadedModel(version, variant, model, prepared, adaptation)
 

@@ -137,7 +137,7 @@ class _Server:
         clock = ArrivalClock(hooks.get_wall_clock_offset_s)
         self._loop = loop = EventLoop(clock.synchronize)
         self._worker = BackgroundWorker(self._wake_descriptor)
-        self._loader = ModelLoader(model, shared_state, self._worker)
+        self._loader = ModelLoader(model, shared_state)
         self._device = Device(
             config.device,
             self._serving.serving_share,
