@@ -39,6 +39,7 @@ from mirabel.box.shared_state import SharedState
 from mirabel.common.processes import fork_process, raise_open_file_limit
 from mirabel.harness.load.client import Endpoint, HttpClient
 from mirabel.learning.model.model import load_model
+from mirabel.learning.model.model_files import decode_description
 from mirabel.learning.model.spec import ModelSpec, TaskSpec
 from mirabel.wire.fleet import FleetSettings
 
@@ -114,7 +115,10 @@ class Server:
     def __init__(self, arguments, directory, core):
         factory = "mirabel.learning.reference:create_small_backbone"
         factory = "resnet18:create_backbone" if arguments.model_file else factory
-        model = load_model(ModelSpec(TASKS, factory, input_shape=(arguments.size,) * 2 + (3,)))
+        tasks = TASKS
+        if arguments.model_file:
+            tasks = decode_description(arguments.model_file.read_bytes()).tasks
+        model = load_model(ModelSpec(tasks, factory, input_shape=(arguments.size,) * 2 + (3,)))
         self.model_file = arguments.model_file or directory / "model.safetensors"
         if not arguments.model_file:
             self.model_file.write_bytes(model.serialize(model.initialize_weights(1)))
@@ -134,6 +138,8 @@ class Server:
             self.state.has_drift[0] = 1
         self.swap_model()
         while not self.state.get_serving_version():
+            if os.waitpid(self.pid, os.WNOHANG)[0]:
+                sys.exit("the server has exited")
             time.sleep(0.1)
         self.trainer_pid = fork_process(functools.partial(run_on_core, core, run_trainer))
 

@@ -19,10 +19,11 @@ from mirabel.learning.datasets.images import decode_image, open_image
 
 PIXEL_COUNT_MAX = 1 << 25  # 8K UHD fits
 
+# Pillow's Python code reads only the header of a JPEG, so a short one needs no limit on its work.
+_SHORT_HEADER_BYTES = 2048
 _HEADER_CPU_MAX_S = 0.02
 # Python calls and returns. A camera's file with EXIF data takes about 1,500 in each phase.
-_EVENT_COUNT_MAX = 8000
-_EVENT_COUNT_PER_IMAGE = 2000
+_EVENT_COUNT_MAX = 10_000
 _BYTES_PER_EVENT = 64  # a PNG's data can be split into chunks of a few kilobytes
 _START_OF_SCAN = 0xDA  # after 0xFF
 
@@ -40,46 +41,49 @@ class EncodedImages:
         self.decode_s = 0.0  # the predicted duration of `decode_rows` on the reference CPU
         self._input_shape = input_shape
         self._cpu_max_s = cpu_max_s
-        self._images: list[Image.Image] = []
-        self._byte_count = 0
+        self._files: list[tuple[bytes, bool]] = []  # each with whether its header is short
 
     def add_file(self, content: bytes) -> None:
         """Parse the header only."""
-        with _limit_work(1, 0, _HEADER_CPU_MAX_S):
-            self._images.append(open_image(content, PIXEL_COUNT_MAX))
-        self.decode_s += _predict_duration(self._images[-1], content, self._input_shape)
-        self._byte_count += len(content)
+        try:
+            image = open_image(content[:_SHORT_HEADER_BYTES], PIXEL_COUNT_MAX, ("JPEG",))
+            has_short_header = True
+        except InputError:
+            with _limit_work(0, _HEADER_CPU_MAX_S):
+                image, has_short_header = open_image(content, PIXEL_COUNT_MAX), False
+        self._files.append((content, has_short_header))
+        self.decode_s += _predict_duration(image, content, self._input_shape)
 
     def decode_rows(self) -> bytes:
-        """Call this once. Only one full-size image exists at a time."""
-        images, shape = self._images, self._input_shape
-        with _limit_work(len(images), self._byte_count, self._cpu_max_s):
-            rows = [decode_image(images.pop(0), shape).tobytes() for _ in range(len(images))]
+        rows, cpu_end_s = [], time.thread_time() + self._cpu_max_s
+        for content, has_short_header in self._files:
+            limit = _limit_work(len(content), cpu_end_s - time.thread_time())
+            with contextlib.nullcontext() if has_short_header else limit:
+                rows.append(decode_image(content, self._input_shape).tobytes())
         return b"".join(rows)
 
 
 def _predict_duration(image: Image.Image, content: bytes, input_shape: tuple[int, ...]) -> float:
     """The coefficients are upper fits; journal/encoded-images.md has the measurements."""
     pixel_count = image.width * image.height
-    resize_ns = 200_000 + min(5 * pixel_count, 1_200_000) + 25 * math.prod(input_shape[:2])
+    resize_ns = 300_000 + 25 * math.prod(input_shape[:2])
     if image.format == "PNG":
-        return 1e-9 * (resize_ns + 24 * pixel_count + 2 * len(content))
+        return 1e-9 * (resize_ns + 29 * pixel_count + 2 * len(content))
     byte_ns = 40 if image.info.get("progressive") else 10
     # Each scan visits every block. `bytes.count` would take a tenth of the decoding time.
     data = np.frombuffer(content, np.uint8)
     scan_count = int(np.count_nonzero((data[:-1] == 0xFF) & (data[1:] == _START_OF_SCAN)))
-    return 1e-9 * (resize_ns + byte_ns * len(content) + 0.4 * pixel_count * (1 + scan_count))
+    return 1e-9 * (resize_ns + byte_ns * len(content) + 0.5 * pixel_count * (1 + scan_count))
 
 
 @contextlib.contextmanager
-def _limit_work(image_count: int, byte_count: int, cpu_max_s: float) -> Iterator[None]:
+def _limit_work(byte_count: int, cpu_max_s: float) -> Iterator[None]:
     """Interrupt Pillow in this thread after `cpu_max_s`, or after too many Python calls.
 
     Pillow parses markers, chunks and EXIF tags in Python, holding the GIL, and a small file can
     hold hundreds of thousands of them. A profile hook bounds every such loop at once.
     """
-    event_count = _EVENT_COUNT_MAX + _EVENT_COUNT_PER_IMAGE * image_count
-    event_count += byte_count // _BYTES_PER_EVENT
+    event_count = _EVENT_COUNT_MAX + byte_count // _BYTES_PER_EVENT
     cpu_end_s = time.thread_time() + cpu_max_s
 
     def count_event(frame: object, event: str, argument: object) -> None:

@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import math
 import warnings
 
 import numpy as np
@@ -15,6 +16,8 @@ IMAGE_PIXEL_COUNT_MAX = 64_000_000
 REQUEST_FORMATS = ("JPEG", "PNG")
 DATASET_FORMATS = (*REQUEST_FORMATS, "WEBP", "BMP", "TIFF", "GIF")
 
+# A JPEG may be decoded this much smaller than the input, so 16:9 frames reach 160x90 for 96 px.
+_DRAFT_FRACTION = 0.9
 _16_BIT_PEAK_MIN = 1 << 12  # lower values would use 16 of the model's 256 levels at most
 _MODES_BY_CHANNELS = {(): "L", (1,): "L", (3,): "RGB", (4,): "RGBA"}
 
@@ -57,7 +60,7 @@ def decode_image(content: bytes | memoryview | Image.Image, input_shape: tuple[i
     mode = _MODES_BY_CHANNELS[input_shape[2:]]
     try:
         # A JPEG is decoded at 1/2, 1/4 or 1/8 of its size where that suffices.
-        image.draft(mode, (max(height, width),) * 2)
+        image.draft(mode, (math.ceil(_DRAFT_FRACTION * max(height, width)),) * 2)
         # Pillow opens 16-bit colour in an 8-bit mode.
         is_deep = image.mode[0] in "IF" or ";16B" in str(getattr(image, "tile", ""))
         image.load()
