@@ -3,40 +3,46 @@ import pytest
 from mirabel.learning.policy.early_commits import EarlyCommitRule, EarlyCommitSettings
 
 
-def list_round_ends(get_wrong_per_s, enabled=True):
-    rule = EarlyCommitRule(EarlyCommitSettings(enabled=enabled), period_s=120)
+def list_round_ends(has_alarm, box_count=8):
+    """`has_alarm` takes a box's index and the time."""
+    rule = EarlyCommitRule(EarlyCommitSettings(), period_s=120)
     end_s, ends_s = 120, []
-    for now_s in range(600):
+    for now_s in range(1200):
         if now_s >= end_s:
-            ends_s.append(end_s)
-            end_s += 120
-        rule.observe_errors(get_wrong_per_s(now_s), now_s)
+            ends_s.append(now_s)
+            end_s = now_s + 120
+        for index in range(box_count):
+            rule.observe_alarm(f"box-{index}", has_alarm(index, now_s), now_s)
         end_s = rule.limit_round_end(end_s, now_s)
     return ends_s
 
 
-def jump_at_150_s(now_s):
-    return 100 if now_s < 150 else 2000
-
-
-def test_one_onset_gives_four_short_rounds():
-    assert list_round_ends(jump_at_150_s) == [120, 180, 210, 240, 270, 390, 510]
-
-
-def test_the_switch_is_off_by_default():
-    enabled = EarlyCommitSettings().enabled
-    assert list_round_ends(jump_at_150_s, enabled) == [120, 240, 360, 480]
+@pytest.mark.parametrize(("alarm_count", "box_count"), [(3, 8), (2, 2)])
+def test_an_alarm_on_three_boxes_or_on_all_gives_three_short_rounds(alarm_count, box_count):
+    ends_s = list_round_ends(lambda index, now_s: index < alarm_count and now_s >= 150, box_count)
+    assert ends_s[:7] == [120, 158, 174, 222, 342, 462, 582]
 
 
 @pytest.mark.parametrize(
-    "get_wrong_per_s",
+    "has_alarm",
     [
-        lambda now_s: 100 + 30 * (now_s % 2),
-        lambda now_s: 10 * min(now_s, 20),
-        lambda now_s: 2000 if now_s < 150 else 100,
-        lambda now_s: 0,
+        lambda index, now_s: index < 2 and now_s >= 150,
+        lambda index, now_s: index == 0 and now_s % 2 == 1,
+        lambda index, now_s: now_s >= 100 * (index + 1),
     ],
-    ids=["noise", "start_up", "recovery", "no_traffic"],
+    ids=["two_boxes", "one_box_repeatedly", "far_apart"],
 )
-def test_rounds_keep_their_period_without_an_onset(get_wrong_per_s):
-    assert list_round_ends(get_wrong_per_s) == [120, 240, 360, 480]
+def test_rounds_keep_their_period_without_an_onset(has_alarm):
+    assert list_round_ends(has_alarm) == list(range(120, 1200, 120))
+
+
+def test_constant_new_alarms_only_double_the_rate_of_rounds():
+    assert len(list_round_ends(lambda index, now_s: now_s % 10 == 5)) == 20
+
+
+@pytest.mark.parametrize(
+    ("enabled", "expected"), [(None, [False, True]), (False, [False, False]), (True, [True, True])]
+)
+def test_they_are_on_by_default_only_for_scales(enabled, expected):
+    settings = EarlyCommitSettings(enabled=enabled)
+    assert [settings.is_enabled(trains_scales) for trains_scales in (False, True)] == expected

@@ -33,11 +33,11 @@ def test_bursty_traffic_cannot_exceed_eighteen_reports_a_round():
     assert 13 < len(list_report_times(lambda now_s: 50, 12_000, clump_size=200)) / 100 <= 18.1
 
 
-def test_a_new_alarm_is_reported_at_the_next_tick_and_only_once():
+def test_a_new_alarm_is_reported_at_every_tick_for_one_interval():
     planner, is_due = ReportPlanner(120), []
-    for sequence, alarms in enumerate([(), (), (), (0,), (0,)]):
+    for sequence, alarms in enumerate([()] * 3 + [(0,)] * 6 + [(), (0,)]):
         demand = DemandReport(1, sequence, 2.5 * sequence, (0,), (0,), (0,), (0,), (0,), alarms)
         is_due.append(planner.is_report_due(demand))
         if is_due[-1]:
             planner.record_report(demand)
-    assert is_due[2:] == [False, True, False]
+    assert is_due[2:] == [False, *[True] * 4, False, False, False, True]

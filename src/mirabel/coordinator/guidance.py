@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from mirabel.coordinator.mismatches import MismatchDetector
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
-from mirabel.coordinator.protocol.records import Head, Tasks
+from mirabel.coordinator.protocol.records import Architecture, Head, Tasks
 from mirabel.learning.model.spec import TASK_COUNT_MAX
 from mirabel.learning.policy.early_commits import EarlyCommitRule
 from mirabel.learning.policy.policies import Policy
@@ -51,6 +51,7 @@ class GuidanceService:
         self.tasks = fleet.model.tasks  # of the current stable model
         self._controller: TaskWeightController | None = None
         self._early_commits = EarlyCommitRule(policy.early_commits, fleet.round_period_s)
+        self.has_early_commits = False
         # By peer and sender. Counters are cumulative, so a newer report replaces an unsent one.
         self._unsent: dict[str, dict[tuple[str, int], Report]] = {key: {} for key in peer_ids}
         self.mismatches = MismatchDetector(fleet)
@@ -72,21 +73,22 @@ class GuidanceService:
         )
         self.advance_controller(is_leader=self.guidance is None)
 
-    def follow_tasks(self, head: Head, tasks: Tasks) -> None:
+    def follow_model(self, head: Head, architecture: Architecture) -> None:
         """Start the controller, or start it again if a publish or a rollback changed the tasks."""
+        tasks, anchoring = architecture
+        trains_scales = anchoring is not None and not anchoring.trains_base
+        self.has_early_commits = self._policy.early_commits.is_enabled(trains_scales)
         if self._controller is None or self.tasks != (tasks or self._fleet.model.tasks):
             self._start_controller(head, tasks)
 
     def advance_controller(self, is_leader: bool) -> None:
         if self._controller is not None:
-            now_s = asyncio.get_running_loop().time()
-            guidance = self._controller.advance(now_s)
-            self._early_commits.observe_errors(self._controller.wrong_per_s, now_s)
+            guidance = self._controller.advance(asyncio.get_running_loop().time())
             if is_leader:
                 self.guidance = guidance
 
     def limit_remaining_s(self, remaining_s: float) -> float:
-        """Return how long the open round should still run, if early commits are enabled."""
+        """Return how long the open round should still run, if `has_early_commits`."""
         now_s = asyncio.get_running_loop().time()
         return self._early_commits.limit_round_end(now_s + remaining_s, now_s) - now_s
 
@@ -111,6 +113,8 @@ class GuidanceService:
                 sender, _fit_demand(report.demand, len(self.tasks)), now_s
             )
         if index == 0:
+            has_alarm = bool(report.demand.alarm_task_indices)
+            self._early_commits.observe_alarm(report.box_id, has_alarm, now_s)
             self._monitor.observe_report(report)
         return index
 
@@ -126,10 +130,12 @@ class GuidanceService:
 
     def compute_upload_lead_s(self, box_id: str) -> float:
         """Return how long before the round's end this box's upload should end."""
+        # Boxes with an alarm are paced apart, so that a few of them can meet a short round.
+        alarmed_ids = self._early_commits.alarmed_box_ids
         return compute_pacing_lead_s(
             self._fleet.round_period_s,
             box_id,
-            len(self._monitor.telemetry.boxes),
+            len(alarmed_ids if box_id in alarmed_ids else self._monitor.telemetry.boxes),
             self.update_bytes,
         )
 

@@ -213,7 +213,7 @@ class Node:
         while True:
             is_leader = self.leader_id == self.config.id
             self.guidance.advance_controller(is_leader)
-            if is_leader and self.aggregator.policy.early_commits.enabled:
+            if is_leader and self.guidance.has_early_commits:
                 # Heartbeats spread the earlier deadline, since every replica keeps the earliest.
                 view = self.replica.view
                 remaining_s = self.guidance.limit_remaining_s(view.get_remaining_s())
@@ -243,7 +243,7 @@ class Node:
             self.ingest.spool.prune_rounds(head.round - 1)
             with contextlib.suppress(UnavailableError):
                 details = await self.replica.versions.read_details(head.current)
-                self.guidance.follow_tasks(head, details.tasks)
+                self.guidance.follow_model(head, details.architecture)
                 self.guidance.update_bytes = self.aggregator.estimate_update_bytes(
                     details.architecture
                 )

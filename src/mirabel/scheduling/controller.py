@@ -183,11 +183,6 @@ class TaskWeightController:
         self._now_s: float | None = None
         self._observed_s = 0.0  # for how long there has been demand
 
-    @property
-    def wrong_per_s(self) -> float:
-        """The fleet's wrong answers per second, as of the last `advance`."""
-        return float(self._estimator.rate_per_s @ self._estimator.error_rates)
-
     def observe_report(self, box_id: str, report: DemandReport, now_s: float) -> None:
         """Raise `ValueError` if `report` has the wrong number of tasks."""
         self._estimator.observe_report(box_id, report, now_s)

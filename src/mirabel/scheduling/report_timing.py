@@ -68,6 +68,7 @@ class ReportPlanner:
         self._tick_interval_s = get_tick_interval_s(round_period_s)
         self._last: DemandReport | None = None
         self._rates: list[float] | None = None  # what the controller holds for this box
+        self._alarm_uptime_s = math.inf  # when the present alarm began
         self._token_count = float(CHANGE_REPORT_COUNT_MAX)
 
     def is_report_due(self, demand: DemandReport) -> bool:
@@ -77,7 +78,13 @@ class ReportPlanner:
         elapsed_s = demand.uptime_s - self._last.uptime_s
         if elapsed_s >= self._interval_s - self._tick_interval_s / 2:
             return True
-        if demand.alarm_task_indices and not self._last.alarm_task_indices:
+        # An alarm may shorten the round, which the box hears only in a reply.
+        if not demand.alarm_task_indices:
+            self._alarm_uptime_s = math.inf
+        elif (
+            alarm_s := min(self._alarm_uptime_s, demand.uptime_s)
+        ) + self._interval_s > demand.uptime_s:
+            self._alarm_uptime_s = alarm_s
             return True
         counts = _count_events(self._last, demand)
         return self._token_count >= 1 and any(

@@ -68,6 +68,7 @@ class SimulatedCoordinator:
         self._unsent_version: CommittedVersion | None = None
         self._commit_version(first, self._closer.create_table(context.read_weights(content)), blobs)
         self._oracle = None if policy.central is None else Oracle(context, policy.central)
+        self._has_early_commits = policy.early_commits.is_enabled(model.trains_scales)
         self._leader_changes_s = find_leader_changes(context.scenario)
         self._start_leader((1 / model.task_count,) * model.task_count)
         self._now_s, self._guidance = 0.0, self._controller.advance(0.0)
@@ -76,11 +77,10 @@ class SimulatedCoordinator:
 
     def plan_interval(self) -> Interval:
         """Return the next interval. The round's end cannot move into it."""
-        scenario, early_commits = self._context.scenario, self._context.policy.early_commits
-        start_s, period_s = self._now_s, scenario.round_period_s
-        length_s = _TICKS_PER_INTERVAL * get_tick_interval_s(period_s)
-        if early_commits.enabled:
-            length_s = min(length_s, early_commits.round_fraction * period_s)
+        scenario, start_s = self._context.scenario, self._now_s
+        period_s = scenario.round_period_s
+        tick_count = 1 if self._has_early_commits else _TICKS_PER_INTERVAL
+        length_s = tick_count * get_tick_interval_s(period_s)
         round_end_s = min(self.open_round.end_s, scenario.duration_s)
         # Metrics are grouped by period, so no interval spans two.
         end_s = min(start_s + length_s, (find_period(scenario, start_s) + 1) * period_s)
@@ -100,13 +100,14 @@ class SimulatedCoordinator:
                 item = pending.pop()
                 box_id = format_box_id(item.box_index)
                 self._controller.observe_report(box_id, item.report, item.time_s)
+                has_alarm = bool(item.report.alarm_task_indices)
+                self._early_commits.observe_alarm(box_id, has_alarm, item.time_s)
             if any(previous_s < s + FAILOVER_S <= time_s for s in self._leader_changes_s):
                 self._start_leader(self._guidance.weights)
             self._guidance = self._controller.advance(time_s)
             if time_s // sample_interval_s > previous_s // sample_interval_s:
                 sample = TaskWeightSample(time_s=time_s, weights=self._guidance.weights)
                 self.weight_samples.append(sample)
-            self._early_commits.observe_errors(self._controller.wrong_per_s, time_s)
             self._limit_round_end(time_s)
         self._now_s = interval.end_s
 
@@ -183,8 +184,9 @@ class SimulatedCoordinator:
         return commit_s - end_s
 
     def _limit_round_end(self, now_s: float) -> None:
-        end_s = self._early_commits.limit_round_end(self.open_round.end_s, now_s)
-        self.open_round = replace(self.open_round, end_s=end_s)
+        if self._has_early_commits:
+            end_s = self._early_commits.limit_round_end(self.open_round.end_s, now_s)
+            self.open_round = replace(self.open_round, end_s=end_s)
 
     def _start_leader(self, weights: tuple[float, ...]) -> None:
         """Start the soft state afresh, like a replica that takes over just after its restart."""

@@ -28,6 +28,8 @@ _REMOVED_KEYS = (
     "aggregation.spectral_gain_max",
     "aggregation.spectral_exponent",
     "aggregation.half_gain_update_count",
+    "early_commits.onset_ratio",
+    "early_commits.duration_periods",
 )
 
 
