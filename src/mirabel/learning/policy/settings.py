@@ -28,7 +28,7 @@ class ScaleSettings(Settings, frozen=True):
 
     batch_size: Annotated[int, msgspec.Meta(ge=4, le=1024)] = 16  # frames, with all their labels
     learning_rate: PositiveFloat = 0.02  # in standard deviations of a channel
-    head_learning_rate: PositiveFloat = 0.003  # in standard deviations of a head's weights
+    head_learning_rate: PositiveFloat = 0.06  # in standard deviations of a head's weights
     half_rate_step_count: PositiveFloat = 20.0  # both rates are halved after this many steps
 
 
