@@ -83,6 +83,20 @@ def test_an_alarm_of_one_task_discards_whole_frames():
     assert all(learner.plan_step(10.0).batch.inputs[..., 0].max() < 60 for _ in range(20))
 
 
+def test_an_alarm_restarts_the_round_so_that_one_step_gives_the_new_statistics():
+    model, weights = anchor_version_1()
+    dark_frames = create_frames(40, 3, is_dark=True)
+    learner = create_learner(model, weights, create_frames(300, 2))
+    run_steps(learner, 20)
+    learner.add_examples(list_examples(dark_frames), 10.0)
+    learner.discard_examples(0, 5.0)
+    assert learner.build_update() is None
+    learner.run_step(learner.plan_step(10.0))
+    learner.discard_examples(0, 5.0)  # repeated with every job
+    committed = commit_updates(model, weights, [learner.build_update()])
+    assert measure_errors(model, committed, dark_frames)[0] < 0.2
+
+
 def test_the_task_weights_are_the_loss_weights():
     model, weights = anchor_version_1()
     learner = create_learner(model, weights, create_frames(100, 2))

@@ -33,6 +33,7 @@ from mirabel.coordinator.memory import release_memory_after_rounds
 from mirabel.coordinator.monitoring.last_reports import keep_last_reports
 from mirabel.coordinator.monitoring.routes import create_monitoring_routes
 from mirabel.coordinator.node import Node
+from mirabel.coordinator.protocol.records import Architecture
 from mirabel.coordinator.round_timer import RoundTimer
 from mirabel.security.tls import create_server_context
 
@@ -120,7 +121,7 @@ async def _run_tasks(node: Node) -> None:
             restore_fleet if node.config.restore else None,
         )
         # A ready replica must answer reports. `follow_manifests` then adds any published tasks.
-        node.guidance.follow_tasks(replica.view.get_head(), None)
+        node.guidance.follow_model(replica.view.get_head(), Architecture())
         logger.info("replica_ready", extra={"round": replica.view.get_head().round})
         tasks.create_task(replica.follow_head())
         tasks.create_task(replica.prepare_gates())

@@ -116,3 +116,18 @@ def test_no_round_counts_the_labels_of_a_long_outage_or_a_freeze(machine):
     assert [machine.get_label_round(time_s) for time_s in (50, 115, 150, 3600)] == [5, 6, 6, 0]
     machine.accept_directive(create_directive(120.0, frozen=True), 3600.0)
     assert machine.get_label_round(3601.0) == 0
+
+
+@pytest.mark.parametrize(
+    ("has_drift", "duration_s", "is_sent"),
+    [(False, 30, False), (True, 30, True), (False, 110, True)],
+)
+def test_only_a_box_with_a_drift_uploads_in_a_short_round(
+    machine, has_drift, duration_s, is_sent, monkeypatch
+):
+    monkeypatch.setattr(VariantSelector, "has_drift", lambda *_: has_drift)
+    key = RoundKey(6, 1)
+    machine.accept_directive(create_directive(119.0, 6), 121.0)
+    machine.accept_directive(create_directive(duration_s - 5.0, 6), 125.0)
+    effects = machine.accept_checkpoint(create_checkpoint(key=key), 108.0 + duration_s)
+    assert effects == [StoreUpdate(key, b"update") if is_sent else UploadResult(6, "nothing_new")]

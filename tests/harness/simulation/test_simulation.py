@@ -165,11 +165,11 @@ def test_a_workers_failure_reaches_the_parent():
 def test_early_commits_add_rounds_only_after_an_onset(write_scenario, tmp_path):
     policy = "dpp,early_commits.enabled=true"
     assert len(simulate(write_scenario(), policy).rounds) == 4
-    path = write_scenario(SURGE | {"start_s": 12}, DRIFT | {"start_s": 12})
+    path = write_scenario(*(event | {"start_s": 12, "boxes": [0, 0.5]} for event in (SURGE, DRIFT)))
     metrics = simulate(path, policy, tmp_path)
     summary = summarize_run(tmp_path)
     assert summary.violations == []
-    assert summary.rounds_committed > 5
+    assert summary.rounds_committed > 4
     assert 12 < summary.rounds[1].time_s < 18
     assert len(metrics.groups["hot"].round_rates) == 4
     assert metrics.bad_answer_rate == pytest.approx(summary.bad_answer_rate)

@@ -25,6 +25,8 @@ from mirabel.wire.client import Upload
 
 # How long after the round's end an upload continues: the coordinators' grace, and the reply.
 UPLOAD_GRACE_TIMEOUT_S = GRACE_MAX_S + 2.0
+# A round that is shorter than this fraction of the period is an early commit.
+EARLY_ROUND_FRACTION = 0.75
 
 
 class StoreUpdate(NamedTuple):
@@ -90,7 +92,7 @@ class RoundMachine:
         self._pending_upload = stored  # until the box knows whether it was accepted
         self._phase = _Phase.FINISHED if stored is None else _Phase.SUSPENDED
         self._directive: Directive | None = None
-        self._end_time_s = math.inf
+        self._start_time_s, self._end_time_s = -math.inf, math.inf
         self._checkpoint: Checkpoint | None = None
         self._update_bytes = 0  # the size of the latest checkpoint
         self.key = RoundKey(0, 0) if stored is None else _get_key(stored)
@@ -106,6 +108,8 @@ class RoundMachine:
             return []
         self._models.offer_pointer(directive.model)
         key = RoundKey(directive.round, directive.model.version)
+        if key != self.key and self._directive is not None:
+            self._start_time_s = min(self._end_time_s, now_s)
         effects = [] if key == self.key else self._start_round(key)
         self._directive, self._end_time_s = directive, now_s + directive.remaining_s
         return effects + self.handle_timer(now_s)
@@ -210,6 +214,12 @@ class RoundMachine:
         checkpoint, is_due = self._checkpoint, now_s >= start_time_s
         if checkpoint is not None:
             header, payload = checkpoint
+            # It would cost bytes, and the gate would delay the commit that other boxes wait for.
+            is_early = (
+                self._end_time_s - self._start_time_s < EARLY_ROUND_FRACTION * self._round_period_s
+            )
+            if is_early and not self._models.selector.has_drift(now_s):
+                payload = None
             if payload is not None and (header.is_final or is_due):
                 if not header.is_final:
                     self._record_checkpoint_delay(now_s, completed=False)

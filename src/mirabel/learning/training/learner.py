@@ -93,7 +93,12 @@ class LocalLearner:
 
     def discard_examples(self, task_index: int, before_s: float) -> None:
         """Declare that the task drifted at `before_s`. Its older examples are only restyled."""
-        self._store.discard_examples(task_index, before_s)
+        has_discarded = self._store.discard_examples(task_index, before_s)
+        if has_discarded and self._model.trains_scales and (state := self._round):
+            # The running statistics describe the old conditions, and the learning rate has decayed.
+            pending_counts = self._pending_counts + state.counts
+            self.start_round(state.trajectory.base_weights, state.base_version)
+            self._pending_counts = pending_counts
 
     def set_guidance(self, guidance: TaskGuidance) -> None:
         """Train on each task in proportion to its labels times its weight over the fleet's labels.

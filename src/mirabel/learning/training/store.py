@@ -84,14 +84,18 @@ class ExampleStore:
         if self._input_dtype.kind == "f":
             self._drop_outliers()
 
-    def discard_examples(self, task_index: int, before_s: float) -> None:
+    def discard_examples(self, task_index: int, before_s: float) -> bool:
+        """Return whether any recent example was dropped."""
         self._onsets_s[task_index] = before_s
         mask = (self._task_indices == task_index) & (self._times_s < before_s)
         if self._groups_frames:
             mask |= np.isin(self._frame_keys, self._frame_keys[mask]) & (self._times_s < before_s)
+        mask &= self._times_s > -np.inf
+        has_recent_rows = bool(mask[: self._ring_capacity].any())
         self._drop_rows(mask[: self._ring_capacity])
         mask[: self._ring_capacity] = False
-        self._is_outdated |= mask & (self._times_s > -np.inf)
+        self._is_outdated |= mask
+        return has_recent_rows
 
     def find_drifted_tasks(self, now_s: float) -> Array:
         """Return, by task, whether it has drifted within the replay window."""

@@ -16,7 +16,7 @@ class Trajectory:
 
     def __init__(self, model: Model, base_weights: Weights, extrapolation: float) -> None:
         self._model = model
-        self._base_weights = base_weights
+        self.base_weights = base_weights
         self._extrapolation = extrapolation
         self._vector = model.flatten_parameters(base_weights)
         self._mean = self._vector.copy() if extrapolation else self._vector
@@ -39,5 +39,5 @@ class Trajectory:
         delta *= self._extrapolation
         delta += self._vector
         for name, tensor in self._model.view_parameters(delta).items():
-            tensor -= self._base_weights[name]
+            tensor -= self.base_weights[name]
         return delta
