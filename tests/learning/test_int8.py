@@ -58,6 +58,16 @@ class Outlier(nn.Module):
         return self.second(self.first(images.flatten(1))[:, 1:])
 
 
+class DivergentInFog(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.layer = nn.Linear(432, 8)
+
+    def forward(self, images):
+        values = images.flatten(1)
+        return self.layer(values / (values.std(1, keepdim=True) + 0.01) ** 3)
+
+
 def create_backbone(spec):
     return mirabel.TorchBackbone(globals()[spec.input_name], spec)
 
@@ -102,6 +112,12 @@ def test_ranges_hold_in_light_that_the_calibration_lacked(calibration_frames, fr
     model, weights = load_model(Convnet)
     candidate = next(model.backbone.generate_int8_candidates(weights, calibration_frames))
     assert measure_error(model, weights, candidate.ranges, frames) < 0.04
+
+
+def test_ranges_ignore_light_in_which_the_network_diverges():
+    model, weights = load_model(DivergentInFog)
+    candidate = next(model.backbone.generate_int8_candidates(weights, FRAMES))
+    assert measure_error(model, weights, candidate.ranges, FRAMES) < 0.02
 
 
 def test_rounding_keeps_the_sum_of_taps_once_statistics_have_followed_a_dark_drift():
@@ -160,8 +176,22 @@ def test_only_a_requested_int8_may_lose_over_one_point(set_row_times):
     data = label_frames(model, weights)
     choice = precision.choose_precision(model, weights, data, "auto")
     assert INT8_RANGES not in choice.weights
-    assert "the worst task changes by -" in choice.note
+    assert "accuracy by -" in choice.note
     assert INT8_RANGES in precision.choose_precision(model, weights, data, "int8").weights
+
+
+@pytest.mark.parametrize(
+    ("losses", "is_accepted"),
+    [((0.018, 0.0, 0.0), True), ((0.022, 0.0, 0.0), False), ((0.012, 0.012, 0.012), False)],
+)
+def test_auto_limits_the_mean_loss_and_each_tasks(set_row_times, monkeypatch, losses, is_accepted):
+    def measure_accuracies(prepared, data):
+        return dict(enumerate(0.9 - np.array(losses) * (prepared.precision == "int8")))
+
+    monkeypatch.setattr(precision, "_measure_accuracies", measure_accuracies)
+    model, weights = load_model(Convnet)
+    choice = precision.choose_precision(model, weights, label_frames(model, weights), "auto")
+    assert (INT8_RANGES in choice.weights) == is_accepted
 
 
 @pytest.mark.parametrize("row_count", [0, 99])

@@ -13,8 +13,9 @@ from mirabel.learning.model.quality import assess_model
 
 Precision = Literal["auto", "fp32", "int8"]
 
-ACCURACY_LOSS_MAX = 0.01
-FEATURE_ERROR_MAX = 0.12
+ACCURACY_LOSS_MAX = 0.01  # the mean over the tasks
+TASK_ACCURACY_LOSS_MAX = 0.02  # on 500 rows, one task's loss has a standard error of 0.008
+FEATURE_ERROR_MAX = 0.2  # covers the lighting that the gate's data lacks
 GATE_ROW_COUNT_MIN = 100  # with fewer, one row is more than `ACCURACY_LOSS_MAX`
 SPEEDUP_MIN = 1.2
 
@@ -59,6 +60,9 @@ def choose_precision(
     reason = "the module has no convolution or dense layer that ONNX Runtime can serve"
     for candidate in model.backbone.generate_int8_candidates(weights, inputs):
         int8_model = model.prepare({**weights, INT8_RANGES: candidate.ranges}, 1)
+        if int8_model.precision != "int8":
+            reason = "the integer kernels do not compute the quantised model"
+            continue
         float_s, int8_s = _measure_row_times([float_model, int8_model], inputs[:_TIMED_ROW_COUNT])
         speedup = (float_s + _REQUEST_OVERHEAD_S) / (int8_s + _REQUEST_OVERHEAD_S)
         summary = (
@@ -69,14 +73,19 @@ def choose_precision(
             reason = f"{summary}, which gains too little"
             break
         summary += f", the features differ by up to {candidate.feature_error:.0%}"
-        if candidate.feature_error > FEATURE_ERROR_MAX or int8_model.precision != "int8":
+        if candidate.feature_error > FEATURE_ERROR_MAX:
             reason = summary
             continue
         float_accuracies = float_accuracies or _measure_accuracies(float_model, gate_data)
         accuracies = _measure_accuracies(int8_model, gate_data)
-        loss = max((float_accuracies[name] - accuracies[name] for name in accuracies), default=1)
-        reason = summary = f"{summary}, and the worst task changes by {-100 * loss:+.1f} points"
-        if precision == "int8" or round(loss, 9) <= ACCURACY_LOSS_MAX:
+        losses = [round(float_accuracies[name] - accuracies[name], 9) for name in accuracies] or [1]
+        loss, task_loss = float(np.mean(losses)), max(losses)
+        reason = summary = (
+            f"{summary}, and accuracy by {0 - 100 * loss:+.1f} points "
+            f"({0 - 100 * task_loss:+.1f} on the worst task)"
+        )
+        is_accurate = loss <= ACCURACY_LOSS_MAX and task_loss <= TASK_ACCURACY_LOSS_MAX
+        if is_accurate or precision == "int8":
             return PrecisionChoice(int8_model.weights, f"INT8 is used: {summary}")
     if precision == "int8":
         raise InputError(f"model {model.spec.factory!r} cannot use INT8: {reason}")

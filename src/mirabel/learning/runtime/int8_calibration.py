@@ -1,6 +1,7 @@
 """Measure the ranges of a graph's activations, and choose the layers that compute in integers."""
 
 import bisect
+import itertools
 import math
 from collections.abc import Iterable, Iterator
 
@@ -19,10 +20,12 @@ from mirabel.learning.runtime.onnx_int8 import (
 )
 from mirabel.learning.runtime.onnx_runtime import OnnxGraph, OnnxSession
 
-_FEATURE_ERROR_LIMITS = (0.12, 0.06, 0.03)
+_FEATURE_ERROR_LIMITS = (0.2, 0.15, 0.11, 0.08, 0.05, 0.03)
 _BATCH_SIZE = 8
 # Clipping the rarest values leaves more levels for all others.
 _CLIPPED_FRACTION = 1e-5
+# Activations that grow this many times as much as the inputs belong to a network that has diverged.
+_GROWTH_MAX = 3
 
 
 def generate_candidates(
@@ -32,8 +35,7 @@ def generate_candidates(
     names = Int8Graph(graph, None).layer_names
     if not names:
         return
-    conditions = _vary_lighting(inputs)
-    ranges = _measure_ranges(graph, weights, conditions)
+    ranges, conditions = _choose_ranges(graph, weights, _vary_lighting(inputs))
     batches = [condition[:_BATCH_SIZE] for condition in conditions]
     float_session = graph.create_session(weights, count_runtime_threads())
     expected = [float_session.compute_outputs(batch)[0] for batch in batches]
@@ -82,8 +84,14 @@ def _vary_lighting(inputs: FloatArray) -> list[FloatArray]:
     return [inputs, *(lowest + (highest - lowest) * values.clip(0, 1) for values in variations)]
 
 
-def _measure_ranges(graph: OnnxGraph, weights: Weights, conditions: list[FloatArray]) -> Ranges:
-    """Return for each activation the widest of the conditions' mean ranges."""
+def _choose_ranges(
+    graph: OnnxGraph, weights: Weights, conditions: list[FloatArray]
+) -> tuple[Ranges, list[FloatArray]]:
+    """Return ranges that hold in the conditions, and those conditions. The first is typical.
+
+    One in which the network diverges is left out: its answers are wrong in float32 too, and its
+    ranges would leave few levels for all other frames.
+    """
     names = sorted(Int8Graph(graph, None).range_names)
     proto = onnx.ModelProto()
     proto.CopyFrom(graph.proto)
@@ -103,5 +111,11 @@ def _measure_ranges(graph: OnnxGraph, weights: Weights, conditions: list[FloatAr
         return np.asarray(np.mean(ranges, axis=0))
 
     ranges = np.stack(list(map(measure_condition, track_progress("Measuring ranges", conditions))))
-    widest = np.stack([ranges[..., 0].min(axis=0), ranges[..., 1].max(axis=0)], axis=1)
-    return dict(zip(names, widest.tolist(), strict=True))
+    mean, deviation = conditions[0].mean(), conditions[0].std()
+    gains = np.array([np.sqrt(np.mean((inputs - mean) ** 2)) for inputs in conditions])
+    magnitudes = np.abs(ranges).max(axis=2)
+    limits = _GROWTH_MAX * np.maximum(gains, deviation)[:, None] * magnitudes[0]
+    is_stable = (magnitudes * deviation <= limits).all(axis=1)
+    lowest, highest = ranges[is_stable, :, 0].min(axis=0), ranges[is_stable, :, 1].max(axis=0)
+    widest = zip(lowest.tolist(), highest.tolist(), strict=True)
+    return dict(zip(names, widest, strict=True)), list(itertools.compress(conditions, is_stable))

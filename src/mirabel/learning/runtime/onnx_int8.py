@@ -18,8 +18,9 @@ from mirabel.learning.runtime.onnx_runtime import OnnxGraph, OnnxSession
 
 Ranges = dict[str, tuple[float, float]]
 
-# Integer and float arithmetic round a few activations differently, and later layers amplify that.
-_KERNEL_ERROR_MAX = 0.12
+# Integer and float arithmetic round a few activations differently, and later layers amplify that
+# to about half of the error of quantisation itself.
+_KERNEL_ERROR_MAX = 0.25
 _WEIGHT_LEVEL_MAX = 127
 _ACTIVATION_LEVEL_MAX = 255
 _BLOCK_VALUE_COUNT = 1 << 17  # weights are rounded in blocks that stay in the L2 cache
