@@ -12,8 +12,8 @@ ANSWER_COUNT_MAX_PER_ID = 256
 
 _GENERATION_COUNT = 8
 _REQUEST_OVERHEAD_BYTES = 320
-# By default the store holds two minutes at 20 frames a second, within these bounds.
-_DEFAULT_ROW_COUNT = 2400
+# By default the store holds 30 s of a surge of 250 frames a second, within these bounds.
+_DEFAULT_ROW_COUNT = 7500
 _DEFAULT_BYTES_MIN = 16 << 20
 _DEFAULT_BYTES_MAX = 256 << 20
 

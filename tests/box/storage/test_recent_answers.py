@@ -1,0 +1,12 @@
+from mirabel.box.storage.recent_answers import AnsweredRequest, RecentAnswers, compute_default_bytes
+from mirabel.learning.model.model import Model
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
+
+
+def test_the_default_size_keeps_a_surge_of_colour_frames_for_labels_that_are_20_s_late():
+    model = Model(ModelSpec((TaskSpec("task", 2),), input_shape=(96, 96, 3)))
+    answers, frame = RecentAnswers(compute_default_bytes(model), 120), bytes(96 * 96 * 3)
+    for index in range(250 * 60):
+        answers.add_request(AnsweredRequest(str(index), (0,), frame, [0], 1, 0), index / 250)
+        if index >= 250 * 20:
+            assert answers.find_requests(str(index - 250 * 20))[0].inputs
