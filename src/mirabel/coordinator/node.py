@@ -6,6 +6,8 @@ import importlib.metadata
 import logging
 import time
 
+from aiohttp import hdrs, web
+
 from mirabel.coordinator.access import AccessControl
 from mirabel.coordinator.aggregation import ModelAggregator
 from mirabel.coordinator.api.ingest import Ingest
@@ -26,7 +28,7 @@ from mirabel.coordinator.storage.monitored_disk import MonitoredDisk
 from mirabel.coordinator.storage.spool import UploadSpool
 from mirabel.coordinator.witness import WitnessCheck
 from mirabel.learning.exchange.updates import get_update_bytes_max
-from mirabel.security.credentials import read_secret
+from mirabel.security.credentials import Identity, Role, read_secret
 from mirabel.security.tls import is_loopback
 from mirabel.wire.operator import FleetState, ReplicaStatus
 
@@ -97,18 +99,21 @@ class Node:
         if reason := self._find_unavailable_reason() if allows_halt else self.waiting_reason:
             raise UnavailableError(f"{self.config.id} is not ready: {reason}")
 
-    async def authorize_change(self, header: str | None, path: str) -> None:
-        identity = await self.access.authenticate(header, "operator")
+    async def authenticate(self, request: web.Request, *roles: Role) -> Identity:
+        return await self.access.authenticate(request.headers.get(hdrs.AUTHORIZATION), *roles)
+
+    async def authorize_change(self, request: web.Request) -> None:
+        identity = await self.authenticate(request, "operator")
         self.check_ready()
         await self.access.confirm(identity)
-        logger.info("operator_request", extra={"operator": identity.name, "path": path})
+        logger.info("operator_request", extra={"operator": identity.name, "path": request.path})
 
-    async def authorize_monitoring(self, header: str | None) -> None:
+    async def authorize_monitoring(self, request: web.Request) -> None:
         if self.config.public_monitoring or is_loopback(self.config.host):
             return
         # The figures matter most without a quorum. This error follows the signature check.
         with contextlib.suppress(MetadataUnavailableError):
-            await self.access.authenticate(header, "operator", "viewer")
+            await self.authenticate(request, "operator", "viewer")
 
     def get_disk_fault(self) -> str | None:
         return next(filter(None, (disk.get_fault() for disk in self.disks.values())), None)

@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import AsyncIterator, Callable
 
 import msgspec
-from aiohttp import hdrs, web
+from aiohttp import web
 
 from mirabel.common.structs import Digest, Identifier, NonNegativeInt, PositiveInt
 from mirabel.coordinator.api.bodies import (
@@ -32,7 +32,7 @@ from mirabel.coordinator.protocol.operations import UnknownVersionError
 from mirabel.coordinator.protocol.records import StoredModel, StoredVersion
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.learning.exchange.variants import STABLE
-from mirabel.security.credentials import AuthorizationError, Identity, Role
+from mirabel.security.credentials import AuthorizationError, Identity
 from mirabel.wire.boxes import (
     BASE_VERSION_HEADER,
     DIGEST_HEADER,
@@ -72,7 +72,7 @@ class BoxRoutes:
 
     async def _post_report(self, request: web.Request) -> web.Response:
         node = self._node
-        identity = await self._authenticate(request, "box")
+        identity = await self._node.authenticate(request, "box")
         body = await read_small_body(request, REPORT_BYTES_MAX)
         node.check_ready()
         try:
@@ -104,13 +104,13 @@ class BoxRoutes:
         return web.Response(body=msgspec.msgpack.encode(directive))
 
     async def _get_current_model(self, request: web.Request) -> web.Response:
-        identity = await self._authenticate(request, "box", "operator")
+        identity = await self._node.authenticate(request, "box", "operator")
         self._node.check_ready()
         head, _ = await self._replica.head_store.read_existing_head()
         return create_json_reply(await self._create_pointer(head.current, identity))
 
     async def _get_version(self, request: web.Request) -> web.Response:
-        identity = await self._authenticate(request, "box", "operator")
+        identity = await self._node.authenticate(request, "box", "operator")
         version = parse_parameter("version", request.match_info["version"], PositiveInt)
         head = self._replica.view.get_head()
         if version > head.current.version:
@@ -151,7 +151,7 @@ class BoxRoutes:
         self, request: web.Request, find_key: Callable[[StoredModel, str], BlobKey | None]
     ) -> web.StreamResponse:
         """Send the requested digest's blob from the newest model that the caller may see."""
-        identity = await self._authenticate(request, "box", "operator")
+        identity = await self._node.authenticate(request, "box", "operator")
         digest = parse_parameter("digest", request.match_info["digest"], Digest)
         async for version in self._iterate_versions():
             for variant, stored in version.models.items():
@@ -178,7 +178,7 @@ class BoxRoutes:
         node = self._node
         limit_receive_buffer(request)
         try:
-            identity = await self._authenticate(request, "box")
+            identity = await self._node.authenticate(request, "box")
             claim = _parse_claim(request, await node.ingest.read_update_bytes_max())
             _check_owner(identity, claim.box_id)
             with node.ingest.track_request(claim.box_id):
@@ -200,7 +200,7 @@ class BoxRoutes:
         return response
 
     async def _get_upload_status(self, request: web.Request) -> web.Response:
-        identity = await self._authenticate(request, "box", "operator")
+        identity = await self._node.authenticate(request, "box", "operator")
         round_number, box_id = _parse_upload_path(request)
         if identity.role == "box":
             _check_owner(identity, box_id)
@@ -210,9 +210,6 @@ class BoxRoutes:
         if status.state == "unknown" and partial is not None:
             status = UploadStatus("partial", partial.digest, partial.received_bytes)
         return create_json_reply(status)
-
-    async def _authenticate(self, request: web.Request, *roles: Role) -> Identity:
-        return await self._node.access.authenticate(request.headers.get(hdrs.AUTHORIZATION), *roles)
 
     async def _confirm_identity(self, identity: Identity) -> None:
         loop = asyncio.get_running_loop()

@@ -18,7 +18,7 @@ from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.monitoring.box_states import BOX_STATES, summarize_box
 from mirabel.coordinator.monitoring.last_reports import LAST_REPORTS_PATH
 from mirabel.coordinator.node import Node
-from mirabel.security.credentials import VIEWER_NAME, Identity, verify_authorization
+from mirabel.security.credentials import VIEWER_NAME, verify_authorization
 from mirabel.wire.operator import BoxExplanation, BoxPage, BoxState, Enrollment, parse_tags
 
 
@@ -43,12 +43,11 @@ class InventoryRoutes:
         ]
 
     async def _check_credential(self, request: web.Request) -> web.Response:
-        header = request.headers.get(hdrs.AUTHORIZATION)
-        await self._node.access.authenticate(header, "operator", "viewer")
+        await self._node.authenticate(request, "operator", "viewer")
         return web.Response(status=204)
 
     async def _get_boxes(self, request: web.Request) -> web.Response:
-        await self._authenticate(request)
+        await self._node.authenticate(request, "operator")
         self._node.check_ready()
         query, monitor, registry = request.query, self._monitor, self._node.registry
         tags = _parse_tags(request).items()
@@ -88,7 +87,7 @@ class InventoryRoutes:
         return create_json_reply(BoxPage(len(matches), boxes))
 
     async def _get_explanation(self, request: web.Request) -> web.Response:
-        await self._authenticate(request)
+        await self._node.authenticate(request, "operator")
         box_id = _parse_box_id(request)
         self._node.check_ready()
         history = self._node.replica.history
@@ -125,15 +124,15 @@ class InventoryRoutes:
         return create_json_reply(explanation)
 
     async def _get_box_revision(self, request: web.Request) -> web.Response:
-        await self._authenticate(request)
+        await self._node.authenticate(request, "operator")
         return create_json_reply(await self._node.access.read_revision(_parse_box_id(request)))
 
     async def _get_generation(self, request: web.Request) -> web.Response:
-        await self._authenticate(request)
+        await self._node.authenticate(request, "operator")
         return create_json_reply(await self._node.access.read_generation(_parse_box_id(request)))
 
     async def _post_enrollment(self, request: web.Request) -> web.Response:
-        await self._authorize_change(request)
+        await self._node.authorize_change(request)
         box_id = _parse_box_id(request)
         # Too many tags must fail before the box's current credential stops working.
         entry = await self._node.registry.update_entry(box_id, _parse_tags(request))
@@ -143,23 +142,23 @@ class InventoryRoutes:
         return create_json_reply(Enrollment(box_id, credential))
 
     async def _post_revocation(self, request: web.Request) -> web.Response:
-        await self._authorize_change(request)
+        await self._node.authorize_change(request)
         box_id = _parse_box_id(request)
         await self._node.access.revoke(box_id, "box", parse_precondition(request))
         await self._node.registry.update_entry(box_id, {}, revoked=True)
         return web.Response(status=204)
 
     async def _post_tags(self, request: web.Request) -> web.Response:
-        await self._authorize_change(request)
+        await self._node.authorize_change(request)
         entry = await self._node.registry.update_entry(_parse_box_id(request), _parse_tags(request))
         return create_json_reply(entry.tags)
 
     async def _get_viewer_revision(self, request: web.Request) -> web.Response:
-        await self._authenticate(request)
+        await self._node.authenticate(request, "operator")
         return create_json_reply(await self._node.access.read_revision(VIEWER_NAME, "viewer"))
 
     async def _post_viewer_credential(self, request: web.Request) -> web.Response:
-        await self._authorize_change(request)
+        await self._node.authorize_change(request)
         credential = await self._node.access.enroll(
             VIEWER_NAME, "viewer", parse_precondition(request)
         )
@@ -168,13 +167,6 @@ class InventoryRoutes:
     async def _post_last_reports(self, request: web.Request) -> web.Response:
         verify_authorization(self._node.secret, request.headers.get(hdrs.AUTHORIZATION), "replica")
         return web.Response(body=encode_frame_header(self._monitor.list_reports()))
-
-    async def _authenticate(self, request: web.Request) -> Identity:
-        header = request.headers.get(hdrs.AUTHORIZATION)
-        return await self._node.access.authenticate(header, "operator")
-
-    async def _authorize_change(self, request: web.Request) -> None:
-        await self._node.authorize_change(request.headers.get(hdrs.AUTHORIZATION), request.path)
 
 
 def _parse_box_id(request: web.Request) -> str:

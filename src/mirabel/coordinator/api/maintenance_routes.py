@@ -9,7 +9,7 @@ import logging
 import time
 
 import msgspec
-from aiohttp import hdrs, web
+from aiohttp import web
 
 from mirabel.coordinator.access import GENERATIONS_PREFIX
 from mirabel.coordinator.api.bodies import send_content
@@ -70,7 +70,6 @@ class MaintenanceRoutes:
         return web.Response(text=credential)
 
     async def _authenticate(self, request: web.Request, role: Role) -> Identity:
-        header = request.headers.get(hdrs.AUTHORIZATION)
-        identity = await self._node.access.authenticate(header, role)
+        identity = await self._node.authenticate(request, role)
         self._node.check_ready(allows_halt=True)  # a halted fleet continues from its own backup
         return identity

@@ -3,7 +3,7 @@
 import contextlib
 
 import msgspec
-from aiohttp import hdrs, web
+from aiohttp import web
 
 from mirabel.common.structs import NonNegativeInt, PositiveInt
 from mirabel.coordinator.api.replies import (
@@ -15,7 +15,6 @@ from mirabel.coordinator.api.replies import (
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.mismatches import LISTED_ID_COUNT_MAX
 from mirabel.coordinator.node import Node
-from mirabel.security.credentials import Identity
 
 MANIFEST_PAGE_BYTES = 4 << 20  # a page ends with the manifest that reaches this size
 
@@ -52,7 +51,7 @@ class OperatorRoutes:
     async def _get_status(self, request: web.Request) -> web.Response:
         # The status matters most without a quorum. This error follows the signature check.
         with contextlib.suppress(MetadataUnavailableError):
-            await self._authenticate(request)
+            await self._node.authenticate(request, "operator")
         box_counts = self._node.monitor.count_boxes_by_version()
         records = self._node.monitor.telemetry.boxes
         box_ids = sorted(key for key, item in records.items() if not item.report.has_version_floor)
@@ -66,7 +65,7 @@ class OperatorRoutes:
         return create_json_reply(status)
 
     async def _get_manifests(self, request: web.Request) -> web.Response:
-        await self._authenticate(request)
+        await self._node.authenticate(request, "operator")
         query = request.query
         after_round = parse_parameter("after", query.get("after", "0"), NonNegativeInt)
         limit = parse_parameter("limit", query.get("limit", "1000"), PositiveInt)
@@ -86,19 +85,12 @@ class OperatorRoutes:
         return create_json_reply(page)
 
     async def _get_fleet_revision(self, request: web.Request) -> web.Response:
-        await self._authenticate(request)
+        await self._node.authenticate(request, "operator")
         head, _ = await self._replica.head_store.read_existing_head()
         return create_json_reply(head.command_count)
 
     async def _post_freeze_or_resume(self, request: web.Request) -> web.Response:
-        await self._authorize_change(request)
+        await self._node.authorize_change(request)
         frozen = request.match_info["action"] == "freeze"
         await self._replica.operations.set_frozen(frozen, parse_precondition(request))
         return create_json_reply(self._node.get_fleet_state())
-
-    async def _authenticate(self, request: web.Request) -> Identity:
-        header = request.headers.get(hdrs.AUTHORIZATION)
-        return await self._node.access.authenticate(header, "operator")
-
-    async def _authorize_change(self, request: web.Request) -> None:
-        await self._node.authorize_change(request.headers.get(hdrs.AUTHORIZATION), request.path)

@@ -42,7 +42,7 @@ class PublishingRoutes:
         )
 
     async def _post_model(self, request: web.Request) -> web.Response:
-        await self._authorize_change(request)
+        await self._node.authorize_change(request)
         content = await read_large_body(request, BODY_BYTES_MAX)
         tag = _parse_canary_tag(request)
         head, _ = await self._replica.head_store.read_existing_head()
@@ -58,14 +58,14 @@ class PublishingRoutes:
         return await self._describe_publication("publish", tag, note)
 
     async def _post_promotion(self, request: web.Request) -> web.Response:
-        await self._authorize_change(request)
+        await self._node.authorize_change(request)
         await self._replica.operations.promote_canary(
             parse_precondition(request), self._create_check(request)
         )
         return await self._describe_publication("promote", None)
 
     async def _post_rollback(self, request: web.Request) -> web.Response:
-        await self._authorize_change(request)
+        await self._node.authorize_change(request)
         version = parse_parameter("version", request.match_info["version"], PositiveInt)
         await self._replica.operations.roll_back(
             version, parse_precondition(request), self._create_check(request)
@@ -73,7 +73,7 @@ class PublishingRoutes:
         return create_json_reply(self._node.get_fleet_state())
 
     async def _post_gate_data(self, request: web.Request) -> web.Response:
-        await self._authorize_change(request)
+        await self._node.authorize_change(request)
         content = await read_large_body(request, BODY_BYTES_MAX)
         operations = self._replica.operations
         counts = await operations.replace_gate_data(content, parse_precondition(request))
@@ -151,9 +151,6 @@ class PublishingRoutes:
     async def _read_known_tasks(self) -> Tasks:
         head, _ = await self._replica.head_store.read_existing_head()
         return (await self._replica.archive.read_catalog(head)).known_tasks
-
-    async def _authorize_change(self, request: web.Request) -> None:
-        await self._node.authorize_change(request.headers.get(hdrs.AUTHORIZATION), request.path)
 
 
 def _parse_canary_tag(request: web.Request) -> str | None:

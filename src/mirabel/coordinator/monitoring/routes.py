@@ -4,7 +4,7 @@ import math
 from collections.abc import Awaitable, Callable
 
 import msgspec
-from aiohttp import hdrs, web
+from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, ProcessCollector
 from prometheus_client.exposition import generate_latest
 
@@ -24,11 +24,11 @@ _HEADERS = {
 
 
 def create_monitoring_routes(
-    monitor: FleetMonitor, authorize: Callable[[str | None], Awaitable[None]] | None = None
+    monitor: FleetMonitor, authorize: Callable[[web.Request], Awaitable[None]] | None = None
 ) -> list[web.RouteDef]:
     """Return the routes. They answer in every state of the replica, and name no box.
 
-    `authorize` raises unless the `Authorization` header that it is given may read the figures.
+    `authorize` raises unless the request may read the figures.
     """
     registry = CollectorRegistry()
     registry.register(FleetCollector(monitor))
@@ -42,7 +42,7 @@ def create_monitoring_routes(
         async def get_content(request: web.Request) -> web.Response:
             nonlocal body, expiry_s
             if authorize is not None and not is_public:
-                await authorize(request.headers.get(hdrs.AUTHORIZATION))
+                await authorize(request)
             if monitor.clock() >= expiry_s:
                 body, expiry_s = render(), monitor.clock() + CACHE_DURATION_S
             return web.Response(body=body, headers=_HEADERS | {"Content-Type": content_type})
