@@ -137,6 +137,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} missed deadlines after admission: {{ $labels.cause }}."
 
+      - alert: MirabelBoxLabelsUnmatched
+        expr: >
+          rate(mirabel_box_labels_total{result="unknown"}[5m])
+          > ignoring (result) rate(mirabel_box_labels_total{result="accepted"}[5m])
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: >
+            Most labels on {{ $labels.instance }} match no answer, so it learns little. Send them
+            sooner, or raise `server.label_store_bytes_max`.
+
       - alert: MirabelBoxHasNoModel
         expr: rate(mirabel_box_refused_requests_total{reason="no_model"}[2m]) > 0
         for: 5m

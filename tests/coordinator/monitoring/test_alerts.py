@@ -38,6 +38,8 @@ HEALTHY = THREE_REPLICAS | {
     'mirabel_fleet_version_lag_boxes{lag="3+"}': "5+0",
     'mirabel_box_late_requests_total{cause="stalled"}': "3+0",
     'mirabel_box_refused_requests_total{reason="no_model"}': "3+0",
+    'mirabel_box_labels_total{result="accepted"}': "0+50",
+    'mirabel_box_labels_total{result="unknown"}': "0+5",
 }
 FAULTS = {
     "": {},
@@ -55,6 +57,7 @@ FAULTS = {
     "MirabelErrorHigh": {'mirabel_fleet_wrong_total{task="a"}': "0+40"},
     "MirabelVersionLag": {'mirabel_fleet_version_lag_boxes{lag="3+"}': "20+0"},
     "MirabelBoxesWentSilent": {'mirabel_fleet_boxes{state="reporting"}': "100+0x365 40+0"},
+    "MirabelBoxLabelsUnmatched": {'mirabel_box_labels_total{result="unknown"}': "0+60"},
     "MirabelBoxLate": {'mirabel_box_late_requests_total{cause="stalled"}': "0+1"},
     "MirabelBoxHasNoModel": {'mirabel_box_refused_requests_total{reason="no_model"}': "0+9"},
 }
