@@ -1,0 +1,85 @@
+"""A short version of benchmarks/photographs: native boxes surge into a drift, and recover."""
+
+import csv
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from torch import nn
+
+import mirabel
+from mirabel.common.toml_files import encode_toml
+from tests.support.commands import invoke_command, run_command
+from tests.support.photographs import write_photographs
+from tests.support.scenarios import create_event, create_scenario
+
+pytestmark = pytest.mark.cluster
+
+ROOT = Path(__file__).parents[2]
+FACTORY = f"{__name__}:create_backbone"
+ONSET_S, DURATION_S = 2, 18
+
+
+class SmallNetwork(nn.Sequential):
+    def __init__(self):
+        super().__init__(
+            *(nn.Conv2d(3, 16, 4, 4), nn.BatchNorm2d(16), nn.ReLU()),
+            *(nn.Conv2d(16, 32, 2, 2), nn.BatchNorm2d(32), nn.ReLU()),
+            nn.Flatten(),
+        )
+
+    def forward(self, images):
+        return super().forward(images.permute(0, 3, 1, 2))
+
+
+def create_backbone(spec):
+    return mirabel.TorchBackbone(SmallNetwork, spec)
+
+
+def measure_error(directory, boxes, start_s, end_s):
+    with (directory / "timeline.csv").open() as file:
+        rows = [
+            r
+            for r in csv.DictReader(file)
+            if int(r["box_index"]) in boxes and start_s <= int(r["second"]) < end_s
+        ]
+    wrong, correct = (sum(int(row[key]) for row in rows) for key in ("wrong", "correct"))
+    return wrong / (wrong + correct)
+
+
+def test_an_early_commit_of_scales_restores_surging_boxes_and_spares_the_quiet_one(tmp_path):
+    photographs = write_photographs(tmp_path / "photographs.npz")
+    frames, weights = tmp_path / "frames.npz", tmp_path / "v1.safetensors"
+    invoke_command("compose-frames", photographs, frames, "--mosaic-size", 24, "--count", 2000)
+    fine_tune = [sys.executable, ROOT / "examples/resnet18/fine_tune.py", frames, weights]
+    options = ["--module", f"{__name__}:SmallNetwork", "--model", FACTORY]
+    subprocess.run(
+        [*fine_tune, *options, "--epochs", "10", "--learning-rate", "0.02"], cwd=ROOT, check=True
+    )
+    keys = {"boxes": [0, 0.75], "task": "_all"}
+    scenario = create_scenario(
+        create_event("surge", ONSET_S, DURATION_S, rate_per_s=60, **keys),
+        create_event("drift", ONSET_S, DURATION_S, name="night", **keys),
+        duration_s=DURATION_S,
+        box_count=4,
+        coordinator_count=1,
+        round_period_s=30,  # so only an early commit can help
+        traffic={"task_mix": {"_all": 1}, "jpeg_size": [64, 36], "shot_length": 2}
+        | {"label_fraction": 0.5, "label_delay_s": 0.5},
+        data={"source": str(photographs), "mosaic_size": 24},
+    )
+    (scenario_file := tmp_path / "scenario.toml").write_bytes(encode_toml(scenario))
+    run_command(
+        *("run", scenario_file, "--output-dir", tmp_path, "--device", "native"),
+        *("--model", FACTORY, "--weights", weights, "--policy", "dpp,training.parameters=scales"),
+        cwd=ROOT,
+    )
+
+    drifted_error = measure_error(tmp_path, range(3), ONSET_S, ONSET_S + 2)
+    assert drifted_error > 0.4
+    assert measure_error(tmp_path, range(3), DURATION_S - 3, DURATION_S) < drifted_error / 2
+    assert measure_error(tmp_path, [3], ONSET_S, DURATION_S) < 0.15
+    summary = json.loads((tmp_path / "summary.json").read_text())
+    assert summary["refused"] < 0.02 * summary["offered"]
