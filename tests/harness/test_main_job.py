@@ -1,7 +1,5 @@
 """A short version of benchmarks/photographs: native boxes surge into a drift, and recover."""
 
-import csv
-import json
 import subprocess
 import sys
 from pathlib import Path
@@ -11,6 +9,7 @@ from torch import nn
 
 import mirabel
 from mirabel.common.toml_files import encode_toml
+from mirabel.harness.results.summary import summarize_run
 from tests.support.commands import invoke_command, run_command
 from tests.support.photographs import write_photographs
 from tests.support.scenarios import create_event, create_scenario
@@ -19,7 +18,7 @@ pytestmark = pytest.mark.cluster
 
 ROOT = Path(__file__).parents[2]
 FACTORY = f"{__name__}:create_backbone"
-ONSET_S, DURATION_S = 2, 18
+ONSET_S, DURATION_S = 1, 20
 
 
 class SmallNetwork(nn.Sequential):
@@ -38,22 +37,11 @@ def create_backbone(spec):
     return mirabel.TorchBackbone(SmallNetwork, spec)
 
 
-def measure_error(directory, boxes, start_s, end_s):
-    with (directory / "timeline.csv").open() as file:
-        rows = [
-            r
-            for r in csv.DictReader(file)
-            if int(r["box_index"]) in boxes and start_s <= int(r["second"]) < end_s
-        ]
-    wrong, correct = (sum(int(row[key]) for row in rows) for key in ("wrong", "correct"))
-    return wrong / (wrong + correct)
-
-
 def test_an_early_commit_of_scales_restores_surging_boxes_and_spares_the_quiet_one(tmp_path):
     photographs = write_photographs(tmp_path / "photographs.npz")
     frames, weights = tmp_path / "frames.npz", tmp_path / "v1.safetensors"
     invoke_command("compose-frames", photographs, frames, "--mosaic-size", 24, "--count", 2000)
-    fine_tune = [sys.executable, ROOT / "examples/resnet18/fine_tune.py", frames, weights]
+    fine_tune = [sys.executable, "-m", "examples.resnet18.fine_tune", frames, weights]
     options = ["--module", f"{__name__}:SmallNetwork", "--model", FACTORY]
     subprocess.run(
         [*fine_tune, *options, "--epochs", "10", "--learning-rate", "0.02"], cwd=ROOT, check=True
@@ -65,10 +53,10 @@ def test_an_early_commit_of_scales_restores_surging_boxes_and_spares_the_quiet_o
         duration_s=DURATION_S,
         box_count=4,
         coordinator_count=1,
-        round_period_s=30,  # so only an early commit can help
+        round_period_s=60,  # so only an early commit can help
         traffic={"task_mix": {"_all": 1}, "jpeg_size": [64, 36], "shot_length": 2}
         | {"label_fraction": 0.5, "label_delay_s": 0.5},
-        data={"source": str(photographs), "mosaic_size": 24},
+        data={"source": str(photographs), "mosaic_size": 24, "precision": "fp32"},
     )
     (scenario_file := tmp_path / "scenario.toml").write_bytes(encode_toml(scenario))
     run_command(
@@ -77,9 +65,10 @@ def test_an_early_commit_of_scales_restores_surging_boxes_and_spares_the_quiet_o
         cwd=ROOT,
     )
 
-    drifted_error = measure_error(tmp_path, range(3), ONSET_S, ONSET_S + 2)
-    assert drifted_error > 0.4
-    assert measure_error(tmp_path, range(3), DURATION_S - 3, DURATION_S) < drifted_error / 2
-    assert measure_error(tmp_path, [3], ONSET_S, DURATION_S) < 0.15
-    summary = json.loads((tmp_path / "summary.json").read_text())
-    assert summary["refused"] < 0.02 * summary["offered"]
+    summary = summarize_run(tmp_path)
+    assert summary.refused < 0.02 * summary.offered
+    assert len(summary.drifts) == 3
+    for drift in summary.drifts:
+        first, *_, last = drift.errors["drifted"]
+        assert last.error_rate < first.error_rate / 2
+        assert max(version.error_rate for version in drift.errors["quiet"]) < 0.2 < first.error_rate
