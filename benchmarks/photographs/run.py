@@ -20,11 +20,13 @@ from benchmarks.photographs import fleets
 from benchmarks.photographs.ordinary_settings import TUNINGS, Tuning
 from benchmarks.photographs.results import summarize_history
 from mirabel.common.toml_files import encode_toml
+from mirabel.harness.data.frame_files import encode_jpeg
 from mirabel.harness.data.pools import load_pools
 from mirabel.harness.data.sources import Part, draw_part, open_source
 from mirabel.harness.events import Drift, Surge
 from mirabel.harness.scenario import Scenario, load_scenario
 from mirabel.learning.datasets.datasets import write_dataset
+from mirabel.learning.datasets.images import decode_image
 from mirabel.learning.model.spec import ModelSpec
 
 GATE_ROW_COUNT = 1000
@@ -79,7 +81,10 @@ def prepare_setup(arguments):
     (directory / "scenario.toml").write_bytes(encode_toml(scenario))
     spec, gate_file = load_pools(scenario).spec, directory / "gate.npz"
     source = open_source(scenario.data, scenario.seed)
-    write_dataset(gate_file, spec, draw_part(source, Part.VALIDATION, GATE_ROW_COUNT))
+    gate = draw_part(source, Part.VALIDATION, GATE_ROW_COUNT)
+    for pixels in gate.inputs if arguments.jpeg_size else ():
+        pixels[:] = decode_image(encode_jpeg(pixels, arguments.jpeg_size), pixels.shape)
+    write_dataset(gate_file, spec, gate)
     cores = sorted(os.sched_getaffinity(0))
     files = (directory, arguments.weights.absolute(), gate_file)
     return Setup(scenario, spec, *files, arguments.port, cores, *assign_cores(scenario, cores))
