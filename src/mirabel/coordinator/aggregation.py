@@ -11,7 +11,7 @@ import numpy as np
 from mirabel.common.errors import InputError
 from mirabel.common.files import Bytes, compute_digest, write_atomically
 from mirabel.coordinator.config import CoordinatorConfig
-from mirabel.coordinator.protocol.aggregator import Comparison, RoundBase
+from mirabel.coordinator.protocol.aggregator import RoundBase
 from mirabel.coordinator.protocol.messages import Sum, SumTerm
 from mirabel.coordinator.protocol.records import Architecture, Tasks
 from mirabel.coordinator.running_sums import RunningSums
@@ -145,7 +145,7 @@ class ModelAggregator:
             gate = self._load_closer(base.details.architecture, base.known_tasks).gate
             return gate.create_reference(weights, base.details.table.gate_reference)
 
-    def compare_model(self, base: RoundBase, files: ModelFiles) -> Comparison:
+    def compare_model(self, base: RoundBase, files: ModelFiles) -> Assessment:
         architecture = self.read_architecture(files.content)
         model = self.get_model(*architecture)
         weights = files.decode_weights(model)
@@ -153,12 +153,12 @@ class ModelAggregator:
             gate = self._load_closer(architecture, base.known_tasks).gate
             if defect := gate.check_finite(weights).defect:
                 raise InvalidModelError(f"the model cannot serve: {defect}")
-            reference, data = gate.create_reference(weights, None), gate.get_data()
+            data = gate.get_data()
         if len(data) == 0:
-            return Comparison(reference, Assessment({}, {}, []))
+            return Assessment({}, {}, [])
         stable_model = self.get_model(*base.details.architecture)
         stable = stable_model.prepare(self._decode_base(base).weights[STABLE])
-        return Comparison(reference, assess_model(model.prepare(weights), data, stable))
+        return assess_model(model.prepare(weights), data, stable)
 
     def plan_round(self, base: RoundBase, summaries: Mapping[str, bytes]) -> RoundPlan:
         decoded = {box_id: _SUMMARY_DECODER.decode(item) for box_id, item in summaries.items()}

@@ -23,6 +23,7 @@ from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import Report
 from tests.support.commands import invoke_command
 from tests.support.coordinators import restore_replica
+from tests.support.waiting import wait_until_async
 
 
 def write_model(replica, name, *added_tasks):
@@ -235,6 +236,11 @@ async def test_publish_compares_on_the_present_data_and_a_bad_model_needs_force(
 
     assert (publication["version"], publication["gate_accuracies"]["crowding"]) == (4, 1)
     assert publication["previous_gate_accuracies"]["crowding"] < 0.7
+
+    async def has_offered_error_rates():
+        return (await read_directive(replica, "box-a")).model.error_rates == (0, 0)
+
+    await wait_until_async(has_offered_error_rates)
 
 
 async def test_a_rollback_to_tasks_that_an_old_box_cannot_load_needs_force(replica):

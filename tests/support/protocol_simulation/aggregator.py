@@ -5,7 +5,6 @@ from collections import Counter, defaultdict
 import msgspec
 
 from mirabel.common.files import compute_digest
-from mirabel.coordinator.protocol.aggregator import Comparison
 from mirabel.coordinator.protocol.messages import SumTerm
 from mirabel.coordinator.protocol.records import Architecture
 from mirabel.learning.aggregation.closing import (
@@ -50,7 +49,7 @@ class ListingAggregator:
         return GateReference(self.gate_data_digest or "", (1.0,), (1.0,))
 
     def compare_model(self, base, files):
-        return Comparison(self.measure_stable_model(base), Assessment({}, {}, []))
+        return Assessment({}, {}, [])
 
     def plan_round(self, base, summaries):
         canaries = {item.variant for item in base.details.table.variants if item.canary_tag}

@@ -23,13 +23,6 @@ class RoundBase(NamedTuple):
     box_count: int = 0  # as in `BaseVersion`
 
 
-class Comparison(NamedTuple):
-    """A model that the operator offers, and the stable model, on the gate's present data."""
-
-    reference: GateReference
-    assessment: Assessment
-
-
 class Aggregator(Protocol):
     gate_data_digest: str | None  # of the data that `load_gate_data` last got
 
@@ -55,10 +48,10 @@ class Aggregator(Protocol):
 
     def measure_stable_model(self, base: RoundBase) -> GateReference: ...
 
-    def compare_model(self, base: RoundBase, files: ModelFiles) -> Comparison:
-        """Raise `InputError` if the model cannot serve, or a close could not gate it.
+    def compare_model(self, base: RoundBase, files: ModelFiles) -> Assessment:
+        """Compare it with the stable model on the gate's data. `base.known_tasks` includes its own.
 
-        `base.known_tasks` must include the model's.
+        Raise `InputError` if the model cannot serve, or a close could not gate it.
         """
 
     def plan_round(self, base: RoundBase, summaries: Mapping[str, bytes]) -> RoundPlan:

@@ -9,13 +9,12 @@ import msgspec
 from msgspec.structs import replace
 
 from mirabel.coordinator.commands import NO_PRECONDITION, CommandRefusedError, Precondition
-from mirabel.coordinator.protocol.aggregator import Aggregator, Comparison, RoundBase
+from mirabel.coordinator.protocol.aggregator import Aggregator, RoundBase
 from mirabel.coordinator.protocol.archive import NewBlobs
 from mirabel.coordinator.protocol.commits import (
     Committer,
     create_version,
     describe_commit,
-    name_accuracies,
     store_model,
 )
 from mirabel.coordinator.protocol.inventory import collect_inventory
@@ -31,8 +30,9 @@ from mirabel.coordinator.protocol.records import (
     VersionDetails,
 )
 from mirabel.coordinator.protocol.versions import VersionReader
-from mirabel.learning.exchange.variants import STABLE, VariantTable
+from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.base_weights import ModelFiles
+from mirabel.learning.model.quality import Assessment
 from mirabel.wire.manifest import Manifest
 
 SWAP_CONFLICTS_MAX = 5
@@ -58,7 +58,7 @@ class _Candidate(NamedTuple):
     files: ModelFiles
     architecture: Architecture
     known_tasks: Tasks  # of the catalog, once it is committed
-    comparison: Comparison
+    assessment: Assessment
 
 
 class _NewVersion(NamedTuple):
@@ -230,9 +230,9 @@ class Operations:
         return base._replace(known_tasks=merge_tasks(base.known_tasks, tasks))
 
     async def _measure_candidate(self, base: RoundBase, files: ModelFiles) -> _Candidate:
-        comparison = await asyncio.to_thread(self.aggregator.compare_model, base, files)
+        assessment = await asyncio.to_thread(self.aggregator.compare_model, base, files)
         architecture = self.aggregator.read_architecture(files.content)
-        return _Candidate(files, architecture, base.known_tasks, comparison)
+        return _Candidate(files, architecture, base.known_tasks, assessment)
 
     async def _commit_version(
         self,
@@ -253,7 +253,7 @@ class Operations:
             new = await plan_version(head, blobs)
             change = ModelChange(old, new.details.architecture)
             if candidate := new.candidate:
-                defects = candidate.comparison.assessment.defects
+                defects = candidate.assessment.defects
                 change = ModelChange(old, candidate.architecture, new.canary_tag, defects)
                 catalog = replace(catalog, known_tasks=candidate.known_tasks)
             check_change(change)
@@ -272,8 +272,7 @@ class Operations:
                 committed, round=head.round + 1, reason=new.reason, absent={}, previously_absent={}
             )
             if candidate:
-                names = list_task_names(candidate.known_tasks)
-                committed = _record_comparison(committed, names, candidate.comparison)
+                committed = _record_assessment(committed, candidate.assessment, new.canary_tag)
             manifests, period_s = [skipped, committed], committer.round_period_s
             return await committer.commit_rounds(
                 head, revision, catalog, manifests, NewBlobs(head.round + 1), period_s
@@ -311,9 +310,9 @@ class Operations:
 
 
 def _replace_models(reason: str, model: StoredModel, candidate: _Candidate) -> _NewVersion:
-    table = VariantTable(gate_reference=candidate.comparison.reference)
+    """Each replica measures the gate's new reference in the background."""
     tasks, anchoring = candidate.architecture
-    details = VersionDetails(table, tasks, anchoring=anchoring)
+    details = VersionDetails(tasks=tasks, anchoring=anchoring)
     return _NewVersion(reason, {STABLE: model}, details, candidate)
 
 
@@ -321,13 +320,14 @@ def _remove_delta(item: StoredModel) -> StoredModel:
     return StoredModel(model=item.model, base=item.base)
 
 
-def _record_comparison(
-    manifest: Manifest, task_names: Sequence[str], comparison: Comparison
+def _record_assessment(
+    manifest: Manifest, assessment: Assessment, canary_tag: str | None
 ) -> Manifest:
-    accuracies = name_accuracies(task_names, comparison.reference)
+    accuracies = assessment.accuracies or None
     return replace(
         manifest,
-        previous_gate_accuracies=comparison.assessment.previous_accuracies or None,
+        gate_accuracies=manifest.gate_accuracies if canary_tag else accuracies,
+        previous_gate_accuracies=assessment.previous_accuracies or None,
         variants=tuple(
             replace(item, gate_accuracies=accuracies) if item.canary_tag else item
             for item in manifest.variants

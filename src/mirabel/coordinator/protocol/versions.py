@@ -58,7 +58,7 @@ class VersionReader:
         return ModelFiles(await self._archive.read_blob(model.model), base_content)
 
     async def prepare_gate(self, head: Head) -> None:
-        """Measure a stable model that was committed unmeasured, as version 1 is.
+        """Measure a stable model that was committed unmeasured, as a published one is.
 
         Boxes need its error rates to recognise a drift, and the close is then one pass shorter.
         """
