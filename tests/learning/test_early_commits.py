@@ -18,9 +18,9 @@ def list_round_ends(has_alarm, box_count=8):
 
 
 @pytest.mark.parametrize(("alarm_count", "box_count"), [(3, 8), (2, 2)])
-def test_an_alarm_on_three_boxes_or_on_all_gives_three_short_rounds(alarm_count, box_count):
+def test_an_alarm_on_three_boxes_or_on_all_gives_four_short_rounds(alarm_count, box_count):
     ends_s = list_round_ends(lambda index, now_s: index < alarm_count and now_s >= 150, box_count)
-    assert ends_s[:7] == [120, 158, 174, 222, 342, 462, 582]
+    assert ends_s[:7] == [120, 156, 168, 204, 312, 432, 552]
 
 
 @pytest.mark.parametrize(

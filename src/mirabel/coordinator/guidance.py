@@ -17,7 +17,7 @@ from mirabel.learning.policy.policies import Policy
 from mirabel.scheduling.controller import TaskWeightController
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
 from mirabel.scheduling.report_timing import get_report_interval_s
-from mirabel.scheduling.upload_timing import scale_to_period
+from mirabel.scheduling.upload_timing import get_failover_s
 from mirabel.wire.boxes import Report
 from mirabel.wire.fleet import FleetSettings
 
@@ -160,4 +160,4 @@ def compute_pacing_lead_s(
         min(box_count / PACED_UPLOADS_PER_S, UPLOADS_WINDOW_FRACTION_MAX * round_period_s),
     )
     position = zlib.crc32(box_id.encode()) / 2**32
-    return scale_to_period(round_period_s, 0.02, 0.3, 5.0) + position * window_s
+    return get_failover_s(round_period_s) + position * window_s

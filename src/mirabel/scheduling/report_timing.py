@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 
 from mirabel.common.backoff import generate_backoffs
 from mirabel.scheduling.demand import DemandReport
-from mirabel.scheduling.upload_timing import scale_to_period
+from mirabel.scheduling.upload_timing import URGENT_PERIOD_FRACTION, scale_to_period
 
 # A count has changed if it differs from its expectation by this many Poisson standard deviations,
 # and also by this fraction of the expectation.
@@ -45,11 +45,12 @@ class PollPlanner:
         self._backoffs = self._create_backoffs()
         self.poll_time_s = math.inf
 
-    def record_reply(self, remaining_s: float, now_s: float) -> None:
+    def record_reply(self, remaining_s: float, now_s: float, is_urgent: bool) -> None:
         """Poll just after the round ends. `remaining_s` is infinite while the fleet is frozen."""
-        commit_s = scale_to_period(self._round_period_s, 0.02, 0.02, 1.0)
+        period_s = self._round_period_s * (URGENT_PERIOD_FRACTION if is_urgent else 1)
+        commit_s = scale_to_period(period_s, 0.02, 0.02, 1.0)
         # The jitter spreads the fleet's downloads, hashing and fsyncs.
-        jitter_s = self._draw_fraction() * scale_to_period(self._round_period_s, 0.03, 0.02, 4.0)
+        jitter_s = self._draw_fraction() * scale_to_period(period_s, 0.03, 0.02, 4.0)
         # While the round is closing, the delay grows with the time since its end.
         self.poll_time_s = now_s + max(remaining_s, -remaining_s / 2) + commit_s + jitter_s
         self._backoffs = self._create_backoffs()

@@ -14,6 +14,8 @@ TRANSFER_SAFETY_FACTOR = 1.5
 MEASUREMENT_COUNT = 3
 # Below this size an upload's duration is latency, and says nothing about the link's rate.
 TRANSFER_BYTES_MIN = 1 << 16
+# A box that awaits the first commit after its alarm uses the margins of a period this much shorter.
+URGENT_PERIOD_FRACTION = 0.25
 
 
 class UploadSchedule(NamedTuple):
@@ -24,6 +26,11 @@ class UploadSchedule(NamedTuple):
 def scale_to_period(round_period_s: float, fraction: float, low_s: float, high_s: float) -> float:
     """Return `fraction` of `round_period_s`, clamped to the range from `low_s` to `high_s`."""
     return min(max(fraction * round_period_s, low_s), high_s)
+
+
+def get_failover_s(round_period_s: float) -> float:
+    """Return the margin in which an upload can move to another replica."""
+    return scale_to_period(round_period_s, 0.02, 0.3, 5.0)
 
 
 def get_grace_s(round_period_s: float) -> float:
@@ -55,15 +62,19 @@ class UploadPlanner:
             return min(byte_count / UNMEASURED_UPLINK_BYTES_PER_S, 0.1 * self._round_period_s)
         return max(duration_s * byte_count / size for size, duration_s in self._uploads)
 
-    def plan_upload(self, pacing_lead_s: float, byte_count: int) -> UploadSchedule:
+    def plan_upload(
+        self, pacing_lead_s: float, byte_count: int, is_urgent: bool = False
+    ) -> UploadSchedule:
         """Schedule `byte_count` bytes to arrive `pacing_lead_s` before the round ends."""
         period_s = self._round_period_s
-        failover_s = scale_to_period(period_s, 0.02, 0.3, 5.0)
+        lead_s = max(pacing_lead_s, get_failover_s(period_s))
+        if is_urgent:
+            lead_s -= get_failover_s(period_s) - get_failover_s(URGENT_PERIOD_FRACTION * period_s)
         # A large model's last step and its encoding take seconds. A longer lead than the limit
         # would cost more training than falling back to the previous checkpoint.
         measured_s = TRANSFER_SAFETY_FACTOR * max(self._checkpoint_delays_s, default=0.0)
         encoding_s = max(scale_to_period(period_s, 0.01, 0.3, 2.0), min(measured_s, period_s / 8))
         transfer_s = TRANSFER_SAFETY_FACTOR * self.estimate_transfer_s(byte_count)
         # At least a third of the round remains for the download and for training.
-        start_lead_s = min(max(pacing_lead_s, failover_s) + transfer_s, 2 / 3 * period_s)
+        start_lead_s = min(lead_s + transfer_s, 2 / 3 * period_s)
         return UploadSchedule(start_lead_s + encoding_s, start_lead_s)

@@ -14,8 +14,10 @@ from mirabel.box.agent.round_machine import (
 )
 from mirabel.box.storage.models import ModelFile
 from mirabel.box.training.messages import Checkpoint, CheckpointHeader, RoundKey
+from mirabel.learning.variants.alarms import TaskAlarms
 from mirabel.learning.variants.selection import VariantSelector
 from mirabel.scheduling.demand import TaskGuidance
+from mirabel.scheduling.report_timing import PollPlanner
 from mirabel.wire.boxes import Directive, ModelPointer
 from mirabel.wire.client import Upload
 
@@ -131,3 +133,22 @@ def test_only_a_box_with_a_drift_uploads_in_a_short_round(
     machine.accept_directive(create_directive(duration_s - 5.0, 6), 125.0)
     effects = machine.accept_checkpoint(create_checkpoint(key=key), 108.0 + duration_s)
     assert effects == [StoreUpdate(key, b"update") if is_sent else UploadResult(6, "nothing_new")]
+
+
+@pytest.mark.parametrize(
+    ("alarmed", "remaining_s", "is_urgent"),
+    [((0,), 6.0, True), ((), 6.0, False), ((0,), 59.0, False)],
+)
+def test_a_box_with_an_alarm_has_shorter_margins_in_a_shortened_round(
+    machine, alarmed, remaining_s, is_urgent, monkeypatch
+):
+    lead_s = 120.0 - machine.get_job().stop_time_s
+    monkeypatch.setattr(TaskAlarms, "list_tasks", lambda _: alarmed)
+    machine.accept_directive(create_directive(remaining_s), 60.0)
+    expected_s = 60.0 + remaining_s - lead_s + 1.8 * is_urgent
+    assert machine.get_job().stop_time_s == pytest.approx(expected_s)
+    polls = PollPlanner(120.0, lambda: 1.0)
+    polls.record_reply(0.0, 0.0, machine.is_urgent)
+    assert polls.poll_time_s == pytest.approx(1.5 if is_urgent else 4.6)
+    machine.accept_directive(create_directive(120.0, 6), 125.0)
+    assert not machine.is_urgent

@@ -60,7 +60,9 @@ class Agent:
         self._installer = ModelInstaller(context, self._finish_fetch)
         self._uploader = Uploader(context, self._installer.planner, tasks, self._flush_state)
         self._machine = self._uploader.machine
-        self._reporter = Reporter(context, self._create_report, self._accept_directive)
+        self._reporter = Reporter(
+            context, self._create_report, self._accept_directive, lambda: self._machine.is_urgent
+        )
         self._labels = LabelSaver(config, context.shared_state)
         self._swaps = SwapRecorder(config.data_dir, context.shared_state)
         self._selector = self._installer.planner.selector

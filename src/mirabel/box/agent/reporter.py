@@ -34,11 +34,13 @@ class Reporter:
         context: AgentContext,
         create_report: Callable[[DemandReport], Report],
         on_directive: Callable[[Directive], bool],
+        is_urgent: Callable[[], bool],
     ) -> None:
         """`on_directive` returns false for a directive that is stale."""
         self._context = context
         self._create_report = create_report
         self._on_directive = on_directive
+        self._is_urgent = is_urgent
         period_s = context.config.fleet.round_period_s
         self._interval_s = get_report_interval_s(period_s)
         self._planner = ReportPlanner(period_s)
@@ -86,7 +88,7 @@ class Reporter:
         if not is_current or remaining_s < -self._interval_s / 2:
             # The replica may be cut off from the others.
             client.fail_over_from(client.current_url)
-        self._polls.record_reply(remaining_s, time.monotonic())
+        self._polls.record_reply(remaining_s, time.monotonic(), self._is_urgent())
         if await self._witnesses.observe_directive(directive):
             self._signal.notify()
 

@@ -93,11 +93,17 @@ class RoundMachine:
         self._phase = _Phase.FINISHED if stored is None else _Phase.SUSPENDED
         self._directive: Directive | None = None
         self._start_time_s, self._end_time_s = -math.inf, math.inf
+        self._is_shortened = False  # whether this round's end has moved forward
         self._checkpoint: Checkpoint | None = None
         self._update_bytes = 0  # the size of the latest checkpoint
         self.key = RoundKey(0, 0) if stored is None else _get_key(stored)
         self.last_result = UploadResult(0, None)
         self.wake_time_s = math.inf
+
+    @property
+    def is_urgent(self) -> bool:
+        """Whether the box has an alarm, and this round was shortened to answer such alarms."""
+        return self._is_shortened and bool(self._models.selector.alarms.list_tasks())
 
     def is_stale(self, directive: Directive) -> bool:
         """A stale directive must not replace the stored update, or its round could get a second."""
@@ -110,8 +116,11 @@ class RoundMachine:
         key = RoundKey(directive.round, directive.model.version)
         if key != self.key and self._directive is not None:
             self._start_time_s = min(self._end_time_s, now_s)
+        end_time_s = now_s + directive.remaining_s
+        if key == self.key and self._directive is not None:
+            self._is_shortened |= end_time_s < self._end_time_s - GRACE_MAX_S
         effects = [] if key == self.key else self._start_round(key)
-        self._directive, self._end_time_s = directive, now_s + directive.remaining_s
+        self._directive, self._end_time_s = directive, end_time_s
         return effects + self.handle_timer(now_s)
 
     def accept_checkpoint(self, checkpoint: Checkpoint, now_s: float) -> list[Effect]:
@@ -204,7 +213,7 @@ class RoundMachine:
             if self._phase is _Phase.SENDING:
                 effects.append(CancelUpload(upload))
             effects.append(QueryUpload(upload))
-        self.key, self._phase = key, _Phase.TRAINING
+        self.key, self._phase, self._is_shortened = key, _Phase.TRAINING, False
         self._pending_upload = self._checkpoint = None
         return effects
 
@@ -263,7 +272,9 @@ class RoundMachine:
         return self._end_time_s - self._plan_upload(directive).stop_lead_s
 
     def _plan_upload(self, directive: Directive) -> UploadSchedule:
-        return self._planner.plan_upload(directive.upload_lead_s, self._update_bytes)
+        return self._planner.plan_upload(
+            directive.upload_lead_s, self._update_bytes, self.is_urgent
+        )
 
 
 def _get_key(upload: Upload) -> RoundKey:

@@ -272,7 +272,7 @@ class SimulatedBox:
         )
         directive = self._faults.alter_directive(directive, now_s)
         self._perform_effects(self._machine.accept_directive(directive, now_s), now_s)
-        self._polls.record_reply(directive.remaining_s, now_s)
+        self._polls.record_reply(directive.remaining_s, now_s, self._machine.is_urgent)
         self._flush_state(now_s)
 
     def _run_trainer(self, now_s: float) -> None:

@@ -21,7 +21,7 @@ class EarlyCommitSettings(Settings, frozen=True):
     # another, turn them on where bytes are cheap. See journal/early-commits.md.
     enabled: bool | None = None
     # From the onset to the first commit, in periods. Raise it if an upload takes seconds.
-    round_fraction: Annotated[float, msgspec.Meta(ge=0.05, le=1)] = 0.065
+    round_fraction: Annotated[float, msgspec.Meta(ge=0.05, le=1)] = 0.05
     # The least time between two onsets, in periods. It bounds the rate of extra rounds.
     onset_interval_periods: Annotated[float, msgspec.Meta(ge=1, le=10_000)] = 2.0
 
