@@ -22,25 +22,29 @@ import sys
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
+from typing import get_args
 
 import msgspec
 import psutil
 
 from mirabel.common.toml_files import encode_toml
 from mirabel.harness.checks.progress import RESUME_TIMEOUT_S, measure_resume_delays
-from mirabel.harness.events import Drift
+from mirabel.harness.events import Drift, FileKind
 from mirabel.harness.faults.chaos import add_damage
 from mirabel.harness.history.events import Injection, read_events
 from mirabel.harness.scenario import DEFAULT_TASK_MIX, load_scenario
 
 DRIFT_DURATION_S = 20
+# Only etcd's log and database can make a replica answer wrongly, so they count twice.
+DAMAGED_FILE_KINDS = ["etcd_log", "etcd_database"] * 2
+DAMAGED_FILE_KINDS += ["etcd_snapshot", "log_record", "upload_log", "blob"]
 
 
 def build_command(seed, directory, arguments):
     scenario, has_second_record = load_scenario(arguments.scenario), bool(seed // 2 % 2)
     if seed % 5 == 4:
         scenario = msgspec.structs.replace(scenario, coordinator_count=5)
-    if arguments.damage:
+    if arguments.damage or arguments.only:
         # Without a drift most rounds have no updates, and so no receipt or version to lose.
         drifts = [
             Drift(start_s=start_s, duration_s=DRIFT_DURATION_S, task=task)
@@ -49,10 +53,12 @@ def build_command(seed, directory, arguments):
         scenario = msgspec.structs.replace(
             scenario, duration_s=len(drifts) * DRIFT_DURATION_S, events=(*scenario.events, *drifts)
         )
-        scenario = add_damage(scenario, seed, has_second_record)
+        kinds = DAMAGED_FILE_KINDS + ["second_record"] * has_second_record
+        scenario = add_damage(scenario, seed, [arguments.only] if arguments.only else kinds)
     scenario_file = directory / "scenario.toml"
     scenario_file.write_bytes(encode_toml(scenario))
-    command = [sys.executable, "-m", "mirabel", "run", str(scenario_file), "--chaos", str(seed)]
+    command = [sys.executable, "-m", "mirabel", "run", str(scenario_file)]
+    command += [] if arguments.only else ["--chaos", str(seed)]
     options = ["--tls"] * (seed % 2) + ["--second-record"] * has_second_record
     return [*command, "--output-dir", str(directory), "--device", arguments.device, *options]
 
@@ -181,6 +187,7 @@ def main():
     parser.add_argument("--scenario", default="chaos")
     parser.add_argument("--device", choices=["metered", "native"], default="metered")
     parser.add_argument("--damage", action="store_true")
+    parser.add_argument("--only", choices=get_args(FileKind), help="damage this, and add no chaos")
     parser.add_argument("--report", type=Path, help="only summarize this runs.jsonl")
     arguments = parser.parse_args()
     sys.exit(0 if print_report(arguments.report or run_seeds(arguments)) else 1)

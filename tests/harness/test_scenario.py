@@ -102,7 +102,9 @@ def test_damage_reaches_every_kind_of_file_on_one_coordinator_a_run():
     base = create_scenario(coordinator_count=3, duration_s=60, round_period_s=4)
     kinds = set()
     for seed in range(20):
-        scenario = add_chaos(add_damage(base, seed, True), seed, list(DEFAULT_TASK_MIX))
+        scenario = add_chaos(
+            add_damage(base, seed, get_args(FileKind)), seed, list(DEFAULT_TASK_MIX)
+        )
         crashes = [crash for crash in scenario.select_events(Crash) if crash.coordinator]
         assert len({crash.target for crash in crashes if crash.disk != "kept"}) == 1
         kinds |= {crash.file for crash in crashes}

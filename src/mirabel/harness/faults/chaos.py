@@ -6,7 +6,7 @@ coordinators loses its disk. A recovery has no time bound, so that limit covers 
 
 import math
 from collections.abc import Sequence
-from typing import Any, TypeVar, get_args
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
@@ -40,7 +40,7 @@ def add_chaos(scenario: Scenario, chaos_seed: int, task_names: Sequence[str]) ->
     return convert_settings(document, Scenario, f"--chaos {chaos_seed}")
 
 
-def add_damage(scenario: Scenario, seed: int, has_second_record: bool) -> Scenario:
+def add_damage(scenario: Scenario, seed: int, kinds: Sequence[FileKind]) -> Scenario:
     """Return `scenario` with one coordinator's files damaged in turn, each while a peer lags.
 
     A minority is killed or cut off. Just after the next round is decided, the others are killed.
@@ -50,10 +50,6 @@ def add_damage(scenario: Scenario, seed: int, has_second_record: bool) -> Scenar
     """
     generator = np.random.default_rng([seed, RandomStream.CHAOS, 2])
     period_s, count = scenario.round_period_s, scenario.coordinator_count
-    kinds = [kind for kind in get_args(FileKind) if kind != "any"]
-    kinds += ["etcd_log", "etcd_database"]  # only they can make a replica answer wrongly
-    if not has_second_record:
-        kinds.remove("second_record")
     damaged, *others = (f"coordinator:{index}" for index in generator.permutation(count))
     events: list[Event] = []
 
