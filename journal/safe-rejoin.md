@@ -7,6 +7,9 @@ lacks acknowledged writes. `test_stock_etcd_loses_an_acknowledged_write` shows a
 from 20 back to 1. A replica cannot always tell whether its own disk is old, so every restart is
 affected. The rules and the safety argument are in [docs/replicas.md](../docs/replicas.md).
 
+[confirmed-results.md](confirmed-results.md) has what later replaced the delayed notes and the single
+comparison of digests that are described here.
+
 ## The first design, and what it broke
 
 Release 0.1.0 replaced the member at every restart. Without a quorum, each member copied the longest
@@ -121,6 +124,8 @@ So the first schedule showed only that replicas come back: the dangerous combina
 - A new member asks every peer for its membership and version, with timeouts that no flag sets. With
   one of five replicas paused, a replacement took 26 s (3.4.23) and 33 s (3.5.16) on busy cores.
 - A learner that needed a snapshot took 7 s with 3.4.23, and 1.1 s with 3.5.16.
-- No build of etcd 3.6 was to be had from Debian or conda-forge, so it is refused.
+- No build of etcd 3.6 or 3.7 was to be had from Debian (unstable has 3.5.30) or from the conda-forge packages
+  at hand (3.4.16), so they are refused. Accepting them untested was rejected: 3.7 drops a flag that we pass,
+  changes its protobuf library and no longer loads `.snap` files, and the replica reads the log's records.
 - If one replica dies while another is being replaced, the third has no quorum until one returns. That is
   two faults of three.
