@@ -65,8 +65,9 @@ upload would fault in its 2 MB of decoded values.
 Reusing the connection that was released last took nine boxes from 18 to 11 connections, once the idle
 timeout of 240 s had passed. With 2 s rounds it gains nothing, because boxes fail over constantly.
 That connector overrode two private members of aiohttp, so any release could have broken a new
-installation, and it was deleted. So was a subclass of uvloop's loop, which only removed one log line
-(`Future exception was never retrieved`, when a TLS connect is cancelled as the peer closes).
+installation, and it was deleted. We also deleted the subclass of uvloop's loop that makes a TLS connect
+safe to cancel, and restored it: without it, 5 of 32 runs with killed replicas logged uvloop's tracebacks.
+It overrides only the public `create_connection`.
 
 ## The result
 

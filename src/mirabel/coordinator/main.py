@@ -29,6 +29,7 @@ from mirabel.coordinator.api.replies import convert_errors
 from mirabel.coordinator.backup import seed_from_backup
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.deadline import keep_deadline
+from mirabel.coordinator.event_loop import EventLoop
 from mirabel.coordinator.memory import release_memory_after_rounds
 from mirabel.coordinator.monitoring.last_reports import keep_last_reports
 from mirabel.coordinator.monitoring.routes import create_monitoring_routes
@@ -54,7 +55,7 @@ def run_coordinator(config: CoordinatorConfig) -> None:
     gc.freeze()
     gc.set_threshold(20_000, 20, 20)
     try:
-        uvloop.run(_run_until_signal(config))
+        uvloop.run(_run_until_signal(config), loop_factory=EventLoop)
     except* (InputError, OperationError, OSError) as group:
         raise group.exceptions[0] from None
     finally:

@@ -63,7 +63,7 @@ def add_damage(scenario: Scenario, seed: int, kinds: Sequence[FileKind]) -> Scen
         damage_s = start_s + generator.uniform(0.1, 0.8) * period_s
         restart_s = damage_s + 1.2 * period_s
         end_s = restart_s + generator.uniform(0.8, 1.6) * period_s
-        file = kinds[generator.integers(len(kinds))]
+        file = kinds[int(generator.integers(len(kinds)))]
         keys = {"disk": "damaged", "file": file, "waits_for_round": True}
         add_event(Crash, damaged, damage_s, restart_s, **keys)
         generator.shuffle(others)
