@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from mirabel.learning.aggregation.closing import BaseVersion, RoundCloser
+from mirabel.learning.aggregation.gate import ValidationGate
 from mirabel.learning.exchange.updates import (
     TrainingRecord,
     UpdateSummary,
@@ -178,9 +179,9 @@ def test_the_gate_runs_each_input_once_and_ignores_a_task_without_labels(monkeyp
 def test_the_gate_refuses_a_loss_of_six_rows_in_500_only_if_it_is_no_noise(
     gained_count, is_accepted, monkeypatch
 ):
-    gate, before = RoundCloser(MODEL, DPP, create_data(500, 1)).gate, np.arange(500) >= 50
+    before = np.arange(500) >= 50
     after = before ^ np.isin(np.arange(500), range(50 - gained_count, 56 + gained_count))
-    outcomes = iter([[before] * 3, [after] * 3])
-    monkeypatch.setattr(gate, "_measure_outcomes", lambda weights: next(outcomes))
-    verdict = gate.check_accuracy(WEIGHTS, gate.create_reference(WEIGHTS, None), 0.005)
-    assert (verdict.defect is None) == is_accepted
+    outcomes = [[before] * 3] + [[after] * 3] * 3
+    monkeypatch.setattr(ValidationGate, "_measure_outcomes", lambda *_: outcomes.pop(0))
+    result = close_payloads(DPP, [encode_constant(1e-3)] * 3, create_data(500, 1))
+    assert (result.skip_reason is None, outcomes) == (is_accepted, [])

@@ -118,11 +118,28 @@ def test_inputs_alone_end_a_drift_and_find_its_variant_again():
     assert box.selector.get_focus().onsets_s[0] > 150
 
 
-def test_inputs_halfway_between_two_conditions_change_nothing():
+def test_a_box_that_has_never_seen_the_day_leaves_its_variant_when_the_inputs_change():
+    box = Box(create_offer(1), start_variant=1)
+    assert box.run(600, [0.7, 0.2], NIGHT) == 1
+    assert box.run(3, [0.7, 0.2], DAY) == 0
+    assert box.run(300, [0.7, 0.2], DAY) == 1
+    assert box.take_reasons() == ["inputs", "labels"]
+
+
+def test_inputs_halfway_to_a_variant_s_conditions_change_nothing():
     box = meet_night()
     box.tasks = ()
-    box.run(200, [], (DAY + NIGHT) / 2 + 3)
-    assert box.take_reasons() == []
+    box.run(3, [], DAY)
+    assert box.run(30, [], (DAY + NIGHT) / 2 - 3) == 0
+
+
+def test_a_false_alarm_does_not_move_a_clean_camera_to_the_variant():
+    box = Box(create_offer(1), start_variant=1, tasks=(0, 1))
+    box.run(20, {0: [0.7, 0.1], 1: [0.0, 0.0]})
+    while not box.selector.alarms.list_tasks():
+        box.add_label(1, True, 5)
+    box.run(30, {0: [0.7, 0.1], 1: [0.0, 0.0]})
+    assert box.selector.stable_task_indices == (1,)
 
 
 def test_the_frames_of_a_drift_do_not_become_the_stable_model_s_signature():

@@ -11,6 +11,7 @@ import math
 SCORE_MAX = 20.0
 SUSPECTED_SCORE = 3.0
 ALARM_SCORE = 6.0
+CERTAIN_SCORE = 12.0
 
 _LOST_FRACTIONS = (0.18, 0.5)  # of the correct answers, under the two hypotheses of a drift
 _ERROR_RATE_MIN = 0.04

@@ -222,7 +222,10 @@ class RoundCloser:
     def _find_stable_step(
         self, weights: Weights, plan: RoundPlan, total: FloatArray, reference: GateReference
     ) -> _Step:
-        """Return the longest step along `total` that the gate accepts."""
+        """Return the longest step along `total` that the gate accepts.
+
+        If it accepts none, the shortest is refused only for a loss that a paired test confirms.
+        """
         policy = self._policy
         tolerance = policy.aggregation.gate_tolerance
         if plan.has_variants:
@@ -232,8 +235,10 @@ class RoundCloser:
             candidate, delta_bytes = apply_step(self._model, policy, weights, step)
             verdict = self.gate.check_accuracy(candidate, reference, tolerance)
             if verdict.defect is None:
-                new_model = NewModel(self._model.serialize(candidate), delta_bytes, STABLE)
-                return _Step(new_model, reference=verdict.reference)
+                break
+        if verdict.defect is None or verdict.may_be_noise:
+            new_model = NewModel(self._model.serialize(candidate), delta_bytes, STABLE)
+            return _Step(new_model, reference=verdict.reference)
         return _Step(None, f"validation_failed: {verdict.defect}", reference=verdict.reference)
 
     def _find_variant_step(

@@ -30,6 +30,7 @@ Accuracies = tuple[float | None, ...]  # by task; `None` if the task has no rows
 class Verdict(NamedTuple):
     defect: str | None  # why the model must not be committed
     reference: GateReference | None = None  # the gate's next one, if this is the stable model
+    may_be_noise: bool = False  # the defect is a loss that a paired test does not confirm
 
 
 class ValidationGate:
@@ -94,27 +95,30 @@ class ValidationGate:
     ) -> Verdict:
         """Judge a stable model against the best one on each task, so that losses cannot add up.
 
-        It fails if it loses more than `tolerance` on a task, and more than noise explains.
+        It fails if it loses more than `tolerance`, and one row, on a task.
         """
         if (verdict := self.check_finite(weights)).defect is not None:
             return verdict
         outcomes = self._measure_outcomes(weights)
-        actual, defect = self._describe_outcomes(outcomes), None
+        actual, defect, may_be_noise = self._describe_outcomes(outcomes), None, True
         best = list(zip(actual.accuracies, actual.outcomes, strict=True))
         for task, is_right in enumerate(outcomes):
             expected = reference.best_outcomes[task]
             lost_count, gained_count = _count_changes(expected, is_right)
             if lost_count > gained_count:
                 best[task] = (reference.best_accuracies[task], expected)
-            noise = _STANDARD_ERROR_COUNT * math.sqrt(lost_count + gained_count)
-            if defect is None and lost_count - gained_count > max(tolerance * len(is_right), noise):
-                defect = (
+            if lost_count - gained_count > tolerance * len(is_right) + 1:
+                noise = _STANDARD_ERROR_COUNT * math.sqrt(lost_count + gained_count)
+                may_be_noise &= lost_count - gained_count <= noise
+                defect = defect or (
                     f"the accuracy of {self._model.spec.task_names[task]} is "
                     f"{actual.accuracies[task]:.3f}, more than {tolerance} below the reference's "
                     f"{reference.best_accuracies[task]:.3f}"
                 )
         accuracies, bits = zip(*best, strict=True)
-        return Verdict(defect, replace(actual, best_accuracies=accuracies, best_outcomes=bits))
+        return Verdict(
+            defect, replace(actual, best_accuracies=accuracies, best_outcomes=bits), may_be_noise
+        )
 
     def is_harmless(
         self, weights: Weights, reference: GateReference, tasks: Sequence[int], tolerance: float

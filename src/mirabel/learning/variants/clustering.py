@@ -13,11 +13,11 @@ import numpy as np
 from mirabel.learning.exchange.sketches import SKETCH_BYTES, decode_sketches
 from mirabel.learning.exchange.updates import UpdateSummary
 from mirabel.learning.model.backbone import Array, FloatArray
-from mirabel.scheduling.detection import ALARM_SCORE
+from mirabel.scheduling.detection import ALARM_SCORE, CERTAIN_SCORE
 
 # A group has drifted if its scores exceed an alarm's by this much in all: one box that is certain,
 # or a few whose updates agree.
-_EXCESS_SCORE_MIN = 6
+_EXCESS_SCORE_MIN = CERTAIN_SCORE - ALARM_SCORE
 # Two groups differ if the mean cosine between them is under a share of the mean within them. The
 # share is this plus the difference of the two: alike drifts have a high cosine, but differ clearly.
 _BETWEEN_RATIO_MAX = 0.6

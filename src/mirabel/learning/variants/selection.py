@@ -21,7 +21,7 @@ from mirabel.learning.model.examples import Examples
 from mirabel.learning.variants.alarms import TaskAlarms
 from mirabel.learning.variants.signatures import ALL_TASKS_CAMERA, SignatureMemory
 from mirabel.learning.variants.trials import TRIAL_ROW_COUNT, Trial, TrialResult
-from mirabel.scheduling.detection import SUSPECTED_SCORE
+from mirabel.scheduling.detection import CERTAIN_SCORE, SUSPECTED_SCORE
 
 _Z_SCORE_MIN = 1.7  # a model wins a trial with this paired statistic
 _TRIAL_TIMEOUT_S = 6.0
@@ -132,7 +132,7 @@ class VariantSelector:
         memory.add_frames(samples)
         if self._requested is not None:
             return
-        current = self._get_camera_model(camera, _get_identity(self._served))
+        current = self._get_camera_model(camera)
         match = memory.find_match(current)
         if match == current:
             detectors = self.alarms.detectors
@@ -157,9 +157,11 @@ class VariantSelector:
             self._onsets_s[task], self._alarmed_at_s = self.alarms.detectors[task].onset_s, now_s
         if self._requested is not None:
             return
-        if self._served and not self.task_indices.issuperset(alarmed):
-            switch = Switch(self.variant, self.task_indices.union(alarmed), "labels")
-            self._request_switch(switch, now_s)
+        certain = {task for task in alarmed if self.alarms.detectors[task].score >= CERTAIN_SCORE}
+        if self._served:
+            alarmed = tuple(task for task in alarmed if task in self.task_indices)
+        if self._served and not certain <= self.task_indices:
+            self._request_switch(Switch(self.variant, self.task_indices | certain, "labels"), now_s)
         elif alarmed:
             self._plan_alarm_trial(alarmed, now_s)
         else:
@@ -238,7 +240,6 @@ class VariantSelector:
     def _apply_switch(self, switch: Switch, previous: Hashable, now_s: float) -> None:
         """`previous` is the identity of the variant that the box served until now."""
         identity, detectors = _get_identity(self._served), self.alarms.detectors
-        previous_models = {key: self._get_camera_model(key, previous) for key in self._cameras}
         moved = switch.task_indices ^ self.task_indices
         if identity != previous:
             moved |= switch.task_indices
@@ -251,11 +252,10 @@ class VariantSelector:
                 self._onsets_s[task] = detectors[task].onset_s
             self.alarms.restart_task(task, task in switch.task_indices)
         # The labels overrule a signature, which would otherwise undo the switch.
-        for camera, model in previous_models.items():
-            memory = self._cameras[camera]
-            is_overruled = memory.prefers_model(model, self._get_camera_model(camera, identity))
-            if is_overruled and switch.reason != "inputs":
-                memory.forget_model(model)
+        for camera, memory in self._cameras.items():
+            model = self._get_camera_model(camera)
+            if switch.reason != "inputs" and memory.find_match(model) != model:
+                memory.retain_models(())
         self._requested = self.trial = None
         self._tie_counts.clear()
         self._tried_at_s, self._tried_row_count, self._untried_label_count = now_s, 0, 0
@@ -290,8 +290,9 @@ class VariantSelector:
         tasks = range(self._task_count)
         return frozenset(task for task in tasks if camera in (task, ALL_TASKS_CAMERA))
 
-    def _get_camera_model(self, camera: int, identity: Hashable) -> Hashable:
-        return None if self.task_indices.isdisjoint(self._list_camera_tasks(camera)) else identity
+    def _get_camera_model(self, camera: int) -> Hashable:
+        is_clean = self.task_indices.isdisjoint(self._list_camera_tasks(camera))
+        return None if is_clean else _get_identity(self._served)
 
 
 def _get_identity(offer: VariantOffer | None) -> Hashable:

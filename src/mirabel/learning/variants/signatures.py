@@ -30,6 +30,8 @@ _RECORD_INTERVAL_S = 5.0
 _RECORD_COUNT_MIN, _RECORD_COUNT_MAX = 4, 120
 # A signature matches a reference if it is at most this fraction as far from it as from another.
 _DISTANCE_RATIO_MAX = 0.5
+# It has left a reference if it is this many times as far as nine in ten of the earlier ones were.
+_DEPARTURE_RATIO_MIN = 3.0
 
 
 @functools.lru_cache(maxsize=1)
@@ -61,13 +63,17 @@ def _get_signs() -> Array:
 
 
 class SignatureMemory:
-    """One camera's latest frames, and a reference for each model that has answered it well."""
+    """One camera's latest frames, and a reference for each model that has answered it well.
+
+    The key of the stable model is `None`.
+    """
 
     def __init__(self) -> None:
         size = 3 * _BAND_COUNT + _PROJECTION_COUNT
         self._window: Array = np.empty((0, size))
         # Of the differences between consecutive frames, which a drift's onset does not inflate.
         self._covariance: Array = np.zeros((size, size))
+        self._whitening: Array = np.eye(size)
         self._records: dict[Hashable, deque[Array]] = {}
         self._references: dict[Hashable, Array] = {}
         self._distances: dict[Hashable, float] = {}
@@ -81,11 +87,14 @@ class SignatureMemory:
         self._covariance += differences.T @ differences
         self._window = np.concatenate([self._window, statistics])[-WINDOW_FRAME_COUNT:]
         self._distances = {}
-        if len(self._references) > 1:
-            offsets = np.array(list(self._references.values())) - self._window.mean(axis=0)
+        if self._references.keys() - {None}:
             metric = self._covariance + np.diag(_RIDGE * self._covariance.diagonal() + 1e-12)
-            squares = np.einsum("ij,ji->i", offsets, np.linalg.solve(metric, offsets.T))
-            self._distances = dict(zip(self._references, np.abs(squares) ** 0.5, strict=True))
+            self._whitening = np.linalg.inv(np.linalg.cholesky(metric)).T
+            signature = self._window.mean(axis=0)
+            self._distances = {
+                model: float(np.linalg.norm((signature - reference) @ self._whitening))
+                for model, reference in self._references.items()
+            }
 
     def record_signature(self, model: Hashable, now_s: float) -> None:
         """Note that `model` suits the latest frames."""
@@ -99,11 +108,8 @@ class SignatureMemory:
 
     def retain_models(self, models: Collection[Hashable]) -> None:
         for model in self._records.keys() - models:
-            self.forget_model(model)
-
-    def forget_model(self, model: Hashable) -> None:
-        for table in (self._records, self._references, self._distances):
-            table.pop(model, None)
+            for table in (self._records, self._references, self._distances):
+                table.pop(model, None)
 
     def prefers_model(self, model: Hashable, other: Hashable) -> bool:
         """Return whether the latest frames are clearly those of `model`, and not of `other`."""
@@ -111,6 +117,16 @@ class SignatureMemory:
         return distances.get(model, math.inf) < _DISTANCE_RATIO_MAX * distances.get(other, 0.0)
 
     def find_match(self, current: Hashable) -> Hashable:
-        """Return the model that the latest frames clearly belong to, or else `current`."""
+        """Return the model that the latest frames belong to: `current`, unless they clearly differ.
+
+        Conditions that are new to this camera belong to the stable model.
+        """
         nearest = min(self._distances, key=self._distances.__getitem__, default=current)
-        return nearest if self.prefers_model(nearest, current) else current
+        if self.prefers_model(nearest, current):
+            return nearest
+        if current is None or current not in self._distances:
+            return current
+        offsets = np.array(self._records[current]) - self._references[current]
+        distances = np.sort(np.linalg.norm(offsets @ self._whitening, axis=1))
+        distance_max = _DEPARTURE_RATIO_MIN * distances[len(distances) * 9 // 10]
+        return None if self._distances[current] > distance_max else current
