@@ -260,3 +260,54 @@ def test_noisy_labels_on_every_box_are_not_a_drift_of_a_variant_s_other_tasks():
     payloads = create_updates("quiet", 3) | create_updates("rain", 3, 1)
     payloads = {key: replace_record(item, wrong_counts=(15,) * 3) for key, item in payloads.items()}
     assert close_round(CLOSER, base, payloads).table.variants[0].task_indices == (1,)
+
+
+def test_a_few_wrong_labels_do_not_add_a_task_to_a_variant():
+    base = create_base({"task_indices": (1,)})
+    base = base._replace(table=replace(CLOSER.create_table(WEIGHTS), variants=base.table.variants))
+    counts = {"example_counts": (3, 50, 3), "wrong_counts": (1, 9, 0)}
+    payloads = {
+        k: replace_record(item, **counts) for k, item in create_updates("rain", 3, 1).items()
+    }
+    assert close_round(CLOSER, base, payloads).table.variants[0].task_indices == (1,)
+
+
+def test_weak_alarms_that_agree_found_a_variant_for_its_parent_s_tasks_too():
+    payloads = create_updates("rain", 4, 1, score=8) | create_updates("zero", 1, 1, 20, scale=0)
+    result = close_round(CLOSER, create_base({"task_indices": (2,)}), payloads)
+    assert result.table.variants[1].task_indices == (1, 2)
+    assert [result.counted[key].variant for key in ("rain0", "zero0")] == [2, 1]
+
+
+def test_an_update_of_zeros_founds_nothing():
+    payloads = create_updates("zero", 1, score=20, scale=0)
+    assert close_round(CLOSER, create_base(), payloads).table.variants == ()
+
+
+def test_a_private_variant_is_never_split_and_goes_only_to_its_last_contributors():
+    base = create_base({"private_box_ids": frozenset({"pair0", "pair1"})})
+    result = close_round(CLOSER, base, create_updates("pair", 1, 1, score=20))
+    assert [item.private_box_ids for item in result.table.variants] == [{"pair0"}]
+
+
+def test_the_stable_model_takes_a_fraction_of_the_step_that_a_variant_takes():
+    base = create_base({"task_indices": (0, 1, 2)})
+    lengths = []
+    for variant in (0, 1):
+        result = close_round(CLOSER, base, create_updates("box", 3, variant))
+        weights = advance_version(base, result).weights[variant]
+        step = MODEL.flatten_parameters(weights) - MODEL.flatten_parameters(WEIGHTS)
+        lengths.append(np.linalg.norm(step))
+    assert lengths[0] / lengths[1] == pytest.approx(0.4, abs=0.02)
+
+
+def test_a_variant_is_not_harmless_without_gate_data():
+    closer = RoundCloser(MODEL, get_policy("dpp"), None)
+    result = close_round(closer, create_base({"task_indices": (1,)}), create_updates("rain", 3, 1))
+    assert not result.table.variants[0].is_harmless
+
+
+def test_boxes_are_offered_the_stable_model_s_error_on_each_class():
+    weights = WEIGHTS | {"heads.bias": WEIGHTS["heads.bias"] - 1e3 * np.eye(9, dtype=np.float32)[2]}
+    rates = CLOSER.create_table(weights).create_offer(1, "box").class_error_rates[0]
+    np.testing.assert_allclose(np.frombuffer(rates, np.uint8) / 255, [0, 0, 1, 0], atol=0.08)

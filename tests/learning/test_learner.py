@@ -257,3 +257,10 @@ def test_a_drifted_task_keeps_its_examples_past_the_window_and_a_surge_gets_few_
     batches = [step.batch for step in run_steps(learner, now_s=301.0)]
     assert 300 < len(batches) < 450
     assert sum(first.inputs[0].tobytes() in batch.inputs.tobytes() for batch in batches) >= 2
+
+
+def test_a_box_that_starts_in_a_drift_gets_the_extra_epochs_too():
+    learner = create_learner(example_count=0)
+    learner.discard_examples(0, before_s=1.0)
+    learner.add_examples(create_examples(20), 1.0)
+    assert len(run_steps(learner, now_s=2.0)) > 50

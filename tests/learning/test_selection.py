@@ -8,8 +8,12 @@ from msgspec.structs import replace
 from mirabel.learning.exchange.variants import VariantOffer, VersionOffer
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.variants.selection import VariantSelector
-from mirabel.learning.variants.signatures import ALL_TASKS_CAMERA, SAMPLE_VALUE_COUNT
-from mirabel.learning.variants.trials import TrialResult, TrialRows, TrialScore
+from mirabel.learning.variants.signatures import (
+    ALL_TASKS_CAMERA,
+    SAMPLE_VALUE_COUNT,
+    SignatureMemory,
+)
+from mirabel.learning.variants.trials import Trial, TrialResult, TrialRows, TrialScore
 
 DAY, NIGHT, FOG = 120, 60, 180  # mean brightness
 
@@ -97,8 +101,7 @@ def test_a_drifted_box_moves_to_the_best_variant_for_its_task_and_then_tries_no_
     box.run(100, [0.1, 0.3, 0.3, 0.3])
     assert box.run(25, [0.9, 0.3, 0.0, 0.0], NIGHT) == 2
     box.run(600, [0.9, 0.3, 0.0, 0.0], NIGHT)
-    assert {trial.variants for trial in box.trials if trial.created_at_s > 125} <= {(0,)}
-    assert {trial.variants for trial in box.trials if trial.created_at_s > 160} == set()
+    assert {trial.variants for trial in box.trials if trial.created_at_s > 200} == set()
     assert box.trials[0].variants == (1, 2)
 
 
@@ -148,7 +151,7 @@ def test_the_frames_of_a_drift_do_not_become_the_stable_model_s_signature():
     box.run(200, [0.7, 0.9], NIGHT)
     box.start_version(1)
     box.run(40, [0.7, 0.2], NIGHT)
-    assert box.run(3, [0.1, 0.1], DAY) == 0
+    assert [box.run(3, [0.1, 0.1], brightness) for brightness in (DAY, NIGHT)] == [0, 1]
 
 
 def test_labels_veto_a_signature_for_good():
@@ -159,16 +162,23 @@ def test_labels_veto_a_signature_for_good():
 
 def test_the_signature_of_an_evicted_variant_is_forgotten():
     box = meet_night()
+    box.run(3, [0.1, 0.1])
     box.start_version(0, variants=(replace(create_offer(1), created_version=6),))
     assert box.run(10, [0.1, 0.1], NIGHT) == 0
-    assert box.take_reasons() == ["withdrawn"]
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_a_box_stays_on_its_variant_in_mid_drift_though_the_stable_model_ties(seed):
-    box = Box(create_offer(1), start_variant=1, error_rate=0.27, seed=seed)
-    assert box.run(1500, [0.5, 0.45]) == 1
-    assert box.trials
+def test_a_box_returns_when_its_variant_is_withdrawn():
+    box = meet_night()
+    box.start_version(0, variants=())
+    assert (box.take_reasons(), box.selector.task_indices) == (["withdrawn"], set())
+
+
+@pytest.mark.parametrize("error_rates", [[0.5, 0.25], [0.6, 0.6]], ids=["better", "young"])
+def test_a_box_stays_on_its_variant_in_mid_drift_and_tries_every_30_s(error_rates):
+    offer = replace(create_offer(1), error_rates=(error_rates[1],))
+    box = Box(offer, start_variant=1, tasks=(0,) * 4, error_rate=0.27)
+    assert box.run(600, error_rates) == 1
+    assert 15 <= len(box.trials) <= 20
     assert box.take_reasons() == []
 
 
@@ -185,16 +195,70 @@ def test_a_box_returns_at_once_if_its_variant_alarms_and_the_stable_model_wins()
 def test_a_box_with_no_compute_for_a_trial_moves_to_the_largest_variant():
     box = Box(create_offer(1, 3), create_offer(2, 30))
     assert box.run(30, [0.7, 0.2, 0.2], has_compute=False) == 2
+    assert box.run(60, [0.1, 0.2, 0.9], has_compute=False) == 2
     assert box.take_reasons() == ["untested"]
 
 
-@pytest.mark.parametrize(
-    ("start", "error_rate", "expected"), [(1, 0.2, 2), (1, 0.3, 1), (2, 0.2, 2)]
-)
-def test_a_box_leaves_a_variant_of_few_for_an_equal_one_of_many(start, error_rate, expected):
-    box = Box(create_offer(1, 1), create_offer(2, 30), create_offer(3, 1), start_variant=start)
-    assert box.run(100, [0.7, 0.2, error_rate, 0.2]) == expected
+def test_a_trial_of_few_rows_does_not_choose_among_several_winners():
+    box = Box(create_offer(1), create_offer(2))
+    while not box.selector.trial:
+        box.run(1, [1.0], has_compute=False)
+    scores = (TrialScore(1, 5, 0, 0.0), TrialScore(2, 4, 0, 0.2))
+    box.selector.record_trial(TrialResult(box.selector.trial, scores), box.now_s)
+    assert box.selector.requested_variant is None
+
+
+def test_a_trial_uses_the_served_model_s_rows_since_the_onset():
+    box = Box()
+    for box.now_s, variant in ((1, 0), (2, 1), (3, 0)):
+        box.add_label(0, True, 5, variant)
+    assert [row.time_s for row in box.rows.select_rows(Trial(5, (1,), (0,), 2, 3), 0)] == [3]
+
+
+def test_a_founder_s_suspected_task_gets_its_onset_too():
+    box = Box()
+    box.run(20, [0.0])
+    while box.selector.alarms.detectors[0].score < 3:
+        box.run(1, [1.0])
+    box.start_version(1, variants=(create_offer(1, task_indices=(0, 1)),))
+    assert box.selector.get_focus().onsets_s == (21, -np.inf)
+
+
+@pytest.mark.parametrize(("class_error_rate", "is_alarmed"), [(0.05, True), (0.6, False)])
+def test_a_label_is_judged_by_the_gate_s_error_on_its_class(class_error_rate, is_alarmed):
+    box = Box()
+    box.start_version(0, class_error_rates=(bytes([round(255 * class_error_rate)]), b""))
+    box.run(60, [0.6])
+    assert bool(box.selector.alarms.list_tasks()) == is_alarmed
+
+
+def test_a_signature_ignores_what_varies_from_frame_to_frame_and_rows_that_are_not_finite():
+    memory, generator = SignatureMemory(), np.random.default_rng(0)
+    pattern, matches = generator.normal(0, 10, SAMPLE_VALUE_COUNT), []
+    for step, (model, current) in enumerate(
+        [(None, None)] * 9 + [(1, 1)] * 9 + [(None, 1), (1, None)] * 5
+    ):
+        samples = generator.normal(generator.normal(120, 40, (25, 1)), 3, (25, len(pattern)))
+        samples[0, 0] = np.nan
+        memory.add_frames(samples + pattern * bool(model))
+        if model == current:
+            memory.record_signature(model, 5 * step)
+        matches.append(memory.find_match(current) == model)
+    assert all(matches)
+
+
+@pytest.mark.parametrize(("start", "expected"), [(1, 2), (2, 2)])
+def test_a_box_leaves_its_variant_for_an_equal_one_of_more_boxes(start, expected):
+    box = Box(create_offer(1, 5), create_offer(2, 30), start_variant=start)
+    assert box.run(100, [0.7, 0.2, 0.2]) == expected
     assert len(box.take_reasons()) == (start != expected)
+
+
+@pytest.mark.parametrize(("error_rate", "trial_count_max"), [(0.7, 1), (0.4, 9)])
+def test_a_box_stays_away_from_a_larger_variant_that_is_worse(error_rate, trial_count_max):
+    box = Box(create_offer(1, 5), create_offer(2, 30), start_variant=1)
+    assert box.run(300, [0.7, 0.2, error_rate]) == 1
+    assert 1 <= sum(2 in trial.variants for trial in box.trials) <= trial_count_max
 
 
 @pytest.mark.parametrize(("is_harmless", "expected"), [(False, (1,)), (True, ())])
@@ -226,9 +290,22 @@ def test_each_camera_follows_its_own_inputs():
     box.run(60, [0.1, 0.3])
     box.run(90, [0.7, 0.2], NIGHT)
     box.tasks = ()
-    for brightness, expected in (((NIGHT, DAY), {0}), ((NIGHT,) * 2, {0, 1}), ((DAY,) * 2, set())):
+    for brightness, expected in (((NIGHT, DAY), {0}), ((NIGHT, NIGHT), {0, 1})):
+        box.take_reasons()
         box.run(4, [], dict(enumerate(brightness)))
-        assert box.selector.task_indices == expected
+        assert (box.selector.task_indices, box.take_reasons()) == (expected, ["inputs"])
+
+
+def test_two_cameras_do_not_take_turns_on_two_variants():
+    box = Box(create_offer(1), create_offer(2, task_indices=(1,)), tasks=(0, 1))
+    day, night = [0.1, 0.3, 0.3], [0.8, 0.1, 0.1]
+    for rates, brightness in (((night, day), (NIGHT, DAY)), ((day, night), (DAY, NIGHT))):
+        box.run(60, day)
+        box.run(60, dict(enumerate(rates)), dict(enumerate(brightness)))
+    assert box.selector.variant == 2
+    box.tasks = ()
+    box.take_reasons()
+    assert (box.run(30, [], NIGHT), box.take_reasons()) == (2, [])
 
 
 def test_a_camera_that_never_drifted_does_not_keep_its_box_on_the_variant():
@@ -307,3 +384,16 @@ def test_the_choice_is_always_offered_and_settles(rounds):
         assert selector.task_indices.isdisjoint(selector.stable_task_indices)
         assert selector.trial is None or set(selector.trial.variants) <= {0, *numbers}
         assert len(selector.take_switches()) <= 8
+
+
+@pytest.mark.parametrize(
+    ("noise", "labels", "is_alarmed"), [(3, [0], False), (60, [0], True), (3, [0, 0, 1, 1], True)]
+)
+def test_nearly_equal_frames_with_one_label_are_one_piece_of_evidence(noise, labels, is_alarmed):
+    box, generator, ones = Box(), np.random.default_rng(0), np.ones(40, np.int64)
+    inputs = generator.normal(120, 50, (8, 8)) + generator.normal(0, noise, (40, 8, 8))
+    examples = Examples(
+        inputs, np.arange(40) % 2, np.resize(labels, 40), ones > 0, 5 * ones, 0 * ones
+    )
+    box.selector.observe_labels(examples, 1.0)
+    assert bool(box.selector.alarms.list_tasks()) == is_alarmed

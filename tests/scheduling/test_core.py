@@ -293,3 +293,16 @@ def test_a_second_model_runs_only_in_spare_time(budget, is_separated):
     assert max(time_s - arrivals_s[min(batch)] for batch, time_s in server.answered) <= WINDOW_S
     mixed_fraction = np.count_nonzero(tasks[server.mixed]) / np.count_nonzero(tasks)
     assert mixed_fraction < 0.4 if is_separated else mixed_fraction > 0.8
+
+
+def test_a_batch_that_was_divided_between_two_models_takes_no_more_requests():
+    core = ServingCore(ServingSettings(), DEADLINE_S, LatencyModel(0.005, 0.003))
+    core.stable_task_indices = (1,)
+    for task in (0, 1):
+        core.submit(task, (task,), 1, 0.0, DEADLINE_S, 0.0)
+    batches = [core.start_batch(0.0)]
+    core.submit(2, (1,), 1, 0.004, 0.004 + DEADLINE_S, 0.004)
+    for now_s in (0.008, 0.016):
+        core.finish_batch(0.008, now_s)
+        batches.append(core.start_batch(now_s))
+    assert [(item.requests, item.is_stable) for item in batches] == [([1], 1), ([0], 0), ([2], 1)]

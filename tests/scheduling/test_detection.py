@@ -1,14 +1,16 @@
+import itertools
+
 import numpy as np
 import pytest
 
 from mirabel.scheduling.detection import ALARM_SCORE, ErrorDetector
 
 
-def list_scores(error_rates, seed, gate_error_rates=0.1, offered_ratio=1.0):
+def list_scores(error_rates, seed, gate_error_rates=0.1, offered_ratio=1.0, labels_per_s=0.4):
     detector, scores = ErrorDetector(offered_ratio), []
     outcomes = np.random.default_rng(seed).random(len(error_rates)) < error_rates
     for is_wrong, rate in np.broadcast(outcomes, gate_error_rates):
-        detector.observe_label(bool(is_wrong), 1 - float(rate), len(scores))
+        detector.observe_label(bool(is_wrong), 1 - float(rate), len(scores) / labels_per_s)
         scores.append(detector.score)
     return scores
 
@@ -51,9 +53,23 @@ def test_a_move_to_a_hard_class_is_no_drift():
 
 
 def test_an_alarm_outlasts_a_dip_of_its_score_and_ends_with_its_cause():
-    detector, states = ErrorDetector(1.0), []
+    detector, states, times_s = ErrorDetector(1.0), [], itertools.count(0, 2.5)
     for is_wrong, count in ((True, 7), (False, 4), (False, 20)):
         for _ in range(count):
-            detector.observe_label(is_wrong, 0.9, 0.0)
+            detector.observe_label(is_wrong, 0.9, next(times_s))
         states.append((detector.is_alarmed, detector.score >= ALARM_SCORE))
     assert states == [(True, True), (True, False), (False, False)]
+
+
+def test_two_wrong_labels_are_no_alarm_however_good_the_model_is():
+    assert list_scores([0.0] * 1000 + [1.0] * 2, 0, 0.0)[-1] < ALARM_SCORE
+
+
+def test_an_old_level_is_forgotten():
+    rates = [0.22] * 4000 + [0.05] * 1500 + [0.25] * 150
+    assert np.median([list_scores(rates, seed)[-1] for seed in range(5)]) >= ALARM_SCORE
+
+
+def test_a_surge_has_no_false_alarm_in_half_an_hour_and_a_true_one_within_4_s():
+    scores = list_scores([0.3] * 22_500 + [0.75] * 50, 0, 0.3, labels_per_s=12.5)
+    assert max(scores[:22_500]) < ALARM_SCORE <= scores[-1]

@@ -7,13 +7,16 @@ estimates only one ratio, of its own accuracy to that, which absorbs noisy label
 
 import math
 
-# A score is a log-likelihood ratio.
+# A score is a log-likelihood ratio, less the logarithm of the labels' rate over a quiet box's. So
+# false alarms are as rare, per hour, in a surge.
 SCORE_MAX = 20.0
 SUSPECTED_SCORE = 3.0
 ALARM_SCORE = 6.0
 CERTAIN_SCORE = 12.0
 
 _LOST_FRACTIONS = (0.18, 0.5)  # of the correct answers, under the two hypotheses of a drift
+_QUIET_LABELS_PER_S = 0.5
+_RATE_TIME_CONSTANT_S = 10.0
 _ERROR_RATE_MIN = 0.04
 # The ratio stays above this fraction of the offered one, so that neither a slow drift, nor one that
 # the box started in, becomes its normal state.
@@ -33,6 +36,8 @@ class ErrorDetector:
         self._correct_count = (
             fraction * self._expected_count * (1 if offered_ratio is None else offered_ratio)
         )
+        self._labels_per_s, self._labelled_at_s = 0.0, -math.inf
+        self._discount = 0.0  # of the score, for that rate
         self.reset_scores()
 
     def reset_scores(self) -> None:
@@ -45,16 +50,16 @@ class ErrorDetector:
 
     @property
     def score(self) -> float:
-        return max(self._scores)
+        return max(max(self._scores) - self._discount, 0.0)
 
     @property
     def onset_s(self) -> float:
         """When the labels behind `score` began to arrive."""
-        return self._onsets[self._scores.index(self.score)][0]
+        return self._onsets[self._scores.index(max(self._scores))][0]
 
     @property
     def onset_label_count(self) -> int:
-        return self._label_count - self._onsets[self._scores.index(self.score)][1]
+        return self._label_count - self._onsets[self._scores.index(max(self._scores))][1]
 
     def predict_error_rate(self, gate_accuracy: float) -> float:
         """Return the error rate without a drift, plus one standard error of that estimate."""
@@ -65,18 +70,22 @@ class ErrorDetector:
 
     def observe_label(self, is_wrong: bool, gate_accuracy: float, now_s: float) -> None:
         """`gate_accuracy` is the stable model's on this label's class, or 1 if it is unknown."""
+        self._labels_per_s *= math.exp((self._labelled_at_s - now_s) / _RATE_TIME_CONSTANT_S)
+        self._labels_per_s += 1 / _RATE_TIME_CONSTANT_S
+        self._labelled_at_s = now_s
+        self._discount = math.log(max(self._labels_per_s / _QUIET_LABELS_PER_S, 1))
         error_rate = self.predict_error_rate(gate_accuracy)
         for index, fraction in enumerate(_LOST_FRACTIONS):
             if self._scores[index] == 0:
                 self._onsets[index] = (now_s, self._label_count)
             likelihood_ratio = 1 - fraction + is_wrong * fraction / error_rate
             score = self._scores[index] + math.log(likelihood_ratio)
-            self._scores[index] = min(max(score, 0.0), SCORE_MAX)
+            self._scores[index] = min(max(score, 0.0), SCORE_MAX + self._discount)
         self.is_alarmed = self.score >= (SUSPECTED_SCORE if self.is_alarmed else ALARM_SCORE)
         self._label_count += 1
         self._pending_expected_count += gate_accuracy
         self._pending_correct_count += not is_wrong
-        if self.score < SUSPECTED_SCORE / 2:
+        if max(self._scores) < SUSPECTED_SCORE / 2:
             self._absorb_labels()
 
     def _absorb_labels(self) -> None:

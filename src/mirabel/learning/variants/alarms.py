@@ -3,9 +3,16 @@
 import math
 from collections.abc import Collection
 
+import numpy as np
+
 from mirabel.learning.exchange.variants import STABLE, VariantOffer, VersionOffer
+from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
+from mirabel.learning.variants.signatures import list_sample_indices
 from mirabel.scheduling.detection import ErrorDetector
+
+# A frame repeats another if they differ by under this fraction of its own contrast.
+_REPEAT_DIFFERENCE_MAX = 0.25
 
 
 class TaskAlarms:
@@ -51,6 +58,7 @@ class TaskAlarms:
     ) -> None:
         """`stable_tasks` are those that the stable model answers while the box has a variant."""
         detectors, served = self.detectors, self._served
+        examples = examples.select_rows(~_find_repeats(examples))
         columns = (examples.task_indices, examples.labels, examples.is_wrong)
         for task, label, is_wrong, version, variant in zip(
             *(item.tolist() for item in (*columns, examples.versions, examples.variants)),
@@ -78,6 +86,24 @@ class TaskAlarms:
         rate = _get_rate(self._served.error_rates, task) if self._served else None
         accuracy = self._get_accuracy(task)
         return (1 - rate) / accuracy if rate is not None and accuracy else None
+
+
+def _find_repeats(examples: Examples) -> Array:
+    """Mark each row that has the label and nearly the input of its task's previous row.
+
+    Consecutive frames of a video are right or wrong together, so they are one piece of evidence.
+    """
+    order = examples.task_indices.argsort(kind="stable")
+    indices = list_sample_indices(examples.inputs.shape[1:])
+    samples = examples.inputs.reshape(len(order), -1)[:, indices][order].astype(np.float32)
+    with np.errstate(all="ignore"):
+        differences = np.diff(samples, axis=0).std(axis=1)
+        is_similar = differences < _REPEAT_DIFFERENCE_MAX * samples[1:].std(axis=1)
+    for column in (examples.task_indices, examples.labels):
+        is_similar &= np.diff(column[order]) == 0
+    is_repeat = np.zeros(len(order), np.bool_)
+    is_repeat[order[1:]] = is_similar
+    return is_repeat
 
 
 def _get_rate(rates: tuple[float | None, ...], task: int) -> float | None:

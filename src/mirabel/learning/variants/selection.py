@@ -10,12 +10,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Hashable, Iterable
 from typing import Literal, NamedTuple, get_args
 
-from mirabel.learning.exchange.variants import (
-    PUBLIC_CONTRIBUTOR_COUNT_MIN,
-    STABLE,
-    VariantOffer,
-    VersionOffer,
-)
+from mirabel.learning.exchange.variants import STABLE, VariantOffer, VersionOffer
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.variants.alarms import TaskAlarms
@@ -64,6 +59,7 @@ class VariantSelector:
         self._alarmed_at_s = -math.inf
         self._tried_row_count = 0  # in the last trial of this alarm and version
         self._tie_counts = Counter[int]()  # by variant, in consecutive routine trials
+        self._beaten_variants: set[int] = set()  # those that lost a trial to the served one
         self._tried_at_s = -math.inf
         self._untried_label_count = 0  # of `task_indices`, since then
 
@@ -182,6 +178,7 @@ class VariantSelector:
                 if score.z_score >= 0 and not self._tried_row_count
             }
         )
+        self._beaten_variants |= {item.variant for item in scores if item.z_score <= -_Z_SCORE_MIN}
         winners = [
             score
             for score in scores
@@ -207,16 +204,15 @@ class VariantSelector:
             self._start_trial(variants, alarmed, since_s, now_s)
 
     def _plan_routine_trial(self, now_s: float) -> None:
-        """Notice the end of a drift that has no signature, and leave a variant of few boxes."""
+        """Notice the end of a drift that has no signature, and join a variant of more boxes."""
         if self._tried_row_count:
             self._tried_row_count, self.trial = 0, None  # the alarm has ended
         is_due = now_s >= self._tried_at_s + _ROUTINE_TRIAL_INTERVAL_S and self.trial is None
         if self._served and is_due and self._untried_label_count >= TRIAL_ROW_COUNT:
             variants = [] if self._list_confirmed_tasks() else [STABLE]
-            if self._served.contributor_count < PUBLIC_CONTRIBUTOR_COUNT_MIN:
-                variants += self._list_other_variants(
-                    self.task_indices, PUBLIC_CONTRIBUTOR_COUNT_MIN
-                )
+            count_min = self._served.contributor_count + 1
+            larger = self._list_other_variants(self.task_indices, count_min)
+            variants += [variant for variant in larger if variant not in self._beaten_variants]
             self._start_trial(variants, self.task_indices, self._tried_at_s, now_s)
 
     def _start_trial(
@@ -257,7 +253,7 @@ class VariantSelector:
             if switch.reason != "inputs" and memory.find_match(model) != model:
                 memory.retain_models(())
         self._requested = self.trial = None
-        self._tie_counts.clear()
+        self._tie_counts, self._beaten_variants = Counter(), set()
         self._tried_at_s, self._tried_row_count, self._untried_label_count = now_s, 0, 0
         self._switches.append(switch)
 

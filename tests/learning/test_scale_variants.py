@@ -1,0 +1,46 @@
+"""Variants of a model that trains scales."""
+
+import math
+
+import numpy as np
+import pytest
+
+from mirabel.learning.aggregation.closing import BaseVersion, RoundCloser
+from mirabel.learning.exchange.updates import decode_update, inspect_update
+from mirabel.learning.variants.selection import TrainingFocus
+from mirabel.learning.variants.variant_learner import VariantLearner
+from mirabel.scheduling.costs import ComputeCosts
+from tests.support.scales import SCALES_POLICY, anchor_version_1, create_frames, list_examples
+
+
+def train_update(model, weights, seed):
+    """The first task's camera is dark and alarms. The other tasks have a clean one."""
+    learner = VariantLearner(model, SCALES_POLICY, ComputeCosts(), seed)
+    learner.start_round(weights, 1, 0)
+    learner.set_focus(TrainingFocus((20, 0, 0), (0.0, -math.inf, -math.inf), (1, 2)))
+    for is_dark in (True, False):
+        examples = list_examples(create_frames(100, seed, is_dark))
+        learner.add_examples(examples.select_rows((examples.task_indices == 0) == is_dark), 1.0)
+    for _ in range(4):
+        learner.run_step(learner.plan_step(2.0))
+    return learner.build_update()
+
+
+def test_a_variant_learns_only_the_drifted_camera_and_needs_no_pass_over_the_gate(monkeypatch):
+    model, weights = anchor_version_1()
+    payloads = {str(seed): train_update(model, weights, seed) for seed in range(3)}
+    summaries = {box_id: inspect_update(model, item) for box_id, item in payloads.items()}
+    assert summaries["0"].record.example_counts == (100, 0, 0)
+    closer = RoundCloser(model, SCALES_POLICY, create_frames(100, 9))
+    base = BaseVersion(1, closer.create_table(weights), {0: weights})
+    for name in ("compute_features", "is_harmless"):
+        monkeypatch.setattr(closer.gate, name, lambda *_: pytest.fail("the gate's data was run"))
+    total = np.mean([decode_update(model, item)[1] for item in payloads.values()], axis=0)
+    [variant] = closer.finish_round(
+        base, closer.plan_round(base, summaries), {1: total}
+    ).table.variants
+    assert (variant.task_indices, variant.private_box_ids, variant.is_harmless) == (
+        (0,),
+        None,
+        False,
+    )
