@@ -42,6 +42,7 @@ async def test_a_base_is_downloaded_and_hashed_once_and_kept_while_a_file_names_
     first = publish_seed(fleet, 1)
     await box.boot()
     await box.wait_for_version(2)
+    assert digests.count(first) == 1
     for _ in range(3):
         await box.wait_for_version(fleet.commit_version().version)
     assert len(fleet.list_paths("/v1/deltas/")) == 3

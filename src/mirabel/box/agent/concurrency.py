@@ -2,11 +2,15 @@
 
 import asyncio
 import contextlib
+import os
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 T = TypeVar("T")
+
+# Rebuilding and hashing a model then takes a tenth of a busy server's core, not a quarter.
+_NICENESS = 5
 
 
 class Signal:
@@ -29,7 +33,7 @@ class DiskThread:
     """Runs blocking calls in submission order, even if the task that awaits one is cancelled."""
 
     def __init__(self) -> None:
-        self._executor = ThreadPoolExecutor(max_workers=1)
+        self._executor = ThreadPoolExecutor(1, initializer=os.nice, initargs=(_NICENESS,))
 
     async def run(self, function: Callable[..., T], *arguments: object) -> T:
         return await asyncio.get_running_loop().run_in_executor(

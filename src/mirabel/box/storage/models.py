@@ -104,6 +104,7 @@ class ModelStore:
     def write_base(self, digest: str, content: Bytes) -> None:
         """Make `content`, which the caller has verified, durable."""
         write_atomically(get_base_path(self._directory, digest), content)
+        self.has_base(digest)  # otherwise the next version, perhaps in a surge, would read it back
 
     def delete_unused_bases(self, needed_digest: str | None) -> None:
         unused = {path.stem for path in self._directory.iterdir() if path.suffix == ".base"}
