@@ -10,6 +10,7 @@ from mirabel.cluster.ports import PortReservation
 from mirabel.coordinator.consensus.etcd_wal import LogPosition
 from mirabel.coordinator.consensus.log_record import LogRecord
 from mirabel.coordinator.consensus.peers import PeerError, PeerStatus
+from mirabel.coordinator.consensus.progress import ProgressCounter
 from mirabel.coordinator.consensus.rejoin import CannotJoinError, JoinProcedure
 from tests.support.replicas import create_configs
 
@@ -83,3 +84,26 @@ async def test_unproven_member_starts_only_after_the_others_commit_an_entry(tmp_
     assert not procedure.is_log_current
     await procedure.prepare_member()
     assert procedure.is_log_current and not outcomes
+
+
+@pytest.mark.parametrize(
+    ("recorded", "may_start"),
+    [((3, 7), True), ((3, 10), False), ((4, 7), False), ((0, 7), False)],
+    ids=["reached", "shorter", "overwritten entries", "no term, as 0.2.0 saved it"],
+)
+async def test_second_record_starts_only_a_log_that_reaches_the_log_record(
+    tmp_path, recorded, may_start
+):
+    async def poll_statuses(**_):
+        return {}
+
+    with PortReservation() as ports:
+        config = create_configs(tmp_path, ports, 3)[0]
+    progress = ProgressCounter(tmp_path, tmp_path / "second")
+    progress.mark_recovered()
+    record = LogRecord(tmp_path / "record", config.id, progress)
+    record.observe_own_position(LogPosition(*recorded))
+    peers = SimpleNamespace(poll_statuses=poll_statuses, errors={})
+    storage = SimpleNamespace(read_position=lambda: LogPosition(3, 9))
+    with contextlib.nullcontext() if may_start else pytest.raises(CannotJoinError):
+        await JoinProcedure(config, peers, storage, progress, record).prepare_member()
