@@ -38,11 +38,12 @@ SPEC = mirabel.ModelSpec(TASKS, "resnet18:create_backbone", input_shape=(224, 22
 
 def compare_with_runtime(model, weights, data, repeat_count):
     gate, prepared = ValidationGate(model, data), model.prepare(weights)
+    reference = gate.create_reference(weights, None)
     for _ in range(repeat_count):
         started_at_s = time.perf_counter()
         prepared.compute_features(data.inputs)
         pass_s = time.perf_counter() - started_at_s
-        gate.check_accuracy(weights, (0.0,) * len(TASKS), 0.1)
+        gate.check_accuracy(weights, reference, 0.1)
         gate_s = time.perf_counter() - started_at_s - pass_s
         print(f"one pass {pass_s:.2f} s, gate {gate_s:.2f} s, ratio {gate_s / pass_s:.2f}")
 
@@ -101,6 +102,7 @@ def measure_replica(model, weights, data, directory, round_count):
         *(sys.executable, "-m", "mirabel", "up", "--data-dir", directory / "fleet"),
         *("--boxes", "0", "--coordinators", "1", "--round-period", "20", "--model", SPEC.factory),
         *("--weights", directory / "model.safetensors", "--validation", directory / "gate.npz"),
+        *("--precision", "int8"),
         "--force",  # the labels are random
     ]
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}

@@ -19,9 +19,9 @@ from mirabel.learning.model.model import InvalidModelError, Model
 
 logger = logging.getLogger(__name__)
 
-# A load gets a quarter of a core that is full of batches, which their slack absorbs. At a lower
-# priority, other processes could keep it waiting for long while it holds the GIL.
-_LOAD_NICENESS = 5
+# A load gets a tenth of a core that is full of batches, which their slack absorbs; a quarter made
+# some late. At a lower priority, other processes could keep it waiting while it holds the GIL.
+_LOAD_NICENESS = 10
 
 
 class ModelLoader:
