@@ -2,6 +2,7 @@
 
 import msgspec
 import numpy as np
+import onnx
 import pytest
 import safetensors.numpy
 import torch
@@ -15,6 +16,7 @@ from mirabel.learning.model.backbone import INT8_RANGES
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.runtime import onnx_int8
 from mirabel.learning.runtime.onnx_int8 import Calibration, compute_relative_error
+from mirabel.learning.runtime.torch_export import export_module
 from tests.support.commands import invoke_command
 
 SHAPE = (12, 12, 3)
@@ -38,6 +40,12 @@ class Convnet(nn.Module):
 
 class ExactInputConvnet(Convnet):
     mean = (200 / 255,) * 3  # its normalised pixels have one level each
+
+
+def create_unnormalized_module():
+    return nn.Sequential(
+        nn.Flatten(), nn.Linear(432, 16, bias=False), nn.ReLU(), nn.Linear(16, 8, bias=False)
+    )
 
 
 def create_transformer():
@@ -108,8 +116,11 @@ def set_row_times(monkeypatch):
     [(FRAMES // 10, FRAMES), (FRAMES // 10, FRAMES // 3 + 170), (FRAMES // 8 + 180, FRAMES)],
     ids=["dark to clear", "dark to bright", "fog to clear"],
 )
-def test_ranges_hold_in_light_that_the_calibration_lacked(calibration_frames, frames):
-    model, weights = load_model(Convnet)
+@pytest.mark.parametrize("create_module", [Convnet, create_unnormalized_module])
+def test_ranges_hold_in_light_that_the_calibration_lacked(
+    create_module, calibration_frames, frames
+):
+    model, weights = load_model(create_module)
     candidate = next(model.backbone.generate_int8_candidates(weights, calibration_frames))
     assert measure_error(model, weights, candidate.ranges, frames) < 0.04
 
@@ -147,6 +158,20 @@ def test_a_convolution_over_the_whole_batch_gives_the_same_integers(monkeypatch)
     prepared = model.prepare(weights)
     assert prepared.precision == "int8"
     np.testing.assert_allclose(prepared.compute_features(FRAMES[:5]), expected, atol=1e-5)
+
+
+def test_the_inputs_constants_are_expanded_to_whole_rows():
+    model, weights = load_model(Convnet)
+    graph = export_module(model.backbone.create_module(weights), FRAMES[:2].astype(np.float32))
+    shapes = [onnx.numpy_helper.to_array(item).tolist() for item in graph.proto.graph.initializer]
+    assert shapes == [[1, 12, 12, 3], [1, 3, 12, 12]]
+
+
+def test_auto_keeps_float32_if_the_kernels_fail_their_check(set_row_times, monkeypatch):
+    model, weights = load_model(Convnet)
+    monkeypatch.setattr(onnx_int8, "_KERNEL_ERROR_MAX", -1)
+    choice = precision.choose_precision(model, weights, label_frames(model, weights), "auto")
+    assert choice.note.startswith("INT8 is not used: the integer kernels")
 
 
 def test_auto_leaves_the_layer_with_the_most_error_in_float32(set_row_times):

@@ -43,6 +43,24 @@ class CachedTensor(Dense):
         return values + self.cache
 
 
+class FilledCache(CachedTensor):
+    """Has run before it is returned, as a lazy module must, and drops its cache to train."""
+
+    def __init__(self):
+        super().__init__()
+        with torch.no_grad():
+            self(torch.zeros(1, 4, 6))
+
+    def train(self, mode=True):
+        self.cache = None if mode else self.cache
+        return super().train(mode)
+
+
+class TracedRowCount(Dense):
+    def adapt(self, values):
+        return values[: len(values)] + self.adapter
+
+
 class InPlaceView(Dense):
     def adapt(self, values):
         values.view(-1, 2, 4)[:, 0].add_(self.adapter[:4])
@@ -130,7 +148,7 @@ def draw_weights(model, seed):
 
 
 def compute_expected_features(module_type, weights):
-    module = module_type().eval()
+    module = module_type().train().eval()
     module.load_state_dict({name: torch.tensor(weights[name]) for name in module.state_dict()})
     return module(torch.tensor(INPUTS) / 255).detach().numpy()
 
@@ -139,6 +157,8 @@ def compute_expected_features(module_type, weights):
     ("module_type", "runtime"),
     [
         (CachedTensor, "onnxruntime"),
+        (FilledCache, "onnxruntime"),
+        (TracedRowCount, "pytorch"),
         (InPlaceView, "pytorch"),
         (DataAttribute, "pytorch"),
         (Closure, "onnxruntime"),
