@@ -11,6 +11,7 @@ from mirabel.cluster.backups import write_backup
 from mirabel.common.errors import OperationError
 from mirabel.coordinator import guidance
 from mirabel.coordinator.consensus.membership import bootstrap_replica
+from mirabel.coordinator.node import HEARTBEAT_INTERVAL_S
 from mirabel.coordinator.protocol import formats
 from mirabel.learning.datasets.datasets import write_dataset
 from mirabel.learning.exchange.deltas import apply_delta
@@ -154,3 +155,26 @@ async def test_no_model_is_anchored_while_a_node_runs_an_older_release(replica, 
     await run_command(replica, "rollback", 3)
     with pytest.raises(OperationError, match=r"anchored.*cannot load: box-c"):
         await run_command(replica, "rollback", 4)
+
+
+async def test_alarms_shorten_a_round_only_of_a_model_that_trains_scales(replica, monkeypatch):
+    async def send_alarm(box_id, task_indices=(0,)):
+        demand = DemandReport(1, 1, 1.0, *[(0,)] * 5, alarm_task_indices=task_indices)
+        report = Report(box_id, demand, 1, 0, 0, software_version="0.3.0", model_format=3)
+        return await replica.create_client(box_id).send_report(report)
+
+    async def is_shortened():
+        return (await send_alarm("box-a")).remaining_s <= 65
+
+    monkeypatch.setattr(guidance, "PACED_UPLOADS_PER_S", 0.02)
+    for box_id in ("box-a", "box-b", "box-c"):
+        await send_alarm(box_id, ())
+    # A box with an alarm is paced only against other such boxes.
+    lead_s = (await send_alarm("box-a", ())).upload_lead_s
+    assert (await send_alarm("box-a")).upload_lead_s < lead_s
+    for box_id in ("box-b", "box-c"):
+        await send_alarm(box_id)
+    await asyncio.sleep(2 * HEARTBEAT_INTERVAL_S)
+    assert not await is_shortened()
+    await publish_seed(replica, 2)
+    await wait_until_async(is_shortened)
