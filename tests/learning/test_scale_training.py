@@ -15,6 +15,8 @@ from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.heads import TaskHeads
 from mirabel.learning.model.spec import TaskSpec
 from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.training.operations import OperationCounter
+from mirabel.learning.training.optimizer import create_optimizer
 from mirabel.learning.training.rebalancing import compute_frame_weights
 from mirabel.learning.training.scale_gradients import ScaleGradients
 from mirabel.scheduling.demand import TaskGuidance
@@ -204,3 +206,46 @@ def test_fedavg_adam_trains_every_weight_and_averages_the_batch_statistics():
     # The server's learning rate of 1.5 does not apply to them.
     assert delta[scales.RUNNING_LOG_DEVIATION].max() < -0.5
     assert committed[scales.RUNNING_MEAN] == pytest.approx(delta[scales.RUNNING_MEAN], abs=0.05)
+
+
+def test_a_box_waits_for_enough_frames_to_measure_statistics():
+    model, weights = anchor_version_1()
+    steps = [
+        create_learner(model, weights, create_frames(count, 2)).plan_step(0) for count in (7, 8)
+    ]
+    assert [step is not None for step in steps] == [False, True]
+
+
+def test_the_rate_halves_in_20_steps_and_the_statistics_stay_within_their_limits():
+    model, weights = anchor_version_1()
+    vector = model.flatten_parameters(weights)
+    trained, gradients = (
+        model.replace_parameters(weights, vector),
+        model.view_parameters(vector * 0 + 99),
+    )
+    optimizer, gains = create_optimizer(model, SCALES_POLICY.training, OperationCounter(), 0), []
+    for _ in range(20):
+        optimizer.apply_step(trained, gradients, 0.5)
+        gains.append(trained[scales.GAIN][0])
+    assert [gains[0], gains[-1] - gains[-2]] == pytest.approx([-0.019, -0.01], abs=2e-4)
+    assert trained[scales.RUNNING_LOG_DEVIATION] == pytest.approx(-np.log(16))
+
+
+def test_the_heads_take_steps_in_proportion_to_their_own_weights():
+    model, weights = anchor_version_1()
+    weights["heads.weight"] = weights["heads.weight"] * np.repeat(
+        np.float32([1, 0.1, 10]), model.class_counts
+    )
+    policy = get_policy("dpp", {"codec.scale_bits": 32})
+    payload = run_steps(create_learner(model, weights, create_frames(100, 2, True), policy), 1)
+    delta = model.view_parameters(decode_update(model, payload)[1])["heads.weight"]
+    for columns in model.head_slices:
+        expected = 0.057 * weights["heads.weight"][:, columns].std()
+        assert np.abs(delta[:, columns]).max() == pytest.approx(expected, rel=0.02)
+
+
+def test_scales_are_quantised_although_their_tensors_are_small():
+    model, _ = anchor_version_1()
+    delta = np.random.default_rng(0).standard_normal(model.parameter_count, np.float32)
+    tensors = model.view_parameters(decode_update(model, encode_update(model, RECORD, delta, 5))[1])
+    assert all(len(np.unique(tensor)) <= 32 for tensor in tensors.values())

@@ -174,7 +174,9 @@ async def test_alarms_shorten_a_round_only_of_a_model_that_trains_scales(replica
     assert (await send_alarm("box-a")).upload_lead_s < lead_s
     for box_id in ("box-b", "box-c"):
         await send_alarm(box_id)
+    await asyncio.to_thread(replica.operator.resume_fleet)
     await asyncio.sleep(2 * HEARTBEAT_INTERVAL_S)
     assert not await is_shortened()
     await publish_seed(replica, 2)
+    await asyncio.to_thread(replica.operator.resume_fleet)
     await wait_until_async(is_shortened)
