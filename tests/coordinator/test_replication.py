@@ -7,10 +7,11 @@ from pathlib import Path
 
 import pytest
 
+from mirabel.cluster.plan import LOCAL_RECORD_ROOT
 from mirabel.wire.client import UnavailableError
 from mirabel.wire.operator import ReplicaStatus
 from tests.support.clusters import kill_node, run_cluster
-from tests.support.coordinators import FleetAccess
+from tests.support.coordinators import FleetAccess, run_embedded_replicas
 from tests.support.waiting import wait_until_async
 
 pytestmark = pytest.mark.cluster
@@ -107,3 +108,21 @@ async def test_a_round_commits_despite_corrupt_files_and_needs_a_majority(tmp_pa
         await stop_replica(cluster, "coordinator-2")
         with pytest.raises(UnavailableError, match="503"):
             await fleet.create_client("box-0").put_update(fleet.urls[0], upload)
+
+
+async def test_replicas_wait_for_the_last_copy_of_the_current_model(tmp_path):
+    async def is_waiting_for_model():
+        status = await asyncio.to_thread(first.operator.get_replica_status, first.urls[0])
+        assert not status.ready
+        return "no reachable replica has an intact copy" in status.waiting_reason
+
+    async with run_embedded_replicas(tmp_path, 3, record_root=LOCAL_RECORD_ROOT) as replicas:
+        first, second, holder = replicas
+        await asyncio.gather(*(replica.stop() for replica in replicas))
+        paths = [next(item.config.data_dir.glob("blobs/*.model")) for item in (first, second)]
+        for path in paths:
+            path.write_bytes(b"")
+        await asyncio.gather(*(item.start(waits_for_health=False) for item in (first, second)))
+        await wait_until_async(is_waiting_for_model)
+        await holder.start()
+        await wait_until_async(lambda: asyncio.to_thread(lambda: all(map(Path.read_bytes, paths))))

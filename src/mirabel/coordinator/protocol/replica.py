@@ -153,12 +153,27 @@ class Replica:
                             settings.initial_model, settings.start_frozen
                         )
                     )
+                await self._fetch_current_version()
                 self.waiting_reason = None
             except (UnavailableError, OSError) as error:
                 if self.waiting_reason != str(error):
                     logger.info("replica_waiting", extra={"reason": str(error)})
                 self.waiting_reason = str(error)
                 await asyncio.sleep(BOOT_RETRY_INTERVAL_S)
+
+    async def _fetch_current_version(self) -> None:
+        """Wait for a file of the current version while a silent replica may have the last copy.
+
+        If no replica has it, this one must become ready, so that the operator can roll back.
+        """
+        for key in self.view.get_head().current.list_keys():
+            if key.kind != "delta" and key not in self.blobs:
+                do_all_answer = all(map(self.replicas.is_responsive, self.replicas.peer_ids))
+                try:
+                    await self.blobs.write_blob(key, await self.archive.read_uncached_blob(key))
+                except UnavailableError:
+                    if not do_all_answer:
+                        raise
 
     async def follow_head(self) -> None:
         """Read the head, fetch what it names and remove what it has made obsolete, forever."""
