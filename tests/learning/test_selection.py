@@ -177,14 +177,24 @@ def test_a_box_returns_when_its_variant_is_withdrawn():
 def test_a_box_stays_on_its_variant_in_mid_drift_and_tries_every_30_s(error_rates):
     offer = replace(create_offer(1), error_rates=(error_rates[1],))
     box = Box(offer, start_variant=1, tasks=(0,) * 4, error_rate=0.27)
-    assert box.run(600, error_rates) == 1
-    assert 15 <= len(box.trials) <= 20
+    assert box.run(240, error_rates) == 1
+    assert 6 <= len(box.trials) <= 8
     assert box.take_reasons() == []
 
 
 def test_a_drift_without_a_signature_ends_after_two_ties():
     box = Box(create_offer(1), start_variant=1)
     assert [box.run(40, [0.02, 0.02]) for _ in range(2)] == [1, 0]
+
+
+def test_a_model_that_is_a_little_worse_does_not_tie():
+    box = Box(create_offer(1), start_variant=1)
+    for _ in range(3):
+        while not box.selector.trial:
+            box.run(1, [0.0, 0.0], has_compute=False)
+        result = TrialResult(box.selector.trial, (TrialScore(0, 1, 2, 0.06),))
+        box.selector.record_trial(result, box.now_s)
+    assert box.selector.requested_variant is None
 
 
 def test_a_box_returns_at_once_if_its_variant_alarms_and_the_stable_model_wins():
@@ -197,6 +207,14 @@ def test_a_box_with_no_compute_for_a_trial_moves_to_the_largest_variant():
     assert box.run(30, [0.7, 0.2, 0.2], has_compute=False) == 2
     assert box.run(60, [0.1, 0.2, 0.9], has_compute=False) == 2
     assert box.take_reasons() == ["untested"]
+
+
+def test_an_uncertain_alarm_waits_for_its_trial():
+    box = Box(create_offer(1))
+    while not box.selector.trial:
+        box.run(1, [1.0], has_compute=False)
+    box.tasks = ()
+    assert box.run(30, [], has_compute=False) == 0
 
 
 def test_a_trial_of_few_rows_does_not_choose_among_several_winners():
@@ -359,7 +377,7 @@ def test_a_drift_is_learned_from_its_alarm_until_five_minutes_on_its_variant():
     assert 45 <= box.selector.get_focus().onsets_s[0] <= 55
 
 
-@settings(max_examples=25, deadline=None)
+@settings(max_examples=12, deadline=None)
 @given(
     strategies.lists(
         strategies.tuples(

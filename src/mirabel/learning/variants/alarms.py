@@ -58,7 +58,8 @@ class TaskAlarms:
     ) -> None:
         """`stable_tasks` are those that the stable model answers while the box has a variant."""
         detectors, served = self.detectors, self._served
-        examples = examples.select_rows(~_find_repeats(examples))
+        if len(examples) > 1:
+            examples = examples.select_rows(~_find_repeats(examples))
         columns = (examples.task_indices, examples.labels, examples.is_wrong)
         for task, label, is_wrong, version, variant in zip(
             *(item.tolist() for item in (*columns, examples.versions, examples.variants)),

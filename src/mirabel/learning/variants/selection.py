@@ -159,7 +159,7 @@ class VariantSelector:
         if self._served and not certain <= self.task_indices:
             self._request_switch(Switch(self.variant, self.task_indices | certain, "labels"), now_s)
         elif alarmed:
-            self._plan_alarm_trial(alarmed, now_s)
+            self._plan_alarm_trial(alarmed, bool(certain), now_s)
         else:
             self._plan_routine_trial(now_s)
 
@@ -189,10 +189,11 @@ class VariantSelector:
             best = min(winners, key=lambda score: score.error_rate)
             self._request_variant(best.variant, "labels", now_s)
 
-    def _plan_alarm_trial(self, alarmed: tuple[int, ...], now_s: float) -> None:
+    def _plan_alarm_trial(self, alarmed: tuple[int, ...], is_certain: bool, now_s: float) -> None:
         """Try every model that may fit, again whenever the alarm's labels have doubled."""
         if self.trial and self._tried_row_count:
-            if not self._served and now_s >= self.trial.created_at_s + _TRIAL_TIMEOUT_S:
+            is_overdue = now_s >= self.trial.created_at_s + _TRIAL_TIMEOUT_S
+            if is_overdue and is_certain and not self._served:
                 self._request_variant(self.trial.variants[0], "untested", now_s)
             return
         detectors = [self.alarms.detectors[task] for task in alarmed]
