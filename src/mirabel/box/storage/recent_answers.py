@@ -1,5 +1,6 @@
 """Answered requests that wait in memory for their labels."""
 
+import zlib
 from collections import deque
 from dataclasses import dataclass, field
 
@@ -12,6 +13,9 @@ ANSWER_COUNT_MAX_PER_ID = 256
 
 _GENERATION_COUNT = 8
 _REQUEST_OVERHEAD_BYTES = 320
+# One id in this many waits in a separate store, of this share of the bytes, and so for longer.
+_SAMPLED_ID_INTERVAL = 24
+_SAMPLE_BYTES_FRACTION = 1 / 8
 # By default the store holds 30 s of a surge of 250 frames a second, within these bounds.
 _DEFAULT_ROW_COUNT = 7500
 _DEFAULT_BYTES_MIN = 16 << 20
@@ -48,7 +52,7 @@ class _Generation:
     requests: dict[str, tuple[AnsweredRequest, ...]] = field(default_factory=dict)  # newest first
 
 
-class RecentAnswers:
+class _GenerationStore:
     """Eviction drops the oldest generation, so it costs nothing per request.
 
     The last evicted generation stays, without its frames. Otherwise an id with one request on each
@@ -85,7 +89,6 @@ class RecentAnswers:
             self._evict_generation()
 
     def find_requests(self, request_id: str) -> list[AnsweredRequest]:
-        """Return the requests with `request_id`, newest first."""
         return [
             request
             for generation in (*self._generations, self._evicted)
@@ -98,3 +101,34 @@ class RecentAnswers:
         for requests in evicted.requests.values():
             for request in requests:
                 request.inputs = b""
+
+
+class RecentAnswers:
+    """If labels come later than the memory lasts, those of a sample of the ids still match.
+
+    The id alone decides which store has a request, so all requests with one id are in the same.
+    """
+
+    def __init__(self, bytes_max: int, timeout_s: float) -> None:
+        sample_bytes = int(_SAMPLE_BYTES_FRACTION * bytes_max)
+        self._sample = _GenerationStore(sample_bytes, timeout_s)
+        self._others = _GenerationStore(bytes_max - sample_bytes, timeout_s)
+
+    @property
+    def byte_count(self) -> int:
+        return self._sample.byte_count + self._others.byte_count
+
+    def add_request(self, request: AnsweredRequest, now_s: float) -> None:
+        self._select_store(request.id).add_request(request, now_s)
+
+    def evict_expired(self, now_s: float) -> None:
+        self._sample.evict_expired(now_s)
+        self._others.evict_expired(now_s)
+
+    def find_requests(self, request_id: str) -> list[AnsweredRequest]:
+        """Return the requests with `request_id`, newest first."""
+        return self._select_store(request_id).find_requests(request_id)
+
+    def _select_store(self, request_id: str) -> _GenerationStore:
+        is_sampled = zlib.crc32(request_id.encode()) % _SAMPLED_ID_INTERVAL == 0
+        return self._sample if is_sampled else self._others
