@@ -37,7 +37,7 @@ async def measure_close(directory, variants, founder_index=None):
     updates += [(founder_index, 0, int(SCORE_MAX))] if founder_index else []
     async with fleet.session:
         round_number, version = await fleet.get_open_round()
-        pointer = await fleet.create_client("reader").read_current_model()
+        pointer = await fleet.create_client("box-0-0").read_current_model()
         _, content = await fleet.send_request("GET", f"/v1/models/{pointer.digest}")
         model = fleet.model.read_architecture(content)
         for index, variant, score in updates:
@@ -51,6 +51,8 @@ async def measure_close(directory, variants, founder_index=None):
                 await fleet.send_upload(
                     fleet.create_upload(f"box-{index}-{member}", round_number, version, payload)
                 )
+        while not (await fleet.create_client("box-0-0").read_current_model()).error_rates:
+            await asyncio.sleep(0.2)  # the replica is still measuring a published model
         started_s = time.monotonic()
         manifest = await fleet.decide_round(round_number, timeout_s=600)
     if len({update.variant for update in manifest.updates}) < len(updates):

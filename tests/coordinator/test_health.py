@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from mirabel.common.errors import OperationError
-from mirabel.coordinator import health
+from mirabel.coordinator import health, round_timer
 from mirabel.coordinator.aggregation import ModelAggregator
 from mirabel.coordinator.api.peer_client import PeerClient
 from mirabel.coordinator.consensus.sqlite_store import SqliteStore
@@ -79,8 +79,10 @@ async def test_health_and_status_say_why_no_round_can_commit(tmp_path, monkeypat
 async def test_an_error_in_a_close_shows_in_the_status_and_commands_still_work(
     tmp_path, monkeypatch, method
 ):
+    attempts = []
     with monkeypatch.context() as patch:
-        patch.setattr(ModelAggregator, method, lambda *_: [][0])
+        patch.setattr(round_timer, "ERROR_BACKOFF_RANGE_S", (1000, 1000))
+        patch.setattr(ModelAggregator, method, lambda *_: attempts.append(0) or [][0])
         async with run_embedded_replica(tmp_path) as replica:
             await replica.send_upload(replica.create_upload("box-a"))
             with pytest.raises((AssertionError, TimeoutError)):
@@ -88,6 +90,7 @@ async def test_an_error_in_a_close_shows_in_the_status_and_commands_still_work(
             await wait_for_health(replica, 503, "cannot close round 1: IndexError")
             with pytest.raises(OperationError, match=r"no round can commit.*IndexError"):
                 await asyncio.to_thread(invoke_command, "status", "--data-dir", tmp_path)
+            assert len(attempts) <= 3  # the close, and the gate's preparation for two heads
             state = await asyncio.to_thread(replica.operator.roll_back, 1)
             await wait_for_health(replica, 200)
             patch.undo()

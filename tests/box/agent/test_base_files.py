@@ -1,5 +1,7 @@
 """A box downloads, verifies and stores the base weights of a model that trains scales once."""
 
+import os
+
 import pytest
 
 from mirabel.box.agent.byte_budget import ByteBudget
@@ -55,16 +57,21 @@ async def test_a_base_is_downloaded_and_hashed_once_and_kept_while_a_file_names_
     assert list_bases(box) == {second}
 
 
-async def test_a_new_version_does_not_restart_the_download_of_its_base(box, fleet):
+async def test_a_new_version_does_not_restart_the_download_of_its_base(box, fleet, caplog):
     path = f"/v1/models/{publish_seed(fleet, 1)}"
     for replica in fleet.replicas:
         replica.cut_after_bytes = len(fleet.files[path]) // 8
     await box.boot()
-    while not box.get_version():
-        await wait_until_async(lambda: fleet.list_paths(path))
-        fleet.commit_version()
-        await box.wait_for_requests("/v1/reports", 1)
-    assert len(fleet.list_paths(path)) <= 9
+    await wait_until_async(lambda: len(fleet.list_paths(path)) >= 3)
+    content = fleet.files.pop(path)
+    await wait_until_async(lambda: "model_install_failed" in caplog.messages)
+    fleet.commit_version()
+    await wait_until_async(lambda: fleet.list_paths(f"/v1/models/{fleet.pointers[-1].digest}"))
+    fleet.files[path] = content
+    await box.wait_for_version(3)
+
+    expected_bytes = len(content) + 2 * len(fleet.get_model_bytes(3))
+    assert sum(replica.transferred_bytes for replica in fleet.replicas) == expected_bytes
 
 
 async def test_the_byte_budget_reserves_room_for_a_version_and_not_for_its_base(
@@ -92,9 +99,16 @@ async def test_a_corrupt_base_is_never_served_and_is_replaced(box, fleet, tmp_pa
     await box.wait_for_version(2)
     assert compute_digest(path.read_bytes()) == path.stem
 
+    await box.wait_for_version(fleet.commit_version().version)
+    status = path.stat()
     corrupt_file(path)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))  # so the agent does not notice
     loader, announcement = ModelLoader(MODEL, box.state), box.state.get_announcement()
     with pytest.raises(InvalidModelError, match="corrupt"):
         loader._read_models(announcement)
     await box.wait_for_version(fleet.commit_version().version)
     assert loader._read_models(box.state.get_announcement()).model.trains_scales
+
+    await box.wait_for_version(fleet.commit_version().version)
+    path.unlink()  # the server keeps its copy
+    assert loader._read_models(box.state.get_announcement()).version == 5

@@ -197,6 +197,26 @@ async def test_box_catches_up_by_the_cheaper_of_deltas_and_the_newest_model(
     assert len(fleet.list_paths("/v1/models/")) == 1 + model_count
 
 
+async def test_box_uses_a_delta_after_many_versions_that_left_its_model_alone(box, fleet):
+    await install_first_version(box)
+    for _ in range(DELTA_COUNT_MAX + 1):
+        fleet.commit_version({1: 0})
+    fleet.commit_version()
+    await box.boot()
+    await box.wait_for_version(DELTA_COUNT_MAX + 3)
+    assert (len(fleet.list_paths("/v1/deltas/")), len(fleet.list_paths("/v1/models/"))) == (1, 1)
+
+
+async def test_box_rebuilds_a_variant_that_is_older_than_its_copy_of_the_parent(box, fleet):
+    await box.boot()
+    for parent in (0, 1, 1):
+        await box.wait_for_version(fleet.commit_version({1: parent}).version)
+    model_count = len(fleet.list_paths("/v1/models/"))
+    await box.wait_for_version(fleet.commit_version({1: 1}, assigned_variant=1).version, 1)
+    assert len(fleet.list_paths("/v1/deltas/")) == 4
+    assert len(fleet.list_paths("/v1/models/")) == model_count
+
+
 @pytest.mark.parametrize("fault", ["pruned", "malformed", "wrong_step", "corrupt_base"])
 async def test_unusable_delta_falls_back_to_the_full_model(box, fleet, fault):
     await box.boot()

@@ -13,6 +13,7 @@ from mirabel.coordinator import guidance
 from mirabel.coordinator.consensus.membership import bootstrap_replica
 from mirabel.coordinator.node import HEARTBEAT_INTERVAL_S
 from mirabel.coordinator.protocol import formats
+from mirabel.coordinator.storage.blobs import BlobStore
 from mirabel.learning.datasets.datasets import write_dataset
 from mirabel.learning.exchange.deltas import apply_delta
 from mirabel.learning.exchange.updates import create_random_update
@@ -108,6 +109,19 @@ async def test_versions_share_a_base_through_publishes_rollbacks_and_a_restore(r
     assert count_bases(replica) == 2
 
 
+async def test_a_commit_and_a_rollback_do_not_read_the_base(replica, monkeypatch):
+    await publish_seed(replica, 2)
+    await train_scales(replica)
+    kinds, read_blob = [], BlobStore.read_blob
+    monkeypatch.setattr(
+        BlobStore, "read_blob", lambda self, key: kinds.append(key.kind) or read_blob(self, key)
+    )
+    await train_scales(replica)
+    await run_command(replica, "rollback", 2)
+    assert "model" in kinds
+    assert "base" not in kinds
+
+
 async def test_uploads_are_paced_by_the_size_of_the_current_model(replica, monkeypatch):
     async def read_lead_s():
         return (await send_report(replica, "box-b", model_format=3)).upload_lead_s
@@ -121,7 +135,8 @@ async def test_uploads_are_paced_by_the_size_of_the_current_model(replica, monke
     await wait_until_async(has_short_lead)
 
 
-async def test_version_1_may_be_anchored(replica):
+async def test_version_1_may_be_anchored_before_every_replica_has_started(replica, monkeypatch):
+    monkeypatch.setattr(formats.FormatRegister, "announce_support", lambda *_: asyncio.sleep(0))
     await replica.stop()
     shutil.rmtree(replica.config.data_dir)
     replica.config.data_dir.mkdir()
@@ -152,6 +167,7 @@ async def test_no_model_is_anchored_while_a_node_runs_an_older_release(replica, 
     round_number, _ = await replica.get_open_round()
     with pytest.raises(RefusedError):
         await replica.send_upload(replica.create_upload("box-c", round_number, 3))
+    await run_command(replica, "rollback", 4)  # box-c is no worse off
     await run_command(replica, "rollback", 3)
     with pytest.raises(OperationError, match=r"anchored.*cannot load: box-c"):
         await run_command(replica, "rollback", 4)

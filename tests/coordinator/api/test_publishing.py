@@ -173,6 +173,7 @@ async def test_new_gate_data_applies_to_the_next_round_and_outlives_a_restart(re
     write_dataset(tmp_path / "other.npz", replace(spec, tasks=(TaskSpec("seats", 4),)), data)
     with pytest.raises(OperationError, match="no label for any"):
         await run_command(replica, "gate-data", tmp_path / "other.npz")
+    assert not list(replica.config.data_dir.glob("blobs/*.dataset"))
 
     result = await run_command(replica, "gate-data", tmp_path / "gate.npz")
     await replica.stop()

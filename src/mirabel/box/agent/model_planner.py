@@ -125,13 +125,10 @@ class ModelPlanner:
         An integer is a version whose pointer the caller must add to `pointers` first.
         """
         files = {file.digest: file for file in sorted(self.files) if file != target}
-        versions = [file.version for file in files.values()]
         digest, version = target.digest, target.version
         digests: list[str] = []
         while digest not in files:
-            if not files or version <= max(min(versions), target.version - DELTA_COUNT_MAX):
-                return None
-            if target.version - max(versions) > DELTA_COUNT_MAX:
+            if not files or version <= max(0, target.version - DELTA_COUNT_MAX):
                 return None
             if version not in pointers:
                 return version
