@@ -207,17 +207,17 @@ def test_connection_limit_evicts_idle_connections_and_never_busy_ones(tmp_path):
         ]
 
 
-def test_listen_queue_joins_the_event_loop_within_a_few_iterations():
-    pool, iteration_count = Mock(connections=(), settings=ServerSettings()), 1
+def test_listen_queue_is_read_without_a_pause_while_its_requests_can_be_answered():
+    pool = Mock(connections=(), settings=ServerSettings())
     with socket.create_server(("127.0.0.1", 0), backlog=600) as listener, ExitStack() as stack:
         for _ in range(400):
             stack.enter_context(socket.create_connection(listener.getsockname()))
         pool.add_connection.side_effect = lambda client: client.close() or Mock()
-        Acceptor(listener, pool).accept_connections()
-        while pool.add_connection.call_count < 400:
-            pool.loop.defer.call_args.args[0]()
-            iteration_count += 1
-    assert iteration_count <= 3
+        acceptor = Acceptor(listener, pool, deadline_s=60)
+        acceptor.accept_connections()
+        while acceptor.resume_at_s <= time.monotonic():
+            acceptor.accept_connections()
+    assert pool.add_connection.call_count == 400
 
 
 def test_buffer_limit_evicts_the_oldest_incomplete_request(tmp_path):

@@ -205,12 +205,18 @@ def test_decoding_large_json_bodies_does_not_make_an_admitted_request_late(tmp_p
     request = encode_request(INFER_PATH, body)
     with run_server_process(tmp_path, device="metered", spec=spec) as server:
         clients = [server.connect() for _ in range(8)]
+        admitted = server.connect()
         for _ in range(3):
             for client in clients:
                 client.socket.sendall(request[:-1])
             time.sleep(0.2)
+            offered_count = server.shared_state.offered[0]
+            admitted.socket.sendall(encode_inference(np.ones((1, 800, 800), np.uint8)))
+            while server.shared_state.offered[0] == offered_count:
+                time.sleep(0.001)
             for client in clients:
                 client.socket.sendall(request[-1:])
+            assert admitted.read_reply().status == 200
             assert {client.read_reply().status for client in clients} <= {200, 503}
 
 
@@ -357,3 +363,18 @@ def test_new_request_overtakes_the_listen_queue_of_a_pause(tmp_path):
         assert newest.read_reply().status == 200
         counts = [b'offered_rows_total{task="crowding"} 1' in c.read_reply().body for c in clients]
         assert sum(counts) > 350
+
+
+@pytest.mark.cluster
+def test_requests_that_arrive_after_a_pause_overtake_its_expired_connections(tmp_path):
+    with run_server_process(tmp_path, deadline_ms=300) as server:
+        established = server.connect()
+        assert established.send_request(encode_inference(IMAGE)).status == 200
+        with server.pause(0.35):
+            clients = [server.connect() for _ in range(200)]
+            for client in clients:
+                client.socket.sendall(encode_inference(IMAGE))
+        wait_until(lambda: server.shared_state.refused[0] > 8)
+        assert established.send_request(encode_inference(IMAGE)).status == 200
+        assert server.shared_state.refused[0] < 150
+        assert {client.read_reply().status for client in clients} == {503}

@@ -3,10 +3,13 @@
 import errno
 import fcntl
 import logging
+import math
 import os
 import resource
 import select
 import socket
+import struct
+import time
 
 from mirabel.box.serving.connection import ConnectionPool
 from mirabel.box.serving.http import HttpError
@@ -16,6 +19,9 @@ logger = logging.getLogger(__name__)
 # Per iteration of the event loop. Accepting costs about a tenth of answering a first request.
 _ACCEPT_COUNT_MAX = 256
 _READ_COUNT_MAX = 8
+# Between two reads of connections that are already late, which then take a few per cent of a core.
+_EXPIRED_INTERVAL_S = 0.025
+_LAST_DATA_RECEIVED = struct.Struct("52xI")  # tcpi_last_data_recv in struct tcp_info, in ms
 # Connections over the limit stay open until the client has read their refusal, up to this many.
 _REFUSED_CONNECTION_COUNT_MAX = 64
 _RESERVED_DESCRIPTOR_COUNT = 128
@@ -25,15 +31,17 @@ class Acceptor:
     """After a pause, the listen queue holds thousands of requests that have already expired.
 
     Taking them in order would make new requests late too, so the whole queue is accepted quickly
-    and the newest connections are read first. The others join the event loop's queue, where they
-    get the same share as established connections.
+    and the newest connections are read first. The others stay out of the event loop's queue,
+    and a few are read in each of its iterations, or more slowly once they are late anyway.
     """
 
-    def __init__(self, listener: socket.socket, pool: ConnectionPool) -> None:
+    def __init__(self, listener: socket.socket, pool: ConnectionPool, deadline_s: float) -> None:
+        self.resume_at_s = math.inf  # when to call `accept_connections` again
+        self._deadline_s = deadline_s
         self._listener: socket.socket | None = listener
         self._pool = pool
         self._waiting: list[tuple[socket.socket, HttpError | None]] = []
-        self._is_deferred = False
+        self._expired_read_at_s = -math.inf
         descriptor_count_max, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._count_max = min(
             pool.settings.connection_count_max, descriptor_count_max - _RESERVED_DESCRIPTOR_COUNT
@@ -47,18 +55,27 @@ class Acceptor:
 
     def accept_connections(self) -> None:
         """Also call this periodically: no event follows a failure such as ENFILE."""
-        is_drained = self._accept_queue()
-        start_count = _ACCEPT_COUNT_MAX if is_drained else _READ_COUNT_MAX
-        for index in range(min(len(self._waiting), start_count)):
-            client, refusal = self._waiting.pop()
+        is_drained, now_s = self._accept_queue(), time.monotonic()
+        may_read_expired = now_s >= self._expired_read_at_s
+        self.resume_at_s = now_s
+        for _ in range(min(len(self._waiting), _READ_COUNT_MAX)):
+            client, refusal = self._waiting[-1]
+            if _measure_input_age(client) > self._deadline_s:
+                if may_read_expired:
+                    self._expired_read_at_s = now_s + _EXPIRED_INTERVAL_S
+                self.resume_at_s = self._expired_read_at_s
+                if not may_read_expired:
+                    break
+            self._waiting.pop()
             connection = self._pool.add_connection(client)
             if refusal is not None:
                 connection.refuse(refusal)
-            elif index < _READ_COUNT_MAX:
+            else:
                 connection.handle_events(select.EPOLLIN)  # the request has usually arrived
-        if (self._waiting or not is_drained) and not self._is_deferred:
-            self._is_deferred = True
-            self._pool.loop.defer(self._resume)
+        if not is_drained:
+            self.resume_at_s = now_s
+        elif not self._waiting:
+            self.resume_at_s = math.inf
 
     def stop_listening(self) -> None:
         self.accept_connections()
@@ -92,6 +109,8 @@ class Acceptor:
         else:
             client.close()
 
-    def _resume(self) -> None:
-        self._is_deferred = False
-        self.accept_connections()
+
+def _measure_input_age(client: socket.socket) -> float:
+    """Return the time since `client` last received data, or was connected."""
+    info = client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECEIVED.size)
+    return float(_LAST_DATA_RECEIVED.unpack(info)[0]) / 1000

@@ -53,10 +53,6 @@ class EventLoop:
         """Run `callback` in a later iteration. Each iteration runs one."""
         self._deferred.append(callback)
 
-    def count_events(self) -> int:
-        """Return how many polled events still wait for their handlers."""
-        return len(self._events)
-
     def wait(self, wake_at_s: float, defers_input: bool) -> None:
         """Wait for `wake_at_s`, or for input unless `defers_input`."""
         if not self._events:

@@ -1,6 +1,7 @@
 """The HTTP side of the server, as one object for its main loop."""
 
 import functools
+import math
 import socket
 import ssl
 
@@ -49,12 +50,13 @@ class HttpFrontend:
         heads = HeadCache(router.route_request, settings.header_bytes_max)
         self.jobs = JobRunner(engine.get_slack_s, settings.buffered_bytes_max)
         self.pool = ConnectionPool(loop, clock, heads, self.jobs, settings, tls_context)
-        self.acceptor = Acceptor(listener, self.pool)
+        self.acceptor = Acceptor(listener, self.pool, deadline_s)
 
     def has_unfinished_work(self) -> bool:
         """Return whether an exit now would lose a reply, a label or a stored frame."""
         is_writing = self._frames is not None and self._frames.is_busy
-        return bool(self.pool.blocked_connections or self.jobs.job_count or is_writing)
+        is_reading = self.jobs.job_count or self.acceptor.resume_at_s < math.inf
+        return bool(self.pool.blocked_connections or is_reading or is_writing)
 
     def enforce_timeouts(self, now_s: float) -> None:
         self.pool.check_timeouts(now_s)

@@ -171,6 +171,7 @@ class _Server:
         signal.signal(signal.SIGTERM, self._handle_signal)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGTERM})
         engine, pool, loop = self._engine, self._pool, self._loop
+        acceptor = self._frontend.acceptor
         while True:
             jobs_at_s = self._jobs.run_jobs()
             now_s = time.monotonic()
@@ -178,9 +179,12 @@ class _Server:
             wake_at_s, defers_input = engine.plan_wait(
                 now_s > prompt_until_s, self._jobs.job_count, loop.busy_since_s, now_s
             )
-            loop.wait(min(wake_at_s, jobs_at_s, self._check_at_s), defers_input)
+            wake_at_s = min(wake_at_s, jobs_at_s, acceptor.resume_at_s, self._check_at_s)
+            loop.wait(wake_at_s, defers_input)
             engine.record_wake(time.monotonic())
             loop.handle_events()
+            if time.monotonic() >= acceptor.resume_at_s:
+                acceptor.accept_connections()
             now_s = time.monotonic()
             if engine.next_loaded is not None:
                 self._try_swap(now_s)
