@@ -3,7 +3,7 @@
     taskset -c 0-1 python benchmarks/serving/cpu_shortage.py
 
 The server gets the first core and the client the second. After 2 s of normal traffic the shortage
-begins, and its first second is not counted. The last column is for 10 to 12 s after its end.
+begins, and its first second is not counted. The last column is for 2 to 4 s after its end.
 The `slow` model takes 20 ms of CPU time a row on the native device.
 """
 
@@ -30,7 +30,7 @@ from mirabel.harness.load.client import Endpoint, HttpClient
 
 DEADLINE_S = 0.15
 WARM_UP_S = 2
-RECOVERY_S = (10, 12)
+RECOVERY_S = (2, 4)
 SLOW_ROW_S = 0.02
 BUSY_PROCESS_COUNT = 16
 NOBODY_ID = 65534

@@ -228,6 +228,29 @@ def test_target_latency_makes_a_quiet_box_batch():
     assert np.percentile(outcomes.latencies_s, 99) < 0.095
 
 
+def test_box_with_a_target_starts_fewer_batches_while_its_timers_are_late():
+    arrivals = draw_arrivals(SURGE, 30)
+    idle = simulate_box(*arrivals, target_latency_ms=90)
+    loaded = simulate_box(*arrivals, target_latency_ms=90, get_resume_time=lambda s: s + 0.001)
+    assert loaded.batch_count < 0.8 * idle.batch_count
+    assert loaded.get_refused_fraction() < 0.45
+    assert len(loaded.list_late_arrivals()) == 0
+
+
+def test_box_on_a_crowded_host_serves_in_full_two_seconds_after_the_crowding():
+    def set_lateness_floor(server, now_s):
+        server.core.host.lateness_floor_s = 0.0004
+
+    outcomes = simulate_box(
+        *draw_arrivals(SURGE, 12),
+        on_tick=set_lateness_floor,
+        target_latency_ms=90,
+        get_resume_time=lambda time_s: time_s + (0.01 if 3 < time_s < 6 else 0.0001),
+    )
+    assert outcomes.get_refused_fraction(abs(outcomes.arrivals_s - 5) < 1) > 0.5
+    assert outcomes.get_refused_fraction(outcomes.arrivals_s > 8) < 0.005
+
+
 @pytest.mark.parametrize("queued_s", [0.0, 0.06])
 def test_stall_in_the_run_queue_makes_a_box_sleep_and_a_stop_makes_it_watch_the_clock(queued_s):
     core = ServingCore(ServingSettings(), DEADLINE_S, LatencyModel(0.01, 0.002), lambda: queued_s)

@@ -40,6 +40,7 @@ _OVERHEAD_MIN_S = 0.001
 _HEADROOM_FRACTION = 0.1
 # A wait costs the rows of its own duration, and as many again through the small batches after it.
 _LEAD_FACTOR = 2.0
+_BATCH_INTERVAL_FACTOR_MAX = 3.0  # of the target latency; without one, the headroom is the limit
 # Input is refused undecoded at the second fraction of the deadline. A saturated loop uses the
 # first, which keeps the backlog in its sockets short.
 SATURATED_FRACTION, _STALE_FRACTION = 0.3, 0.75
@@ -87,6 +88,8 @@ class ServingCore(Generic[R]):
         self._may_wait = settings.batching == "lazy"
         self._deadline_s = self._timeout_min_s = deadline_s
         self._batch_rows_max = settings.batch_rows_max
+        headroom_s = _HEADROOM_FRACTION * deadline_s
+        self._interval_max_s = _BATCH_INTERVAL_FACTOR_MAX * self._target_s or headroom_s
         overhead_s = max(latency.calibrated_overhead_s, _OVERHEAD_MIN_S)
         self._full_batch_cost = _BATCH_OVERHEADS_MAX * overhead_s / latency.calibrated_row_s
 
@@ -106,6 +109,7 @@ class ServingCore(Generic[R]):
         self._reserved_until_s = -math.inf  # heavy routes are refused, so that training runs
         # As planned by the last wait: when the loop runs again, and when it reads input.
         self._wake_at_s = self._read_at_s = math.inf
+        self._is_deferring = False
 
     def submit(
         self,
@@ -145,9 +149,15 @@ class ServingCore(Generic[R]):
         if finish_s > due_s or row_count > self._batch_rows_max:
             return self._refuse_rows("deadline", cost, now_s)
         route = task_indices[0] if len(task_indices) == 1 else ALL_TASKS_ROUTE
-        wait_s = finish_s - arrival_s - cost * latency.row_s
-        lacks_slack = (plan or self._running) and finish_s + self._slack_fraction * wait_s > due_s
-        if (lacks_slack or now_s < self._reserved_until_s) and arrivals.is_heavy(route):
+        slack_s = 0.0
+        if self._resume_at_s > self._free_at_s:  # a paced batch must hold the later arrivals too
+            utilization = min(1.0, arrivals.rows_per_s * latency.row_s)
+            slack_s = utilization * (max(self._resume_at_s, now_s) - arrival_s)
+        elif plan or self._running:
+            slack_s = self._slack_fraction * (finish_s - arrival_s - cost * latency.row_s)
+        if (finish_s + slack_s > due_s or now_s < self._reserved_until_s) and arrivals.is_heavy(
+            route
+        ):
             return self._refuse_rows("overload", cost, now_s)
 
         if last is None:
@@ -175,8 +185,9 @@ class ServingCore(Generic[R]):
             self._waiting_since_s = min(self._waiting_since_s, now_s)
         if until_s == math.inf and not self._running and now_s < self._resume_at_s:
             until_s = self._resume_at_s
-        is_saving_cpu = (self.is_lazy or host.is_contended) and not host.is_stopping
-        defers_input = may_defer_input and is_saving_cpu and now_s < until_s < math.inf
+        is_saving_cpu = self.is_lazy or host.is_contended or self._resume_at_s > self._free_at_s
+        may_defer_input = may_defer_input and is_saving_cpu and not host.is_stopping
+        defers_input = may_defer_input and now_s < until_s < math.inf
         if defers_input:
             until_s = min(until_s, now_s + _READ_INTERVAL_FRACTION * self._timeout_min_s)
         elif host.is_stopping:
@@ -186,11 +197,15 @@ class ServingCore(Generic[R]):
                 self._update_estimates(now_s)
         self._wake_at_s = until_s if until_s > now_s else now_s
         self._read_at_s = until_s if defers_input else now_s
+        self._is_deferring = defers_input
         return Wait(until_s, defers_input)
 
     def record_wake(self, now_s: float) -> None:
         planned_s, self._wake_at_s = self._wake_at_s, now_s
-        if (delay_s := now_s - planned_s) > self.host.stall_min_s:
+        delay_s, was_deferring, self._is_deferring = now_s - planned_s, self._is_deferring, False
+        if was_deferring and delay_s > 0:
+            self.host.record_lateness(delay_s, now_s)
+        if delay_s > self.host.stall_min_s:
             self._record_stall(planned_s, now_s)
             self._stalled_s += delay_s
 
@@ -214,8 +229,8 @@ class ServingCore(Generic[R]):
         self._queued_cost = self._queued_cost - batch.cost if plan else 0.0
         self._needs_probe, self._stalled_s = False, 0.0
         self._free_at_s = now_s + latency.predict_duration(batch.cost)
-        if self._target_s and self.host.is_contended and not plan:
-            self._resume_at_s = now_s + self.host.margin_s
+        if not plan:
+            self._resume_at_s = now_s + min(self.host.get_batch_interval(), self._interval_max_s)
         requests = [entry.request for entry in batch.entries]
         is_mixed = 0 < stable_count < len(requests)
         return Batch(

@@ -1,6 +1,7 @@
 """The margin that a box leaves for stalls, from the stalls that it has just had.
 
-The only state is the stalls of the last `_MEMORY_S`, so nothing outlasts its cause by more.
+The only state is the stalls of the last `_MEMORY_S` and the recent lateness of timers, so nothing
+outlasts its cause for long.
 """
 
 import math
@@ -14,6 +15,11 @@ _MEMORY_S = 1.25  # covers a stall that recurs every second
 _GUARD_FRACTION = 0.04  # the margin exceeds the longest stall by this much
 _MARGIN_FRACTION_MAX = 0.75
 _LONG_STALL_FRACTION = 0.3
+_QUEUE_TAIL_FACTOR = 1.3  # the next wait in a run queue may well be longer than the last ones
+# The mean lateness of a timer measures the load on the CPU. One stall barely moves it.
+_LATENESS_MAX_S = 0.004
+_LATENESS_RISE_S, _LATENESS_FALL_S = 0.4, 1.0  # time constants
+_PACING_FACTOR = 160.0  # from that mean to the interval between batches
 
 
 class _Stall(NamedTuple):
@@ -27,18 +33,23 @@ class HostModel:
         self,
         margin_min_s: float,
         deadline_s: float,
-        ignores_single_stall: bool,
+        is_shared: bool,
         measure_queue_wait: Callable[[], float],
     ) -> None:
-        """`measure_queue_wait` returns the time spent in the run queue since its last call."""
+        """`measure_queue_wait` returns the time spent in the run queue since its last call.
+
+        Timing stops costs CPU time, so with `is_shared` that needs long stops that have recurred.
+        """
         self.margin_s = self._margin_min_s = min(margin_min_s, deadline_s / 3)
         self.guard_s = _GUARD_FRACTION * deadline_s
         # Shorter delays cannot raise the margin, so callers need not record them.
         self.stall_min_s = max(self.guard_s, self.margin_s - self.guard_s)
-        # The last stall was spent in the run queue, or else stalls are long or frequent.
+        # The last stall was spent in the run queue, or else the process was stopped.
         self.is_contended = self.is_stopping = False
+        self.lateness_floor_s = 0.0  # the mean lateness of a timer on a CPU that is not overloaded
+        self._lateness_s, self._woken_at_s = 0.0, -math.inf
         self._deadline_s = deadline_s
-        self._ignores_single_stall = ignores_single_stall
+        self._is_shared = is_shared
         self._measure_queue_wait = measure_queue_wait
         self._stalls = deque[_Stall]()
         self._was_queued = False
@@ -55,15 +66,29 @@ class HostModel:
             stalls.append(_Stall(start_s, end_s, stalls[-1].end_s if stalls else -math.inf))
             self._was_queued = self._measure_queue_wait() > (end_s - start_s) / 2
 
+    def record_lateness(self, lateness_s: float, now_s: float) -> None:
+        elapsed_s, self._woken_at_s = now_s - self._woken_at_s, now_s
+        excess_s = min(lateness_s - self.lateness_floor_s, _LATENESS_MAX_S)
+        is_rising = excess_s > self._lateness_s
+        gain = min(1.0, elapsed_s / (_LATENESS_RISE_S if is_rising else _LATENESS_FALL_S))
+        self._lateness_s += gain * (excess_s - self._lateness_s)
+
+    def get_batch_interval(self) -> float:
+        """Return how far apart batches should start, so that the load on the CPU falls."""
+        if self.is_stopping:
+            return 0.0
+        return max(_PACING_FACTOR * self._lateness_s, self.margin_s * self.is_contended)
+
     def update_margin(self, row_duration_s: float, now_s: float) -> None:
         """The margin always leaves an idle box the time for one row of `row_duration_s`."""
         self._forget_stalls(now_s)
         stalls, deadline_s = self._stalls, self._deadline_s
         recurred = [stall for stall in stalls if stall.previous_end_s > -math.inf]
-        if not (recurred if self._ignores_single_stall else stalls):
+        if not stalls or (self._is_shared and not recurred and not self._was_queued):
             self.margin_s, self.is_contended, self.is_stopping = self._margin_min_s, False, False
             return
-        margin_s = max(stall.end_s - stall.start_s for stall in stalls) + self.guard_s
+        stall_s = max(stall.end_s - stall.start_s for stall in stalls)
+        margin_s = stall_s * (_QUEUE_TAIL_FACTOR if self._was_queued else 1.0) + self.guard_s
         margin_max_s = deadline_s - row_duration_s - self.guard_s
         margin_s = min(margin_s, margin_max_s, _MARGIN_FRACTION_MAX * deadline_s)
         self.margin_s = max(margin_s, self._margin_min_s)
@@ -73,7 +98,7 @@ class HostModel:
             self._period_s = min(max(period_s, self.margin_s + row_duration_s), deadline_s)
             run_s = min(stall.start_s - stall.previous_end_s for stall in recurred)
             self._running_until_s = stalls[-1].end_s + min(run_s, period_s - self.margin_s)
-        is_severe = margin_s > _LONG_STALL_FRACTION * deadline_s or self._period_s < deadline_s
+        is_severe = not self._is_shared or margin_s > _LONG_STALL_FRACTION * deadline_s
         self.is_contended, self.is_stopping = self._was_queued, is_severe and not self._was_queued
 
     def compute_margin(self, deadline_s: float, now_s: float) -> float:

@@ -10,6 +10,7 @@ from mirabel.box.serving.batches import BatchResult, Inference, LoadedModel, cre
 from mirabel.box.serving.device import Device
 from mirabel.box.serving.inputs import get_cpu_slowdown
 from mirabel.box.serving.metrics import ServingCounters
+from mirabel.box.serving.priority import get_lateness_floor
 from mirabel.box.shared_state import SharedState
 from mirabel.scheduling.core import SATURATED_FRACTION, ServingCore, Wait
 
@@ -49,6 +50,7 @@ class InferenceEngine:
 
     def start_serving(self, core: ServingCore[Inference]) -> None:
         self.core = core
+        core.host.lateness_floor_s = get_lateness_floor()
         self.swap_model()
         if self.closed_reason == "no_model":
             self.closed_reason = None

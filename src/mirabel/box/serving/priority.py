@@ -17,6 +17,7 @@ _PRELOADED_BYTES_MAX = 16 << 20
 _SCHED_SETATTR_NUMBERS = {"x86_64": 314, "aarch64": 274}  # glibc has no wrapper before 2.41
 _SCHED_ATTR = struct.Struct("IIQiIQQQ")
 _TIME_SLICE_NS = 100_000
+_REAL_TIME_WAIT_S, _NORMAL_WAIT_S = 0.0004, 0.002
 _MCL_CURRENT = 1
 _MCL_ONFAULT = 4
 _libc = ctypes.CDLL(None)
@@ -43,6 +44,11 @@ def shorten_time_slice() -> None:
     if number := _SCHED_SETATTR_NUMBERS.get(platform.machine()):
         attributes = (os.SCHED_OTHER, 0, os.nice(0), 0, _TIME_SLICE_NS, 0, 0)
         _libc.syscall(number, 0, _SCHED_ATTR.pack(_SCHED_ATTR.size, *attributes), 0)
+
+
+def get_lateness_floor() -> float:
+    """Return the mean wait for a CPU that shows no overload: a normal thread waits for a slice."""
+    return _REAL_TIME_WAIT_S if os.sched_getscheduler(0) == os.SCHED_RR else _NORMAL_WAIT_S
 
 
 class RunQueueMeter:
