@@ -4,7 +4,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from mirabel.harness.checks.excuses import CAUSES, FIRST_SLOWDOWN_CAUSE, NO_CAUSE, Excuses
-from mirabel.harness.checks.findings import Finding, ViolationCounter
+from mirabel.harness.checks.findings import Finding, ViolationCounter, collect_violations
+from mirabel.harness.checks.throughput import check_throughput
 from mirabel.harness.history.events import (
     EventLog,
     Injection,
@@ -20,6 +21,7 @@ from mirabel.harness.history.requests import (
     Requests,
 )
 from mirabel.harness.history.run import RunInfo
+from mirabel.harness.history.timeline import Timeline
 
 _EXPECTED_FAILURES = (
     STATUS_NO_REPLY,
@@ -33,7 +35,8 @@ _EXPECTED_FAILURES = (
 class DeadlineChecker:
     def __init__(self, run: RunInfo, events: EventLog) -> None:
         self._run = run
-        self._excuses = Excuses(run, events.get_events(Injection))
+        self._injections = events.get_events(Injection)
+        self._excuses = Excuses(run, self._injections)
         manifests = [event.manifest for event in events.get_events(ManifestObservation)]
         self._committed_versions = np.array(
             sorted({1} | {item.version for item in manifests if item.status == "committed"})
@@ -62,12 +65,14 @@ class DeadlineChecker:
         counts = self._excused_counts[list(outcomes)].sum(axis=0)
         return {cause: int(counts[index]) for index, cause in enumerate(CAUSES) if counts[index]}
 
-    def build_finding(self) -> Finding:
+    def build_finding(self, timeline: Timeline) -> Finding:
         counters = (*self._unexcused.values(), self._unexpected, self._uncommitted)
         evidence = f"{self._request_count:,} requests"
         for cause, count in self.count_excused(*self._unexcused).items():
             evidence += f", {count:,} excused by a {cause}"
         violations = [item for counter in counters for item in counter.list_violations(self._run)]
+        cases = check_throughput(self._run, self._injections, timeline)
+        violations += collect_violations("P1", list(cases))
         return Finding("P1", evidence, violations, self._request_count > 0)
 
     def _observe_misses(self, requests: Requests, outcomes: NDArray[np.uint8]) -> None:

@@ -59,7 +59,7 @@ def check_run(directory: Path) -> CheckedRun:
         events=events,
         timeline=timeline,
         findings=[
-            deadlines.build_finding(),
+            deadlines.build_finding(timeline),
             check_commits(run, events),
             version_order.build_finding(),
             check_updates(run, events),

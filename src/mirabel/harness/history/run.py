@@ -25,6 +25,7 @@ class RunInfo(Message, frozen=True, kw_only=True):
     round_period_s: PositiveFloat
     shard_count: PositiveInt  # the number of request files that a complete history has
     device: Literal["metered", "native"] | None = None  # if the runner started the boxes
+    has_dedicated_devices: bool = False  # no box competes with others for its device
     format_version: int = FORMAT_VERSION
 
     @property

@@ -137,7 +137,12 @@ def _record_run(
     )
     shard_count = count_shards(workload, range(scenario.box_count))
     run = playback.describe_run(workload, options.policy, shard_count)
-    create_history(workload.directory, msgspec.structs.replace(run, device=options.device))
+    cores = assign_cores(os.sched_getaffinity(0), scenario.box_count, options.cores_per_box)
+    is_dedicated = cores.box_cores[0] != cores.shared_cores
+    if options.device == "metered":
+        is_dedicated = not policy[1].get(TARGET_LATENCY_KEY)
+    run = msgspec.structs.replace(run, device=options.device, has_dedicated_devices=is_dedicated)
+    create_history(workload.directory, run)
     partitions = Partitions(FleetLayout(cluster_directory), scenario.coordinator_count)
 
     console.print(

@@ -1,0 +1,41 @@
+import numpy as np
+import pytest
+
+from tests.support.histories import HistoryBuilder
+
+
+def count_violations(directory, phases, fault=None, task_indices=(0,), has_dedicated_devices=True):
+    """Each of `phases` lasts 5 s, and has the rates of answers and of refusals."""
+    history = HistoryBuilder(directory, has_dedicated_devices=has_dedicated_devices)
+    for index, rates in enumerate(phases):
+        for rate, status in zip(rates, (200, 503), strict=True):
+            times_s = 5 * index + np.linspace(0, 5, 5 * rate, endpoint=False)
+            for task_index in task_indices if rate and not index else (0,) * bool(rate):
+                history.add_requests(times_s, status=status, task_index=task_index)
+    if fault:
+        history.add_injection(*fault)
+    return history.count_violations("P1")
+
+
+@pytest.mark.parametrize(
+    ("phases", "fault", "expected"),
+    [
+        ([(100, 0), (170, 30), (125, 555)], None, {}),
+        ([(100, 0), (170, 30), (110, 570)], None, {"collapse": 1}),
+        ([(20, 0), (0, 400)], None, {"collapse": 1}),
+        ([(100, 0), (10, 90), (100, 0)], ("throttle", 5, 8), {}),
+        ([(100, 0), (80, 20), (100, 0)], ("pause", 4, 5), {"slow_recovery": 1}),
+        ([(100, 0), (170, 30), (170, 30)], ("pause", 8, 9), {}),
+        ([(100, 0), (0, 100), (100, 0)], ("crash", 4, 5), {}),
+    ],
+)
+def test_box_keeps_most_of_its_peak_and_recovers_in_time(tmp_path, phases, fault, expected):
+    assert count_violations(tmp_path, phases, fault) == expected
+
+
+def test_requests_for_all_tasks_do_not_raise_the_peak_of_one_task(tmp_path):
+    assert count_violations(tmp_path, [(170, 0), (170, 200)], task_indices=(0, 1)) == {}
+
+
+def test_boxes_that_compete_for_cores_are_not_judged(tmp_path):
+    assert count_violations(tmp_path, [(20, 0), (0, 400)], has_dedicated_devices=False) == {}
