@@ -71,6 +71,20 @@ def test_restore_keeps_weights_and_revocations_and_reuses_no_number(tmp_path, co
         shutil.rmtree(directory)
 
 
+def test_a_replica_that_is_restarted_after_a_restore_starts_from_the_backup(tmp_path):
+    with run_cluster(tmp_path, coordinator_count=1, box_count=0) as cluster:
+        client, (node,) = cluster.create_operator_client(), cluster.read_nodes().coordinators
+        invoke_command("backup", tmp_path / "fleet.zip", "--data-dir", tmp_path)
+        os.kill(node.pids[0], signal.SIGKILL)
+        wait_until(lambda: not cluster.read_nodes().get_node(node.id).pids)
+        shutil.rmtree(node.data_dir)
+        invoke_command(
+            "restore", tmp_path / "fleet.zip", "--data-dir", tmp_path, "--first-version", 50
+        )
+        invoke_command("restart", node.id, "--data-dir", tmp_path)
+        assert client.roll_back(1).model.version == 51
+
+
 def assert_damaged_backups_are_refused(backup_file, fleet_directory):
     truncated_file, altered_file = fleet_directory / "truncated", fleet_directory / "altered"
     truncated_file.write_bytes(backup_file.read_bytes()[:-100])

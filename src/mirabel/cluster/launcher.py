@@ -225,6 +225,12 @@ class Launcher:
         # with it, and hold its port and its data directory until they have exited.
         if not self._wait_for_exit([node], _EXIT_TIMEOUT_S):
             return f"{node_id} is still running as pid {node.pids[0]}"
+        # `restore` edits the file. With the earlier one, a replica would start a new fleet.
+        try:
+            config_class = type(self._configs[node_id])
+            self._configs[node_id] = read_toml(self._layout.get_config_file(node_id), config_class)
+        except InputError as error:
+            return str(error)
         self._fork_node(node)
         self._publish_nodes()
         return control.SUCCESS
