@@ -1,4 +1,4 @@
-"""Record and check clusters of 1, 3 and 5 replicas, and show that the checks can fail."""
+"""Record and check clusters under load and faults, and show that the checks can fail."""
 
 import argparse
 import asyncio
@@ -10,15 +10,29 @@ from collections import Counter
 from functools import partial
 from pathlib import Path
 
-from tools.promise_check import round_checks, serving_checks
+from tools.promise_check import model_checks, round_checks, serving_checks
 from tools.promise_check.evidence import Export, Result, read_exports, read_history
 from tools.promise_check.faults import FaultSchedule
 from tools.promise_check.history import History
+from tools.promise_check.model import TORCH_FACTORY
 from tools.promise_check.mutations import MUTATIONS
-from tools.promise_check.recorder import record_run
+from tools.promise_check.recorder import Stage, record_run
 
-REPLICA_COUNTS = {"1": 1, "3": 3, "5": 5, "tls": 3, "control": 1}
-# Stage "3" gets every fault. The others get this many, drawn from the seed.
+_TORCH = ("--model", TORCH_FACTORY, "--precision")
+_SCALES = ("--policy", "dpp,training.parameters=scales")
+STAGES = {
+    "1": Stage(1),
+    "3": Stage(has_every_fault=True),
+    "5": Stage(5),
+    "tls": Stage(options=("--tls",)),
+    "no-record": Stage(has_second_record=False, has_every_fault=True),
+    "torch": Stage(options=(*_TORCH, "fp32")),
+    "int8": Stage(options=(*_TORCH, "int8")),
+    "scales": Stage(options=(*_TORCH, "fp32", *_SCALES), has_second_record=False),
+    "scales-int8": Stage(options=(*_TORCH, "int8", *_SCALES)),
+    "control": Stage(1),
+}
+# A stage without every fault gets this many, drawn from the seed.
 SAMPLED_STEP_COUNT = 4
 CONTROL_RULES = {"P1 wrong_output", "P2 manifests_differ", "P2 version_decreased"}
 CONTROL_RULES |= {"P2 not_on_majority", "P3 version_decreased"}
@@ -27,7 +41,7 @@ _PRINTED_CASE_COUNT = 3
 
 def check_history(history: History, exports: dict[int, Export]) -> Result:
     result = Result()
-    for check in serving_checks.CHECKS + round_checks.CHECKS:
+    for check in serving_checks.CHECKS + round_checks.CHECKS + model_checks.CHECKS:
         check(history, exports, result)
     return result
 
@@ -35,10 +49,13 @@ def check_history(history: History, exports: dict[int, Export]) -> Result:
 async def run_faults(options: argparse.Namespace, stage: str, schedule: FaultSchedule) -> None:
     if stage == "control":
         return await schedule.run_negative_control()
-    names = [name for name in schedule.list_steps() if options.only in name] * options.repeats
-    random.Random(f"{options.seed} {stage}").shuffle(names)
-    is_complete = stage == "3" or options.every_fault
-    return await schedule.run_steps(names if is_complete else names[:SAMPLED_STEP_COUNT])
+    draw, names = random.Random(f"{options.seed} {stage}"), list(schedule.list_steps())
+    if not (STAGES[stage].has_every_fault or options.every_fault or options.only):
+        names = draw.sample(names, SAMPLED_STEP_COUNT)
+    names = [name for name in (*names, *schedule.list_model_steps()) if options.only in name]
+    names *= options.repeats
+    draw.shuffle(names)
+    return await schedule.run_steps(names)
 
 
 def list_missed_mutations(directory: Path, exports: dict[int, Export], original: Result) -> list:
@@ -56,7 +73,7 @@ def print_cases(title: str, cases: list[str]) -> None:
         print(f"    {case[:300]}")
 
 
-def report_stage(stage: str, directory: Path) -> bool:
+def report_stage(stage: str, directory: Path, plants_violations: bool) -> bool:
     """Print the result of one stage, and return whether it passed."""
     history, exports = read_history(directory), read_exports(directory)
     result = check_history(history, exports)
@@ -75,7 +92,7 @@ def report_stage(stage: str, directory: Path) -> bool:
             print(f"    by source: {', '.join(f'{key} {n}' for key, n in sources.items())}")
         for rule, cases in sorted(result.violations.items()):
             print_cases(f"VIOLATION {rule}", cases)
-        if result.violations or stage != "3":
+        if result.violations or not plants_violations:
             return not result.violations
         missed_rules = list_missed_mutations(directory, exports, result)
         print(f"  planted violations: {len(MUTATIONS) - len(missed_rules)} of {len(MUTATIONS)}")
@@ -89,7 +106,7 @@ def main() -> int:
     add_option = parser.add_argument
     add_option("--output-dir", type=Path, help="a stage that it already holds is only checked")
     add_option("--seed", type=int, default=random.randrange(10_000), help="default: random")
-    add_option("--stages", nargs="+", choices=REPLICA_COUNTS, default=list(REPLICA_COUNTS))
+    add_option("--stages", nargs="+", choices=STAGES, default=list(STAGES))
     add_option("--device", choices=("metered", "native"), default="metered", help="of the boxes")
     add_option("--every-fault", action="store_true", help="in every stage")
     add_option("--only", default="", metavar="TEXT", help="the faults whose names contain TEXT")
@@ -104,11 +121,12 @@ def main() -> int:
         directory = output_directory.absolute() / stage
         if not directory.exists():
             schedule = partial(run_faults, options, stage)
-            replica_count, tls = REPLICA_COUNTS[stage], stage == "tls"
             asyncio.run(
-                record_run(directory, replica_count, options.seed, schedule, tls, options.device)
+                record_run(directory, STAGES[stage], options.seed, schedule, options.device)
             )
-        has_passed &= report_stage(stage, directory)
+        has_passed &= report_stage(
+            stage, directory, STAGES[stage].has_every_fault and not options.only
+        )
         sys.stdout.flush()
     print("Passed." if has_passed else "FAILED.")
     return 0 if has_passed else 1

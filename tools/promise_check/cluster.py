@@ -5,12 +5,13 @@ import contextlib
 import errno
 import json
 import os
+import re
 import shutil
 import signal
 import ssl
 import sys
 import time
-from asyncio.subprocess import PIPE
+from asyncio.subprocess import DEVNULL, PIPE
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -96,11 +97,35 @@ class Cluster:
         self.get_node("coordinator-0")
         return [node_id for node_id in self._nodes if node_id.startswith(prefix)]
 
+    def list_files(self, node_id: str, pattern: str) -> list[Path]:
+        """Return the matches in the node's `data_dir` and its second record. "floor" is a box's."""
+        records = self.directory / "records"
+        if pattern == "floor":
+            return list(records.glob(f"{node_id}.floor"))
+        directories = Path(self.get_node(node_id)["data_dir"]), records / node_id
+        return [path for directory in directories for path in sorted(directory.glob(pattern))]
+
+    async def remove_second_records(self) -> None:
+        """Start again from empty disks, with the configuration that `init` writes by default."""
+        await self.stop()
+        for name in ("data", "records"):
+            await replace_directory(None, self.directory / name)
+        for path in self.directory.glob("nodes/*/config.toml"):
+            path.write_text(re.sub("(progress_dir|version_floor_file) = .*", "", path.read_text()))
+            if path.parent.name.startswith("coordinator"):
+                await (
+                    await asyncio.create_subprocess_exec(
+                        _EXECUTABLE, "bootstrap", path, stdout=DEVNULL
+                    )
+                ).wait()
+        await self.start()
+
     async def start(self, *options: object) -> None:
         arguments = map(str, ["up", "--data-dir", self.directory, *options])
         self._process = await asyncio.create_subprocess_exec(_EXECUTABLE, *arguments, stdout=PIPE)
-        if not await self._process.stdout.readline():
-            raise RecoveryError(f"`mirabel up` exited with status {await self._process.wait()}")
+        while not (line := await self._process.stdout.readline()).startswith(b"Ready"):
+            if not line:
+                raise RecoveryError(f"`mirabel up` exited with status {await self._process.wait()}")
         if "--tls" in options:
             self.tls_context.load_verify_locations(self.directory / "operator/ca.pem")
 
@@ -151,6 +176,9 @@ class Cluster:
 
     async def restart_node(self, fault: Fault, disk: str) -> None:
         await self.prepare_disk(fault, disk)
+        await self.start_node(fault)
+
+    async def start_node(self, fault: Fault) -> None:
         listening = asyncio.create_task(self.end_fault_when_listening(fault))
         command = await self.run_command("restart", fault.node_id, options=())
         if command.exit_status:

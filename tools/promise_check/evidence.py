@@ -1,7 +1,7 @@
 """A recorded run with its exported models, and the result of checking it."""
 
 from collections import defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import blake3
@@ -15,13 +15,18 @@ from tools.promise_check.history import History
 
 @dataclass
 class Export:
-    digest: str
+    digest: str  # of the stored file, which `export` folds if the model trains scales
+    content: str  # `compute_content_digest` of the exported file
+    is_int8: bool
     markers: np.ndarray  # the weights that only the check's own updates change
     probabilities: dict[str, np.ndarray]  # by task, for every image of the traffic
     variants: dict[int, "Export"] = field(default_factory=dict)  # only of a stable model
 
     def get_model(self, variant: int | None) -> "Export | None":
         return self if variant == 0 else self.variants.get(variant)
+
+    def list_models(self) -> dict[int, "Export"]:
+        return {0: self, **self.variants}
 
 
 @dataclass
@@ -38,18 +43,31 @@ def read_history(directory: Path) -> History:
     return msgspec.msgpack.decode((directory / "history.msgpack").read_bytes(), type=History)
 
 
+def read_export(path: Path, images: np.ndarray) -> Export:
+    content = path.read_bytes()
+    weights = safetensors.numpy.load(content)
+    if (stored_path := path.with_suffix(".stored")).exists():
+        stored = safetensors.numpy.load_file(stored_path)
+        if all(np.array_equal(stored[key], weights[key]) for key in stored.keys() & weights.keys()):
+            content = stored_path.read_bytes()
+    return Export(
+        blake3.blake3(content).hexdigest(),
+        model.compute_content_digest(weights),
+        model.INT8_TENSOR in weights,
+        model.get_markers(weights).copy(),
+        model.compute_probabilities(weights, images),
+    )
+
+
 def read_exports(directory: Path) -> dict[int, Export]:
     images, exports = model.generate_traffic_dataset()["images"], {}
+    by_inode: dict[int, Export] = {}
     # A version's stable model, "VERSION-0", sorts before its variants.
     for path in sorted((directory / "models").glob("*.safetensors")):
         version, variant = map(int, path.stem.split("-"))
-        content = path.read_bytes()
-        weights = safetensors.numpy.load(content)
-        export = Export(
-            blake3.blake3(content).hexdigest(),
-            weights[model.MARKER_TENSOR][0].copy(),
-            model.compute_probabilities(weights, images),
-        )
+        if (inode := path.stat().st_ino) not in by_inode:
+            by_inode[inode] = read_export(path, images)
+        export = replace(by_inode[inode], variants={})
         if variant:
             exports[version].variants[variant] = export
         else:

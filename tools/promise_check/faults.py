@@ -1,25 +1,35 @@
 """The fault schedule: one sequence for the coordinators, one for the boxes, one for a trainer."""
 
 import asyncio
+import itertools
 import random
 import signal
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 
+import safetensors
+import safetensors.numpy
+
+from tools.promise_check import model
 from tools.promise_check.cluster import (
     ROUND_PERIOD_S,
     Cluster,
+    RecoveryError,
     replace_directory,
     send_signal,
     wait_until,
 )
+from tools.promise_check.damage import BOX_FILES, REPLICA_FILES, damage_files
 from tools.promise_check.fleet_client import FleetClient
+from tools.promise_check.history import Fault
 from tools.promise_check.model import UPLOADER_IDS
 
 # This box gets only trainer faults, in pairs of slots in random order, which tests P5.
 ISOLATION_BOX_ID = "box-0000"
 ISOLATION_SLOT_S = 1.0
+CANARY_BOX_ID = "box-0001"
+_CANARY_TAG = "group=canary"
 _DISKS = ("kept", "empty", "old")
 
 
@@ -31,6 +41,7 @@ class FaultSchedule:
         self._minority_count = len(self._replica_ids) // 2
         self._box_ids = [item for item in cluster.list_node_ids("box") if item != ISOLATION_BOX_ID]
         self._box_lock, self._trainer_lock = asyncio.Lock(), asyncio.Lock()
+        self._box_files = itertools.cycle(self._random.sample(BOX_FILES, len(BOX_FILES)))
 
     def list_steps(self) -> dict:
         """Return the coordinator faults by name. None exceeds what docs/replicas.md tolerates."""
@@ -55,11 +66,23 @@ class FaultSchedule:
                 "wipe a minority after a pause": self._wipe_after_pause,
                 "send commands to a paused replica": self._send_commands_to_paused_replica,
             }
+            for kind, pattern in REPLICA_FILES.items():
+                steps[f"damage {kind}, with a peer down"] = partial(self._damage_holder, pattern)
+                steps[f"damage {kind}, cut off"] = partial(self._damage_and_cut_off, pattern)
         return steps
+
+    def list_model_steps(self) -> dict:
+        """Return the operator's procedures, which every stage runs."""
+        return {
+            "publish while the leader is killed": self._publish,
+            "publish a canary, promote, roll back": self._publish_canary,
+            "back up, lose every replica, restore": self._restore_backup,
+        }
 
     async def run_steps(self, names: list[str]) -> None:
         await self._prepare_snapshots()
-        steps = self.list_steps()
+        steps = self.list_steps() | self.list_model_steps()
+        await self._cluster.run_command("tag", CANARY_BOX_ID, _CANARY_TAG)
         async with asyncio.TaskGroup() as group:
             stopped = asyncio.Event()
             group.create_task(self._inject_box_faults(stopped))
@@ -205,6 +228,115 @@ class FaultSchedule:
         await asyncio.gather(
             self._cluster.run_command("rollback", version), self._restart_replicas(1, "kept")
         )
+
+    def _write_model_file(self, drops_int8: bool = False) -> str:
+        """Write version 1 with other biases in its heads, as a centrally trained model."""
+        source, published = self._client.get_model_path(1, 0), self._cluster.history.published
+        weights = safetensors.numpy.load_file(source)
+        weights["heads.bias"] += [self._random.gauss(0, 0.05) for _ in weights["heads.bias"]]
+        if drops_int8:
+            weights.pop(model.INT8_TENSOR, None)
+        path = str(self._cluster.directory / f"published-{len(published)}.safetensors")
+        with safetensors.safe_open(source, "numpy") as file:
+            safetensors.numpy.save_file(weights, path, file.metadata())
+        published[path] = model.compute_content_digest(weights)
+        return path
+
+    async def _run_until_success(self, *arguments: object) -> None:
+        """Run a command while the leader is killed, and again if it fails."""
+        await self._wait_for_round_end(lead_s=0.4)
+        command, _ = await asyncio.gather(
+            self._cluster.run_command(*arguments), self._restart_replicas(1, "kept")
+        )
+        await self._wait_for_replicas()
+        if command.exit_status:
+            command = await self._cluster.run_command(*arguments)
+            if command.exit_status and "no canary" not in command.error:
+                raise RecoveryError(f"`mirabel {arguments[0]}` failed twice: {command.error}")
+
+    async def _publish(self) -> None:
+        await self._run_until_success("publish", self._write_model_file(), "--force")
+
+    async def _publish_canary(self) -> None:
+        """The canary of an INT8 model is in float32, so boxes swap between the two."""
+        path = self._write_model_file(drops_int8=True)
+        await self._run_until_success("publish", path, "--canary", _CANARY_TAG, "--force")
+        async with self._box_lock:
+            await self._restart_nodes({CANARY_BOX_ID: self._random.choice(_DISKS)}, 0)
+        await self._wait_for_commit()
+        version = self._client.version
+        await self._run_until_success("promote", "--force")
+        await self._wait_for_commit()
+        await self._cluster.run_command("rollback", version)
+
+    async def _restore_backup(self) -> None:
+        """Follow docs/runbook.md, while the boxes serve versions that the backup lacks."""
+        cluster, client = self._cluster, self._client
+        path = cluster.directory / f"backup-{client.version}.zip"
+        await self.freeze_and_export()
+        await cluster.run_command("backup", path)
+        await cluster.run_command("resume")
+        await self._wait_for_commit()
+        await self.freeze_and_export()
+        faults = await asyncio.gather(*map(cluster.stop_node, self._replica_ids))
+        for fault in faults:
+            await cluster.prepare_disk(fault, "empty")
+            await replace_directory(None, cluster.directory / "records" / fault.node_id)
+        await cluster.run_command("restore", path, options=())
+        await asyncio.gather(*map(cluster.start_node, faults))
+        await self._wait_for_replicas()
+        await cluster.run_command("resume")
+
+    async def freeze_and_export(self) -> None:
+        client = self._client
+        await self._cluster.run_command("freeze")
+        await asyncio.sleep(1)
+        await wait_until(lambda: client.exported_version >= client.version, "exports are complete")
+
+    async def _damage_nodes(self, fault: Fault, pattern: str) -> None:
+        """Start the dead replica with damaged files, and likewise a box that reaches no quorum."""
+        cluster, draw = self._cluster, self._random
+        box_fault = await cluster.stop_node(draw.choice(self._box_ids))
+        await cluster.prepare_disk(box_fault, draw.choice(("kept", "old")))
+        for item, files in ((fault, pattern), (box_fault, next(self._box_files))):
+            for paths in (cluster.list_files(item.node_id, word) for word in files.split()):
+                item.damage += await asyncio.to_thread(damage_files, paths, draw)
+        await asyncio.gather(cluster.start_node(fault), cluster.start_node(box_fault))
+
+    async def _damage_holder(self, pattern: str) -> None:
+        """A bare majority commits and dies. One returns damaged, with those that missed it."""
+        cluster, client, count = self._cluster, self._client, self._minority_count
+        node_ids = self._random.sample(self._replica_ids, len(self._replica_ids))
+        async with self._box_lock:
+            lagging = await asyncio.gather(*map(cluster.stop_node, node_ids[:count]))
+            version = client.version
+            await wait_until(lambda: client.version > version, "a majority commits a round")
+            if pattern == REPLICA_FILES["uploads"]:
+                await self._wait_for_round_end(lead_s=0.4)
+            damaged, *intact = await asyncio.gather(*map(cluster.stop_node, node_ids[count:]))
+            await asyncio.gather(
+                self._damage_nodes(damaged, pattern), *map(cluster.start_node, lagging)
+            )
+            await asyncio.sleep(self._random.uniform(0, 3))
+            await asyncio.gather(*map(cluster.start_node, intact))
+
+    async def _damage_and_cut_off(self, pattern: str) -> None:
+        """A replica returns damaged while its peers' etcd members answer, but not the peers."""
+        cluster = self._cluster
+        node_id, *peer_ids = self._random.sample(self._replica_ids, len(self._replica_ids))
+        async with self._box_lock:
+            await self._wait_for_round_end()
+            started = asyncio.create_task(
+                self._damage_nodes(await cluster.stop_node(node_id), pattern)
+            )
+            await asyncio.gather(
+                *(
+                    cluster.pause_processes(
+                        item, "pause", cluster.get_node(item)["pids"][:1], started
+                    )
+                    for item in peer_ids
+                )
+            )
 
     async def _revoke_uploader(self) -> None:
         box_id = self._random.choice(UPLOADER_IDS)

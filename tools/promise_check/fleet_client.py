@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import json
 import random
 import time
 from collections.abc import AsyncIterator
@@ -14,12 +15,13 @@ import safetensors.numpy
 
 from tools.promise_check import model
 from tools.promise_check.cluster import ROUND_PERIOD_S, Cluster, RecoveryError, wait_until
-from tools.promise_check.history import NO_REPLY, ManifestView, ReplicaView, Upload
+from tools.promise_check.history import NO_REPLY, Download, ManifestView, ReplicaView, Upload
 
 _POLL_TIMEOUT = aiohttp.ClientTimeout(0.5)
 _HTTP_ERRORS = (aiohttp.ClientError, TimeoutError)
 # A replica spools a 2 MB update that is incomplete after 0.12 s. `was_spooled` confirms that.
 _BODY_PAUSE_S = 0.7
+_CERTAIN_DRIFT_SCORE = 20
 
 
 class FleetClient:
@@ -29,7 +31,7 @@ class FleetClient:
         self._cluster, self._history = cluster, cluster.history
         self._session = session
         self._model_directory = model_directory
-        self._random = random.Random(seed)
+        self._seed, self._random = seed, random.Random(seed)
         replica_ids = cluster.list_node_ids("coordinator")
         self._urls = {node_id: cluster.get_node(node_id)["url"] for node_id in replica_ids}
         self._credentials = {"operator": (cluster.directory / "operator/credential").read_text()}
@@ -73,42 +75,79 @@ class FleetClient:
         """Export every model of every version soon after its commit, before it can be pruned."""
         paths_by_digest: dict[str, Path] = {}
         while True:
-            version = self.exported_version + 1
-            if version > self.version or version not in self._variants_by_version:
+            versions = [item for item in self._variants_by_version if item > self.exported_version]
+            if not versions:
                 await asyncio.sleep(0.1)
                 continue
+            version = min(versions)
             await self._export_model(version, 0)
             for item in self._variants_by_version[version]:
                 variant, digest = item["variant"], item["model_digest"]
                 if digest in paths_by_digest:
-                    self._get_model_path(version, variant).hardlink_to(paths_by_digest[digest])
+                    self.get_model_path(version, variant).hardlink_to(paths_by_digest[digest])
                 else:
                     paths_by_digest[digest] = await self._export_model(version, variant)
+                await self._request_download(digest)
             self.exported_version = version
 
-    def _get_model_path(self, version: int, variant: int) -> Path:
+    def get_model_path(self, version: int, variant: int) -> Path:
         return self._model_directory / f"{version}-{variant}.safetensors"
 
     async def _export_model(self, version: int, variant: int) -> Path:
-        path = self._get_model_path(version, variant)
+        """If the export differs from the stored file, as with scales, keep that file too."""
+        path = self.get_model_path(version, variant)
         options = ("--json", "--variant", str(variant), "--output", path)
         while (await self._cluster.run_command("export", version, options=options)).exit_status:
             await asyncio.sleep(0.3)
+        pointer = json.loads(await self._read_until_success(f"/v1/versions/{version}"))
+        digests = {item["variant"]: item["digest"] for item in pointer.get("variants", ())}
+        digest = digests[variant] if variant else pointer["digest"]
+        if blake3.blake3(path.read_bytes()).hexdigest() != digest:
+            content = await self._read_until_success(f"/v1/models/{digest}")
+            path.with_suffix(".stored").write_bytes(content)
         return path
 
+    async def _read_until_success(self, route: str) -> bytes:
+        while (reply := await self._get_route(route, "operator"))[0] != 200:
+            await asyncio.sleep(0.1)
+        return reply[1]
+
+    async def _request_download(self, digest: str) -> None:
+        """Ask for a variant as a box would that may have no right to it."""
+        box_id, kind = map(self._random.choice, (model.UPLOADER_IDS, ("models", "deltas")))
+        status, _ = await self._get_route(f"/v1/{kind}/{digest}", box_id)
+        self._history.downloads.append(Download(box_id, digest, status))
+
+    async def _get_route(self, route: str, name: str) -> tuple[int, bytes]:
+        url, headers = self._random.choice(list(self._urls.values())), self._create_headers(name)
+        with contextlib.suppress(*_HTTP_ERRORS):
+            async with self._session.get(url + route, headers=headers, timeout=_POLL_TIMEOUT) as r:
+                return r.status, await r.read()
+        return NO_REPLY, b""
+
     async def upload_updates(self, box_id: str) -> None:
-        """Upload once per round, in most rounds close to its end."""
+        """Upload once per round, in most rounds close to its end.
+
+        In some rounds only a few uploaders take part, and in some a few claim a drift.
+        """
         await wait_until(lambda: self.exported_version, "version 1 is exported")
-        template = safetensors.numpy.load_file(self._get_model_path(1, 0))
+        # "1-0.stored" has the parameters of a model that trains scales, and sorts last.
+        template = safetensors.numpy.load_file(max(self._model_directory.glob("1-0.*")))
         draw = self._random
         while True:
             round_number, base_version = self.round, self.version
             lead_s = draw.choice((draw.uniform(0, ROUND_PERIOD_S), draw.gauss(0.05, 0.15)))
             await asyncio.sleep(min(ROUND_PERIOD_S, self.round_end_s - lead_s - time.monotonic()))
+            shared = random.Random(f"{self._seed} {round_number}")
+            rank = shared.sample(model.UPLOADER_IDS, len(model.UPLOADER_IDS)).index(box_id)
+            score = _CERTAIN_DRIFT_SCORE * (rank < shared.choices(range(4), (12, 1, 1, 1))[0])
             payload = model.encode_marker_update(
-                template, box_id, round_number, base_version, draw.randint(6, 12)
+                template, box_id, round_number, base_version, draw.randint(6, 12), score
             )
-            await self._upload_update(box_id, round_number, base_version, payload)
+            if score:
+                self._history.drift_claims.add((round_number, box_id))
+            if rank < shared.choices((1, 2, len(model.UPLOADER_IDS)), (1, 1, 12))[0]:
+                await self._upload_update(box_id, round_number, base_version, payload)
             while self.round == round_number:
                 await asyncio.sleep(0.05)
 

@@ -30,6 +30,7 @@ class Inference(Struct, gc=False):
     echoed_id: str | None = None
     version: int = 0
     variant: int | None = None
+    precision: str | None = None
     labels: list[int] = []
     probabilities: list[float] = []
 
@@ -61,6 +62,7 @@ class Fault(Struct):
     start_s: float
     end_s: float = NEVER_S  # the node runs and listens again
     disk: str = "kept"
+    damage: list[str] = []
 
 
 class Upload(Struct):
@@ -75,6 +77,21 @@ class Upload(Struct):
     reply: dict[str, Any] = {}
     transfer: str = "whole"  # or "slow", "cut", "resumed" or "corrupt"
     was_spooled: bool = False  # the replica reported a partial upload during a slow one's pause
+
+
+class Download(Struct):
+    """An uploader asked for a variant's model or delta, with its own credential."""
+
+    box_id: str
+    digest: str
+    status: int
+
+
+class Store(Struct):
+    """A replica's files after the run."""
+
+    records: dict[str, tuple[int, bytes]]  # by etcd key: the revision and the value
+    blobs: dict[str, bool]  # by each file name that the head leads to: whether it is intact
 
 
 class ReplicaView(Struct):
@@ -122,11 +139,20 @@ class History(Struct):
     commands: list[Command] = []
     steps: list[tuple[float, str]] = []
     recovery_failures: list[str] = []
+    downloads: list[Download] = []
+    published: dict[str, str] = {}  # the content digest of each file that was given to `publish`
+    drift_claims: set[tuple[int, str]] = set()  # the round and the box of each such update
+    stores: dict[str, Store] = {}
 
     def get_manifests(self) -> dict[int, Manifest]:
         """Return the first manifest that was seen for each round."""
         views = reversed(self.manifest_views)
         return dict(sorted({m["round"]: m for view in views for m in view.manifests}.items()))
+
+    def list_served_models(self) -> list[tuple[str, int, int | None]]:
+        """Return each box, version and variant that an answer named."""
+        answers = (item for item in self.traffic.inferences if item.status == 200)
+        return list(dict.fromkeys((item.box_id, item.version, item.variant) for item in answers))
 
     def list_commands(self, *names: str) -> list[Command]:
         return [command for command in self.commands if command.arguments[0] in names]

@@ -29,6 +29,9 @@ from tools.promise_check.stalls import request_real_time_priority, watch_client
 
 # Requests per second of 1.2 rows each: two surging boxes, an overloaded one and a quiet one.
 RATES_PER_S = (200, 200, 450, 20)
+# The boxes whose images have drifted, in turn: enough for a public variant, and for a private one.
+_DRIFTED_BOX_IDS = ((), ("box-0000", "box-0001", "box-0002"), (), ("box-0001",))
+_DRIFT_PHASE_S = 15.0
 _JSON_LENGTH_HEADER = "Inference-Header-Content-Length"
 _REPLY_TIMEOUT_S = 10.0
 _PIPELINE_DEPTH = 4
@@ -80,6 +83,7 @@ def decode_reply(request: Inference, status: int, json_length: str | None, body:
     version = reply.get("model_version")
     request.version = int(version) if isinstance(version, str) and version.isdecimal() else 0
     request.variant = reply.get("parameters", {}).get("model_variant")
+    request.precision = reply.get("parameters", {}).get("precision")
     outputs = {}
     for tensor in reply["outputs"]:
         dtype = {"INT64": "<i8", "FP32": "<f4"}[tensor["datatype"]]
@@ -101,7 +105,7 @@ class BoxClient:
         self._traffic = traffic
         self._random = random.Random(f"{seed} {self._box_id}")
         self._numbers = itertools.count()
-        self._version = 1
+        self._version, self._start_s = 1, time.monotonic()
         self._unlabelled: list[Inference] = []
         self._tasks: set[asyncio.Task] = set()
 
@@ -129,11 +133,13 @@ class BoxClient:
     def _draw_request(self) -> Inference:
         draw = self._random
         row_count = draw.randint(2, 8) if draw.random() < 0.05 else 1
+        phase = int((time.monotonic() - self._start_s) / _DRIFT_PHASE_S) % len(_DRIFTED_BOX_IDS)
+        first_row = model.TRAFFIC_ROW_COUNT * (self._box_id in _DRIFTED_BOX_IDS[phase])
         request = Inference(
             id=f'{self._box_id} "é" {next(self._numbers)}',
             box_id=self._box_id,
             task=draw.choices(model.TASKS, (6, 3, 1))[0],
-            rows=draw.sample(range(model.TRAFFIC_ROW_COUNT), row_count),
+            rows=draw.sample(range(first_row, first_row + model.TRAFFIC_ROW_COUNT), row_count),
             binary=draw.random() < 0.7,
             timeout_s=draw.uniform(0.03, 0.3) if draw.random() < 0.05 else None,
             malformed=draw.random() < 0.005,

@@ -3,15 +3,18 @@
 import struct
 from pathlib import Path
 
+import blake3
 import msgspec
 import numpy as np
 
 CLASS_COUNTS = {"stop_crowding": 5, "door_counting": 4, "road_hazards": 6}
 TASKS = tuple(CLASS_COUNTS)
 TRAFFIC_ROW_COUNT = 2048
-MARKER_TENSOR = "layers.0.weight"
+TORCH_FACTORY = "tools.promise_check.convnet:create_backbone"
+INT8_TENSOR = "int8.ranges"
 UPLOADER_IDS = tuple(f"uploader-{index}" for index in range(8))
 _MARKER_ROUND_COUNT = 48  # times the uploaders, this is the width of the first layer
+_BUFFER_SUFFIXES = ("running_mean", "running_var", "batches_tracked", INT8_TENSOR, "base.digest")
 
 Weights = dict[str, np.ndarray]
 
@@ -31,8 +34,11 @@ def generate_dataset(seed: int, row_count: int, noise: float) -> dict[str, np.nd
 
 
 def generate_traffic_dataset() -> dict[str, np.ndarray]:
-    """Return noisier images than version 1 has seen, so that the boxes have errors to train on."""
-    return generate_dataset(3, TRAFFIC_ROW_COUNT, noise=60)
+    """Return noisier images than version 1 has seen, and then a drift: their negatives."""
+    arrays = generate_dataset(3, TRAFFIC_ROW_COUNT, noise=60)
+    arrays = {name: np.concatenate([array, array]) for name, array in arrays.items()}
+    arrays["images"][TRAFFIC_ROW_COUNT:] *= 255  # 256 - x modulo 256, which keeps the marker pixel
+    return arrays
 
 
 def write_datasets(directory: Path) -> tuple[Path, Path]:
@@ -42,11 +48,22 @@ def write_datasets(directory: Path) -> tuple[Path, Path]:
     return paths
 
 
-def compute_probabilities(weights: Weights, images: np.ndarray) -> dict[str, np.ndarray]:
+def compute_features(weights: Weights, images: np.ndarray) -> np.ndarray:
+    if "layers.0.weight" not in weights:
+        from tools.promise_check import convnet
+
+        is_int8 = INT8_TENSOR in weights
+        compute = convnet.compute_int8_features if is_int8 else convnet.compute_features
+        return compute(weights, images).astype(np.float64)
     values = (images.reshape(len(images), -1) - 128.0) / 128
     for index in range(3):
         values = values @ weights[f"layers.{index}.weight"] + weights[f"layers.{index}.bias"]
         values = np.maximum(values, 0)
+    return values
+
+
+def compute_probabilities(weights: Weights, images: np.ndarray) -> dict[str, np.ndarray]:
+    values = compute_features(weights, images)
     logits = values @ weights["heads.weight"] + weights["heads.bias"]
     heads = np.split(logits, np.cumsum(list(CLASS_COUNTS.values()))[:-1], axis=1)
     exponentials = [np.exp(head - head.max(axis=1, keepdims=True)) for head in heads]
@@ -56,18 +73,36 @@ def compute_probabilities(weights: Weights, images: np.ndarray) -> dict[str, np.
     }
 
 
+def compute_content_digest(weights: Weights) -> str:
+    """Return a digest of the tensors alone, which does not depend on the file that held them."""
+    return blake3.blake3(b"".join(weights[name].tobytes() for name in sorted(weights))).hexdigest()
+
+
+def get_markers(weights: Weights) -> np.ndarray:
+    """Return a view of the weights that only the check's own updates change."""
+    tensor = weights.get("layers.0.weight", weights["heads.weight"])
+    return tensor.ravel()[: _MARKER_ROUND_COUNT * len(UPLOADER_IDS)]
+
+
 def get_marker_column(box_id: str, round_number: int) -> int:
     return round_number % _MARKER_ROUND_COUNT * len(UPLOADER_IDS) + UPLOADER_IDS.index(box_id)
 
 
 def encode_marker_update(
-    template: Weights, box_id: str, round_number: int, base_version: int, wrong_count: int
+    template: Weights,
+    box_id: str,
+    round_number: int,
+    base_version: int,
+    wrong_count: int,
+    drift_score: int = 0,
 ) -> bytes:
     """Return a full-size update whose only nonzero value identifies `box_id` and the round."""
-    delta = {name: np.zeros_like(template[name]) for name in sorted(template)}
-    delta[MARKER_TENSOR][0, get_marker_column(box_id, round_number)] = 1
+    names = [name for name in sorted(template) if not name.endswith(_BUFFER_SUFFIXES)]
+    delta = {name: np.zeros_like(template[name]) for name in names}
+    get_markers(delta)[get_marker_column(box_id, round_number)] = 1
     count = len(TASKS)
     record = [[40] * count, [wrong_count] * count, [1 / count] * count, round_number, base_version]
+    record += [0, [drift_score] * count] if drift_score else []
     header = msgspec.msgpack.encode([record, False])
     prefix = struct.pack("<4sI", b"MRU1", len(header)) + header
     return b"".join([prefix, bytes(-len(prefix) % 64), *(item.data for item in delta.values())])

@@ -3,8 +3,8 @@
 from collections.abc import Callable
 
 from tools.promise_check import model
-from tools.promise_check.faults import ISOLATION_BOX_ID
-from tools.promise_check.history import NO_REPLY, History, Inference, Manifest
+from tools.promise_check.faults import CANARY_BOX_ID, ISOLATION_BOX_ID
+from tools.promise_check.history import NO_REPLY, Download, History, Inference, Manifest
 
 
 def find_answer(history: History, index: int) -> Inference:
@@ -91,6 +91,75 @@ def commit_while_frozen(history: History) -> None:
     history.replica_views[-1].round += 1
 
 
+def list_trained_manifests(history: History) -> list[Manifest]:
+    return [item for item in history.get_manifests().values() if item["updates"]]
+
+
+def hide_contributors(history: History) -> None:
+    """Make it appear that two boxes made a step of the stable model."""
+    updates = next(
+        stable
+        for manifest in list_trained_manifests(history)
+        if len(stable := [item for item in manifest["updates"] if not item["variant"]]) > 2
+    )
+    for item in updates[2:]:
+        item["weight"] = 0
+
+
+def download_every_variant(history: History) -> None:
+    history.downloads += [Download("stranger", item.digest, 200) for item in history.downloads]
+
+
+def take_box_off_canary(history: History) -> None:
+    for request in history.traffic.inferences[::20]:
+        if request.box_id == CANARY_BOX_ID:
+            request.variant = 0
+
+
+def train_canary(history: History) -> None:
+    for manifest in list_trained_manifests(history):
+        for item in manifest["variants"]:
+            if item["canary_tag"]:
+                manifest["updates"].append(manifest["updates"][0] | {"variant": item["variant"]})
+
+
+def hide_variant_updates(history: History) -> None:
+    for item in next(m for m in list_trained_manifests(history) if m["variants"])["updates"]:
+        item["variant"] = 0
+
+
+def drop_variants(history: History) -> None:
+    """Make a round appear to commit version 1, which has no variants."""
+    [item for item in list_trained_manifests(history) if item["variants"]][-1]["version"] = 1
+
+
+def replace_published_files(history: History) -> None:
+    history.published = dict.fromkeys(history.published, "0")
+
+
+def hide_promotions(history: History) -> None:
+    for manifest in history.get_manifests().values():
+        if (manifest["reason"] or "").startswith("promote of"):
+            manifest["version"] = manifest["base_version"]
+
+
+def restore_version_1(history: History) -> None:
+    history.list_commands("backup")[-1].output["version"] = 1
+
+
+def change_rollback_target(history: History) -> None:
+    history.list_commands("rollback")[-1].arguments[1] = "0"
+
+
+def change_stored_record(history: History) -> None:
+    history.stores["coordinator-1"].records["head"] = (0, b"")
+
+
+def damage_stored_blob(history: History) -> None:
+    blobs = history.stores["coordinator-2"].blobs
+    blobs[max(blobs)] = False
+
+
 MUTATIONS: dict[str, Callable[[History], None]] = {
     "P1 lost": drop_reply,
     "P1 late": delay_answer,
@@ -106,4 +175,16 @@ MUTATIONS: dict[str, Callable[[History], None]] = {
     "P4 weights_differ_from_manifest": halve_listed_weight,
     "P5 service_depends_on_trainer": block_on_trainer,
     "operator freeze_ignored": commit_while_frozen,
+    "privacy small_stable_step": hide_contributors,
+    "privacy private_model_disclosed": download_every_variant,
+    "operator canary_misassigned": take_box_off_canary,
+    "P4 counted_in_canary": train_canary,
+    "P4 changed_without_update": hide_variant_updates,
+    "P2 variant_dropped": drop_variants,
+    "operator publish_ignored": replace_published_files,
+    "operator promote_ignored": hide_promotions,
+    "operator restore_ignored": restore_version_1,
+    "operator rollback_ignored": change_rollback_target,
+    "P2 stores_differ": change_stored_record,
+    "P2 blob_missing": damage_stored_blob,
 }

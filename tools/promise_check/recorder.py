@@ -9,6 +9,7 @@ import time
 from asyncio.subprocess import PIPE
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
+from typing import NamedTuple
 
 import aiohttp
 import msgspec
@@ -18,14 +19,23 @@ from tools.promise_check.cluster import ROUND_PERIOD_S, Cluster, RecoveryError, 
 from tools.promise_check.faults import FaultSchedule
 from tools.promise_check.fleet_client import FleetClient
 from tools.promise_check.history import History, Stall, Traffic
+from tools.promise_check.stores import read_stores
 
 Schedule = Callable[[FaultSchedule], Awaitable[None]]
 
 
+class Stage(NamedTuple):
+    replica_count: int = 3
+    options: tuple[str, ...] = ()  # of `mirabel up`
+    has_second_record: bool = True
+    has_every_fault: bool = False
+
+
 async def record_run(
-    directory: Path, replica_count: int, seed: int, schedule: Schedule, tls: bool, device: str
+    directory: Path, stage: Stage, seed: int, schedule: Schedule, device: str
 ) -> None:
     (directory / "models").mkdir(parents=True)
+    replica_count = stage.replica_count
     history = History(replica_count, Traffic())
     cluster = Cluster(directory, history)
     dataset_file, validation_file = model.write_datasets(directory)
@@ -33,8 +43,10 @@ async def record_run(
         await cluster.start(
             *("--boxes", 4, "--coordinators", replica_count, "--round-period", ROUND_PERIOD_S),
             *("--dataset", dataset_file, "--validation", validation_file, "--device", device),
-            *(["--tls"] if tls else []),
+            *("--training-steps", 500, *stage.options),
         )
+        if not stage.has_second_record:
+            await cluster.remove_second_records()
         session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=cluster.tls_context))
         async with session, run_load(cluster, directory, seed):
             client = FleetClient(cluster, session, directory / "models", seed)
@@ -42,11 +54,15 @@ async def record_run(
                 await run_clients(cluster, client, schedule(FaultSchedule(cluster, client, seed)))
             except* RecoveryError as group:
                 history.recovery_failures.append(repr(group.exceptions))
-    finally:
         await cluster.stop()
+        if replica_count > 1 and not history.recovery_failures:
+            await read_stores(cluster)
+    finally:
+        (directory / "history.msgpack").write_bytes(msgspec.msgpack.encode(history))
+        await cluster.stop()
+    if not history.recovery_failures:
         for path in (directory / "snapshots", cluster.directory / "data"):
             shutil.rmtree(path, ignore_errors=True)
-    (directory / "history.msgpack").write_bytes(msgspec.msgpack.encode(history))
 
 
 async def run_clients(cluster: Cluster, client: FleetClient, faults: Awaitable[None]) -> None:

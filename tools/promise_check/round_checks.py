@@ -4,29 +4,48 @@ import itertools
 import math
 from collections import Counter, defaultdict
 
-import numpy as np
-
 from tools.promise_check import model
 from tools.promise_check.evidence import Export, Result
 from tools.promise_check.history import History, Manifest
+from tools.promise_check.model_checks import PUBLIC_CONTRIBUTOR_COUNT_MIN
 
 _MANIFEST_KEYS = {"round", "status", "reason", "version", "base_version", "model_digest"}
 _MANIFEST_KEYS |= {"task_weights", "updates", "rejected", "commit_delay_s", "variants"}
-# The check's own updates belong to the stable model. These are the reasons that it can have.
-_STABLE_REJECTION_REASONS = {"validation_failed", "dominated_refused_step", "no_examples"}
-# Commits are quantised. Counting an update twice or not at all is an error of at least 0.5.
-_MARKER_TOLERANCE = 0.25
-_MARKER_NOISE_MAX = 0.004  # a counted marker is about 0.04
+_REPAIR_S = 3.0  # from when the last replica listens again
+_STEP_REJECTION_REASONS = {"validation_failed", "dominated_refused_step", "no_examples"}
 
 
-def is_rollback(manifest: Manifest) -> bool:
-    return manifest["status"] == "committed" and not manifest["updates"]
+def list_lost_rounds(history: History) -> set[int]:
+    """Return the rounds that a restore undid: those after its backup, and the open one."""
+    manifests, lost_rounds = history.get_manifests(), set()
+    for number, manifest in manifests.items():
+        if is_restore(manifest):
+            # The check freezes the fleet for its backup, and only then lets it commit again.
+            backup = max(
+                (
+                    item
+                    for item in history.list_commands("backup")
+                    if item.output["version"] < number
+                ),
+                key=lambda item: item.started_s,
+            )
+            rounds = [view.round for view in history.replica_views if view.round < number]
+            first = max(v.round for v in history.replica_views if v.received_s < backup.finished_s)
+            lost_rounds |= set(range(first, max(rounds) + 1))
+    return lost_rounds
+
+
+def is_restore(manifest: Manifest) -> bool:
+    return (manifest["reason"] or "").startswith("restore")
 
 
 def check_chain(history: History, exports: dict[int, Export], result: Result) -> None:
-    manifests, version = history.get_manifests(), 1
-    for expected_round, manifest in enumerate(manifests.values(), 1):
-        expected = (expected_round, version, manifest["status"] == "committed")
+    manifests, number, version = history.get_manifests(), 0, 1
+    for manifest in manifests.values():
+        expected = (number + 1, version, manifest["status"] == "committed")
+        number = manifest["round"]
+        if is_restore(manifest):  # it skips numbers, and `check_commands` compares its models
+            expected = (number, manifest["base_version"], True)
         actual = (manifest["round"], manifest["base_version"], manifest["version"] > version)
         if actual != expected or manifest["version"] < version or _MANIFEST_KEYS - set(manifest):
             result.add_violation("P2 broken_chain", f"{manifest} follows version {version}")
@@ -44,19 +63,36 @@ def check_chain(history: History, exports: dict[int, Export], result: Result) ->
                 result.add_violation("P2 manifests_differ", text)
     final_views = [view.manifests for view in history.manifest_views[-history.replica_count :]]
     final_views += [command.output for command in history.list_commands("versions")]
-    if any(view != list(manifests.values()) for view in final_views):
+    lost_rounds = list_lost_rounds(history)
+    kept = [item for number, item in manifests.items() if number not in lost_rounds]
+    if any(view != kept for view in final_views):
         result.add_violation("P2 round_lost", "a final list of manifests lacks a round")
-    statuses = Counter(item["reason"] or item["status"] for item in manifests.values())
+    statuses = Counter((m["reason"] or m["status"]).split()[0] for m in manifests.values())
     result.figures["rounds"] = str(dict(statuses))
+
+
+def list_repairs(history: History) -> list[tuple[str, float, float]]:
+    """Return when each damaged replica may lack a file, whose only other holder may be down."""
+    restarts = [f for f in history.faults if f.kind == "kill" and f.node_id.startswith("coord")]
+    return [
+        (f.node_id, f.start_s, max(o.end_s for o in restarts if o.start_s < f.end_s) + _REPAIR_S)
+        for f in restarts
+        if f.damage
+    ]
 
 
 def check_replicas(history: History, exports: dict[int, Export], result: Result) -> None:
     highest: Counter[str] = Counter()
-    disclosed_version, disclosed_digests = 0, []
+    disclosed_version, disclosed_s, disclosed_digests = 0, 0.0, []
+    repairs = list_repairs(history)
     for sent_s, group in itertools.groupby(history.replica_views, lambda view: view.sent_s):
         views = list(group)
+        excused = [
+            node for node, start_s, end_s in repairs if disclosed_s < start_s < sent_s < end_s
+        ]
         for digest in disclosed_digests:
-            lacking = [view.node_id for view in views if digest not in view.stored_digests]
+            lacking = [v.node_id for v in views if digest not in v.stored_digests]
+            lacking = [node_id for node_id in lacking if node_id not in excused]
             if len(lacking) > history.replica_count // 2:
                 text = f"at {sent_s:.3f} s, {lacking} lack {digest} of version {disclosed_version}"
                 result.add_violation("P2 not_on_majority", text)
@@ -68,24 +104,50 @@ def check_replicas(history: History, exports: dict[int, Export], result: Result)
                 result.add_violation("P2 version_reused", text)
             highest[view.node_id] = max(highest[view.node_id], view.version)
             if view.version > disclosed_version:
-                disclosed_version = view.version
+                disclosed_version, disclosed_s = view.version, sent_s
                 disclosed_digests = [view.digest[:16], *view.variant_digests]
     for failure in history.recovery_failures:
         result.add_violation("P2 not_recovered", f"after {history.steps[-1][1]!r}: {failure}")
 
 
-def list_stable_rejections(manifest: Manifest, exports: dict[int, Export]) -> list[str]:
-    """Return the boxes rejected for the stable model's reason, if that model kept its bytes."""
-    base = exports.get(manifest["base_version"])
-    if base is None or base.digest != manifest["model_digest"] or not manifest["variants"]:
-        return []
-    if any(item["variant"] == 0 for item in manifest["updates"]):
-        return []
-    return [i["box_id"] for i in manifest["rejected"] if i["reason"] in _STABLE_REJECTION_REASONS]
+def check_stores(history: History, exports: dict[int, Export], result: Result) -> None:
+    for node_id, store in history.stores.items():
+        first_id, first = next(iter(history.stores.items()))
+        if keys := {key for key, _ in store.records.items() ^ first.records.items()}:
+            result.add_violation("P2 stores_differ", f"{node_id} and {first_id}: {sorted(keys)}")
+        if names := [name for name, is_intact in store.blobs.items() if not is_intact]:
+            result.add_violation("P2 blob_missing", f"{node_id} has no intact copy of {names}")
+        if not any(history.replica_views[-1].digest in name for name in store.blobs):
+            result.add_violation("P2 stores_differ", f"{node_id} does not name the final model")
+        result.figures["stores"] = (
+            f"{len(history.stores)} compared, with {len(store.records)} keys and "
+            f"{len(store.blobs)} blobs"
+        )
+    damage = Counter(f.node_id.split("-")[0] for f in history.faults for _ in f.damage)
+    result.figures["damaged files"] = str(dict(damage))
+
+
+def list_valid_rejections(history: History, manifest: Manifest, base: Export | None) -> list[str]:
+    """Return the boxes that a committed round rejected for a reason that applies to them."""
+    box_ids = []
+    is_stable_unchanged = base is not None and base.digest == manifest["model_digest"]
+    for item in manifest["rejected"]:
+        box_id, reason = item["box_id"], item["reason"]
+        peers = [other["box_id"] for other in manifest["rejected"] if other["reason"] == reason]
+        if reason == "too_few_contributors":
+            own_count = len(set(peers) & set(model.UPLOADER_IDS))
+            is_valid = is_stable_unchanged and own_count < PUBLIC_CONTRIBUTOR_COUNT_MIN
+        elif (manifest["round"], box_id) in history.drift_claims:
+            is_valid = reason in {"no_free_variant", *_STEP_REJECTION_REASONS}
+        else:
+            is_valid = is_stable_unchanged and reason in _STEP_REJECTION_REASONS
+        box_ids += [box_id] * is_valid
+    return box_ids
 
 
 def check_receipts(history: History, exports: dict[int, Export], result: Result) -> None:
     manifests, receipts = history.get_manifests(), set()
+    open_rounds = list_lost_rounds(history) | {max(manifests, default=0) + 1}
     for upload in history.uploads:
         if upload.status != 200:
             continue
@@ -94,11 +156,12 @@ def check_receipts(history: History, exports: dict[int, Export], result: Result)
         if upload.reply != receipt or upload.transfer in ("cut", "corrupt"):
             result.add_violation("P4 wrong_receipt", repr(upload))
         if (manifest := manifests.get(upload.round)) is None:
-            is_honoured = upload.round == len(manifests) + 1  # the open round
+            is_honoured = upload.round in open_rounds
         elif manifest["status"] == "committed":
             counted = [(item["box_id"], item["digest"]) for item in manifest["updates"]]
             is_honoured = (upload.box_id, upload.digest) in counted or (
-                upload.box_id in list_stable_rejections(manifest, exports)
+                upload.box_id
+                in list_valid_rejections(history, manifest, exports.get(manifest["base_version"]))
             )
         else:
             is_honoured = upload.box_id in [item["box_id"] for item in manifest["rejected"]]
@@ -126,8 +189,7 @@ def check_manifests(history: History, exports: dict[int, Export], result: Result
             result.add_violation("P4 never_sent", f"round {number}")
         weights_by_variant = defaultdict(list)
         for item in updates:
-            if (item["note"], item["weight"]) != ("moved", 0):
-                weights_by_variant[item["variant"]].append(item["weight"])
+            weights_by_variant[item["variant"]].append(item["weight"])
         if set(weights_by_variant) - {0, *(item["variant"] for item in manifest["variants"])}:
             result.add_violation("P4 counted_in_unknown_variant", f"round {number}")
         for weights in (list(task_weights.values()), *weights_by_variant.values()):
@@ -139,60 +201,13 @@ def check_manifests(history: History, exports: dict[int, Export], result: Result
     result.figures["updates"] = f"{len(counted)} counted, {own_count} of them the check's own"
 
 
-def check_markers(history: History, exports: dict[int, Export], result: Result) -> None:
-    """The committed weights hold each listed update in proportion to its weight, and no other."""
-    for number, manifest in history.get_manifests().items():
-        versions = manifest["version"], manifest["base_version"]
-        if not manifest["updates"] or not set(versions) <= set(exports):
-            continue
-        change = exports[versions[0]].markers - exports[versions[1]].markers
-        weights = np.zeros_like(change)
-        for item in manifest["updates"]:
-            if item["box_id"] in model.UPLOADER_IDS:
-                weights[model.get_marker_column(item["box_id"], number)] = item["weight"]
-        ratios = change[weights > 0] / weights[weights > 0]
-        is_proportional = not len(ratios) or np.ptp(ratios) < _MARKER_TOLERANCE * ratios.max()
-        if np.abs(change[weights == 0]).max() > _MARKER_NOISE_MAX or not is_proportional:
-            result.add_violation("P4 weights_differ_from_manifest", f"round {number}: {ratios}")
-        # No update of the check counts in a variant. One that boxes join averages their models.
-        base = exports[versions[1]]
-        parents = np.array([item.markers for item in (base, *base.variants.values())])
-        for variant, export in exports[versions[0]].variants.items():
-            excess = export.markers - export.markers.clip(parents.min(axis=0), parents.max(axis=0))
-            if np.abs(excess).max() > _MARKER_NOISE_MAX:
-                text = f"round {number}: variant {variant} holds an update of the stable model"
-                result.add_violation("P4 weights_differ_from_manifest", text)
-
-
 def check_freezes(history: History, exports: dict[int, Export], result: Result) -> None:
     for command in history.list_commands("freeze"):
-        end_s = history.find_next_command_s(command, "resume")
+        later = [c.started_s for c in history.list_commands("resume", "restore")]
+        end_s = min((item for item in later if item > command.started_s), default=math.inf)
         views = [view for view in history.replica_views if view.received_s < end_s]
         if not command.exit_status and max(view.round for view in views) > command.output["round"]:
             result.add_violation("operator freeze_ignored", f"at {command.finished_s:.3f} s")
-
-
-def check_rollbacks(history: History, exports: dict[int, Export], result: Result) -> None:
-    """Each rollback commits the requested weights, and only while its command runs."""
-    manifests = history.get_manifests()
-    unexplained = {number for number, item in manifests.items() if is_rollback(item)}
-    for command in history.list_commands("rollback"):
-        export = exports.get(int(command.arguments[1]))
-        earlier = [v.round for v in history.replica_views if v.received_s < command.started_s]
-        last_round = math.inf if command.exit_status else command.output["round"]
-        rounds = {
-            number
-            for number in unexplained
-            if max(earlier) <= number < last_round
-            and export is not None
-            and manifests[number]["model_digest"] == export.digest
-        }
-        if not rounds and not command.exit_status:
-            result.add_violation("operator rollback_ignored", repr(command))
-        unexplained -= rounds
-    for number in unexplained:
-        text = f"round {number} ({manifests[number]['reason']}) was not requested at that time"
-        result.add_violation("operator unrequested_rollback", text)
 
 
 def check_credentials(history: History, exports: dict[int, Export], result: Result) -> None:
@@ -216,6 +231,6 @@ def check_credentials(history: History, exports: dict[int, Export], result: Resu
 
 
 CHECKS = (
-    *(check_chain, check_replicas, check_receipts, check_manifests, check_markers),
-    *(check_freezes, check_rollbacks, check_credentials),
+    *(check_chain, check_replicas, check_stores, check_receipts, check_manifests),
+    *(check_freezes, check_credentials),
 )

@@ -156,7 +156,8 @@ def matches_export(request: Inference, export: Export) -> bool:
     actual = np.reshape(request.probabilities, expected.shape)
     error = np.abs(np.log(actual + 1e-30) - np.log(expected + 1e-30)).max()
     has_best_labels = (actual[range(len(actual)), request.labels] == actual.max(axis=1)).all()
-    return bool(error < _LOG_PROBABILITY_TOLERANCE and has_best_labels)
+    has_precision = request.precision == ("int8" if export.is_int8 else None)
+    return bool(error < _LOG_PROBABILITY_TOLERANCE and has_best_labels and has_precision)
 
 
 def find_export(exports: dict[int, Export], version: int, variant: int | None) -> Export | None:
@@ -180,10 +181,11 @@ def check_outputs(history: History, exports: dict[int, Export], result: Result) 
         if (export := find_export(exports, request.version - 1, request.variant))
     ]
     variant_count = sum(bool(request.variant) for request in answers)
+    int8_count = sum(request.precision == "int8" for request in answers)
     result.figures["outputs"] = (
         f"{len(answers):,} compared with {len(exports)} exported versions, {variant_count:,} "
-        f"from a variant; {sample.count(False)} of {len(sample)} sampled would not match the "
-        "preceding version"
+        f"from a variant, {int8_count:,} in INT8; {sample.count(False)} of {len(sample)} sampled "
+        "would not match the preceding version"
     )
 
 
