@@ -51,6 +51,8 @@ def test_promises_hold_under_chaos(tmp_path, seed):
         *("run", write_scenario(tmp_path, scenario), "--output-dir", tmp_path),
         *("--chaos", seed, "--model", SMALL_MODEL, *["--tls"] * (seed % 2)),
         *("--device", "native" if seed == 2 else "metered"),
+        # Under these faults, three of the four boxes seldom reach the same round.
+        *("--policy", "dpp,variants.shares_small_steps=true"),
     )
     summary = json.loads((tmp_path / "summary.json").read_text())
     assert summary["violations"] == []

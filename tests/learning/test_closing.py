@@ -168,6 +168,8 @@ def test_a_step_of_two_boxes_reaches_no_third(variant, box_count, is_rejected):
 def test_updates_of_zeros_do_not_hide_a_contributor():
     payloads = create_updates("alone", 1) | create_updates("zeros", 5, scale=0)
     assert close_round(CLOSER, create_base(), payloads).skip_reason == "too_few_contributors"
+    closer = RoundCloser(MODEL, get_policy("dpp", {"variants.shares_small_steps": True}), None)
+    assert close_round(closer, create_base(), payloads).skip_reason is None
 
 
 def test_a_restore_keeps_the_variants_that_the_next_round_does_not_train():

@@ -48,7 +48,7 @@ class Lifecycle(RuleBasedStateMachine):
     def close_round(self, groups, zero_ids, refused):
         items = [create_summary(*group) for size, *group in groups for _ in range(size)]
         summaries = dict(zip(BOX_IDS, items, strict=False))
-        updates = RoundUpdates(summaries, summaries.keys() - zero_ids, len(BOX_IDS))
+        updates = RoundUpdates(summaries, summaries.keys() - zero_ids)
         routes, rejected = route_updates(self.table, self.version + 1, updates, can_fork=True)
 
         routed = [box_id for route in routes.values() for box_id in route.box_ids]

@@ -15,7 +15,7 @@ from mirabel.box.agent.round_machine import (
 from mirabel.box.storage.models import ModelFile
 from mirabel.box.training.messages import Checkpoint, CheckpointHeader, RoundKey
 from mirabel.learning.variants.alarms import TaskAlarms
-from mirabel.learning.variants.selection import VariantSelector
+from mirabel.learning.variants.selection import TrainingFocus, VariantSelector
 from mirabel.scheduling.demand import TaskGuidance
 from mirabel.scheduling.report_timing import PollPlanner
 from mirabel.wire.boxes import Directive, ModelPointer
@@ -53,6 +53,14 @@ def test_early_checkpoint_is_chosen_only_when_the_upload_is_due(machine):
     assert 100 < machine.get_job().stop_time_s < machine.wake_time_s < 110
     assert machine.handle_timer(machine.wake_time_s) == [StoreUpdate(KEY, b"update")]
     assert machine.get_job().stop_time_s is None
+
+
+@pytest.mark.parametrize("is_alarmed", [False, True])
+def test_a_checkpoint_from_before_an_alarm_is_not_uploaded(machine, is_alarmed, monkeypatch):
+    machine.accept_checkpoint(Checkpoint(CheckpointHeader(KEY, False, False, is_alarmed), b"1"), 50)
+    monkeypatch.setattr(VariantSelector, "get_focus", lambda _: TrainingFocus((20, 0, 0)))
+    expected = StoreUpdate(KEY, b"1") if is_alarmed else UploadResult(5, "trainer_late")
+    assert machine.handle_timer(machine.wake_time_s) == [expected]
 
 
 def test_trainer_that_needs_seconds_to_finish_is_stopped_earlier(machine):

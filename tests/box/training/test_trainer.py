@@ -176,5 +176,6 @@ def test_labels_from_before_a_drift_are_not_trained_on(trainer, channel, job, on
     trainer.accept_job(msgspec.structs.replace(job, focus=focus), 0.0)
     ((_, checkpoint),) = collect_checkpoints(trainer, channel, [1, 100])
     assert (checkpoint.payload is not None) == is_trained
+    assert checkpoint.header.is_alarmed
     if is_trained:
         assert inspect_update(MODEL, checkpoint.payload).record.drift_scores == (20, 0, 0)

@@ -221,7 +221,9 @@ class RoundMachine:
         """Take the final checkpoint, or the newest earlier one if the trainer is late."""
         start_time_s = self._end_time_s - self._plan_upload(directive).start_lead_s
         checkpoint, is_due = self._checkpoint, now_s >= start_time_s
-        if checkpoint is not None:
+        # An update from before the alarm would count in the model that the box should leave.
+        is_alarmed = self._models.selector.get_focus().is_alarmed
+        if checkpoint is not None and (checkpoint.header.is_alarmed or not is_alarmed):
             header, payload = checkpoint
             # It would cost bytes, and the gate would delay the commit that other boxes wait for.
             is_early = (

@@ -158,7 +158,7 @@ class TrainerCore:
     def _build_checkpoint(
         self, job: TrainingJob, learner: VariantLearner, is_final: bool
     ) -> Checkpoint:
-        header = CheckpointHeader(job.key, is_final, self._step is not None)
+        header = CheckpointHeader(job.key, is_final, self._step is not None, job.focus.is_alarmed)
         return Checkpoint(header, learner.build_update())
 
 

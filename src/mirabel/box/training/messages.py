@@ -30,6 +30,7 @@ class CheckpointHeader(msgspec.Struct, frozen=True, array_like=True, tag=0):
     key: RoundKey
     is_final: bool
     is_step_pending: bool  # the learner had work for which no idle units were left
+    is_alarmed: bool = False  # as in the `TrainingFocus` that it was built with
 
 
 class Checkpoint(NamedTuple):

@@ -23,6 +23,7 @@ from mirabel.learning.aggregation.weighting import (
 )
 from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary
 from mirabel.learning.exchange.variants import (
+    PUBLIC_CONTRIBUTOR_COUNT_MIN,
     STABLE,
     GateReference,
     Variant,
@@ -139,7 +140,9 @@ class RoundCloser:
             for box_id, summary in summaries.items()
             if summary.norm > 0 and self.compute_score(summary.record) > 0
         }
-        updates = RoundUpdates(summaries, contributor_ids, max(base.box_count, len(summaries)))
+        is_small_fleet = max(base.box_count, len(summaries)) < PUBLIC_CONTRIBUTOR_COUNT_MIN
+        shares_small_steps = is_small_fleet or self._policy.variants.shares_small_steps
+        updates = RoundUpdates(summaries, contributor_ids, shares_small_steps)
         routing = route_updates(base.table, base.version + 1, updates, has_variants)
         plan.rejected.update(routing.rejected)
         for variant, route in routing.routes.items():

@@ -34,7 +34,7 @@ ErrorRates = tuple[float | None, ...]  # by task; `None` if there are no labels
 class RoundUpdates(NamedTuple):
     summaries: Mapping[str, UpdateSummary]  # by box
     contributor_ids: Collection[str]  # the boxes whose updates have a weight and are not zero
-    box_count: int  # of the whole fleet
+    shares_small_steps: bool = False  # a public model may take a step that few boxes made
 
 
 class Route(NamedTuple):
@@ -92,10 +92,8 @@ def route_updates(
             entry = _create_entry(variants, number, version, group, contributor_ids)
             entry = _describe_drift(entry, records, (table.error_rates, reported), group.is_new)
         is_public = entry is None or entry.private_box_ids is None
-        if (
-            is_public
-            and 0 < len(contributor_ids) < PUBLIC_CONTRIBUTOR_COUNT_MIN <= updates.box_count
-        ):
+        is_small = 0 < len(contributor_ids) < PUBLIC_CONTRIBUTOR_COUNT_MIN
+        if is_public and is_small and not updates.shares_small_steps:
             rejected |= dict.fromkeys(group.box_ids, "too_few_contributors")
         elif group.box_ids:
             routes[number] = Route(group.parent, group.box_ids, entry)

@@ -16,7 +16,7 @@ from mirabel.learning.model.examples import Examples
 from mirabel.learning.variants.alarms import TaskAlarms
 from mirabel.learning.variants.signatures import ALL_TASKS_CAMERA, SignatureMemory
 from mirabel.learning.variants.trials import TRIAL_ROW_COUNT, Trial, TrialResult
-from mirabel.scheduling.detection import CERTAIN_SCORE, SUSPECTED_SCORE
+from mirabel.scheduling.detection import ALARM_SCORE, CERTAIN_SCORE, SUSPECTED_SCORE
 
 _Z_SCORE_MIN = 1.7  # a model wins a trial with this paired statistic
 _TRIAL_TIMEOUT_S = 6.0
@@ -41,6 +41,10 @@ class TrainingFocus(NamedTuple):
     drift_scores: tuple[int, ...] = ()
     onsets_s: tuple[float, ...] = ()  # earlier labels describe conditions that have ended
     clean_task_indices: tuple[int, ...] = ()  # on cameras without the drift that it is learning
+
+    @property
+    def is_alarmed(self) -> bool:
+        return max(self.drift_scores, default=0) >= ALARM_SCORE
 
 
 class VariantSelector:
