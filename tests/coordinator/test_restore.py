@@ -10,6 +10,7 @@ from mirabel.cluster.backups import prepare_restore, write_backup
 from mirabel.cluster.operator_client import OperatorClient
 from mirabel.cluster.rotation import rotate_operator_credential
 from mirabel.common.errors import InputError
+from mirabel.coordinator import access, backup
 from mirabel.wire.client import UnavailableError
 from tests.support.coordinators import restore_replica, run_embedded_replica
 
@@ -52,6 +53,30 @@ async def test_a_restore_keeps_the_credential_changes_that_followed_the_backup(t
             headers = {"Authorization": f"Bearer {credential.strip()}"}
             status, _ = await replica.send_request("GET", "/v1/model", headers=headers)
             assert status == (200 if credential in valid else 401), credential
+
+
+async def test_no_credential_is_judged_before_a_restore_has_written_them(tmp_path, monkeypatch):
+    async def read_statuses():
+        replies = [
+            await replica.send_request("GET", "/v1/versions/1", headers={"Authorization": header})
+            for header in (f"Bearer {enrolled}", f"Bearer {replica.issue_credential('revoked')}")
+        ]
+        return [(status, b"revocations" in body) for status, body in replies]
+
+    async def write_values_late(*arguments):
+        await asyncio.sleep(5 * access.READ_INTERVAL_MIN_S)
+        early_statuses.extend(await read_statuses())
+        await write_values(*arguments)
+
+    early_statuses, write_values = [], backup._write_values
+    monkeypatch.setattr(backup, "_write_values", write_values_late)
+    async with run_embedded_replica(tmp_path) as replica:
+        enrolled = (await asyncio.to_thread(replica.operator.enroll_box, "enrolled")).credential
+        await asyncio.to_thread(replica.operator.revoke_box, "revoked")
+        await asyncio.to_thread(write_backup, replica.operator, tmp_path / "backup.zip")
+        await restore_replica(replica, tmp_path / "backup.zip")
+        assert early_statuses == [(503, True), (503, True)]
+        assert await read_statuses() == [(200, False), (401, False)]
 
 
 async def test_a_restore_refuses_a_clock_that_is_before_the_backup(tmp_path, monkeypatch):

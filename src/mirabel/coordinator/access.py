@@ -12,6 +12,7 @@ import secrets
 
 from mirabel.coordinator.commands import COMMAND_ID_BITS, NO_PRECONDITION, Precondition
 from mirabel.coordinator.metadata import MetadataStore, MetadataUnavailableError
+from mirabel.coordinator.protocol.records import HEAD_KEY
 from mirabel.security.credentials import (
     AuthenticationError,
     Identity,
@@ -28,7 +29,9 @@ UNORDERED_GENERATION_MAX = 2**48
 
 
 class AccessControl:
-    def __init__(self, secret: bytes, store: MetadataStore) -> None:
+    def __init__(self, secret: bytes, store: MetadataStore, is_restored: bool = False) -> None:
+        """With `is_restored`, the generations are incomplete until the store has a head."""
+        self._awaits_head = is_restored
         self._secret = secret
         self._store = store
         self._generations: dict[str, int] = {}
@@ -112,6 +115,9 @@ class AccessControl:
             # A caller that arrives from now on needs a later read than this one.
             self._pending_read = None
             try:
+                if self._awaits_head and await self._store.read_key(HEAD_KEY) is None:
+                    return False
+                self._awaits_head = False
                 entries = await self._store.read_prefix(GENERATIONS_PREFIX, self._revision)
             except MetadataUnavailableError:
                 return False

@@ -31,6 +31,7 @@ from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.deadline import keep_deadline
 from mirabel.coordinator.event_loop import EventLoop
 from mirabel.coordinator.memory import release_memory_after_rounds
+from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.monitoring.last_reports import keep_last_reports
 from mirabel.coordinator.monitoring.routes import create_monitoring_routes
 from mirabel.coordinator.node import Node
@@ -115,11 +116,10 @@ async def _run_tasks(node: Node) -> None:
         await node.witnesses.load_evidence()
         tasks.create_task(node.witnesses.refresh_periodically())
         await loading
-        restore_fleet = functools.partial(seed_from_backup, node.config, replica, membership.store)
         await replica.join_fleet(
             lambda: membership.is_disk_current,
             membership.progress.mark_recovered,
-            restore_fleet if node.config.restore else None,
+            functools.partial(_restore_fleet, node) if node.config.restore else None,
         )
         # A ready replica must answer reports. `follow_manifests` then adds any published tasks.
         node.guidance.follow_model(replica.view.get_head(), Architecture())
@@ -139,6 +139,12 @@ async def _run_tasks(node: Node) -> None:
                 replica.view, period_s, lambda: node.ingest.has_uploads_in_flight
             )
         )
+
+
+async def _restore_fleet(node: Node) -> None:
+    await seed_from_backup(node.config, node.replica, node.membership.store)
+    with contextlib.suppress(MetadataUnavailableError):
+        await node.access.refresh_cache()  # before the replica reports that it is ready
 
 
 def _create_application(node: Node) -> web.Application:

@@ -44,7 +44,7 @@ class Node:
         self.secret = read_secret(config.secret_file)
         self.aggregator = ModelAggregator(config)
         self.membership = Membership(config)
-        self.access = AccessControl(self.secret, self.membership.store)
+        self.access = AccessControl(self.secret, self.membership.store, config.restore is not None)
         self.registry = BoxRegistry(self.membership.store)
         self.disks = {
             name: MonitoredDisk(
