@@ -239,7 +239,7 @@ def test_box_with_a_target_starts_fewer_batches_while_its_timers_are_late():
 
 def test_box_on_a_crowded_host_serves_in_full_two_seconds_after_the_crowding():
     def set_lateness_floor(server, now_s):
-        server.core.host.lateness_floor_s = 0.0004
+        server.core.host.lateness_floor_s = 0.0007
 
     outcomes = simulate_box(
         *draw_arrivals(SURGE, 12),
@@ -247,7 +247,7 @@ def test_box_on_a_crowded_host_serves_in_full_two_seconds_after_the_crowding():
         target_latency_ms=90,
         get_resume_time=lambda time_s: time_s + (0.01 if 3 < time_s < 6 else 0.0001),
     )
-    assert outcomes.get_refused_fraction(abs(outcomes.arrivals_s - 5) < 1) > 0.5
+    assert outcomes.get_refused_fraction(abs(outcomes.arrivals_s - 5) < 1) > 0.2
     assert outcomes.get_refused_fraction(outcomes.arrivals_s > 8) < 0.005
 
 

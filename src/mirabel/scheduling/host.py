@@ -18,7 +18,7 @@ _LONG_STALL_FRACTION = 0.3
 _QUEUE_TAIL_FACTOR = 1.3  # the next wait in a run queue may well be longer than the last ones
 # The mean lateness of a timer measures the load on the CPU. One stall barely moves it.
 _LATENESS_MAX_S = 0.004
-_LATENESS_RISE_S, _LATENESS_FALL_S = 0.4, 1.0  # time constants
+_LATENESS_TIME_CONSTANT_S = 0.8
 _PACING_FACTOR = 160.0  # from that mean to the interval between batches
 
 
@@ -69,8 +69,7 @@ class HostModel:
     def record_lateness(self, lateness_s: float, now_s: float) -> None:
         elapsed_s, self._woken_at_s = now_s - self._woken_at_s, now_s
         excess_s = min(lateness_s - self.lateness_floor_s, _LATENESS_MAX_S)
-        is_rising = excess_s > self._lateness_s
-        gain = min(1.0, elapsed_s / (_LATENESS_RISE_S if is_rising else _LATENESS_FALL_S))
+        gain = min(1.0, elapsed_s / _LATENESS_TIME_CONSTANT_S)
         self._lateness_s += gain * (excess_s - self._lateness_s)
 
     def get_batch_interval(self) -> float:

@@ -140,6 +140,18 @@ def test_box_that_boots_on_a_busy_cpu_refuses_and_then_recovers(tmp_path, monkey
         wait_until(lambda: server.send_request(encode_inference(IMAGE)).status == 200)
 
 
+@pytest.mark.cluster
+def test_refusal_does_not_wait_for_a_probe_on_a_cpu_that_has_become_busy(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "idle").touch()
+    spec = ModelSpec(SPEC.tasks, f"{__name__}:create_contended_backbone")
+    with run_server_process(tmp_path, spec=spec, deadline_ms=150) as server:
+        (tmp_path / "idle").unlink()
+        assert server.send_request(encode_inference(IMAGE)).status == 504
+        exchanges = play_load(server, 50, 0.6)
+        assert all("refused: deadline" in item.reply.document["error"] for item in exchanges)
+
+
 def test_box_swaps_between_variants_of_one_version(tmp_path):
     with run_server_process(tmp_path, version=2) as server:
         for variant in (1, 0):

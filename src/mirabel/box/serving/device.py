@@ -75,11 +75,15 @@ class Device:
         time.sleep(max(0.0, completion.completed_at_s - time.monotonic()))
         return completion.duration_s
 
-    def start_batch(self, loaded: LoadedModel, requests: Sequence[Inference], now_s: float) -> None:
+    def start_batch(
+        self, loaded: LoadedModel, requests: Sequence[Inference], predicted_s: float, now_s: float
+    ) -> None:
+        """`predicted_s` is the time of its rows on the device, at the present speed."""
         row_count = sum([request.row_count for request in requests])
         metered_s = self._start_meter(row_count, now_s)
         decode_s = sum([request.images.decode_s for request in requests if request.images])
-        if self._compute_row_s * row_count + decode_s <= _INLINE_COMPUTE_MAX_S:
+        compute_s = self._compute_row_s * row_count if metered_s else predicted_s
+        if compute_s + decode_s <= _INLINE_COMPUTE_MAX_S:
             self._completion = self._compute_batch(loaded, requests, now_s, metered_s)
         else:
             compute = functools.partial(self._compute_batch, loaded, requests, now_s, metered_s)
@@ -124,12 +128,12 @@ class Device:
         row_count = len(result.inputs) if result else len(requests)
         cpu_s = time.thread_time() - cpu_before_s
         now_s = time.monotonic()
-        compute_s = cpu_s if metered_s else now_s - started_at_s
-        self._record_compute_time(compute_s - decode_s, row_count)
         if metered_s is not None:
+            self._record_compute_time(cpu_s - decode_s, row_count)
             # A preemption of this process delays the batch, but says nothing of the meter's speed.
             duration_s = max(metered_s, cpu_s)
             return Completion(result, duration_s, started_at_s + duration_s, duration_s - metered_s)
+        compute_s = now_s - started_at_s
         self._native_busy_s += compute_s
         self._shared_state.publish_device(self._native_busy_s, _NO_IDLE_UNITS)
         duration_s = compute_s / (self._serving_share or 1.0)

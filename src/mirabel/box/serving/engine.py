@@ -176,7 +176,8 @@ class InferenceEngine:
             self._running = requests
             self._predicted_s = core.latency.predict_duration(row_count)
             self.counters.batch_count += 1
-            self._device.start_batch(loaded, requests or [create_probe(loaded.model, 1)], now_s)
+            inputs = requests or [create_probe(loaded.model, 1)]
+            self._device.start_batch(loaded, inputs, self._predicted_s, now_s)
             self._finish_batch(time.monotonic())
         if expired:
             self.responder.send_late(expired)
