@@ -62,9 +62,8 @@ def read_export(path: Path, images: np.ndarray) -> Export:
 def read_exports(directory: Path) -> dict[int, Export]:
     images, exports = model.generate_traffic_dataset()["images"], {}
     by_inode: dict[int, Export] = {}
-    # A version's stable model, "VERSION-0", sorts before its variants.
-    for path in sorted((directory / "models").glob("*.safetensors")):
-        version, variant = map(int, path.stem.split("-"))
+    paths = (directory / "models").glob("*.safetensors")
+    for version, variant, path in sorted((*map(int, p.stem.split("-")), p) for p in paths):
         if (inode := path.stat().st_ino) not in by_inode:
             by_inode[inode] = read_export(path, images)
         export = replace(by_inode[inode], variants={})

@@ -143,7 +143,9 @@ def check_commands(history: History, exports: dict[int, Export], result: Result)
     unexplained = {
         n for n, m in manifests.items() if m["status"] == "committed" and not m["updates"]
     }
-    for command in history.list_commands("rollback", "publish", "promote", "restore"):
+    commands = history.list_commands("rollback", "publish", "promote", "restore")
+    # One that failed may have taken effect too, so it explains what the others leave.
+    for command in sorted(commands, key=lambda item: item.exit_status):
         earlier = [v.round for v in history.replica_views if v.received_s < command.started_s]
         output = command.output or {}
         last_round = output.get("fleet", output).get("round", math.inf)

@@ -85,8 +85,11 @@ def check_replicas(history: History, exports: dict[int, Export], result: Result)
     highest: Counter[str] = Counter()
     disclosed_version, disclosed_s, disclosed_digests = 0, 0.0, []
     repairs = list_repairs(history)
+    restored_versions = {m["version"] for m in history.get_manifests().values() if is_restore(m)}
     for sent_s, group in itertools.groupby(history.replica_views, lambda view: view.sent_s):
         views = list(group)
+        if any(disclosed_version < view.version in restored_versions for view in views):
+            disclosed_digests = []
         excused = [
             node for node, start_s, end_s in repairs if disclosed_s < start_s < sent_s < end_s
         ]
