@@ -10,7 +10,7 @@ from collections import Counter
 from functools import partial
 from pathlib import Path
 
-from tools.promise_check import model_checks, round_checks, serving_checks
+from tools.promise_check import model_checks, round_checks, serving_checks, throughput_checks
 from tools.promise_check.evidence import Export, Result, read_exports, read_history
 from tools.promise_check.faults import FaultSchedule
 from tools.promise_check.history import History
@@ -41,7 +41,8 @@ _PRINTED_CASE_COUNT = 3
 
 def check_history(history: History, exports: dict[int, Export]) -> Result:
     result = Result()
-    for check in serving_checks.CHECKS + round_checks.CHECKS + model_checks.CHECKS:
+    checks = serving_checks.CHECKS + round_checks.CHECKS + model_checks.CHECKS
+    for check in (*checks, throughput_checks.check_throughput):
         check(history, exports, result)
     return result
 

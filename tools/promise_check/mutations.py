@@ -5,6 +5,7 @@ from collections.abc import Callable
 from tools.promise_check import model
 from tools.promise_check.faults import CANARY_BOX_ID, ISOLATION_BOX_ID
 from tools.promise_check.history import NO_REPLY, Download, History, Inference, Manifest
+from tools.promise_check.throughput_checks import refuse_most_requests
 
 
 def find_answer(history: History, index: int) -> Inference:
@@ -161,6 +162,7 @@ def damage_stored_blob(history: History) -> None:
 
 
 MUTATIONS: dict[str, Callable[[History], None]] = {
+    "P1 collapse": refuse_most_requests,
     "P1 lost": drop_reply,
     "P1 late": delay_answer,
     "P1 wrong_output": perturb_output,

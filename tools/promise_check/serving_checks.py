@@ -17,6 +17,7 @@ _EXPIRY_STALL_MIN_S = 0.010
 _SEND_S = 0.005
 # After a stall, a box holds its widest margin for at most 6 s.
 _REFUSAL_DURATION_MAX_S = 8.0
+_CALIBRATION_S = 1.0  # docs/box-api.md allows `no_model` while a new precision is measured
 _LATENCY_SHIFT_MAX_MS = 3.0
 _REFUSAL_SHIFT_MAX = 0.01
 _STANDARD_ERROR_COUNT = 4
@@ -101,6 +102,16 @@ def check_deadlines(history: History, exports: dict[int, Export], result: Result
     result.figures["requests"] = ", ".join(f"{n:,} {name}" for name, n in counts.most_common())
 
 
+def is_calibration(request: Inference, answers: list[Inference], index: int) -> bool:
+    """Return whether the box changes its precision within a moment of `answers[index]`."""
+    nearby = answers[
+        max(index - 1, 0) : bisect.bisect(
+            answers, request.sent_s + _CALIBRATION_S, key=get_received_s
+        )
+    ]
+    return len({item.precision for item in nearby}) > 1
+
+
 def check_statuses(history: History, exports: dict[int, Export], result: Result) -> None:
     for box_id, requests in group_by_box(history).items():
         outages = list_outages(history, box_id)
@@ -118,7 +129,9 @@ def check_statuses(history: History, exports: dict[int, Export], result: Result)
                 index = bisect.bisect(answers, request.sent_s, key=get_received_s)
                 served_s = answers[index - 1].sent_s if index else 0
                 boots = [item.end_s for item in outages if item.kind != "pause"]
-                if not any(served_s < boot_s for boot_s in boots if boot_s < request.sent_s + 1):
+                if not is_calibration(request, answers, index) and not any(
+                    served_s < boot_s for boot_s in boots if boot_s < request.sent_s + 1
+                ):
                     result.add_violation("P1 stopped_serving", describe_request(request))
         for post in history.traffic.label_posts:
             if (post.box_id == box_id and post.accepted_count != post.label_count) and not any(
