@@ -220,6 +220,13 @@ def test_single_stall_costs_refusals_for_under_two_seconds():
     assert outcomes.get_refused_fraction(outcomes.arrivals_s > 7) < 0.005
 
 
+def test_burst_of_stalls_is_not_taken_for_periodic_once_it_has_ended():
+    outcomes = simulate_box(
+        *draw_arrivals((100,), 8), get_resume_time=stop_periodically(0.02, 0.024, 5, 5.1)
+    )
+    assert outcomes.get_refused_fraction(outcomes.arrivals_s > 5.35) == 0
+
+
 def test_target_latency_makes_a_quiet_box_batch():
     arrivals = draw_arrivals((8, 8, 4), 100)
     outcomes = simulate_box(*arrivals, target_latency_ms=80)
@@ -249,6 +256,15 @@ def test_box_on_a_crowded_host_serves_in_full_two_seconds_after_the_crowding():
     )
     assert outcomes.get_refused_fraction(abs(outcomes.arrivals_s - 5) < 1) > 0.2
     assert outcomes.get_refused_fraction(outcomes.arrivals_s > 8) < 0.005
+
+
+@pytest.mark.parametrize(("queued_s", "refusal"), [(0.0, None), (0.03, "overload")])
+def test_contended_box_plans_one_batch_at_a_time(queued_s, refusal):
+    settings = ServingSettings(target_latency_ms=90, batch_rows_max=4)
+    core = ServingCore(settings, DEADLINE_S, LatencyModel(0.002, 0.001), lambda: queued_s)
+    core.plan_wait(0.0, math.inf)
+    assert core.submit("first", (0,), 4, 0.0, DEADLINE_S, 0.03) is None
+    assert core.submit("second", (0,), 1, 0.03, 0.03 + DEADLINE_S, 0.03) == refusal
 
 
 @pytest.mark.parametrize("queued_s", [0.0, 0.06])

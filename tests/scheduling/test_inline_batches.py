@@ -1,3 +1,9 @@
+import math
+from collections import deque
+
+import numpy as np
+import pytest
+
 from mirabel.scheduling.core import ServingCore
 from mirabel.scheduling.latency import LatencyModel
 from mirabel.scheduling.settings import ServingSettings
@@ -16,3 +22,46 @@ def test_batches_on_the_callers_thread_are_not_taken_for_stalls():
         now_s += duration_s
         core.finish_batch(duration_s, now_s)
     assert (core.host.margin_s, core.host.is_stopping) == (margin_s, False)
+
+
+def test_request_that_waited_for_such_a_batch_is_not_taken_for_a_stall():
+    core = ServingCore(ServingSettings(), 0.15, LatencyModel(0.002, 0.001))
+    core.plan_wait(0.0, math.inf)
+    core.submit("first", (0,), 28, 0.0, 0.15, 0.0)
+    core.start_batch(0.0)
+    core.finish_batch(0.03, 0.03)
+    assert core.submit("second", (0,), 1, 0.001, 0.151, 0.03) is None
+    assert not core.host.is_stopping
+
+
+def count_answered_images(rate_per_s, decode_slowdown):
+    """Each takes 6 ms by its header. Cold caches make the model ten times slower."""
+    core = ServingCore(ServingSettings(), 0.15, LatencyModel(0.00008, 0.00002))
+    arrivals_s, now_s, latencies_s = deque(np.arange(0, 5, 1 / rate_per_s).tolist()), 0.0, []
+    while arrivals_s:
+        now_s = max(now_s, min(arrivals_s[0], core.plan_wait(now_s, math.inf).until_s))
+        core.record_wake(now_s)
+        while arrivals_s and arrivals_s[0] <= now_s:
+            arrival_s = arrivals_s.popleft()
+            core.submit(arrival_s, (0,), 1, arrival_s, arrival_s + 0.15, now_s, decode_s=0.006)
+        if batch := core.start_batch(now_s):
+            decode_s = 0.006 * decode_slowdown * len(batch.requests)
+            now_s += 0.001 + decode_s
+            core.finish_batch(0.001 + decode_s, now_s, decode_s)
+            latencies_s += [now_s - arrival_s for arrival_s in batch.requests if arrival_s > 1]
+    assert max(latencies_s) < 0.15
+    return len(latencies_s) / 4
+
+
+@pytest.mark.parametrize("decode_slowdown", [1, 3])
+@pytest.mark.parametrize("overload_factor", [2, 4])
+def test_overload_of_images_keeps_the_decoder_busy_and_none_late(decode_slowdown, overload_factor):
+    peak_per_s = 1 / (0.006 * decode_slowdown)
+    assert count_answered_images(overload_factor * peak_per_s, decode_slowdown) > 0.9 * peak_per_s
+
+
+def test_cold_probes_of_a_small_model_do_not_make_images_look_slow():
+    core = ServingCore(ServingSettings(), 0.15, LatencyModel(0.00008, 0.00002))
+    for _ in range(5):
+        core.latency.record_batch(1, 0.003, 0.0, 0.15)
+    assert core.submit("image", (0,), 1, 0.0, 0.15, 0.0, decode_s=0.04) is None

@@ -6,36 +6,38 @@ from collections import defaultdict
 ALL_TASKS_ROUTE = -1  # every request for more than one task; a single task's route is its index
 
 _RATE_TIME_CONSTANT_S = 0.5
-_HEAVY_FRACTION = 0.9  # of the rows that the busiest route was admitted
+_HEAVY_FRACTION = 0.9  # of the work that the busiest route was admitted
 # One interval in 400 between Poisson arrivals exceeds this multiple of their time-weighted mean.
 _PAUSE_FACTOR = 3.0
 
 
 class Arrivals:
-    """The core adds to `offered_row_count`, and calls `update_rate` now and then."""
+    """The core adds to the two offered totals, and calls `update_rate` now and then."""
 
     def __init__(self, deadline_s: float) -> None:
-        self.offered_row_count = 0.0  # since the last update
-        self.rows_per_s = 0.0
+        self.offered_row_count, self.offered_decode_s = 0, 0.0  # since the last update
+        self.rows_per_s = self.decode_fraction = 0.0
         self._deadline_s = deadline_s
-        self._admitted_counts = defaultdict[int, float](float)  # by route, decaying like the rate
+        self._admitted_s = defaultdict[int, float](float)  # by route, decaying like the rate
         self._mean_interval_s = deadline_s
         self._arrived_at_s = self._delayed_until_s = -math.inf
 
     def update_rate(self, elapsed_s: float) -> None:
         decay = math.exp(-elapsed_s / _RATE_TIME_CONSTANT_S)
         self.rows_per_s += (1 - decay) * (self.offered_row_count / elapsed_s - self.rows_per_s)
-        self.offered_row_count = 0.0
-        for route in self._admitted_counts:
-            self._admitted_counts[route] *= decay
+        decode_fraction = self.offered_decode_s / elapsed_s
+        self.decode_fraction += (1 - decay) * (decode_fraction - self.decode_fraction)
+        self.offered_row_count, self.offered_decode_s = 0, 0.0
+        for route in self._admitted_s:
+            self._admitted_s[route] *= decay
 
-    def record_admission(self, route: int, row_count: float) -> None:
-        self._admitted_counts[route] += row_count
+    def record_admission(self, route: int, work_s: float) -> None:
+        self._admitted_s[route] += work_s
 
     def is_heavy(self, route: int) -> bool:
         """Return whether `route` has lately had about as much of the device as any other."""
-        counts = self._admitted_counts
-        return counts[route] >= _HEAVY_FRACTION * max(counts.values())
+        totals_s = self._admitted_s
+        return totals_s[route] >= _HEAVY_FRACTION * max(totals_s.values())
 
     def get_hidden_pause(self) -> float:
         """Return the longest pause of a client that passes for a gap, up to half the deadline."""

@@ -28,7 +28,7 @@ _PROBE_INTERVAL_S = 0.1
 # A request of a heavy route must leave this part of its wait as slack. In an overload it leaves
 # the second, so that batches stay large and other routes find room.
 _SLACK_FRACTION, _OVERLOAD_SLACK_FRACTION = 0.25, 0.7
-_OVERLOAD_UTILIZATION = 0.9  # of the device, by the offered rows without any overhead
+_OVERLOAD_UTILIZATION = 0.9
 # Above this, a second model's overhead takes too much of the time that is left for training.
 _TWO_MODEL_UTILIZATION_MAX = 0.82
 # A box is busy once batches of one row would occupy this fraction of the device.
@@ -91,15 +91,16 @@ class ServingCore(Generic[R]):
         headroom_s = _HEADROOM_FRACTION * deadline_s
         self._interval_max_s = _BATCH_INTERVAL_FACTOR_MAX * self._target_s or headroom_s
         overhead_s = max(latency.calibrated_overhead_s, _OVERHEAD_MIN_S)
-        self._full_batch_cost = _BATCH_OVERHEADS_MAX * overhead_s / latency.calibrated_row_s
+        self._full_batch_s = _BATCH_OVERHEADS_MAX * overhead_s
+        self._has_overhead = latency.calibrated_overhead_s >= max(overhead_s, latency.row_s)
 
         self._plan: deque[PlannedBatch[R]] = deque()
         self._running: PlannedBatch[R] | None = None
-        self._queued_cost = 0.0
+        self._queued_row_count, self._queued_decode_s = 0, 0.0
         # How far greedy batching could be ahead. Refusals count as extra until it is used up.
         self._lead_s = 0.0
-        self._slack_fraction = _SLACK_FRACTION
-        self._needs_probe = False
+        self._utilization = 0.0  # by the offered work, without the overhead of batches
+        self._is_overloaded = self._needs_probe = False
         self._overlapped_at_s = self._updated_at_s = -math.inf
         # The last batch: its start, its predicted or actual end, and the stalls that it has met.
         self._started_at_s = self._free_at_s = -math.inf
@@ -130,8 +131,9 @@ class ServingCore(Generic[R]):
             self._record_stall(max(arrival_s, self._read_at_s), now_s)
         if now_s - self._updated_at_s >= _UPDATE_INTERVAL_S:
             self._update_estimates(now_s)
-        cost, timeout_s = row_count + decode_s / latency.calibrated_row_s, deadline_s - arrival_s
-        arrivals.offered_row_count += cost
+        arrivals.offered_row_count += row_count
+        arrivals.offered_decode_s += decode_s
+        work_s, timeout_s = latency.predict_work(row_count, decode_s), deadline_s - arrival_s
         if timeout_s < self._timeout_min_s:
             self._timeout_min_s = timeout_s
         margin_s = host.compute_margin(deadline_s, now_s)
@@ -139,32 +141,37 @@ class ServingCore(Generic[R]):
             margin_s = max(margin_s, arrivals.estimate_client_delay(arrival_s))
         due_s = deadline_s - margin_s * timeout_s / self._deadline_s
 
-        finish_s = max(self._free_at_s, self._resume_at_s, now_s)
-        finish_s += len(plan) * latency.overhead_s + (self._queued_cost + cost) * latency.row_s
+        finish_s = max(self._free_at_s, self._resume_at_s, now_s) + work_s
         last = plan[-1] if plan else None
+        if last:
+            finish_s += len(plan) * latency.overhead_s
+            finish_s += latency.predict_work(self._queued_row_count, self._queued_decode_s)
         if last or self._running:
             self._overlapped_at_s = now_s
-        if not last or finish_s > last.due_s or self._is_full(last, row_count):
+        if not last or finish_s > last.due_s or self._compute_room(last, row_count) <= 0:
             last, finish_s = None, finish_s + latency.overhead_s
         if finish_s > due_s or row_count > self._batch_rows_max:
-            return self._refuse_rows("deadline", cost, now_s)
-        route = task_indices[0] if len(task_indices) == 1 else ALL_TASKS_ROUTE
+            return self._refuse_rows("deadline", row_count, work_s, now_s)
+
         slack_s = 0.0
-        if self._resume_at_s > self._free_at_s:  # a paced batch must hold the later arrivals too
-            utilization = min(1.0, arrivals.rows_per_s * latency.row_s)
-            slack_s = utilization * (max(self._resume_at_s, now_s) - arrival_s)
+        if now_s < self._reserved_until_s or (plan and not last and self._needs_pacing()):
+            slack_s = math.inf
+        elif self._resume_at_s > self._free_at_s:  # a paced batch must hold the later arrivals too
+            slack_s = min(1.0, self._utilization) * (max(self._resume_at_s, now_s) - arrival_s)
         elif plan or self._running:
-            slack_s = self._slack_fraction * (finish_s - arrival_s - cost * latency.row_s)
-        if (finish_s + slack_s > due_s or now_s < self._reserved_until_s) and arrivals.is_heavy(
-            route
-        ):
-            return self._refuse_rows("overload", cost, now_s)
+            fraction = _OVERLOAD_SLACK_FRACTION if self._is_overloaded else _SLACK_FRACTION
+            slack_s = fraction * (finish_s - arrival_s - work_s)
+        route = task_indices[0] if len(task_indices) == 1 else ALL_TASKS_ROUTE
+        if finish_s + slack_s > due_s and arrivals.is_heavy(route):
+            return self._refuse_rows("overload", row_count, work_s, now_s)
 
         if last is None:
             plan.append(last := PlannedBatch([]))
-        last.add_entry(Entry(request, task_indices, row_count, cost, deadline_s, timeout_s), due_s)
-        self._queued_cost += cost
-        arrivals.record_admission(route, cost)
+        entry = Entry(request, task_indices, row_count, decode_s, deadline_s, timeout_s)
+        last.add_entry(entry, due_s)
+        self._queued_row_count += row_count
+        self._queued_decode_s += decode_s
+        arrivals.record_admission(route, work_s)
         return None
 
     def check_arrival(self, arrival_s: float, now_s: float) -> Refusal | None:
@@ -225,10 +232,11 @@ class ServingCore(Generic[R]):
         # With batches in line, the time for input between two of them is part of the service time.
         self._started_at_s = self._free_at_s if len(plan) > 1 else now_s
         stable_count = self._separate_stable_entries(now_s) if self.stable_task_indices else 0
-        self._running = batch = plan.popleft() if plan else PlannedBatch([], 1, 1.0)
-        self._queued_cost = self._queued_cost - batch.cost if plan else 0.0
+        self._running = batch = plan.popleft() if plan else PlannedBatch([], 1)
+        self._queued_row_count = self._queued_row_count - batch.row_count if plan else 0
+        self._queued_decode_s = self._queued_decode_s - batch.decode_s if plan else 0.0
         self._needs_probe, self._stalled_s = False, 0.0
-        self._free_at_s = now_s + latency.predict_duration(batch.cost)
+        self._free_at_s = now_s + latency.predict_duration(batch.row_count, batch.decode_s)
         if not plan:
             self._resume_at_s = now_s + min(self.host.get_batch_interval(), self._interval_max_s)
         requests = [entry.request for entry in batch.entries]
@@ -240,30 +248,30 @@ class ServingCore(Generic[R]):
     def finish_batch(self, duration_s: float, now_s: float, decode_s: float = 0.0) -> None:
         """Record that the running batch took `duration_s`, and was answered by `now_s`.
 
-        `decode_s` is the CPU time by which decoding has lengthened it.
+        `decode_s` is the part of that time which its decoding took.
         """
         batch, self._running, latency = self._running, None, self.latency
         if batch is None:
             raise RuntimeError("finish_batch was called with no running batch")
         self._record_stall(self._free_at_s, now_s)
-        self._wake_at_s = self._free_at_s = now_s  # a batch on the caller's thread is not a stall
-        # Decoding that is slower than predicted counts as a slower device, and faster as no gain.
-        cost = min(batch.cost, batch.row_count + decode_s / latency.calibrated_row_s)
+        # A batch on the caller's thread is not a stall.
+        self._wake_at_s = self._read_at_s = self._free_at_s = now_s
         # The usual wake-up latency is part of the service time. Anything longer is a stall.
         wake_s = now_s - self._started_at_s - duration_s
         wake_s = wake_s if 0 < wake_s < self.host.stall_min_s / 2 else 0.0
+        rows_s = duration_s - decode_s
         if self._stalled_s:  # the margin covers a stall, so it must not slow the estimate too
-            duration_s = max(
-                duration_s - self._stalled_s, min(duration_s, latency.predict_duration(cost))
-            )
-        latency.record_batch(cost, duration_s, wake_s, self._deadline_s)
+            expected_s = min(rows_s, latency.predict_duration(batch.row_count))
+            rows_s = max(rows_s - self._stalled_s, expected_s)
+        latency.record_decoding(batch.decode_s, decode_s)
+        latency.record_batch(batch.row_count, rows_s, wake_s, self._deadline_s)
 
     def get_slack(self, now_s: float) -> float:
         """Return how long the caller may block before an admitted request enters its margin."""
         slack_s = self._running.due_s - now_s if self._running else math.inf
         finish_s = now_s
         for batch in self._plan:
-            finish_s += self.latency.predict_duration(batch.cost)
+            finish_s += self.latency.predict_duration(batch.row_count, batch.decode_s)
             slack_s = min(slack_s, batch.due_s - finish_s)
         return slack_s
 
@@ -285,9 +293,18 @@ class ServingCore(Generic[R]):
             self.host.record_stall(start_s, now_s)
             self.host.update_margin(self.latency.predict_duration(1), now_s)
 
-    def _is_full(self, batch: PlannedBatch[R], row_count: int) -> bool:
-        is_large = batch.is_closed or batch.cost >= self._full_batch_cost
-        return is_large or batch.row_count + row_count > self._batch_rows_max
+    def _needs_pacing(self) -> bool:
+        """Return whether no batch may follow the plan, since only an empty one can be paced."""
+        last = self._plan[-1]
+        duration_s = self.latency.predict_duration(last.row_count, last.decode_s)
+        interval_s = min(self.host.get_batch_interval(), self._interval_max_s)
+        return self.host.is_contended and interval_s > duration_s
+
+    def _compute_room(self, batch: PlannedBatch[R], row_count: int) -> float:
+        """Return the work that `batch` lacks to be full, or 0 if `row_count` cannot join it."""
+        if batch.is_closed or batch.row_count + row_count > self._batch_rows_max:
+            return 0.0
+        return self._full_batch_s - batch.row_count * self.latency.calibrated_row_s - batch.decode_s
 
     def _separate_stable_entries(self, now_s: float) -> int:
         """Count the next batch's requests for the second model. If time allows, they run first."""
@@ -299,7 +316,7 @@ class ServingCore(Generic[R]):
             tasks = entry.task_indices
             is_stable = len(tasks) == 1 and tasks[0] in self.stable_task_indices
             (stable if is_stable else others).add_entry(entry, first.due_s)
-        is_affordable = self._arrivals.rows_per_s * latency.row_s <= _TWO_MODEL_UTILIZATION_MAX
+        is_affordable = self._utilization <= _TWO_MODEL_UTILIZATION_MAX
         has_slack = self.get_slack(now_s) >= latency.overhead_s
         if stable.entries and others.entries and is_affordable and has_slack:
             self._plan[0] = others
@@ -312,17 +329,20 @@ class ServingCore(Generic[R]):
         if not plan:
             return now_s if self._needs_probe else math.inf
         first, earliest_s = plan[0], max(now_s, self._resume_at_s)
-        if not self.is_lazy or self.host.is_stopping or len(plan) > 1 or self._is_full(first, 1):
+        if not self.is_lazy or self.host.is_stopping or len(plan) > 1:
+            return earliest_s
+        if (room_s := self._compute_room(first, 1)) <= 0:
             return earliest_s
         finish_s = first.due_s - _HEADROOM_FRACTION * self._deadline_s
         if self._target_s:
             pause_s = self._arrivals.get_hidden_pause() + self.host.guard_s
             early_s = max(self._deadline_s - self._target_s, pause_s)
             finish_s = min(finish_s, first.entries[0].deadline_s - early_s)
-        slack_s = finish_s - now_s - latency.predict_duration(first.cost)
-        rows_per_s = self._arrivals.rows_per_s
-        fill_s = (self._full_batch_cost - first.cost) / max(rows_per_s, 1.0)
-        return max(earliest_s, now_s + min(slack_s / (1.0 + rows_per_s * latency.row_s), fill_s))
+        slack_s = finish_s - now_s - latency.predict_duration(first.row_count, first.decode_s)
+        wait_s = slack_s / (1.0 + self._utilization)
+        if wait_s * self._utilization > room_s:
+            wait_s = room_s / self._utilization
+        return max(earliest_s, now_s + wait_s)
 
     def _repair_plan(self, now_s: float) -> list[R]:
         """Divide the queue again, and return the requests that cannot finish in any case."""
@@ -340,30 +360,25 @@ class ServingCore(Generic[R]):
         self._plan += divide_entries(
             entries, compute_margin, self.latency, self._batch_rows_max, now_s
         )
-        self._queued_cost = sum(entry.cost for entry in entries)
+        self._queued_row_count = sum(entry.row_count for entry in entries)
+        self._queued_decode_s = sum(entry.decode_s for entry in entries)
         return expired
 
-    def _refuse_rows(self, reason: Refusal, cost: float, now_s: float) -> Refusal:
-        budget, row_s = self._budget, self.latency.row_s
+    def _refuse_rows(self, reason: Refusal, row_count: int, work_s: float, now_s: float) -> Refusal:
+        budget = self._budget
         if now_s < self._reserved_until_s:
             return "training"
         if not self._plan and not self._running:
             # Without batches there are no measurements, so a pessimistic estimate would persist.
             self._needs_probe = now_s - self._free_at_s > _PROBE_INTERVAL_S
         elif self._lead_s > 0:
-            rows_s = min(self._lead_s, cost * row_s)
-            self._lead_s -= rows_s
-            budget.debt_row_count += rows_s / row_s
-        elif (
-            self._may_wait
-            and budget.is_learning
-            and not budget.debt_row_count
-            and self._slack_fraction > _SLACK_FRACTION
-        ):
+            budget.debt_row_count += row_count * min(1.0, self._lead_s / work_s)
+            self._lead_s -= work_s
+        elif self._is_overloaded and self._may_wait and budget.may_reserve:
             # Waiting has not used the allowance, so the queue drains and the device then idles.
-            plan_end_s = self._free_at_s + self._queued_cost * row_s
-            self._reserved_until_s = plan_end_s + self._deadline_s
-            budget.debt_row_count = self._deadline_s / row_s
+            queued_s = self.latency.predict_work(self._queued_row_count, self._queued_decode_s)
+            self._reserved_until_s = max(self._free_at_s, now_s) + queued_s + self._deadline_s
+            budget.debt_row_count = row_count * self._deadline_s / work_s
         return reason
 
     def _update_estimates(self, now_s: float) -> None:
@@ -371,18 +386,14 @@ class ServingCore(Generic[R]):
         arrivals, latency, budget = self._arrivals, self.latency, self._budget
         budget.repay_debt(arrivals.offered_row_count, arrivals.rows_per_s, self.has_drift)
         arrivals.update_rate(elapsed_s)
-        row_duration_s = latency.predict_duration(1)
-        self.host.update_margin(row_duration_s, now_s)
-        is_overloaded = arrivals.rows_per_s * latency.row_s > _OVERLOAD_UTILIZATION
-        self._slack_fraction = _OVERLOAD_SLACK_FRACTION if is_overloaded else _SLACK_FRACTION
+        self.host.update_margin(latency.predict_duration(1), now_s)
+        self._utilization = latency.predict_work(arrivals.rows_per_s, arrivals.decode_fraction)
+        self._is_overloaded = self._utilization > _OVERLOAD_UTILIZATION
         self._timeout_min_s += _TIMEOUT_GAIN * (self._deadline_s - self._timeout_min_s)
         # A client that waits for each reply never overlaps requests, and gains nothing by a delay.
         is_busy = (
-            arrivals.rows_per_s * row_duration_s >= _BUSY_UTILIZATION
+            self._utilization + arrivals.rows_per_s * latency.overhead_s >= _BUSY_UTILIZATION
             and now_s - self._overlapped_at_s < self._deadline_s
         )
-        has_overhead = latency.calibrated_overhead_s >= max(
-            _OVERHEAD_MIN_S, latency.calibrated_row_s
-        )
-        is_useful = is_busy and budget.may_wait and (has_overhead or budget.is_learning)
+        is_useful = is_busy and budget.may_wait and (self._has_overhead or budget.is_learning)
         self.is_lazy = self._may_wait and (bool(self._target_s) or is_useful)

@@ -94,7 +94,9 @@ class HostModel:
         self._period_s, self._running_until_s = deadline_s, -math.inf
         if len(recurred) > 1:
             period_s = statistics.median_low(item.end_s - item.previous_end_s for item in recurred)
-            self._period_s = min(max(period_s, self.margin_s + row_duration_s), deadline_s)
+            # A burst of stalls that has ended is not periodic.
+            period_min_s = max(self.margin_s + row_duration_s, now_s - stalls[-1].end_s)
+            self._period_s = min(max(period_s, period_min_s), deadline_s)
             run_s = min(stall.start_s - stall.previous_end_s for stall in recurred)
             self._running_until_s = stalls[-1].end_s + min(run_s, period_s - self.margin_s)
         is_severe = not self._is_shared or margin_s > _LONG_STALL_FRACTION * deadline_s

@@ -2,7 +2,8 @@
 
 Calibration fits the line. Every batch then yields a slowdown, its duration divided by the
 calibrated one, and the line is scaled by the median of the recent slowdowns. A single slow batch is
-a stall, which the margin covers.
+a stall, which the margin covers. The decoding of images has its own slowdown: cold caches make a
+small model's batch many times slower, and a decoder hardly at all.
 """
 
 import statistics
@@ -19,9 +20,19 @@ class LatencyModel:
         self.overhead_s = self.calibrated_overhead_s = overhead_s
         self.row_s = self.calibrated_row_s = row_s
         self._slowdowns = deque([1.0] * _SAMPLE_COUNT, _SAMPLE_COUNT)
+        self._decode_slowdown, self._decode_slowdowns = 1.0, self._slowdowns.copy()
 
-    def predict_duration(self, row_count: float) -> float:
-        return self.overhead_s + self.row_s * row_count
+    def predict_work(self, row_count: float, decode_s: float = 0.0) -> float:
+        """Return the time that rows, whose decoding is predicted to take `decode_s`, add."""
+        return self.row_s * row_count + self._decode_slowdown * decode_s
+
+    def predict_duration(self, row_count: float, decode_s: float = 0.0) -> float:
+        return self.overhead_s + self.row_s * row_count + self._decode_slowdown * decode_s
+
+    def record_decoding(self, predicted_s: float, actual_s: float) -> None:
+        """Call this for every batch, so that a slowdown which refuses all images is forgotten."""
+        self._decode_slowdowns.append(max(1.0, actual_s / predicted_s) if predicted_s else 1.0)
+        self._decode_slowdown = sorted(self._decode_slowdowns)[_SAMPLE_COUNT // 2]
 
     def get_shortest_duration(self, row_count: int) -> float:
         """Return the duration at the calibrated speed, or at the present one if that is faster."""
@@ -29,7 +40,7 @@ class LatencyModel:
         return min(calibrated_s, self.predict_duration(row_count))
 
     def record_batch(
-        self, row_count: float, duration_s: float, wake_s: float, deadline_s: float
+        self, row_count: int, duration_s: float, wake_s: float, deadline_s: float
     ) -> None:
         """`wake_s` passed between its end and its replies, and is expected after the next too.
 

@@ -19,7 +19,7 @@ class Entry(msgspec.Struct, Generic[R], gc=False):
     request: R
     task_indices: tuple[int, ...]
     row_count: int
-    cost: float  # in rows, with its decoding
+    decode_s: float
     deadline_s: float
     timeout_s: float
 
@@ -27,14 +27,14 @@ class Entry(msgspec.Struct, Generic[R], gc=False):
 class PlannedBatch(msgspec.Struct, Generic[R], gc=False):
     entries: list[Entry[R]]
     row_count: int = 0
-    cost: float = 0.0
+    decode_s: float = 0.0
     due_s: float = math.inf  # the earliest deadline less its margin
     is_closed: bool = False  # no request joins it
 
     def add_entry(self, entry: Entry[R], due_s: float) -> None:
         self.entries.append(entry)
         self.row_count += entry.row_count
-        self.cost += entry.cost
+        self.decode_s += entry.decode_s
         if due_s < self.due_s:
             self.due_s = due_s
 
@@ -55,7 +55,8 @@ def divide_entries(
         plan, missing = deque[PlannedBatch[R]](), []
         finish_s, batch_limit_s = now_s, -math.inf
         for entry in entries:
-            margin_s, rows_s = compute_margin(entry), entry.cost * latency.row_s
+            margin_s = compute_margin(entry)
+            rows_s = latency.predict_work(entry.row_count, entry.decode_s)
             limit_s = entry.deadline_s - margin_fraction * margin_s
             if (
                 finish_s + rows_s > min(batch_limit_s, limit_s)

@@ -20,7 +20,11 @@ class RefusalBudget:
         if settings.reserve_training and self._learning_fraction:
             self._learning_fraction = max(self._learning_fraction, _RESERVING_FRACTION)
 
-    def repay_debt(self, offered_row_count: float, rows_per_s: float, has_drift: bool) -> None:
+    @property
+    def may_reserve(self) -> bool:
+        return self.is_learning and not self.debt_row_count
+
+    def repay_debt(self, offered_row_count: int, rows_per_s: float, has_drift: bool) -> None:
         self.is_learning = has_drift and self._learning_fraction > 0
         fraction = self._learning_fraction if self.is_learning else _BASE_FRACTION
         self.debt_row_count = max(0.0, self.debt_row_count - fraction * offered_row_count)

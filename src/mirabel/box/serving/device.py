@@ -120,19 +120,21 @@ class Device:
         started_at_s: float,
         metered_s: float | None,
     ) -> Completion:
-        cpu_before_s, decode_s = time.thread_time(), 0.0
+        cpu_before_s, decode_s, decode_cpu_s = time.thread_time(), 0.0, 0.0
         if any(request.images for request in requests):
             decode_images(loaded.model, requests)
-            decode_s = time.thread_time() - cpu_before_s
+            decode_s = time.monotonic() - started_at_s
+            decode_cpu_s = time.thread_time() - cpu_before_s
         result = compute_batch(loaded, requests)
         row_count = len(result.inputs) if result else len(requests)
         cpu_s = time.thread_time() - cpu_before_s
         now_s = time.monotonic()
         if metered_s is not None:
-            self._record_compute_time(cpu_s - decode_s, row_count)
+            self._record_compute_time(cpu_s - decode_cpu_s, row_count)
             # A preemption of this process delays the batch, but says nothing of the meter's speed.
             duration_s = max(metered_s, cpu_s)
-            return Completion(result, duration_s, started_at_s + duration_s, duration_s - metered_s)
+            decode_s = min(decode_cpu_s, duration_s - metered_s)
+            return Completion(result, duration_s, started_at_s + duration_s, decode_s)
         compute_s = now_s - started_at_s
         self._native_busy_s += compute_s
         self._shared_state.publish_device(self._native_busy_s, _NO_IDLE_UNITS)
