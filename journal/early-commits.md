@@ -4,7 +4,7 @@
 A drift that starts in mid-round is served by the old model until that round commits, and the first
 commit has seen only part of a round's labels. No two-minute method can avoid those bad answers.
 
-## The rule
+## The first rule
 An onset is a rise of the fleet's wrong answers per second to twice their recent average. Rounds then
 last a quarter of the period, four times. A round is only ever shortened, and boxes get a whole short
 round of notice, since they hear of the deadline only when they report. The first half period after a
@@ -23,6 +23,26 @@ It gains 1.5 to 2 points, half of what an earlier prototype did with commits at 
 upload cost. It never triggers in `drift_only`, where wrong answers rise by less than twice. A lower
 `onset_ratio` was not tried.
 
-## Why it is off
+## Why it is off for a whole model
 The operator asked for two-minute rounds and pays for the bytes. These runs closed two more rounds
 than the usual eight, at about 350 kB a box each.
+
+## The rule for scales
+A round of scales costs 35 kB, and one step on each box removes four fifths of what can be removed
+([scales.md](scales.md)). So the time to the first commit decides the result: 10 s cost 1.2 points of a
+six-minute surge.
+
+- **The onset is the boxes' drift alarm**, on three of them. The first rule was a third detector. It
+  missed a drift without a surge, and fired on a surge without a drift.
+- **Rounds grow.** Night and rain gave 34.5, 31.0, 28.7 and 26.6 after commits at 20, 36, 84 and 204 s, so
+  equal short rounds would spend bytes for little. Each round lasts twice the time since the onset.
+- **A box with a new alarm reports at every tick for 10 s.** Otherwise the shortest round would have to
+  be 17 s, for boxes to hear of it.
+- **The trainer starts its round again at an alarm.** With a momentum of 0.1, six steps would move the
+  running statistics less than half of the way.
+- **Other boxes skip a short round.** A close that also trains the stable model runs the gate, and
+  took 4.3 s against 0.4.
+
+On real processes, with three of four boxes on night, the alarm came after 11 s and the first variant
+was served after 23 s, which took the error from 74% to 33%. The first such run raised no alarm at all:
+the server kept 2,400 answered frames, 8 s of the surge, and every label came 10 s late.

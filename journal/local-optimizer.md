@@ -127,3 +127,27 @@ examples gained 1.4 over drawing with replacement.
 The first commit comes after 50 s of drift, in which a box with the perceptron completes 70 steps.
 Its error is then about 24% against the oracle's 12% on synthetic data. Four times as many boxes gain
 1.3 over the three commits, and every variation above ended within a point of the same figure.
+
+## Later changes
+**The spectral step and the temperature were removed**, as noise by the first table. The temperature
+also made served probabilities overconfident. That table was misleading for it: in `two_drifts` (20
+boxes, the perceptron, seeds 1 to 3) it is worth 1.2 points, and the spectral step 0.3.
+
+| Training loss | Bad answers |
+| --- | --- |
+| A temperature of 2 | 19.3 |
+| None | 20.5 |
+| None, with a learning rate of 45 | 21.3 |
+| Rows weighted by `(1 - sum(p^2) + c) ^ -0.5`, which stays calibrated; `c` = 0.05 or 0.01 | 20.6, 20.5 |
+
+It stays out. Serving cannot undo it, since version 1 is trained without it and rounds move between the
+two, and a probability that a client can set a threshold on is worth more.
+
+**A layer that started near zero could not leave it**, because the trust region is a fraction of its norm:
+an adapter moved by 0.001 against its neighbour's 7. At exactly zero the first step had no limit, and a
+kernel moved by 134. A backbone layer now counts as having a norm of at least 0.3 per output. Those two
+move by 4.6 and 3.4.
+
+**The three head fitters stay apart.** One fits labels offline with the task's loss, one distils logits in
+ten lines of ridge regression, and one is recursive and bounded per label. A shared solver would replace
+only the ten lines.

@@ -1,5 +1,7 @@
 # From the average to the next version
 
+The spectral step below has since been removed: see the end of [local-optimizer.md](local-optimizer.md).
+
 ## The problem
 Averaging hundreds of boxes removes their noise, so the server can afford a longer step than any box.
 A plain multiple does not work. In `stadium_exit` (60 boxes), scaling the first drifted round's average

@@ -7,6 +7,7 @@
 #   examples/resnet18/fine_tune.py FRAMES NAME-v1.safetensors --learning-rate RATE \
 #     --module architectures:load_NAME --model architectures:create_NAME
 # with 100,000 frames and a RATE of 0.002, or 0.001 for convnext and 0.0004 for vit.
+# For ResNet-18, give recovery.py resnet18:create_backbone and a rate of 0.0003.
 # It needs `pip install timm`, and takes about 2 core-hours.
 set -euo pipefail
 directory=$(dirname "$0")

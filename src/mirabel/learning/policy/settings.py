@@ -45,8 +45,9 @@ class TrainingSettings(Settings, frozen=True):
     gradient_norm_max: PositiveFloat = 2.0
     whitening: WhiteningSettings = WhiteningSettings()
     scales: ScaleSettings = ScaleSettings()
-    # For a PyTorch model that trains whole: use Adam with batch statistics, and average them. It is
-    # what `fedavg-adam` does, and off because whitened steps learn faster: journal/scales.md.
+    # For a PyTorch model that trains whole: use Adam with batch statistics, and average them. It
+    # needs gate data. `fedavg-adam` sets it; scales gain as much in far fewer bytes, so it is off
+    # by default. See journal/scales.md.
     average_statistics: bool = False
     # The update overshoots the last iterate by this multiple of its distance from the mean iterate.
     extrapolation: NonNegativeFloat = 1.0
