@@ -119,3 +119,33 @@ These failures remain. The last column is what coincided with them, not a proven
 Three rolling upgrades from 9b64863 to 856db2c passed, one with `--boxes-first`. They kept 457 receipts and
 69 commits, and 2, 1 and 2 requests were reset by a box that had stopped admitting. The hypervisor stole
 4.3%, 0.2% and 2.7% of the CPU time.
+
+## Damage while a peer is away
+
+The random damage of 0.2.0's 240 runs found neither fault of [confirmed-results.md](confirmed-results.md). We ran
+each new schedule on 0.2.0 too, to see whether it could fail. The first three did not.
+
+| Schedule | 0.2.0 broke P2 to P4 in | This release |
+| --- | --- | --- |
+| One kind of file at a random time while a peer lags, with chaos | 0 of 20 | 0 of 60 |
+| Within 10 ms of a commit, and partitions of the API alone | 0 of 32 | 0 of 32 |
+| Once the history has the commit, and with drifts so that rounds have updates (`--damage`) | 0 of 32 | 0 of 16 |
+| `--only etcd_log`, seeds 4000-4015 | **5 of 16**, all with the second record | 0 of 16 |
+| `--only etcd_database`, seeds 4016-4031 | 0 of 16 | 0 of 16 |
+
+A commit that nothing has observed can be lost and made again without a trace, which is why the second
+schedule was too early. Other faults seldom leave a commit on exactly two disks, so `--only` is the sharper
+check. No schedule reproduced the damaged database on 0.2.0; only the tests do. Five of the last 32 runs of this
+release failed on tracebacks from uvloop, while [its subclass](coordinator-memory.md) was deleted.
+
+Seeds 5000-5199 of `--damage` had 6.3 million requests, 877 commits and 557 damaged files: 156 etcd logs, 145
+databases, 60 snapshots, 80 log records, 63 blobs, 36 second records and 17 upload logs. Members were replaced
+312 times, and the final stores were always equal.
+
+| Runs | Violation | Cause |
+| --- | --- | --- |
+| 5198 | P2 `not_on_majority` | A model file was damaged, one replica had missed it, and its other holder was down. Both became ready on their second records, and for 4 s named a version that neither could deliver. Nothing was lost. A replica now waits for that file: `test_replicas_wait_for_the_last_copy_of_the_current_model` |
+| 22 | P1, 92 late requests | The hypervisor stole 0.3 to 10.8 s per vCPU in these, against 1.4 s in the median run. Not investigated further |
+| 5102 | P5, more requests unserved during a trainer's pause | Not investigated |
+
+The series in docs/fault-injection.md ran after that fix, on new seeds.
