@@ -28,7 +28,7 @@ The operator asked for two-minute rounds and pays for the bytes. These runs clos
 than the usual eight, at about 350 kB a box each.
 
 ## The rule for scales
-A round of scales costs 35 kB, and one step on each box removes four fifths of what can be removed
+A round of scales costs 35 kB, and the first 10 s of labels remove four fifths of what can be removed
 ([scales.md](scales.md)). So the time to the first commit decides the result: 10 s cost 1.2 points of a
 six-minute surge.
 

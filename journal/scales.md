@@ -28,6 +28,9 @@ the fleet's configuration, could not have differed between versions, so an upgra
 have switched. Statistics are stored in units of the anchors, and deviations as logarithms, so that
 they start at zero, average linearly and stay positive.
 
+The folded weights match the training pass to 0.1% on ten more timm architectures, but for MobileViT
+(0.7%) and EdgeNeXt (0.12%), with random weights.
+
 Layers are found as calls of `torch.nn.functional`. Module hooks would see the output of timm's
 `BatchNormAct2d` after its activation, where a scale cannot be folded.
 
@@ -86,7 +89,7 @@ After the commit at 204 s. Central training has the same labels, every weight an
 | | night | rain | fog | blur | glare | snow | infrared | interference | mean |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | Version 1 | 75.9 | 67.7 | 52.3 | 68.0 | 29.3 | 46.5 | 68.8 | 67.7 | 59.5 |
-| One step a box | 34.2 | 36.9 | 20.6 | 29.4 | 27.2 | 35.4 | 39.8 | 30.8 | 31.8 |
+| Scales, at 20 s | 34.2 | 36.9 | 20.6 | 29.4 | 27.2 | 35.4 | 39.8 | 30.8 | 31.8 |
 | Scales | 25.6 | 27.6 | 18.5 | 24.1 | 22.2 | 29.5 | 29.9 | 23.2 | 25.1 |
 | Central | 21.7 | 22.7 | 15.3 | 20.0 | 18.6 | 24.1 | 26.2 | 20.8 | 21.2 |
 
@@ -96,7 +99,7 @@ at 23.7: these drifts destroy detail that the count needs.
 
 Central training of scales alone reaches 24.7 on night and rain, against 22.2 for every weight and 26.6
 for the boxes. None of these gained more than 0.2: five times the extra epochs, a slower decay, batches of
-32, a store for 6,000 frames, a lower rate in later rounds, and statistics frozen from the second or third
+32, a store for 2,000 frames, a lower rate in later rounds, and statistics frozen from the second or third
 round (0 to 2 points worse). Federated Adam on all weights ended at 24.3 against 23.6 at 45% of a core, so
 no rule that widens the training was built. A tilt of 20 degrees goes from 54.9 to 29.5.
 
