@@ -19,11 +19,11 @@ session gets those tensors as external initialisers, so ONNX Runtime folds and r
 | ONNX Runtime, INT8 | 5.0 | 2.8 | 11.0 | 10.4 |
 
 The exporter is the TorchScript one (`dynamo=False`), which needs no further package and takes 0.6 s.
-It is deprecated. If it disappears, the export fails and boxes fall back to PyTorch with a log line.
+It is deprecated, so PyTorch's version has an upper bound. If it disappears, boxes fall back to PyTorch.
 A trace keeps one branch of a condition. Treating its warning about that as a failure sent an LSTM, a
 transformer layer and any module with an `assert` on a shape back to PyTorch. So after a warning the
 module is run on meta tensors, which have no values, and only if that fails is the export refused.
-The graph is also compared with PyTorch at two other batch sizes.
+[served-weights.md](served-weights.md) has the checks of each version.
 
 ## The GIL
 
@@ -53,6 +53,8 @@ thread pool, and 1,000 boxes share it.
 
 ## INT8
 
+This is the first design; [int8-by-default.md](int8-by-default.md) continues it.
+
 ONNX Runtime's quantiser needs the calibration data and 4 to 5 s of Python for each version. Instead
 the ranges are measured once and kept in the model file as a constant tensor, and `onnx_int8.py`
 writes the graph, in 50 to 220 ms. Nothing else in the system knows about INT8: deltas carry the
@@ -71,7 +73,7 @@ tensor like a buffer, and the gate prepares a model as a box does.
 The usual advice, to spare the first and last layers, gained nothing: the error came from the first
 stage. So calibration measures each layer alone. The option in the last row prevents overflow on x86
 without VNNI, but it also halved the speed on a CPU that has VNNI, so it is set only if a small
-product overflows. No CPU without VNNI was available, so that branch has not been run on one.
+product overflows. That branch has run only on an emulated CPU.
 
 On the worked example's 1,000 frames, INT8 changed the three tasks' accuracy from 100, 75.4 and 98.6%
-to 100, 72.9 and 97.2%. That loss, and ranges that go stale in a drift, are why it is off by default.
+to 100, 72.9 and 97.2%. That loss, and ranges that go stale in a drift, are why it was off by default.
