@@ -27,7 +27,10 @@ from mirabel.common.files import compute_digest
 from mirabel.learning.aggregation.gate import ValidationGate
 from mirabel.learning.datasets.datasets import write_dataset
 from mirabel.learning.exchange.updates import create_random_update
+from mirabel.learning.fitting.anchoring import anchor_model
+from mirabel.learning.model.backbone import INT8_RANGES
 from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.policy.policies import get_policy
 from mirabel.wire.client import CoordinatorClient, Upload, create_session
 
 FRAME_COUNT = 1000
@@ -38,6 +41,7 @@ SPEC = mirabel.ModelSpec(TASKS, "resnet18:create_backbone", input_shape=(224, 22
 
 def compare_with_runtime(model, weights, data, repeat_count):
     gate, prepared = ValidationGate(model, data), model.prepare(weights)
+    print(f"The gate in {prepared.precision}:")
     reference = gate.create_reference(weights, None)
     for _ in range(repeat_count):
         started_at_s = time.perf_counter()
@@ -82,7 +86,7 @@ async def play_rounds(layout, model, round_count):
 def replace_gate_data_and_publish(layout):
     for name, *options in (
         ("gate-data", "gate.npz"),
-        ("publish", "canary.safetensors", "--canary", "depot=north"),
+        ("publish", "canary.safetensors", "--canary", "depot=north", "--force"),
     ):
         started_at_s = time.monotonic()
         command = [sys.executable, "-m", "mirabel", name, *options, "--data-dir", layout.directory]
@@ -102,9 +106,9 @@ def measure_replica(model, weights, data, directory, round_count):
         *(sys.executable, "-m", "mirabel", "up", "--data-dir", directory / "fleet"),
         *("--boxes", "0", "--coordinators", "1", "--round-period", "20", "--model", SPEC.factory),
         *("--weights", directory / "model.safetensors", "--validation", directory / "gate.npz"),
-        *("--precision", "int8"),
         "--force",  # the labels are random
     ]
+    model, _, _ = anchor_model(model, weights, data, get_policy("dpp").training)
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
     with subprocess.Popen(command, cwd=Path(resnet18.__file__).parent, **pipes) as process:
         try:
@@ -127,6 +131,9 @@ def main():
     weights = model.initialize_weights(0)
     frames = generator.integers(256, size=(FRAME_COUNT, *SPEC.input_shape), dtype=np.uint8)
     data = LabelledData(frames, tuple(generator.integers(5, size=(len(TASKS), FRAME_COUNT))))
+    compare_with_runtime(model, weights, data, repeat_count)
+    ranges = next(model.backbone.generate_int8_candidates(weights, frames[:16])).ranges
+    weights = {**weights, INT8_RANGES: ranges}
     compare_with_runtime(model, weights, data, repeat_count)
     with tempfile.TemporaryDirectory() as directory:
         measure_replica(model, weights, data, Path(directory), repeat_count)
