@@ -90,7 +90,7 @@ def replace_gate_data_and_publish(layout):
     ):
         started_at_s = time.monotonic()
         command = [sys.executable, "-m", "mirabel", name, *options, "--data-dir", layout.directory]
-        subprocess.run(command, cwd=layout.directory.parent, check=True, capture_output=True)
+        subprocess.run(command, cwd=layout.directory.parent, check=True, stdout=subprocess.DEVNULL)
         print(f"{name}: {time.monotonic() - started_at_s:.1f} s")
 
 
