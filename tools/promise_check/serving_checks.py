@@ -102,14 +102,12 @@ def check_deadlines(history: History, exports: dict[int, Export], result: Result
     result.figures["requests"] = ", ".join(f"{n:,} {name}" for name, n in counts.most_common())
 
 
-def is_calibration(request: Inference, answers: list[Inference], index: int) -> bool:
-    """Return whether the box changes its precision within a moment of `answers[index]`."""
-    nearby = answers[
-        max(index - 1, 0) : bisect.bisect(
-            answers, request.sent_s + _CALIBRATION_S, key=get_received_s
-        )
-    ]
-    return len({item.precision for item in nearby}) > 1
+def is_calibration(request: Inference, answers: list[Inference], outages: list[Fault]) -> bool:
+    """Return whether the box answers in another precision within 1 s, or after its outage."""
+    times_s = start_s, end_s = request.sent_s, request.sent_s + _CALIBRATION_S
+    first, last = (bisect.bisect(answers, item, key=get_received_s) for item in times_s)
+    last += any(item.start_s < end_s and item.end_s > start_s for item in outages)
+    return len({item.precision for item in answers[max(first - 1, 0) : last]}) > 1
 
 
 def check_statuses(history: History, exports: dict[int, Export], result: Result) -> None:
@@ -129,7 +127,7 @@ def check_statuses(history: History, exports: dict[int, Export], result: Result)
                 index = bisect.bisect(answers, request.sent_s, key=get_received_s)
                 served_s = answers[index - 1].sent_s if index else 0
                 boots = [item.end_s for item in outages if item.kind != "pause"]
-                if not is_calibration(request, answers, index) and not any(
+                if not is_calibration(request, answers, outages) and not any(
                     served_s < boot_s for boot_s in boots if boot_s < request.sent_s + 1
                 ):
                     result.add_violation("P1 stopped_serving", describe_request(request))
