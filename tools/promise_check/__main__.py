@@ -93,13 +93,13 @@ def report_stage(stage: str, directory: Path, plants_violations: bool) -> bool:
             print(f"    by source: {', '.join(f'{key} {n}' for key, n in sources.items())}")
         for rule, cases in sorted(result.violations.items()):
             print_cases(f"VIOLATION {rule}", cases)
-        if result.violations or not plants_violations:
+        if history.recovery_failures or not plants_violations:
             return not result.violations
         missed_rules = list_missed_mutations(directory, exports, result)
         print(f"  planted violations: {len(MUTATIONS) - len(missed_rules)} of {len(MUTATIONS)}")
     if missed_rules:
         print(f"  NOT REPORTED: {', '.join(missed_rules)}")
-    return not missed_rules
+    return not missed_rules and (stage == "control" or not result.violations)
 
 
 def main() -> int:
