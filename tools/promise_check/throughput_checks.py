@@ -43,6 +43,7 @@ def check_throughput(history: History, exports: dict[int, Export], result: Resul
         served = np.bincount(windows, row_counts * is_served)
         starts_s = first_s + _WINDOW_S * np.arange(len(offered))
         is_judged = offered >= _OFFERED_ROW_COUNT_MIN
+        is_judged[-1] = False  # the load ends within it
         for start_s, end_s in list_disturbances(history, box_id, all_requests):
             is_judged &= (starts_s + _WINDOW_S < start_s) | (starts_s > end_s + _RECOVERY_S)
         peak = max(served[is_judged], default=0) or math.inf
