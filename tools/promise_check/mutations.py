@@ -98,11 +98,11 @@ def list_trained_manifests(history: History) -> list[Manifest]:
 
 def hide_contributors(history: History) -> None:
     """Make it appear that two boxes made a step of the stable model."""
-    updates = next(
-        stable
-        for manifest in list_trained_manifests(history)
-        if len(stable := [item for item in manifest["updates"] if not item["variant"]]) > 2
+    manifests = list_trained_manifests(history)
+    steps = (
+        [u for u in m["updates"] if not u["variant"]] for m in manifests[len(manifests) // 2 :]
     )
+    updates = next(item for item in steps if len(item) > 2)
     for item in updates[2:]:
         item["weight"] = 0
 
