@@ -199,7 +199,8 @@ def test_a_model_that_is_a_little_worse_does_not_tie():
 
 def test_a_box_returns_at_once_if_its_variant_alarms_and_the_stable_model_wins():
     box = Box(create_offer(1), start_variant=1)
-    assert box.run(20, [0.1, 0.9]) == 0
+    assert box.run(20, [0.02, 0.9]) == 0
+    assert Box(create_offer(1), start_variant=1).run(60, [0.6, 1.0]) == 1  # it is still drifted
 
 
 def test_a_box_with_no_compute_for_a_trial_moves_to_the_largest_variant():

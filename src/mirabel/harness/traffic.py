@@ -19,6 +19,7 @@ from mirabel.learning.model.spec import NO_LABEL as NO_LABEL
 from mirabel.learning.model.spec import ModelSpec
 
 WINDOW_S = 10.0
+LABEL_BATCH_S = 0.5  # labels are posted in batches, which adds up to this to `label_delay_s`
 
 
 class Pools(Protocol):

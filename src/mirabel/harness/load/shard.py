@@ -23,14 +23,14 @@ from mirabel.harness.load.client import Endpoint, HttpClient
 from mirabel.harness.load.recorder import LiveCounters, Recorder
 from mirabel.harness.load.schedule import Arrival, Schedule
 from mirabel.harness.scenario import Scenario
-from mirabel.harness.traffic import NO_LABEL, Traffic
+from mirabel.harness.traffic import LABEL_BATCH_S, NO_LABEL, Traffic
 
 _OVERDUE_NS = 1_500_000  # a shard that is further behind does not sleep
 _POLL_INTERVAL_NS = 10_000_000  # the kernel times the replies, so this adds no latency
 _MAINTENANCE_INTERVAL_NS = 60_000_000
 _SEND_COUNT_MAX = 256  # between polls, so that a late shard reuses its connections
 _REPLY_GRACE_NS = 1_000_000_000  # after the deadline; a request is then lost
-_LABEL_BATCH_NS = 500_000_000  # the most that batching adds to label_delay_s
+_LABEL_BATCH_NS = round(LABEL_BATCH_S * 1e9)
 _SCRAPES_PER_S = 50  # at most, over the whole fleet
 _LAG_S_MAX = 30  # far less fails the run; this ends one that is only occupying the machine
 _NICENESS = -20

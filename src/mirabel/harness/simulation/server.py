@@ -17,7 +17,7 @@ from mirabel.harness.history.requests import (
 from mirabel.harness.simulation.context import SimulationContext
 from mirabel.harness.simulation.serving import ServingTrace
 from mirabel.harness.simulation.versions import VersionCache
-from mirabel.harness.traffic import NO_LABEL, WINDOW_S, Arrivals
+from mirabel.harness.traffic import LABEL_BATCH_S, NO_LABEL, WINDOW_S, Arrivals
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
@@ -224,8 +224,9 @@ class SimulatedServer:
         labelled = np.flatnonzero(is_answered & (sent_labels != NO_LABEL))
         if len(labelled):
             tasks, sent_labels = tasks[labelled], sent_labels[labelled]
+            batched_s = np.ceil(reply_times_s[labelled] / LABEL_BATCH_S) * LABEL_BATCH_S
             columns = (
-                reply_times_s[labelled] + self._context.scenario.traffic.label_delay_s,
+                batched_s + self._context.scenario.traffic.label_delay_s,
                 rows[labelled],
                 tasks,
                 sent_labels,

@@ -22,7 +22,7 @@ _Z_SCORE_MIN = 1.7  # a model wins a trial with this paired statistic
 _TRIAL_TIMEOUT_S = 6.0
 _ROUTINE_TRIAL_INTERVAL_S = 30.0
 _TIE_COUNT_MIN = 2
-_STABLE_EXCESS_MAX = 0.03  # over its error before the drift, in a tie
+_STABLE_EXCESS_MAX = 0.03  # over its error before the drift, in a trial
 _LEARNING_DURATION_S = 300.0
 
 Reason = Literal["assigned", "inputs", "labels", "untested", "withdrawn"]
@@ -168,17 +168,17 @@ class VariantSelector:
             self._plan_routine_trial(now_s)
 
     def record_trial(self, result: TrialResult, now_s: float) -> None:
-        trial, scores = result.trial, result.scores
+        trial = result.trial
         if trial != self.trial:
             return
         self.trial = None
         error_rate_max = self.alarms.predict_stable_error(trial.task_indices) + _STABLE_EXCESS_MAX
-        # Merely tying with a young variant is not enough: the stable model would get the drift.
-        tied = (s for s in scores if s.variant != STABLE or s.error_rate <= error_rate_max)
+        # Matching a young variant is not enough: the stable model would be trained on the drift.
+        scores = [s for s in result.scores if s.variant != STABLE or s.error_rate <= error_rate_max]
         self._tie_counts = Counter(
             {
                 score.variant: self._tie_counts[score.variant] + 1
-                for score in tied
+                for score in scores
                 if score.z_score >= 0 and not self._tried_row_count
             }
         )
