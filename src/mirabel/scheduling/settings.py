@@ -20,11 +20,11 @@ class ServingSettings(Settings, frozen=True):
     # A quiet box saves a third. It is unset because a bus has its own CPU. Set it for many boxes on
     # one machine. See journal/serving-core.md.
     target_latency_ms: PositiveFloat | None = None
-    # While a task's error is above its long-run level, lazy batching may refuse this fraction of
-    # the offered rows more than greedy batching would. 0 makes admission independent of labels.
+    # While the box has a drift to learn, it may refuse this fraction of the offered rows more than
+    # greedy batching would. 0 makes admission independent of labels.
     learning_refusal_fraction: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = 0.015
-    # Also refuse requests of that task on purpose, within the same bound, to leave time for
-    # training. It gains 2-3 points on a device that a surge overloads, and nothing on a faster one.
-    # It is off because the box could answer those requests. See journal/refusal-budget.md.
+    # Raises that fraction to 10%, which leaves several times the compute for training on a device
+    # that a surge overloads, and gains nothing on a faster one. It is off because the box could
+    # answer those requests. See journal/refusal-budget.md.
     reserve_training: bool = False
     batch_rows_max: Annotated[int, msgspec.Meta(ge=1, le=4096)] = 256
