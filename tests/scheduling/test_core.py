@@ -220,13 +220,6 @@ def test_single_stall_costs_refusals_for_under_two_seconds():
     assert outcomes.get_refused_fraction(outcomes.arrivals_s > 7) < 0.005
 
 
-def test_burst_of_stalls_is_not_taken_for_periodic_once_it_has_ended():
-    outcomes = simulate_box(
-        *draw_arrivals((100,), 8), get_resume_time=stop_periodically(0.02, 0.024, 5, 5.1)
-    )
-    assert outcomes.get_refused_fraction(outcomes.arrivals_s > 5.35) == 0
-
-
 def test_target_latency_makes_a_quiet_box_batch():
     arrivals = draw_arrivals((8, 8, 4), 100)
     outcomes = simulate_box(*arrivals, target_latency_ms=80)

@@ -65,3 +65,25 @@ def test_cold_probes_of_a_small_model_do_not_make_images_look_slow():
     for _ in range(5):
         core.latency.record_batch(1, 0.003, 0.0, 0.15)
     assert core.submit("image", (0,), 1, 0.0, 0.15, 0.0, decode_s=0.04) is None
+
+
+def test_batch_ends_once_its_overhead_is_small_and_input_between_batches_counts_as_overhead():
+    core = ServingCore(ServingSettings(), 0.15, LatencyModel(0.001, 0.002))
+    assert {core.submit(index, (0,), 1, 0.0, 0.15, 0.0) for index in range(24)} == {None}
+    assert core.start_batch(0.0).row_count == 8
+    core.finish_batch(0.017, 0.017)
+    core.start_batch(0.021)
+    core.finish_batch(0.017, 0.038)
+    assert core.latency.overhead_s == pytest.approx(0.001 + 0.004)
+
+
+def test_stop_during_a_batch_widens_the_margin_and_does_not_slow_the_estimate():
+    core = ServingCore(ServingSettings(), 0.15, LatencyModel(0.001, 0.002))
+    for start_s in (0.0, 0.1, 0.2):
+        core.plan_wait(start_s, math.inf)
+        core.submit("request", (0,), 1, start_s, start_s + 0.15, start_s)
+        core.start_batch(start_s)
+        core.plan_wait(start_s, start_s + 0.003)
+        core.record_wake(start_s + 0.033)
+        core.finish_batch(0.033, start_s + 0.033)
+    assert (core.host.margin_s, core.latency.row_s) == pytest.approx((0.036, 0.002))

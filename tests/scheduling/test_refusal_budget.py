@@ -63,3 +63,14 @@ def test_overloaded_box_that_gains_nothing_by_waiting_reserves_the_allowance(fra
     outcomes = simulate_box(*arrivals, learning_refusal_fraction=fraction, **options)
     assert outcomes.leftover_units_per_s == pytest.approx(700 * fraction, rel=0.25, abs=0.1)
     assert len(outcomes.list_late_arrivals()) == 0
+
+
+def test_box_whose_batches_have_little_overhead_waits_only_during_a_drift():
+    def count_batches(has_drift):
+        def set_drift(server, now_s):
+            server.core.has_drift = has_drift
+
+        costs = ComputeCosts(batch_overhead_units=0.3)
+        return simulate_box(*draw_arrivals((200,), 20), on_tick=set_drift, costs=costs).batch_count
+
+    assert count_batches(True) < 0.4 * count_batches(False)
