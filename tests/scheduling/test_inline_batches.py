@@ -80,8 +80,9 @@ def test_batch_ends_once_its_overhead_is_small_and_input_between_batches_counts_
 def test_stop_during_a_batch_widens_the_margin_and_does_not_slow_the_estimate():
     core = ServingCore(ServingSettings(), 0.15, LatencyModel(0.001, 0.002))
     for start_s in (0.0, 0.1, 0.2):
-        core.plan_wait(start_s, math.inf)
-        core.submit("request", (0,), 1, start_s, start_s + 0.15, start_s)
+        for now_s in np.linspace(start_s - 0.067, start_s, 30):
+            core.plan_wait(now_s, math.inf)
+        assert core.submit("request", (0,), 1, start_s, start_s + 0.15, start_s) is None
         core.start_batch(start_s)
         core.plan_wait(start_s, start_s + 0.003)
         core.record_wake(start_s + 0.033)
