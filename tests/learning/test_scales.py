@@ -8,6 +8,7 @@ from mirabel.learning.fitting import anchoring
 from mirabel.learning.fitting.anchoring import anchor_model
 from mirabel.learning.fitting.checkpoints import read_checkpoint
 from mirabel.learning.model import scales
+from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.model import InvalidModelError, Model
 from mirabel.learning.policy.policies import get_policy
 from mirabel.learning.runtime import torch_scales
@@ -51,6 +52,24 @@ def anchor_irregular_model():
     return anchor_model(model, weights, create_frames(64, 1), SCALES_POLICY.training)[:2]
 
 
+class RoutedNetwork(nn.Module):
+    """Noise, such as the probe's, reaches `rare`, and no frame does. `unused` feeds nothing."""
+
+    def __init__(self):
+        super().__init__()
+        self.stem, self.rare, self.unused = (nn.Linear(5, 5) for _ in range(3))
+
+    def forward(self, images):
+        values, is_rare = self.stem(images), images[..., 0].amax((1, 2)) > 0.9
+        self.unused(values)
+        values[is_rare] = self.rare(values[is_rare]).to(values.dtype)
+        return values.mean((1, 2))
+
+
+def create_routed_backbone(spec):
+    return TorchBackbone(RoutedNetwork, spec)
+
+
 def list_layer_names(model):
     return [layer.weight_name.removesuffix(".weight") for layer in model.anchoring.layers]
 
@@ -58,6 +77,29 @@ def list_layer_names(model):
 def test_a_layer_is_scaled_only_if_the_scale_can_be_folded_into_it():
     assert list_layer_names(anchor_version_1()[0]) == ["norm", "mixer", "block", "pooled"]
     assert list_layer_names(anchor_irregular_model()[0]) == ["norm", "strided", "last"]
+
+
+def test_a_layer_is_scaled_only_if_the_gate_data_reaches_the_features_through_it():
+    plain = Model(create_spec(f"{__name__}:create_routed_backbone"))
+    initial = plain.initialize_weights(0)
+    model, weights, _ = anchor_model(plain, initial, create_frames(64, 1), SCALES_POLICY.training)
+    assert plain.serialize(model.fold_weights(weights)) == plain.serialize(initial)
+    assert list_layer_names(model) == ["stem"]
+
+
+def test_float_inputs_keep_their_precision_in_a_training_pass(monkeypatch):
+    monkeypatch.setattr(torch_scales, "has_fast_bfloat16", lambda: True)
+    spec = create_spec(f"{__name__}:create_routed_backbone")
+    plain = Model(msgspec.structs.replace(spec, input_datatype="FP32"))
+    frames = create_frames(64, 1)
+    # In bfloat16, numbers of this size are 4 apart.
+    data = LabelledData(frames.inputs / np.float32(40) - 1000, frames.labels)
+    model, weights, _ = anchor_model(
+        plain, plain.initialize_weights(0), data, SCALES_POLICY.training
+    )
+    network = model.backbone.create_scaled_network(weights, model.anchoring)
+    forward = network.run_forward(data.inputs, weights[scales.GAIN], weights[scales.SHIFT])
+    assert max(np.abs(forward.mean).max(), np.abs(forward.log_deviation).max()) < 0.05
 
 
 def test_anchoring_changes_no_answer_and_leaves_few_parameters():

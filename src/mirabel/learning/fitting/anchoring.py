@@ -1,5 +1,6 @@
 """Decide what the rounds of a new or published model train, and anchor it for that."""
 
+import itertools
 from pathlib import Path
 from typing import NamedTuple
 
@@ -10,6 +11,7 @@ from mirabel.learning.datasets.datasets import read_dataset_for_model
 from mirabel.learning.model import scales
 from mirabel.learning.model.backbone import Weights
 from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.model.heads import create_slices
 from mirabel.learning.model.model import Model, load_model
 from mirabel.learning.model.spec import NO_LABEL, ModelSpec
 from mirabel.learning.policy.settings import TrainingSettings
@@ -72,18 +74,33 @@ def _measure_anchors(
             f"the anchors of scales need {ANCHOR_ROW_COUNT_MIN} rows of gate data, "
             f"and there are {len(gate_data or ())}; see --validation"
         )
+    sample = gate_data.sample_rows(scales.ANCHOR_ROW_COUNT, seed=0)
     layers = backbone.find_scaled_layers(weights, batch_norm_only=trains_base)
+    layers, anchors = _drop_unmeasured_layers(
+        layers, backbone.measure_anchors(weights, layers, sample.inputs)
+    )
     if not (layers or trains_base):
         raise InputError(f"{model.spec.factory} has no trainable layer with a bias to scale")
-    rows = np.random.default_rng(0).permutation(len(gate_data))[: scales.ANCHOR_ROW_COUNT]
-    inputs, anchoring = gate_data.inputs[rows], scales.Anchoring(layers, trains_base)
+    anchoring = scales.Anchoring(layers, trains_base)
     labels = np.full((model.task_count, scales.ANCHOR_ROW_COUNT), NO_LABEL, np.int64)
-    for task_labels, gate_labels in zip(labels, gate_data.labels, strict=False):
-        task_labels[: len(rows)] = gate_labels[rows]
+    for task_labels, sample_labels in zip(labels, sample.labels, strict=False):
+        task_labels[: len(sample)] = sample_labels
     return model.replace_anchoring(anchoring), {
         **weights,
-        **backbone.measure_anchors(weights, layers, inputs),
+        **anchors,
         **{name: np.zeros(anchoring.channel_count, np.float32) for name in scales.PARAMETER_NAMES},
         scales.ANCHOR_LABELS: labels,
-        scales.ANCHOR_VARIATION: np.array([scales.measure_variation(inputs)], np.float32),
+        scales.ANCHOR_VARIATION: np.array([scales.measure_variation(sample.inputs)], np.float32),
+    }
+
+
+def _drop_unmeasured_layers(
+    layers: tuple[scales.ScaledLayer, ...], anchors: Weights
+) -> tuple[tuple[scales.ScaledLayer, ...], Weights]:
+    """An anchor that is not finite would make its layer's folded bias NaN."""
+    sizes = tuple(layer.channel_count for layer in layers)
+    is_finite = np.isfinite(anchors[scales.ANCHOR_DEVIATION])
+    is_kept = np.array([is_finite[channels].all() for channels in create_slices(sizes)], bool)
+    return tuple(itertools.compress(layers, is_kept)), {
+        name: tensor[is_kept.repeat(sizes)] for name, tensor in anchors.items()
     }

@@ -83,7 +83,7 @@ class ScalableBackbone(Protocol):
     def measure_anchors(
         self, weights: Weights, layers: Sequence[ScaledLayer], inputs: Array
     ) -> Weights:
-        """Return the tensors `ANCHOR_MEAN` and `ANCHOR_DEVIATION`."""
+        """Return the tensors `ANCHOR_MEAN` and `ANCHOR_DEVIATION`; NaN where no row arrives."""
 
     def create_scaled_network(self, weights: Weights, anchoring: Anchoring) -> ScaledNetwork:
         """`weights` are those of the anchored model, not folded."""

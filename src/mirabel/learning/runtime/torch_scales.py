@@ -89,7 +89,7 @@ class _Interceptor(TorchFunctionMode):  # type: ignore[misc]
 def find_scaled_layers(
     source: ModuleSource, weights: Weights, inputs: Array, batch_norm_only: bool
 ) -> tuple[ScaledLayer, ...]:
-    """Return the trainable layers that have a bias and run once, in order.
+    """Return the trainable layers that have a bias, run once and reach the features, in order.
 
     A convolution or dense layer is left out if a normalisation that has a scale reads its output.
     """
@@ -117,19 +117,25 @@ def find_scaled_layers(
             outputs[ScaledLayer(weight_name, bias_name, len(weights[bias_name]))] = output
         return output
 
-    with torch.no_grad(), _Interceptor(record_call):
-        source.call_module(module, inputs)
+    with _Interceptor(record_call):
+        features = source.call_module(module, inputs)
+    if features.requires_grad:
+        features.sum().backward()
     return tuple(
         layer
         for layer in outputs
         if use_counts[layer.weight_name] == use_counts[layer.bias_name] == 1
+        and module.get_parameter(layer.bias_name).grad is not None
     )
 
 
 def measure_anchors(
     source: ModuleSource, weights: Weights, layers: Sequence[ScaledLayer], inputs: Array
 ) -> Weights:
-    """Return the tensors `ANCHOR_MEAN` and `ANCHOR_DEVIATION`, measured on `inputs`."""
+    """Return the tensors `ANCHOR_MEAN` and `ANCHOR_DEVIATION`, measured on `inputs`.
+
+    They are NaN for a layer that no row reaches.
+    """
     module = source.create_module(weights)
     indices = _index_layers(module, layers)
     # By layer: the count of values, their sum and the sum of their squares.
@@ -137,7 +143,8 @@ def measure_anchors(
 
     def record_call(call: _Call) -> Any:
         output = call.run()
-        if (index := indices.get(id(call.get_argument("weight")))) is not None:
+        index = indices.get(id(call.get_argument("weight")))
+        if index is not None and output.numel():
             values = call.flatten_positions(output).double()
             variance, mean = torch.var_mean(values, [0, *range(2, values.ndim)], correction=0)
             slope, _, epsilon = _describe_normalization(call)
@@ -149,6 +156,7 @@ def measure_anchors(
         for start in range(0, len(inputs), _MEASURED_BATCH_SIZE):
             source.call_module(module, inputs[start : start + _MEASURED_BATCH_SIZE])
     counts, totals, squares = np.concatenate([np.zeros((3, 0)), *sums], axis=1)
+    counts[counts == 0] = np.nan
     means = totals / counts
     deviations = np.sqrt(np.maximum(squares / counts - means**2, _DEVIATION_MIN**2))
     return {ANCHOR_MEAN: means.astype(np.float32), ANCHOR_DEVIATION: deviations.astype(np.float32)}
@@ -157,8 +165,9 @@ def measure_anchors(
 class TorchScaledNetwork:
     """Runs training passes in which each scaled layer is normalised by its batch's statistics.
 
-    The passes use bfloat16 where the CPU has it, and channels-last tensors, if the module accepts
-    them. With `anchoring.trains_base`, the caller may change `weights` in place between passes.
+    If the module accepts them, the passes use channels-last tensors and, where the CPU has it,
+    bfloat16. Its 8 significant bits would lose the signal of float32 inputs that have an offset.
+    With `anchoring.trains_base`, the caller may change `weights` in place between passes.
     """
 
     def __init__(self, source: ModuleSource, weights: Weights, anchoring: Anchoring) -> None:
@@ -195,16 +204,16 @@ class TorchScaledNetwork:
         mean, deviation = anchor_mean.clone(), anchor_deviation.clone()
         columns = (anchor_deviation * (1 + leaves[0]), anchor_mean + anchor_deviation * leaves[1])
         parts = [column.split(self._sizes) for column in (*columns, mean, deviation) if self._sizes]
+        use_bfloat16 = self._is_optimized and inputs.dtype == np.uint8 and has_fast_bfloat16()
 
         def run_call(call: _Call) -> Any:
             index = indices.get(id(call.get_argument("weight")))
             if self._is_optimized and call.function in _PRODUCTS and len(call.arguments) > 1:
-                call = self._optimize_product(call)
+                call = self._optimize_product(call, use_bfloat16)
             if index is None:
                 return call.run()
             return self._scale_layer(index, call, len(inputs), *(part[index] for part in parts))
 
-        use_bfloat16 = self._is_optimized and has_fast_bfloat16()
         with (
             torch.autocast("cpu", torch.bfloat16, use_bfloat16),
             sdpa_kernel(SDPBackend.MATH),  # the fused kernel's backward pass is slower on a CPU
@@ -218,10 +227,10 @@ class TorchScaledNetwork:
             functools.partial(_run_backward, features, leaves, parameters),
         )
 
-    def _optimize_product(self, call: _Call) -> _Call:
+    def _optimize_product(self, call: _Call, use_bfloat16: bool) -> _Call:
         values, weight, *others = call.arguments
         # With a stride, the backward pass of a grouped convolution has no fast bfloat16 kernel.
-        is_float32 = not has_fast_bfloat16() or (
+        is_float32 = not use_bfloat16 or (
             np.max(call.get_argument("stride") or 1) > 1 and (call.get_argument("groups") or 1) > 1
         )
         if isinstance(weight, torch.nn.Parameter):
