@@ -146,7 +146,8 @@ async def test_version_1_may_be_anchored_before_every_replica_has_started(replic
     bootstrap_replica(replica.config)
     await replica.start()
 
-    await train_scales(replica)
+    for _ in range(2):
+        await train_scales(replica)
 
 
 async def test_no_model_is_anchored_while_a_node_runs_an_older_release(replica, monkeypatch):
