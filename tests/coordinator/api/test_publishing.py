@@ -1,6 +1,7 @@
 """Variants, published models and the gate's data on one real replica."""
 
 import asyncio
+import functools
 import json
 import re
 from datetime import UTC, datetime
@@ -13,7 +14,10 @@ from msgspec.structs import replace
 from mirabel.cluster import publishing
 from mirabel.cluster.backups import write_backup
 from mirabel.common.errors import InputError, OperationError
+from mirabel.coordinator.aggregation import ModelAggregator
+from mirabel.coordinator.api.peer_client import CALL_PATH, encode_frame_header
 from mirabel.coordinator.protocol import formats, history
+from mirabel.coordinator.protocol.messages import Fence
 from mirabel.learning.datasets.datasets import write_dataset
 from mirabel.learning.exchange.deltas import apply_delta
 from mirabel.learning.exchange.updates import TrainingRecord, create_random_update, encode_update
@@ -242,6 +246,26 @@ async def test_publish_compares_on_the_present_data_and_a_bad_model_needs_force(
         return (await read_directive(replica, "box-a")).model.error_rates == (0, 0)
 
     await wait_until_async(has_offered_error_rates)
+
+
+async def test_a_publish_that_outlasts_rounds_measures_its_model_once(replica, monkeypatch):
+    def compare_slowly(*arguments):
+        calls.append(asyncio.run_coroutine_threadsafe(close_rounds(), loop).result())
+        return compare_model(*arguments)
+
+    async def close_rounds():
+        for round_number in (1, 2):
+            await replica.send_upload(replica.create_upload("box-a", round_number, round_number))
+            frame = encode_frame_header(Fence(round_number))
+            await replica.send_request("POST", CALL_PATH, "peer", "replica", data=frame)
+            list_manifests = functools.partial(replica.operator.list_manifests, round_number - 1)
+            await wait_until_async(functools.partial(asyncio.to_thread, list_manifests))
+
+    calls, loop, compare_model = [], asyncio.get_running_loop(), ModelAggregator.compare_model
+    monkeypatch.setattr(ModelAggregator, "compare_model", compare_slowly)
+    await run_command(replica, "resume")
+    assert (await run_command(replica, "publish", write_model(replica, "m")[1]))["version"] == 4
+    assert len(calls) == 1
 
 
 async def test_a_rollback_to_tasks_that_an_old_box_cannot_load_needs_force(replica):

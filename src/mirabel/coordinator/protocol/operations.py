@@ -261,7 +261,12 @@ class Operations:
             catalog = catalog.add_version(version)
             # The fence starts a competing close, so everything slow comes before it.
             await committer.archive.replicate_blobs(blobs.contents)
-            inventory = await collect_inventory(self.replicas, self.receipts, head.round)
+            try:
+                inventory = await collect_inventory(self.replicas, self.receipts, head.round)
+            except UnavailableError:
+                if (await committer.store.read_existing_head())[1] == revision:
+                    raise
+                return False  # rounds were decided during the measurement
             skipped = committer.describe_skip(
                 head, list_task_names(old.tasks), inventory.box_ids, new.reason.split()[0]
             )
