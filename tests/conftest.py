@@ -1,9 +1,17 @@
+import gc
 import os
 
 import pytest
 
 for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"):
     os.environ.setdefault(variable, "1")
+
+
+def pytest_collection_finish():
+    """As the product's processes do. A collection of every test module's objects would stop the
+    event loop for longer than the shortest timeouts in the tests."""
+    gc.collect()
+    gc.freeze()
 
 
 def _fail_skip_in_ci(report):
