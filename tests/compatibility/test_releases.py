@@ -5,6 +5,7 @@ Never write an archive again to make a test pass: a changed format needs a migra
 
 import fcntl
 import json
+import re
 import shutil
 import tarfile
 import urllib.request
@@ -20,6 +21,7 @@ from mirabel.box.storage.label_log import LabelLogReader
 from mirabel.box.storage.outbox import Outbox
 from mirabel.cluster.local import LocalCluster
 from mirabel.cluster.operator_client import OperatorClient
+from mirabel.cluster.ports import PortReservation
 from mirabel.cluster.publishing import promote_canary
 from mirabel.common.errors import OperationError
 from mirabel.common.files import compute_digest
@@ -29,14 +31,29 @@ from tests.support.commands import invoke_command
 from tests.support.waiting import wait_until
 
 
+def move_to_free_ports(fleet, ports):
+    """Another process may have a stored port. Only etcd's peer ports are also in its own files."""
+    texts = {path: path.read_text() for path in fleet.rglob("*.toml")}
+    for old in set(re.findall(r"^(?:client_)?port = (\d+)", "".join(texts.values()), re.MULTILINE)):
+        pattern, new = rf"(port = |127\.0\.0\.1:){old}\b", ports.reserve_port()
+        texts = {path: re.sub(pattern, rf"\g<1>{new}", text) for path, text in texts.items()}
+    for path, text in texts.items():
+        path.write_text(text)
+
+
 @pytest.fixture(scope="module", params=["0.1.0", "0.2.0"])
 def root(tmp_path_factory, request):
     tmp_path = tmp_path_factory.mktemp("release")
     # etcd's files name their ports, so simultaneous test runs take turns.
-    with Path("/dev/shm/mirabel-release-fixture.lock").open("a") as lock:
+    with (
+        Path("/dev/shm/mirabel-release-fixture.lock").open("a") as lock,
+        PortReservation() as ports,
+    ):
         fcntl.flock(lock, fcntl.LOCK_EX)
         with tarfile.open(Path(__file__).with_name(f"release-{request.param}.tar.xz")) as archive:
             archive.extractall(tmp_path, filter="data")
+        for name in ("replicated", "single"):
+            move_to_free_ports(tmp_path / name / "fleet", ports)
         for name in ("restored", "unstarted"):  # a fleet that runs changes its files
             shutil.copytree(tmp_path / "single/fleet", tmp_path / name)
         yield tmp_path
