@@ -28,3 +28,15 @@ async def test_restart_keeps_the_deadline_but_leaves_time_to_upload(
         monkeypatch.setattr(deadline, "time", SimpleNamespace(time=lambda: time.time() + outage_s))
         await replica.start()
         assert expected_s - 10 < await wait_until_async(read_remaining_s) <= expected_s
+
+
+async def test_deadline_of_an_earlier_head_does_not_shorten_the_round(tmp_path):
+    async with run_embedded_replica(tmp_path, round_period_s=1000.0) as replica:
+        await asyncio.to_thread(replica.operator.resume_fleet)
+        await replica.stop()
+        path = replica.config.data_dir / "deadline"
+        path.write_bytes(stale := b'{"format":1,"sequence":1,"ends_at":0}')
+        await replica.start()
+        await wait_until_async(lambda: asyncio.to_thread(lambda: path.read_bytes() != stale))
+        status = await asyncio.to_thread(replica.operator.get_replica_status, replica.urls[0])
+        assert status.fleet.remaining_s > 900

@@ -1,6 +1,7 @@
 """Boxes expose coordinators that were rolled back."""
 
 import asyncio
+import hmac
 import shutil
 
 import msgspec
@@ -10,6 +11,7 @@ from mirabel.box.agent.concurrency import DiskThread
 from mirabel.box.agent.witness import WitnessStore
 from mirabel.box.shared_state import SharedState
 from mirabel.cluster.backups import prepare_restore, write_backup
+from mirabel.security.credentials import read_secret
 from mirabel.wire.boxes import Report, Witness
 from mirabel.wire.client import UnavailableError
 from tests.support.coordinators import EmbeddedReplica, run_embedded_replica
@@ -61,6 +63,13 @@ async def test_signed_version_above_the_head_halts_the_fleet_until_a_restore(tmp
         await restored.start()
         assert not await send_report(restored, store, 2)
         assert (await get_status(restored)).ready
+        # Release 0.2.0 signed the versions of a restored fleet without naming the restore.
+        claims = f"witness1.{restored.config.fleet.fleet_id}.{10**9}.{'0' * 64}".encode()
+        key = read_secret(restored.config.secret_file).split()[0]
+        witness = Witness(10**9, "0" * 64, hmac.digest(key, claims, "sha256")[:16].hex())
+        with pytest.raises(UnavailableError, match=f"bus-7 proves that version {10**9}"):
+            report = create_report(restored, 0, witness=witness)
+            await restored.create_client("bus-7").send_report(report)
         await restored.stop()
         await restored.session.close()
 

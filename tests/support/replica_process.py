@@ -15,6 +15,7 @@ from mirabel.common.files import open_data_directory
 from mirabel.common.logs import configure_logging
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.coordinator.consensus import agreement
 from mirabel.coordinator.consensus.etcd_storage import MemberStorage
 from mirabel.coordinator.consensus.membership import Membership
 from mirabel.coordinator.consensus.peers import PeerClient
@@ -98,5 +99,7 @@ async def run_replica(config):
 if __name__ == "__main__":
     replica_config = read_toml(Path(sys.argv[1]), CoordinatorConfig)
     configure_logging(replica_config.id, os.environ.get("REPLICA_LOG_LEVEL", "info"))
+    if interval := os.environ.get("DATABASE_CHECK_INTERVAL_S"):
+        agreement.DATABASE_CHECK_INTERVAL_S = float(interval)
     install_crash(sys.argv[2] if len(sys.argv) > 2 else None)
     asyncio.run(run_replica(replica_config))

@@ -1,16 +1,38 @@
 """The rules of a confirmation, with scripted members and peers."""
 
+import asyncio
+import contextlib
 from types import SimpleNamespace
 
+import msgspec
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
 from mirabel.cluster.ports import PortReservation
 from mirabel.coordinator.consensus.agreement import Agreement, DamagedDatabaseError
-from mirabel.coordinator.consensus.etcd_client import KeyRange, RangeResult
+from mirabel.coordinator.consensus.etcd_client import (
+    ALL_KEYS,
+    FutureRevisionError,
+    KeyRange,
+    RangeResult,
+)
+from mirabel.coordinator.consensus.etcd_store import (
+    EtcdStore,
+    _compute_checksum,
+    has_valid_checksums,
+)
 from mirabel.coordinator.consensus.log_record import LogRecord
-from mirabel.coordinator.consensus.peers import Confirmation, ConfirmRequest, PeerError
+from mirabel.coordinator.consensus.peers import (
+    Confirmation,
+    ConfirmRequest,
+    PeerClient,
+    PeerError,
+    PeerStatus,
+)
 from mirabel.coordinator.consensus.progress import ProgressCounter
 from mirabel.coordinator.metadata import MetadataUnavailableError
+from mirabel.security.credentials import generate_secret
 from tests.support.replicas import create_configs
 
 RESULT = RangeResult(KeyRange(b"absent", revision=5), [])
@@ -29,6 +51,8 @@ def create_agreement(directory, peer_digests):
 
     async def read_range(key_range):
         calls.append("read")
+        if key_range.revision > 5:
+            raise FutureRevisionError
         return RESULT
 
     async def request_confirmation(peer, request, timeout_s):
@@ -63,6 +87,8 @@ async def test_only_a_majority_confirms_or_refutes_a_result(tmp_path, peer_diges
     with pytest.raises(MetadataUnavailableError) as error:
         await agreement.confirm_result(RESULT)
     assert error.type is expected_error
+    if any(peer_digests):  # a disagreement starts the check of the whole database
+        await asyncio.wait_for(agreement.wait_for_next_check(), 5)
 
 
 async def test_own_vote_counts_only_once_the_synced_log_is_recorded_and_counted(tmp_path):
@@ -74,9 +100,117 @@ async def test_own_vote_counts_only_once_the_synced_log_is_recorded_and_counted(
     assert (tmp_path / "second/progress").read_bytes() > second_record
 
 
+async def test_confirmation_records_the_peers_log(tmp_path):
+    agreement, _ = create_agreement(tmp_path, [SAME, None])
+    for _ in range(2):  # the next confirmation saves what the first one observed
+        await agreement.confirm_result(RESULT)
+    assert read_record(tmp_path).get_index("replica-1") == 39
+
+
+async def test_new_member_records_its_log_although_it_has_fewer_revisions(tmp_path):
+    agreement, calls = create_agreement(tmp_path, [SAME, None])
+    await agreement.confirm_result(RESULT)
+    await agreement.verify_database(print)
+    assert calls.count("status") == 2
+
+
+@pytest.mark.parametrize("has_succeeded", [True, False])
+async def test_outcome_of_a_write_needs_a_confirmation(tmp_path, has_succeeded):
+    async def call(method, request):
+        responses = [{"response_range": {}}]
+        return {"header": {"revision": "5"}, "succeeded": has_succeeded, "responses": responses}
+
+    agreement, _ = create_agreement(tmp_path, [None, None])
+    store = EtcdStore(SimpleNamespace(call=call), agreement.confirm_result)
+    with pytest.raises(MetadataUnavailableError, match="no majority"):
+        await store.compare_and_swap("key", 0, b"value")
+
+
+async def test_member_that_lacks_the_revision_disagrees(tmp_path):
+    agreement, _ = create_agreement(tmp_path, [None, None])
+    assert await agreement.compute_digest(KeyRange(b"absent", revision=6)) != SAME
+
+
 async def test_answer_records_both_logs_first(tmp_path):
     agreement, _ = create_agreement(tmp_path, [None, None])
     reply = await agreement.answer_request("replica-1", ConfirmRequest(RESULT.key_range, 41))
     assert (reply.digest, reply.log_index) == (SAME, 40)
     record = read_record(tmp_path)
     assert (record.own_position, record.get_index("replica-1")) == ((3, 40), 41)
+
+
+@pytest.mark.parametrize(
+    ("value", "mod_revision", "is_valid"),
+    [(b"20", 7, True), (b"19", 7, False), (b"19", 8, True), (None, 7, False)],
+    ids=["intact", "damaged", "rewritten by 0.2.0", "lost"],
+)
+async def test_checksum_covers_the_record_that_was_written_with_it(value, mod_revision, is_valid):
+    records = [(b"\xffkey", _compute_checksum(b"key", b"20"), 7), (b"key", value, mod_revision)]
+    raw_records = [
+        msgspec.to_builtins({"key": key, "value": content, "mod_revision": str(revision)})
+        for key, content, revision in records
+        if content
+    ]
+    assert await has_valid_checksums(None, RangeResult(ALL_KEYS, raw_records)) == is_valid
+
+
+@contextlib.asynccontextmanager
+async def serve_peers(directory, *handlers):
+    """Yield a client, and the address of the peer that each of `handlers` answers for."""
+    with PortReservation() as ports:
+        config = create_configs(directory, ports, 3)[0]
+    async with contextlib.AsyncExitStack() as stack:
+        servers = [await stack.enter_async_context(RawTestServer(item)) for item in handlers]
+        stack.push_async_callback((client := PeerClient(config, generate_secret())).close)
+        yield (
+            client,
+            *(
+                msgspec.structs.replace(peer, url=str(server.make_url("")))
+                for peer, server in zip(config.peers, servers, strict=False)
+            ),
+        )
+
+
+async def test_peer_that_runs_0_2_0_confirms_only_the_whole_database(tmp_path):
+    digests = ["digest", None]
+
+    async def answer_as_0_2_0(request):
+        if not request.path.endswith("/status"):
+            raise web.HTTPNotFound
+        assert msgspec.msgpack.decode(await request.read())["digest_revision"] == 5
+        flags = dict.fromkeys(("is_running", "has_quorum", "is_reset", "may_bootstrap"), False)
+        status = PeerStatus(
+            replica_id=peer.id, cluster_suffix="", attempt_id="a", digest=digests.pop(0), **flags
+        )
+        return web.Response(body=msgspec.msgpack.encode(status))
+
+    async def request_digest(key_range):
+        return (await client.request_confirmation(peer, ConfirmRequest(key_range, 1), 5)).digest
+
+    all_keys = msgspec.structs.replace(ALL_KEYS, revision=5)
+    async with serve_peers(tmp_path, answer_as_0_2_0) as (client, peer):
+        assert await request_digest(RESULT.key_range) is None
+        assert await request_digest(all_keys) == "digest"
+        with pytest.raises(PeerError, match="does not answer"):
+            await request_digest(all_keys)
+
+
+async def test_requests_to_a_paused_peer_do_not_delay_another_peers_confirmation(tmp_path):
+    request, is_resumed = ConfirmRequest(RESULT.key_range, 1), asyncio.Event()
+
+    async def answer_when_resumed(_):
+        await is_resumed.wait()
+        return web.Response(status=503)
+
+    async def confirm(_):
+        return web.Response(body=msgspec.msgpack.encode(Confirmation(peer.id, "", SAME, 1)))
+
+    async with serve_peers(tmp_path, answer_when_resumed, confirm) as (client, paused_peer, peer):
+        pending = (client.request_confirmation(paused_peer, request, 30) for _ in range(120))
+        votes = asyncio.gather(*pending, return_exceptions=True)
+        await asyncio.sleep(0)
+        try:
+            assert (await client.request_confirmation(peer, request, 3)).digest == SAME
+        finally:
+            is_resumed.set()
+            await votes

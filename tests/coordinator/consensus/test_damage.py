@@ -110,6 +110,22 @@ def test_database_that_is_damaged_while_running_is_never_read_and_is_replaced(tm
         assert [directory.exists() for directory in directories] == [False, True]
 
 
+def test_periodic_check_finds_damage_in_a_key_that_nobody_reads(tmp_path, monkeypatch):
+    monkeypatch.setenv("DATABASE_CHECK_INTERVAL_S", "0.2")
+    with create_replicas(tmp_path) as replicas:
+        damaged, intact, _ = replicas
+        start_replicas(replicas)
+        intact.write_value("value-20")
+
+        def is_damage_found():
+            intact.write_value("", key=str(time.monotonic()))  # evicts the record from memory
+            with contextlib.suppress(FileNotFoundError):
+                replace_in_database(damaged, b"value-20", b"value-19")
+            return damaged.count_events("etcd_database_damaged")
+
+        wait_until(is_damage_found)
+
+
 def test_damaged_database_is_not_copied_to_a_member_that_needs_a_snapshot(tmp_path):
     with create_replicas(tmp_path, has_progress_dir=True) as replicas:
         damaged, intact, lagging = replicas

@@ -24,6 +24,7 @@ from mirabel.security.tls import create_replica_context
 
 ROUTE_PREFIX = "/v1/membership"
 LOG_TIMEOUT_S = 10.0  # for requests that read the log, which has up to two 64 MB segments
+CONNECTIONS_PER_PEER_MAX = 100
 
 
 class PeerError(Exception):
@@ -84,10 +85,12 @@ class PeerClient:
             connector=aiohttp.TCPConnector(ssl=tls_context, force_close=True, use_dns_cache=False),
             headers=headers,
         )
-        # Confirmations are too frequent for a TLS handshake each.
-        self._confirm_session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=tls_context, use_dns_cache=False), headers=headers
+        # Confirmations are too frequent for a TLS handshake each. Those of a paused peer hold their
+        # connections until they time out, so the peers must not share one limit.
+        connector = aiohttp.TCPConnector(
+            ssl=tls_context, use_dns_cache=False, limit=0, limit_per_host=CONNECTIONS_PER_PEER_MAX
         )
+        self._confirm_session = aiohttp.ClientSession(connector=connector, headers=headers)
         self._peers = config.peers
         self.timeout_s = (config.etcd or EtcdSettings()).request_timeout_s
         self._cluster_suffix = config.cluster_suffix
