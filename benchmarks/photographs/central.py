@@ -56,7 +56,7 @@ def main():
     parser.add_argument("directory", type=Path)
     parser.add_argument("--weights", type=Path, required=True)
     parser.add_argument("--epochs", type=int, default=3)
-    parser.add_argument("--learning-rate", type=float, default=5e-4)
+    parser.add_argument("--learning-rate", type=float, default=2e-3)
     arguments = parser.parse_args()
     scenario = load_scenario(arguments.directory / "scenario.toml")
     pools, drift = load_pools(scenario), scenario.select_events(Drift)[0]
