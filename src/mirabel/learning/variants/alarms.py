@@ -4,6 +4,7 @@ import math
 from collections.abc import Collection
 
 import numpy as np
+from msgspec.structs import replace
 
 from mirabel.learning.exchange.variants import STABLE, VariantOffer, VersionOffer
 from mirabel.learning.model.backbone import Array
@@ -36,6 +37,14 @@ class TaskAlarms:
     def accept_offer(
         self, offer: VersionOffer, served: VariantOffer | None, task_count: int
     ) -> None:
+        if not offer.error_rates:
+            # The gate has yet to measure a publish or a rollback, and the detectors are relative
+            # to its rates.
+            offer = replace(
+                offer,
+                error_rates=self._offer.error_rates,
+                class_error_rates=self._offer.class_error_rates,
+            )
         self._offer, self._served = offer, served
         del self._stable[task_count:]
         for task in range(task_count):
