@@ -64,10 +64,10 @@ async def test_signed_version_above_the_head_halts_the_fleet_until_a_restore(tmp
         assert not await send_report(restored, store, 2)
         assert (await get_status(restored)).ready
         # Release 0.2.0 signed the versions of a restored fleet without naming the restore.
-        claims = f"witness1.{restored.config.fleet.fleet_id}.{10**9}.{'0' * 64}".encode()
+        claims = f"witness1.{restored.config.fleet.fleet_id}.{10**10}.{'0' * 64}".encode()
         key = read_secret(restored.config.secret_file).split()[0]
-        witness = Witness(10**9, "0" * 64, hmac.digest(key, claims, "sha256")[:16].hex())
-        with pytest.raises(UnavailableError, match=f"bus-7 proves that version {10**9}"):
+        witness = Witness(10**10, "0" * 64, hmac.digest(key, claims, "sha256")[:16].hex())
+        with pytest.raises(UnavailableError, match=f"bus-7 proves that version {10**10}"):
             report = create_report(restored, 0, witness=witness)
             await restored.create_client("bus-7").send_report(report)
         await restored.stop()
