@@ -68,6 +68,11 @@ def test_the_interval_loss_pushes_a_count_toward_its_right_answers(count, lowest
     assert below < -1 or count == 0
 
 
+def test_empty_scenes_do_not_push_a_count_further_below_zero():
+    heads, zeros = TaskHeads((TaskSpec("count", kind="count"),)), np.zeros(1, np.intp)
+    assert not heads.compute_interval_errors(np.zeros((1, 1), np.float32), zeros, zeros).any()
+
+
 def test_a_batch_has_each_frame_once_with_all_of_its_labels():
     model, weights = anchor_version_1()
     data = create_frames(40, 2)

@@ -125,7 +125,8 @@ class TaskHeads:
         widths = _INTERVAL_SOFTNESS * (highest - lowest)
         above = np.tanh((roots - highest) / (2 * widths))
         below = np.where(counts > margins, np.tanh((lowest - roots) / (2 * widths)), -1)
-        errors[is_count, 0] = (above - below) / (2 * widths)
+        # A negative logit is clipped to 0, so for the label 0 it has no loss left to lower.
+        errors[is_count, 0] = (above - below) / (2 * widths) * ((counts > 0) | (roots > 0))
         return errors
 
     def scatter_logits(self, values: FloatArray, task_indices: Array) -> FloatArray:
