@@ -30,8 +30,9 @@ def build_generator(work_directory):
 
 @contextlib.contextmanager
 def run_server(script, core, work_directory, variables, checkout=CHECKOUT):
-    """Run `script` on the package in `checkout`, all of it on `core`. Yield its port and pid."""
-    paths = (DIRECTORY, checkout.absolute() / "src", CHECKOUT / "examples" / "resnet18")
+    """Run the `script` and the package of `checkout`, all on `core`. Yield its port and pid."""
+    scripts = checkout.absolute() / DIRECTORY.relative_to(CHECKOUT)
+    paths = (scripts, checkout.absolute() / "src", CHECKOUT / "examples" / "resnet18")
     environment = os.environ | {
         "PYTHONPATH": ":".join([*map(str, paths), os.environ.get("PYTHONPATH", "")]),
         "OPENBLAS_NUM_THREADS": "1",
@@ -42,7 +43,7 @@ def run_server(script, core, work_directory, variables, checkout=CHECKOUT):
         port = ports.reserve_port()
         with (work_directory / f"{Path(script).stem}.log").open("w") as log:
             process = subprocess.Popen(
-                ["taskset", "-c", str(core), sys.executable, DIRECTORY / script, str(port)],
+                ["taskset", "-c", str(core), sys.executable, scripts / script, str(port)],
                 cwd=directory,
                 env=environment,
                 stdout=log,

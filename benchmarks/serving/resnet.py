@@ -217,7 +217,7 @@ def main():
     parser.add_argument("--cores", type=int, nargs=3, default=sorted(os.sched_getaffinity(0))[:3])
     parser.add_argument("--size", type=int, choices=(96, 224), required=True)
     parser.add_argument("--servers", nargs="+", choices=SERVERS, default=SERVERS)
-    parser.add_argument("--baseline", type=Path, help="a checkout of release 0.1.0")
+    parser.add_argument("--baseline", type=Path, help="a checkout of release 0.2.0")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=5, help="of each step of the search")
     parser.add_argument("--long-seconds", type=float, default=20, help="of the later runs")

@@ -1,7 +1,4 @@
-"""ResNet-18 with three tasks, and the frames that every server in the comparison gets.
-
-This also runs on the package of release 0.1.0, so it uses only what that has.
-"""
+"""ResNet-18 with three tasks, and the frames that every server in the comparison gets."""
 
 import msgspec
 import numpy as np
