@@ -1,5 +1,7 @@
 # Buying training time with refusals
 
+[short-memory.md](short-memory.md) replaces the learning curve and the reservation that are described here.
+
 ## Problem
 
 Lazy batching could refuse only 0.1 point more than greedy batching. On a device of 280 or 315 units/s
