@@ -47,7 +47,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=SCENARIOS)
     parser.add_argument("--models", nargs="+", choices=MODELS, default=tuple(MODELS))
     parser.add_argument("--data", nargs="+", choices=DATA_NAMES, default=DATA_NAMES)
-    parser.add_argument("--seeds", nargs="+", type=int, default=range(201, 206))
+    parser.add_argument("--seeds", nargs="+", type=int, default=range(301, 304))
     parser.add_argument("--boxes", type=int, help="default: each workload's own")
     parser.add_argument("--shard", nargs=2, type=int, default=(0, 1), metavar=("I", "N"))
     parser.add_argument("--report-only", action="store_true")

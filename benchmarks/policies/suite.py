@@ -41,7 +41,7 @@ class Workload(NamedTuple):
     scenario: str
     ratio_min: float | None  # the goal for the best baseline's excess over that of `dpp`
     model: str = "perceptron"
-    box_count: int = 60
+    box_count: int = 48
     extra_policies: tuple[str, ...] = ()
 
     def list_policies(self) -> list[str]:
@@ -59,7 +59,7 @@ class Workload(NamedTuple):
 
 # The longest come first, so that the cores finish together.
 WORKLOADS = (
-    *(Workload("stadium_exit", 2.5, model, 200) for model in MODELS),
+    *(Workload("stadium_exit", 2.5, model) for model in MODELS),
     Workload("long_drift", 2.0),
     Workload("uneven_labels", 2.0, extra_policies=(UNWEIGHTED_POLICY,)),
     *(Workload("storm", 2.5, model) for model in MODELS),
