@@ -58,6 +58,12 @@ class Box:
                 selector.start_model(self.offer, selector.requested_variant, self.now_s)
         return selector.variant
 
+    def wait_for_trial(self, error_rates):
+        end_s = self.now_s + 100
+        while not self.selector.trial:
+            assert self.now_s < end_s
+            self.run(1, error_rates, has_compute=False)
+
     def add_label(self, task, is_wrong, version, variant=0, difficulty=0.0):
         values = ([difficulty], task, 0, is_wrong, version, variant)
         examples = Examples(*(np.array([value]) for value in values))
@@ -190,8 +196,7 @@ def test_a_drift_without_a_signature_ends_after_two_ties():
 def test_a_model_that_is_a_little_worse_does_not_tie():
     box = Box(create_offer(1), start_variant=1)
     for _ in range(3):
-        while not box.selector.trial:
-            box.run(1, [0.0, 0.0], has_compute=False)
+        box.wait_for_trial([0.0, 0.0])
         result = TrialResult(box.selector.trial, (TrialScore(0, 1, 2, 0.06),))
         box.selector.record_trial(result, box.now_s)
     assert box.selector.requested_variant is None
@@ -212,16 +217,14 @@ def test_a_box_with_no_compute_for_a_trial_moves_to_the_largest_variant():
 
 def test_an_uncertain_alarm_waits_for_its_trial():
     box = Box(create_offer(1))
-    while not box.selector.trial:
-        box.run(1, [1.0], has_compute=False)
+    box.wait_for_trial([1.0])
     box.tasks = ()
     assert box.run(30, [], has_compute=False) == 0
 
 
 def test_a_trial_of_few_rows_does_not_choose_among_several_winners():
     box = Box(create_offer(1), create_offer(2))
-    while not box.selector.trial:
-        box.run(1, [1.0], has_compute=False)
+    box.wait_for_trial([1.0])
     scores = (TrialScore(1, 5, 0, 0.0), TrialScore(2, 4, 0, 0.2))
     box.selector.record_trial(TrialResult(box.selector.trial, scores), box.now_s)
     assert box.selector.requested_variant is None
