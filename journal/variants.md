@@ -6,7 +6,8 @@ With one model, the undrifted boxes lost up to 10.6 points in a round of `stadiu
 on one task fought over the same weights, and one box of eight with wrong labels took most of the
 average. A prototype showed that a few models in one version fix all three. It had one failure in 26
 runs: a drifted box went back to the stable model and trained it, and quiet boxes lost 8 points.
-[docs/variants.md](../docs/variants.md) describes the result.
+The next sections describe release 0.2.0, and [the redesign](#the-redesign-inputs-choose-and-labels-check)
+what replaced it. [docs/variants.md](../docs/variants.md) describes the result.
 
 Figures are from the simulator on seeds 1 to 3, with 30 to 60 boxes and one run each. Under 0.3 point
 of bad answers is noise. The local optimiser changed during this work, so only figures in one table
@@ -122,3 +123,127 @@ We expected the short step to slow a weak version 1. It did not.
 | 20% wrong labels | 24.3 | 25.0 | 0.8, 11.6 |
 
 Variants are the default because they are never far behind, and they protect the undrifted boxes.
+
+## The redesign: inputs choose, and labels check
+
+The rules above were decided from scarce labels, and failed when a box booted into a drift, when a
+drift ended, and on a drifted box's other tasks. Their grouping and the refit of heads remain. The
+level that followed the class mix, the remedy and retry rules, the private merge, `moved`, the rules
+for outliers and for leaving a variant, and expiry are gone.
+
+Unless stated, figures are bad answers in per cent from the simulator, with the perceptron and 20
+boxes, as means of seeds 1 to 3: synthetic / Fashion-MNIST.
+
+### Where the choice runs
+
+It was in the trainer, which an overloaded box starves, and admission and early commits each had a
+detector of their own. Labels already pass through the agent, so the one detector and the selector
+moved there. The server would have seen a label up to one tick sooner, but needs the offer, and a
+report waits for that tick anyway.
+
+### The detector
+
+An adaptive level cannot tell a hard class mix from a drift, so it needed a cap of 20 points, and a
+box that booted below that cap never alarmed. The gate knows the error on each class. With that, the
+box estimates only a ratio for noisy labels, whose floor can be tight. In 1,500 streams each, with a
+floor of 0.87:
+
+| starting ratio | absorbs labels below a score of | time alarmed: clean, 10% wrong labels | labels to detect 10 to 70, 35, 25%; 27 to 46%; booting at 50 against 24% |
+| --- | --- | --- | --- |
+| 1 | 1.5 | 0.17%, 1.34% | 6, 29, 85; 104; 68 |
+| 1 | 3 | 0.11%, 0.27% | 6, 36, 157; 128; 68 |
+| 1 | 6 | 0.07%, 0.15% | 6, 40, 230; 136; 68 |
+| **0.95** | **1.5** | 0.12%, 0.39% | 6, 35, 121; 117; 69 |
+| 0.92 | 1.5 | 0.09%, 0.25% | 7, 38, 153; 125; 69 |
+
+With 20% wrong labels a box is alarmed 18% of the time at that floor and 45% at 0.9, so we took 0.85.
+
+**We missed the labels' rate.** The first real surge had 37 labels a second, some of them of the same
+frame. Each box alarmed every 20 to 60 s on a variant whose error was steady, and each alarm discarded
+its examples: the error after four minutes stayed at 29-30%. Subtracting the logarithm of the rate and
+counting repeated frames once ended that, and gave 25.5%. We did not measure the two apart.
+
+Ignoring every label of an older version would turn detection off for labels that are a round late.
+So a label is ignored only once a newer version has had one.
+
+### Signatures
+
+A prototype published each variant's median signature, in a metric fitted on the gate's data. Real
+views then lay as far apart as drifts, three of nine clean ones sat on a variant, and the nearest
+variant was not always the best. We compare a camera only with its own past. That needs no metric on
+the wire and reveals nothing, and a box that never had a variant cannot leave the stable model by its
+inputs. The price is that a box finds a variant by labels the first time, and after a reboot.
+
+| The drifted task's error in the round | labels alone (0.2.0) | with signatures | `frozen` |
+| --- | --- | --- | --- |
+| after `drift_returns` ends | 18 / 18 | 11 / 14 | 11 / 14 |
+| in which it returns | 37 / 37 | 24 / 23 | |
+| after `drifts_end` | 16 / 17 | 12 / 14 | 11 / 14 |
+| after `boot_at_night`, nearest reference only | 19 / 16 | 27 / 18 | 11 / 14 |
+| the same, also leaving on a departure | | 12 / 14 | |
+
+**Real video.** We looped five clips from Debian's `opencv-doc`, six crops of one, and all of them
+joined, at 10 frames a second for 25 minutes, under each of five drifts that start, end and return.
+Of 120 ends and returns, 105 were followed within 10 s and most at the next tick. The others were mostly
+blur or on the joined clip, and labels must find them. There were 4 false switches in the 25
+hours, all of a camera that had a variant. No model ran, so this tests only the signature.
+
+**Cost.** The server copies 768 values of at most 10 frames a second for each camera. The agent takes
+0.5 ms for each camera and tick, which is 0.02% of a core. The metered device is not charged for it.
+
+### One model or two
+
+A surging box, at 250 + 12 requests/s, whose two light cameras are clean:
+
+| budget | one model: refused, units/s left | two if there is slack: their requests on the variant, refused, left | also under 82% load | starting one overhead earlier |
+| --- | --- | --- | --- | --- |
+| 420 | 0.00%, 130 | 5%, 0.00%, 114 | the same | 2%, 0.00%, 112 |
+| 350 | 0.09%, 57 | 24%, 0.12%, 44 | 34%, 0.15%, 46 | 18%, 0.12%, 42 |
+| 315 | 2.09%, 25 | 51%, 2.46%, 17 | 85%, 1.97%, 22 | 46%, 2.53%, 16 |
+| 280 | 8.83%, 5 | 64%, 10.51%, 4 | 99%, 8.98%, 5 | 62%, 10.50%, 4 |
+
+The fourth column, which we use, was measured with a limit of 80%. On `two_drifts`, the second model
+takes the other tasks' mean loss from 0.7 / 1.6 points to 0.1 / 0.4, and their worst round from
+2.6 / 4.1 to 0.6 / 1.4. It costs 0.6 / 0.4 point of bad answers there, and about 0.1 on `stadium_exit`.
+
+### The gate
+
+Accepting any step that a paired test could not refute let noise accumulate: on `ordinary_day` the
+worst round lost 0.9 point to `frozen`. Giving only the shortest step that benefit made it 0.5.
+
+### Privacy
+
+Averaging private variants into a public one would help boxes that meet a drift one by one, but a pair
+that knows its own variant can then derive the third box's. So a private variant stays private, and
+its boxes join a public one by trial. The rule left a fleet of four boxes under chaos with no commit
+in some runs, which is what `shares_small_steps` is for.
+
+### Joining a larger variant
+
+At first only boxes on a variant of fewer than three tried the others. A slow drift founds a variant
+in each of two or three rounds, so now every box tries the larger ones until they lose: synthetic
+`dusk` went from 19.1 to 18.6, on three and four seeds. Most of what `dusk` and the surges lose to
+0.2.0 is the training temperature, which was removed for the sake of the probabilities: 1.1 points on
+`two_drifts`, against 0.3 for the spectral step.
+
+### On real boxes
+
+Five native boxes with ResNet-18 in INT8 answered 20 photographs a second each, with labels 10 s late.
+Four booted at night, had day from 360 s and night again from 480 s. They alarmed after about 20 to
+50 s, served a variant from 90 s, and their error fell from 81% to about 30%. Two early rounds before
+that had no update, since a box had too few frames for a step. All four followed the day and the second
+night by their inputs within 5 s. There was no other alarm or switch, and no late request. One run.
+
+### Size
+
+| Variants, detection and the gate | lines | numeric constants | branches |
+| --- | --- | --- | --- |
+| release 0.2.0 | 1,636 | 70 | 136 |
+| now | 1,936 | 63 | 139 |
+
+The constants are the numbers in module-level assignments, and the branches are `if` and `while`. We
+expected about 950 lines. Ten rules went, but signatures, cameras and the harmless check brought as
+many. The difference is that each of 87 mutations now fails a test, where half survived before.
+
+The five-seed table in docs/policies.md was measured at 56d78cf. After it, the stable model had to be at
+its old error to win any trial, and the simulator began to batch labels.
