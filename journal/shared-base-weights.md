@@ -22,6 +22,29 @@ whenever its inode, size or time changes, and the server verifies the copy that 
 **Older releases.** Serving folded weights to 0.2.0 boxes would need a second digest and a 45 MB file
 for each version. Instead `publish` anchors nothing while such a box or replica is known.
 
+**What it gains.** One replica on 3 vCPUs, ResNet-18 at 96 px in float32, 1,000 gate frames
+(`python -m benchmarks.rounds.publish`; one run of 0.2.0, and the worse of two now). Sharing the base
+gives the sizes. The times also owe much to scales, whose variants need no pass over the gate's data.
+
+| | 0.2.0 | Now |
+| --- | --- | --- |
+| One new model, on each replica and box | 44.8 MB | 0.1 MB |
+| A close that trains one variant | not measured | 0.4 s |
+| A close that trains the stable model | 4.5 s | 4.3 s |
+| A close that trains it and four variants | 27 s | 4.8 s |
+| Peak memory | 1.54 GB | 1.08 GB |
+| `publish --canary` | 3.7 s | 10 s: it also anchors, and runs the stable model on the same rows |
+
+What remains of a close is the gate's pass, at the runtime's own rate: 3.1 to 3.5 s for these frames
+alone. At 224 px it is 17 s. In the photograph surge on three replicas, each commit came 0.2 to 0.5 s
+after its round's end, and each replica peaked at 0.71 GB. Only variants were trained there.
+
+**A wrong bound.** In a first run of that surge, a quiet box that tried a variant received 123 kB in
+one round, where three deltas would have done. It had stored its unchanged model under each new
+version, and the search for deltas went no further back than the newest of those. Without that bound,
+and with the false alarms that caused the trial fixed, the run's mean fell from 94 to 67 kB a box every
+two minutes. The two were not measured apart, and most of it is two early commits fewer.
+
 **An upgrade.** Once, with three TLS replicas and two boxes as real processes, a ResNet-18 fleet that
 0.2.0 created went through these steps. Every box served each version within 2.5 s of its commit.
 
