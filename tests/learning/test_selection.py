@@ -307,8 +307,9 @@ def test_tasks_that_share_a_camera_are_never_clean():
     assert box.run(3, [0.1, 0.1], DAY) == 0
 
 
-def test_each_camera_follows_its_own_inputs():
-    box = Box(create_offer(1, task_indices=(0, 1)), tasks=(0, 1))
+@pytest.mark.parametrize("is_harmless", [False, True])
+def test_each_camera_follows_its_own_inputs(is_harmless):
+    box = Box(create_offer(1, task_indices=(0, 1), is_harmless=is_harmless), tasks=(0, 1))
     box.run(60, [0.1, 0.3])
     box.run(90, [0.7, 0.2], NIGHT)
     box.tasks = ()
@@ -316,6 +317,22 @@ def test_each_camera_follows_its_own_inputs():
         box.take_reasons()
         box.run(4, [], dict(enumerate(brightness)))
         assert (box.selector.task_indices, box.take_reasons()) == (expected, ["inputs"])
+        assert set(box.selector.stable_task_indices) == {0, 1} - expected
+
+
+def test_a_box_joins_a_variant_of_two_tasks_with_only_its_drifted_camera():
+    box = Box(create_offer(1, task_indices=(0, 1)), tasks=(0, 1))
+    assert box.run(600, {0: [0.7, 0.2], 1: [0.1, 0.7]}) == 1
+    assert (box.selector.stable_task_indices, box.take_reasons()) == ((1,), ["labels"])
+
+
+def test_an_alarm_ends_when_its_task_gets_no_more_labels():
+    box = Box(tasks=(0, 1))
+    box.run(60, [0.7])
+    box.tasks = (0,)  # as after a rollback that removes task 1
+    for duration_s, expected in ((590, (0, 1)), (20, (0,))):
+        box.run(duration_s, [0.7])
+        assert box.selector.alarms.list_tasks() == expected
 
 
 def test_two_cameras_do_not_take_turns_on_two_variants():

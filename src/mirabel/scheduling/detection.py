@@ -17,6 +17,7 @@ CERTAIN_SCORE = 12.0
 _LOST_FRACTIONS = (0.18, 0.5)  # of the correct answers, under the two hypotheses of a drift
 _QUIET_LABELS_PER_S = 0.5
 _RATE_TIME_CONSTANT_S = 10.0
+_SCORE_TIMEOUT_S = 600.0  # since the last label
 _ERROR_RATE_MIN = 0.04
 # The ratio stays above this fraction of the offered one, so that neither a slow drift, nor one that
 # the box started in, becomes its normal state.
@@ -47,6 +48,11 @@ class ErrorDetector:
         self._onsets = [(-math.inf, 0)] * len(_LOST_FRACTIONS)  # a time, and the labels before it
         self._label_count = 0
         self._pending_expected_count = self._pending_correct_count = 0.0
+
+    def expire_scores(self, now_s: float) -> None:
+        """Only labels lower a score, so an alarm would otherwise outlast a task that gets none."""
+        if now_s > self._labelled_at_s + _SCORE_TIMEOUT_S:
+            self.reset_scores()
 
     @property
     def score(self) -> float:

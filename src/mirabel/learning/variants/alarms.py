@@ -46,7 +46,6 @@ class TaskAlarms:
                 class_error_rates=self._offer.class_error_rates,
             )
         self._offer, self._served = offer, served
-        del self._stable[task_count:]
         for task in range(task_count):
             ratio = None if _get_rate(offer.error_rates, task) is None else 1.0
             if task == len(self._stable):

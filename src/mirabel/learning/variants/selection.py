@@ -83,9 +83,12 @@ class VariantSelector:
     @property
     def stable_task_indices(self) -> tuple[int, ...]:
         """The cameras that the stable model should answer while the box has a variant."""
-        if self._served is None or self._served.is_harmless:
+        if self._served is None:
             return ()
-        return tuple(sorted(self._cameras.keys() - self.task_indices - {ALL_TASKS_CAMERA}))
+        cameras = self._cameras.keys() - self.task_indices - {ALL_TASKS_CAMERA}
+        if self._served.is_harmless:
+            cameras &= set(self._served.task_indices)  # the gate measured only its other tasks
+        return tuple(sorted(cameras))
 
     def has_drift(self, now_s: float) -> bool:
         """Return whether there is a drift to learn: an alarm, or a variant for a recent one."""
@@ -152,6 +155,8 @@ class VariantSelector:
 
     def review_choice(self, now_s: float) -> None:
         """Act on the alarms. Call this after new labels, and regularly."""
+        for detector in self.alarms.detectors:
+            detector.expire_scores(now_s)
         alarmed = self.alarms.list_tasks()
         for task in alarmed:
             self._onsets_s[task], self._alarmed_at_s = self.alarms.detectors[task].onset_s, now_s
@@ -228,8 +233,14 @@ class VariantSelector:
         self._tried_at_s, self._untried_label_count = now_s, 0
 
     def _request_variant(self, variant: int, reason: Reason, now_s: float) -> None:
-        tasks = self._list_variant_tasks(
-            self._offer.find_variant(variant), self.alarms.list_tasks()
+        """Move the variant's tasks to it, except a camera whose labels suggest no drift."""
+        offer, detectors = self._offer.find_variant(variant), self.alarms.detectors
+        tasks = frozenset(
+            task
+            for task in self._list_variant_tasks(offer, self.alarms.list_tasks())
+            if task in self.task_indices
+            or task not in self._cameras
+            or detectors[task].score >= SUSPECTED_SCORE
         )
         self._request_switch(Switch(variant, tasks, reason), now_s)
 
