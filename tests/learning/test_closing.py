@@ -141,6 +141,15 @@ def test_with_every_number_in_use_only_a_larger_group_evicts():
     assert (leaving.rejected, leaving.counted["rain0"].variant) == ({}, 1)
 
 
+def test_a_variant_is_in_use_while_boxes_serve_it_even_if_they_upload_nothing():
+    base = create_base({}, {}, {}, {})._replace(serving_counts={1: 900, 2: 3, 3: 40, 4: 4})
+    members = create_members((0, 1, 0, 0))
+    small = close_round(CLOSER, base, members | create_updates("rain", 3, score=20))
+    assert small.rejected["rain0"] == "no_free_variant"
+    large = close_round(CLOSER, base, members | create_updates("rain", 4, score=20))
+    assert large.counted["rain0"].variant == 2
+
+
 def test_two_boxes_take_the_number_of_a_drift_that_has_ended():
     base = create_base({}, {}, {"private_box_ids": frozenset({"gone"})}, {"trained_version": 3})
     result = close_round(CLOSER, base, create_updates("pair", 2, score=20))

@@ -222,7 +222,9 @@ class ModelAggregator:
             variant: ModelFiles(content, base.base_content).decode_weights(model)
             for variant, content in base.models.items()
         }
-        return BaseVersion(base.version, base.details.table, weights, base.box_count)
+        return BaseVersion(
+            base.version, base.details.table, weights, base.box_count, base.serving_counts
+        )
 
     def _load_closer(self, architecture: Architecture, known_tasks: Tasks) -> RoundCloser:
         if self._closer is None or self._closer[0] != (architecture, known_tasks):

@@ -277,5 +277,6 @@ class Node:
             aggregator=self.aggregator,
             get_unix_time=time.time,
             list_absences=self.monitor.list_absences,
+            count_boxes_by_variant=self.monitor.count_boxes_by_variant,
         )
         return Replica(settings, environment)

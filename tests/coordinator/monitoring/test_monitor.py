@@ -149,6 +149,14 @@ async def test_a_drift_alarm_that_outlasts_two_rounds_is_a_warning(fleet, client
     assert [text.split(": ")[1] for text in fleet.monitor.list_warnings()] == ["box-1"]
 
 
+def test_rounds_that_too_few_boxes_join_are_a_warning_until_a_commit(fleet):
+    skipped, counts = {"status": "skipped", "reason": "too_few_contributors"}, []
+    for number, fields in enumerate((skipped, skipped, skipped, {}), 1):
+        fleet.monitor.observe_manifest(create_manifest(number, **fields))
+        counts.append(sum("shares_small_steps" in text for text in fleet.monitor.list_warnings()))
+    assert counts == [0, 0, 1, 0]
+
+
 async def test_follower_shows_the_weights_of_the_leader(fleet, client):
     fleet.send_status("coordinator-1", task_weights={"crowding": 0.1, "hazards": 0.9})
     fleet.send_status(leader_id="coordinator-1")

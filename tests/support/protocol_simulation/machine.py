@@ -61,6 +61,7 @@ class Machine:
             aggregator=ListingAggregator(world.random),
             get_unix_time=asyncio.get_running_loop().time,
             list_absences=lambda *_: ({}, {}),
+            count_boxes_by_variant=dict,
         )
         self.process, self.replica = Process(), Replica(settings, environment)
         world.processes.append(self.process)

@@ -17,6 +17,7 @@ from mirabel.coordinator.monitoring.box_states import classify_boxes, find_learn
 from mirabel.coordinator.monitoring.live_errors import LiveErrors
 from mirabel.coordinator.monitoring.telemetry import AgedReport, FleetTelemetry, Usage
 from mirabel.coordinator.registry import BoxEntry
+from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX
 from mirabel.wire.boxes import Report
 from mirabel.wire.fleet import FleetSettings
 from mirabel.wire.manifest import Manifest
@@ -27,6 +28,7 @@ SAMPLE_COUNT_MAX = 600
 ROUND_COUNT_MAX = 30
 # In a quiet fleet with a good model, these follow from having little to teach.
 _ROUTINE_REJECTIONS = ("no_examples", "too_few_contributors")
+_SMALL_ROUND_COUNT = 3  # this many in a row with too few contributors are a warning
 RECOVERY_ROUND_COUNT = 2  # learning should end a drift alarm within this many round periods
 
 
@@ -195,7 +197,15 @@ class FleetMonitor:
             for cause, box_ids in group_by_reason(self._learning_failures).items()
         }
         causes["the error is high, and two rounds have not lowered it"] = self.unrecovered_box_ids
-        return tuple(f"{text}: {format_ids(ids)}" for text, ids in causes.items() if ids)
+        warnings = [f"{text}: {format_ids(ids)}" for text, ids in causes.items() if ids]
+        reasons = [item.reason for item in self.rounds][-_SMALL_ROUND_COUNT:]
+        if reasons.count("too_few_contributors") == _SMALL_ROUND_COUNT:
+            warnings.append(
+                f"the last {_SMALL_ROUND_COUNT} rounds were skipped, since a step of fewer than "
+                "three boxes would reveal their images. Start more boxes, revoke retired ones, or "
+                "set variants.shares_small_steps"
+            )
+        return tuple(warnings)
 
     def list_canaries(self) -> list[int]:
         status = self.get_status()
@@ -230,6 +240,11 @@ class FleetMonitor:
     def count_boxes_by_version(self) -> dict[int, int]:
         """Count the reporting boxes by the version that they serve."""
         return self.telemetry.count_boxes_by_version(self.get_figures_time_s())
+
+    def count_boxes_by_variant(self) -> Counter[int]:
+        """Count the reporting boxes by the variant that they serve."""
+        records = self.telemetry.list_reporting_boxes(self.get_figures_time_s())
+        return Counter(min(item.report.serving_variant, VARIANT_COUNT_MAX) for item in records)
 
     def get_last_report(self, box_id: str) -> tuple[Report, float] | None:
         """Return a box's newest report and its age in seconds."""

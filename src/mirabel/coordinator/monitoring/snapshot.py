@@ -11,7 +11,6 @@ from mirabel.coordinator.monitoring.box_states import count_states
 from mirabel.coordinator.monitoring.metrics import count_boxes_by_lag
 from mirabel.coordinator.monitoring.monitor import SAMPLE_INTERVAL_S, FleetMonitor, FleetSample
 from mirabel.coordinator.monitoring.telemetry import Usage, Vector, resize_counts
-from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX
 from mirabel.wire.operator import ReplicaStatus
 
 UPLOAD_RESULT_COUNT_MAX = 6
@@ -41,9 +40,7 @@ def build_snapshot(monitor: FleetMonitor) -> dict[str, Any]:
         "box_states": count_states(monitor.classify_boxes()),
         "version_lag": count_boxes_by_lag(counts_by_version, version),
         "upload_results": upload_results.most_common(UPLOAD_RESULT_COUNT_MAX),
-        "box_counts_by_variant": Counter(
-            min(record.report.serving_variant, VARIANT_COUNT_MAX) for record in records
-        ),
+        "box_counts_by_variant": monitor.count_boxes_by_variant(),
         "current": _describe_rates(current.rates),
         "series": _build_series([*monitor.samples, current], monitor.task_names),
         "rounds": [asdict(item) | {"age_s": now_s - item.observed_s} for item in monitor.rounds],

@@ -42,6 +42,7 @@ class Committer:
     round_period_s: float
     get_unix_time: Callable[[], float]
     list_absences: ListAbsences
+    count_boxes_by_variant: Callable[[], Mapping[int, int]]
 
     async def upgrade_head(self, head: Head) -> Head:
         """Return `head` in the newest format that every replica supports."""

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from typing import Literal
 
@@ -74,6 +74,7 @@ class Environment:
     aggregator: Aggregator
     get_unix_time: Callable[[], float]  # only for dates in manifests, and their expiry
     list_absences: ListAbsences
+    count_boxes_by_variant: Callable[[], Mapping[int, int]]
 
 
 class Replica:
@@ -108,6 +109,7 @@ class Replica:
             round_period_s=settings.round_period_s,
             get_unix_time=environment.get_unix_time,
             list_absences=environment.list_absences,
+            count_boxes_by_variant=environment.count_boxes_by_variant,
         )
         parts = (self.replicas, self._receipts, self.versions, committer, aggregator)
         self.rounds, self.operations = Rounds(*parts), Operations(*parts)

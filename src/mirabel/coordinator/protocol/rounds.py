@@ -81,7 +81,10 @@ class Rounds:
             )
             absent, _ = self.committer.list_absences(head.round, base.version, inventory.box_ids)
             absent_count = sum(len(ids) for reason, ids in absent.items() if reason != "revoked")
-            base = base._replace(box_count=len(inventory.box_ids) + absent_count)
+            base = base._replace(
+                box_count=len(inventory.box_ids) + absent_count,
+                serving_counts=self.committer.count_boxes_by_variant(),
+            )
             try:
                 plan, result = await self._aggregate_uploads(head, base, inventory)
                 break

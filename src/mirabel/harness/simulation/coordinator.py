@@ -111,9 +111,12 @@ class SimulatedCoordinator:
             self._limit_round_end(time_s)
         self._now_s = interval.end_s
 
-    def plan_round(self, updates: Mapping[str, StoredUpdate]) -> RoundPlan:
+    def plan_round(
+        self, updates: Mapping[str, StoredUpdate], serving_counts: Mapping[int, int]
+    ) -> RoundPlan:
         summaries = {box_id: update.summary for box_id, update in updates.items()}
-        return self._closer.plan_round(self._get_base(), summaries)
+        base = self._get_base()._replace(serving_counts=serving_counts)
+        return self._closer.plan_round(base, summaries)
 
     def close_round(
         self,

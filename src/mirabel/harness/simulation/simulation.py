@@ -6,6 +6,7 @@ then consumes the interval's reports. At a round's end the workers also sum thei
 
 import contextlib
 import functools
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
@@ -90,7 +91,8 @@ class _Simulation:
         results.sort(key=lambda box: box.box_index)
         self._byte_count += sum(box.up_bytes + box.down_bytes for box in results)
         updates = {format_box_id(box.box_index): box.update for box in results if box.update}
-        plan = coordinator.plan_round(updates)
+        variants = {switch.box_index: switch.variant for switch in self._switches}
+        plan = coordinator.plan_round(updates, Counter(variants.values()))
         sums = self._exchange(plan, list[PartialSum])
         closed = coordinator.open_round
         self.is_finished = closed.end_s >= context.scenario.duration_s

@@ -48,6 +48,7 @@ class BaseVersion(NamedTuple):
     table: VariantTable
     weights: Mapping[int, Weights]  # by variant; one that no update names need not be loaded
     box_count: int = 0  # of the fleet, if more are known than have uploaded
+    serving_counts: Mapping[int, int] = {}  # as in `RoundUpdates`
 
 
 class Contribution(Message, frozen=True):
@@ -142,7 +143,7 @@ class RoundCloser:
         }
         is_small_fleet = max(base.box_count, len(summaries)) < PUBLIC_CONTRIBUTOR_COUNT_MIN
         shares_small_steps = is_small_fleet or self._policy.variants.shares_small_steps
-        updates = RoundUpdates(summaries, contributor_ids, shares_small_steps)
+        updates = RoundUpdates(summaries, contributor_ids, shares_small_steps, base.serving_counts)
         routing = route_updates(base.table, base.version + 1, updates, has_variants)
         plan.rejected.update(routing.rejected)
         for variant, route in routing.routes.items():

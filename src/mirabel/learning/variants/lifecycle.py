@@ -5,7 +5,7 @@ routes whose steps were committed. docs/variants.md lists the rules.
 """
 
 import math
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -35,6 +35,7 @@ class RoundUpdates(NamedTuple):
     summaries: Mapping[str, UpdateSummary]  # by box
     contributor_ids: Collection[str]  # the boxes whose updates have a weight and are not zero
     shares_small_steps: bool = False  # a public model may take a step that few boxes made
+    serving_counts: Mapping[int, int] = {}  # by variant: its boxes, with an update or without
 
 
 class Route(NamedTuple):
@@ -56,6 +57,7 @@ class _Group(NamedTuple):
     parent: int
     box_ids: list[str]
     is_new: bool = False
+    absent_count: int = 0  # of the boxes that serve its model and have no update
 
 
 def route_updates(
@@ -64,14 +66,20 @@ def route_updates(
     """`version` is the one that the round would commit."""
     variants = {item.variant: item for item in table.variants}
     rejected: dict[str, str] = {}
-    members: dict[int, list[str]] = defaultdict(list)
+    members: dict[int, list[str]] = {number: [] for number in (STABLE, *variants)}
     for box_id in sorted(updates.summaries):
         number = updates.summaries[box_id].record.variant
         if number == STABLE or (number in variants and variants[number].is_visible(box_id)):
             members[number].append(box_id)
         else:
             rejected[box_id] = "unknown_variant"
-    groups = {number: _Group(number, box_ids) for number, box_ids in members.items()}
+    # Few boxes upload in an early round, so updates alone do not show that a variant is in use.
+    groups = {
+        number: _Group(
+            number, box_ids, False, max(updates.serving_counts.get(number, 0) - len(box_ids), 0)
+        )
+        for number, box_ids in members.items()
+    }
     forks = [
         fork
         for number in groups
@@ -80,8 +88,8 @@ def route_updates(
     ]
     for fork in sorted(forks, key=lambda fork: -len(fork.box_ids)):
         rejected |= _assign_number(variants, groups, fork)
-    stable_ids = groups[STABLE].box_ids if STABLE in groups else []
     # With noisy labels, every box reports more errors than the gate's data shows.
+    stable_ids = groups[STABLE].box_ids
     reported = _average_error_rates([updates.summaries[key].record for key in stable_ids])
     routes = {}
     for number, group in groups.items():
@@ -128,7 +136,8 @@ def _assign_number(
     """Give `fork` the number in least use, if it has more boxes. Return the rejected updates."""
 
     def count_boxes(number: int) -> int:
-        return len(groups[number].box_ids) if number in groups else 0
+        group = groups.get(number)
+        return 0 if group is None else len(group.box_ids) + group.absent_count
 
     def rank_number(number: int) -> tuple[int, bool, int]:
         item = variants.get(number)
