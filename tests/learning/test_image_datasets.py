@@ -14,7 +14,7 @@ from mirabel.learning.datasets.datasets import (
     read_dataset,
     read_dataset_for_model,
 )
-from mirabel.learning.datasets.images import decode_image
+from mirabel.learning.datasets.images import decode_image, open_image
 from mirabel.learning.model.spec import ModelSpec, TaskSpec
 
 KINDS = {"weather": "classification", "people": "count", "objects": "multi_label"}
@@ -63,6 +63,8 @@ def read_table(directory, text, options=OPTIONS):
         .replace("dog", 'dog,"two\nlines, a.png?"')
         .replace("dry,,", "dry,,,")
         .replace("NA", "NA,"),
+        "Exported,by,the,depot\n" + CLEAN_TABLE,
+        "Survey 2026,by,the,depot\n" + CLEAN_TABLE.replace("file", "id"),
         CLEAN_TABLE.replace("pram;dog", "pram") + "day/a.png,wet,,dog\n",
         ",file,weather,people,objects,notes\n0,day/a.png,wet,3.0,\"['dog', 'pram']\",blurred\n"
         "1,day/b.png,dry,,[],\n2,night/c.png,,12.0,nan,\n",
@@ -102,6 +104,10 @@ def test_common_ways_of_saving_a_table_give_the_same_data(directory, text):
         ("day/a.png", "day/a.raw", "line 2: 'day/a.raw' is not an image file"),
         ("file,weather,people,objects\nday/a.png,wet", ",dry", "expected a header"),
         ("day/b.png", "other/day/b.png", "line 3: .* differs from line 2"),
+        ("day/b.png", "b.png", "line 3: 'b.png' differs from line 2: .* subdirectory"),
+        ("file,weather,people,objects", "id,weather,people,objects\nno image,wet,1,dog", "line 2"),
+        ("pram;dog", '"tensor([0, 1])"', "line 2: objects = .* is not a list of classes"),
+        ("pram;dog", "\"c('pram', 'dog')\"", "line 2: objects = .* is not a list of classes"),
         ("pram;dog", '"{""x"": 3}"', "line 2: objects = .* is not a list of classes"),
         ("wet", "['wet' 'dry']", "line 2: weather = .* has 2 classes"),
         (";dog\nday/b.png,dry,,", " dog\nday/b.png,dry,,pram\nday/b.png,,,dog", "with semicolons"),
@@ -129,12 +135,22 @@ def test_spellings_of_a_class_are_one_class(directory):
     assert (task.class_names, labels) == (("2", "caf\u00e9 stop"), [1, 1, 0])
 
 
+def test_a_name_with_brackets_or_a_period_stays_one_class(directory):
+    names = ("(0-5)", "(1) low (day)")
+    assert read_column(directory, names)[0].class_names == names
+    # Release 0.2.0 made classes of these cells.
+    task = TaskSpec("a", 4, class_names=("1.0", "[0, 5]", "St", "st."))
+    assert read_column(directory, ["1.0", "[0, 5]", "st."], known_task=task)[1] == [0, 1, 3]
+    assert task.find_class_name("ST") is None
+
+
 @pytest.mark.parametrize(
     ("cells", "expected"),
     [
         (["[0, 0, 1]", "[1, 1, 0]"], [0b100, 0b011]),
         (["[0. 1.]", "[1. 1.]"], [0b10, 0b11]),
         (["[False, True]", "[ True False]"], [0b10, 0b01]),
+        (["(0, 1)", "(2,)"], [0b011, 0b100]),
         (["0;1", "1", "none"], [0b11, 0b10, 0]),
     ],
 )
@@ -153,7 +169,7 @@ def test_numbers_are_the_names_of_a_models_classes_or_are_refused(directory):
     task = TaskSpec("a", 3, class_names=("1", "2", "3+"))
     assert read_column(directory, ["1", "2.0", "2"], known_task=task)[1] == [0, 1, 1]
     assert read_column(directory, ["3+"], known_task=task)[1] == [2]
-    with pytest.raises(InputError, match="1 could be the class '1'"):
+    with pytest.raises(InputError, match=r"line 3: .* 1 could be the class '1'"):
         read_column(directory, ["0", "1"], known_task=task)
     path, spec = directory / "a.npz", ModelSpec((task,), input_shape=(2, 2))
     np.savez(path, images=np.zeros((2, 2, 2), np.uint8), labels_a=[1, 2])
@@ -164,7 +180,8 @@ def test_numbers_are_the_names_of_a_models_classes_or_are_refused(directory):
 
 def test_paths_of_another_machine_are_found_among_files_with_one_name(directory):
     (directory / "day/b.png").rename(directory / "night/a.png")
-    text = "file,a\nC:\\data\\NIGHT\\a.png,x\nC:\\data\\day\\a.png,y\n"
+    (directory / "day").rename(directory / "e\u0301te\u0301")  # as macOS stores it
+    text = "file,a\nC:\\data\\NIGHT\\a.png,x\nC:\\data\\\u00e9t\u00e9\\a.png,y\n"
     _, data = read_table(directory, text, DatasetOptions(image_shape=(2, 2)))
     assert data.inputs[:, 0, 0].tolist() == [20, 10]
 
@@ -174,7 +191,9 @@ def test_every_file_in_a_class_directory_is_read_or_reported(directory, capsys):
     for suffix in ("webp", "bmp", "jfif", "tiff"):
         Image.new("L", (8, 8)).save(directory / "NA" / f"d.{suffix}")
     (directory / "day" / "a.json").touch()
-    (directory / "day" / "Thumbs.db").touch()
+    for name in ("Thumbs.db", "Icon\r", "a.png:Zone.Identifier", "@eaDir/a.png/thumbnail.png"):
+        (directory / "day" / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / "day" / name).touch()
     spec, data = read_dataset(directory, DatasetOptions(image_shape=(2, 2)))
     assert spec.tasks[0].class_names == ("day", "na", "night")
     assert np.bincount(data.labels[0]).tolist() == [2, 4, 1]
@@ -185,6 +204,9 @@ def test_every_file_in_a_class_directory_is_read_or_reported(directory, capsys):
     ("paths", "message"),
     [
         (["train/a/1.png", "Valid/b/2.png"], "pass .*train as --dataset"),
+        (["train2017/1.png", "val2017/2.png"], "pass .*train2017 as --dataset"),
+        (["seg_train/a/1.png", "seg_pred/2.png"], "pass .*seg_train as --dataset"),
+        (["Training_set/1.png", "Test Set/2.png"], "pass .*Training_set as --dataset"),
         (["bus1/a/1.png", "bus1/b/2.png", "bus2/a/3.png"], "both bus1 and bus2 hold 'a'"),
         (["a/1.png", "b/2.png", "c/notes.txt"], "'c' holds no image"),
         (["a/1.png", "b/2.png", "b/3.raw"], r"3\.raw.*not a JPEG"),
@@ -197,6 +219,21 @@ def test_directories_that_are_not_plainly_classes_are_an_error(tmp_path, paths, 
         path.write_bytes(encode_image(Image.new("L", (2, 2)), "PNG") * (path.suffix == ".png"))
     with pytest.raises(InputError, match=message):
         read_dataset(tmp_path)
+
+
+def test_classes_may_resemble_splits_and_share_one_subdirectory(tmp_path):
+    names = ("test pattern", "train", "train station")
+    for name in names:
+        (tmp_path / name / "images").mkdir(parents=True)
+        Image.new("L", (2, 2)).save(tmp_path / name / "images/1.png")
+    assert (
+        read_dataset(tmp_path, DatasetOptions(image_shape=(2, 2)))[0].tasks[0].class_names == names
+    )
+
+
+def test_columns_that_are_not_read_are_reported(directory, capsys):
+    read_table(directory, CLEAN_TABLE, DatasetOptions(task_kinds={"weather": "classification"}))
+    assert "the columns people, objects are not read" in capsys.readouterr().err
 
 
 def test_a_column_that_is_not_classes_needs_the_task_option(directory):
@@ -269,6 +306,16 @@ def test_10_bit_values_in_a_16_bit_image_are_an_error(shape):
     with pytest.raises(InputError, match="no value above 1023"):
         decode_image(encode_16_bit_png(np.full(shape, 1023)), (2, 2))
     assert (decode_image(encode_16_bit_png(np.full(shape, 1023 << 6)), (2, 2)) == 255).all()
+
+
+def test_10_bit_values_in_a_16_bit_colour_tiff_are_an_error():
+    """Pillow cannot write one. The bit depths are at offset 8, and the one pixel at 14."""
+    tags = {256: 1, 257: 1, 258: 8, 262: 2, 273: 14, 277: 3, 279: 6}
+    content = b"II*\0" + struct.pack("<I7H", 20, *[16] * 3, *[1023] * 3, len(tags))
+    for tag, value in tags.items():
+        content += struct.pack("<HHII", tag, 3, 3 if tag == 258 else 1, value)
+    with pytest.raises(InputError, match="no value above 1023"):
+        decode_image(open_image(content + bytes(4), formats=("TIFF",)), (2, 2))
 
 
 @pytest.mark.parametrize("image_format", ["JPEG", "PNG"])

@@ -5,7 +5,7 @@ import re
 import unicodedata
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from mirabel.common.errors import InputError
 from mirabel.common.progress import print_step
@@ -15,13 +15,19 @@ IMAGE_FILE_COUNT_MAX = 2_000_000
 
 # Any other file in a class directory must be an image.
 _TEXT_SUFFIXES = (".txt", ".md", ".json", ".xml", ".yaml", ".yml", ".csv", ".xmp")
-_SPLIT_PATTERN = re.compile(r"(train(ing)?|val(id(ation)?)?|test(ing)?|dev|eval)([-_]?(set|data))?")
+_SPLIT_PATTERN = re.compile(
+    r"(?<![a-z])(train(ing)?|val(id(ation)?)?|test(ing)?|dev|eval|holdout|pred)"
+    r"([-_ ]?(set|data))?(?![a-z])"
+)
+_HIDDEN_PATTERN = re.compile(
+    r"(\.|~\$|__macosx).*|.*:zone\.identifier|thumbs\.db|desktop\.ini|icon\r|@eadir", re.DOTALL
+)
 _ABSOLUTE_PATH_PATTERN = re.compile(r"[/\\~]|[A-Za-z][A-Za-z0-9]*:")  # also a drive or a URL
 
 
 def is_hidden(name: str) -> bool:
     """Match what file managers, archivers and spreadsheets leave beside the user's files."""
-    return name.startswith((".", "~$", "__MACOSX")) or name.lower() in ("thumbs.db", "desktop.ini")
+    return bool(_HIDDEN_PATTERN.fullmatch(name.lower()))
 
 
 def list_class_directories(directory: Path, task_names: Sequence[str]) -> LabelTable:
@@ -53,9 +59,12 @@ def _check_class_directories(directory: Path, paths: list[list[str]]) -> None:
             + (f", and {stray} is in no class directory" if stray else "")
         )
     classes = sorted({parts[0] for parts in paths})
-    splits = [name for name in classes if _SPLIT_PATTERN.fullmatch(name.lower())]
-    if len(splits) > 1:  # "train" alone can be a vehicle
-        training = next((name for name in splits if name.lower().startswith("train")), splits[0])
+    # "train" can be a vehicle, so splits are several names that differ only in such a word.
+    similar_names: dict[str, list[str]] = {}
+    for name in filter(lambda name: _SPLIT_PATTERN.search(name.lower()), classes):
+        similar_names.setdefault(_SPLIT_PATTERN.sub("", name.lower()), []).append(name)
+    for splits in (names for names in similar_names.values() if len(names) > 1):
+        training = next((name for name in splits if "train" in name.lower()), splits[0])
         raise InputError(
             f"{', '.join(splits)} are parts of a dataset, not classes; pass {directory / training} "
             "as --dataset and another as --validation, and name the task with --task"
@@ -78,29 +87,41 @@ def _check_class_directories(directory: Path, paths: list[list[str]]) -> None:
 def locate_images(directory: Path, table: LabelTable) -> list[Path]:
     """Return each row's file, although the paths may come from another machine.
 
-    A path may have leading directories that `directory` lacks. They must be the same in every
-    relative path, and in every absolute one: otherwise a missing file could match another.
+    A path may have leading directories that `directory` lacks, or lack some that it has. All
+    relative paths must agree in that, and all absolute ones: otherwise a missing file could match
+    another.
     """
     index, files = None, []
-    first_prefixes: dict[bool, tuple[str, int]] = {}
+    first_matches: dict[bool, tuple[_Match, int]] = {}
     for name, line_number in zip(table.image_names, table.line_numbers, strict=True):
-        path, prefix = directory / name.replace("\\", "/"), ""
-        if not os.path.isfile(path):  # noqa: PTH113 (never raises)
+        match = _Match(directory / name.replace("\\", "/"))
+        if not os.path.isfile(match.path):  # noqa: PTH113 (never raises)
             index = index or _FileIndex(directory)
             try:
-                path, prefix = index.find_file(name)
+                match = index.find_file(name)
             except InputError as error:
                 raise InputError(f"line {line_number}: {name[:200]!r} {error}") from None
         is_absolute = bool(_ABSOLUTE_PATH_PATTERN.match(name))
-        expected, first_line = first_prefixes.setdefault(is_absolute, (prefix, line_number))
-        if prefix != expected:
-            raise InputError(
-                f"line {line_number}: {name[:200]!r} differs from line {first_line}: "
-                f"{(prefix or expected)[:200]!r} must be removed from only one of the two paths to "
-                "find a file, so one of the images may be missing"
+        first, first_line = first_matches.setdefault(is_absolute, (match, line_number))
+        if (match.prefix, match.is_nested) != (first.prefix, first.is_nested):
+            prefix = match.prefix or first.prefix
+            change = (
+                f"{prefix[:200]!r} must be removed from"
+                if prefix
+                else "a subdirectory must be added to"
             )
-        files.append(path)
+            raise InputError(
+                f"line {line_number}: {name[:200]!r} differs from line {first_line}: {change} only "
+                "one of the two paths to find a file, so one of the images may be missing"
+            )
+        files.append(match.path)
     return files
+
+
+class _Match(NamedTuple):
+    path: Path
+    prefix: str = ""  # the leading part of the row's path that `path` lacks
+    is_nested: bool = False  # `path` has leading directories that the row's path lacks
 
 
 class _FileIndex:
@@ -116,8 +137,7 @@ class _FileIndex:
             for start in range(1, len(parts)):
                 self._files_by_suffix.setdefault("/".join(parts[start:]), []).append(file)
 
-    def find_file(self, name: str) -> tuple[Path, str]:
-        """Return the file, and the leading part of `name` that its path lacks."""
+    def find_file(self, name: str) -> _Match:
         parts = _split_path(name[-4096:])
         for start in range(len(parts)):
             suffix = "/".join(parts[start:])
@@ -125,7 +145,8 @@ class _FileIndex:
             if files := files or (None if start else self._files_by_suffix.get(suffix)):
                 if len(files) > 1:
                     raise InputError(f"could be {files[0]} or {files[1]}; write its directory too")
-                return self._directory / files[0], "/".join(parts[:start])
+                is_nested = suffix not in self._files_by_path
+                return _Match(self._directory / files[0], "/".join(parts[:start]), is_nested)
         raise InputError(f"is not an image file in {self._directory}")
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import io
 import math
+import re
 import warnings
 
 import numpy as np
@@ -19,6 +20,7 @@ DATASET_FORMATS = (*REQUEST_FORMATS, "WEBP", "BMP", "TIFF", "GIF")
 # A JPEG may be decoded this much smaller than the input, so 16:9 frames reach 160x90 for 96 px.
 _DRAFT_FRACTION = 0.9
 _16_BIT_PEAK_MIN = 1 << 12  # lower values would use 16 of the model's 256 levels at most
+_16_BIT_PATTERN = re.compile(";16[BLN]")  # Pillow's raw modes, by byte order
 _MODES_BY_CHANNELS = {(): "L", (1,): "L", (3,): "RGB", (4,): "RGBA"}
 
 # Pillow warns of each malformed EXIF tag, and only the orientation matters here.
@@ -62,7 +64,7 @@ def decode_image(content: bytes | memoryview | Image.Image, input_shape: tuple[i
         # A JPEG is decoded at 1/2, 1/4 or 1/8 of its size where that suffices.
         image.draft(mode, (math.ceil(_DRAFT_FRACTION * max(height, width)),) * 2)
         # Pillow opens 16-bit colour in an 8-bit mode.
-        is_deep = image.mode[0] in "IF" or ";16B" in str(getattr(image, "tile", ""))
+        is_deep = image.mode[0] in "IF" or _16_BIT_PATTERN.search(str(getattr(image, "tile", "")))
         image.load()
         with contextlib.suppress(Exception):  # malformed EXIF has no orientation, as in a viewer
             image.getexif()

@@ -33,10 +33,11 @@ _INTEGER_PATTERN = re.compile(
 _NUMBER_PATTERN = re.compile(r"[-+]?[0-9][0-9.,' ]*(e[-+]?[0-9]+)?")
 _SEPARATOR_PATTERN = re.compile(r"[;|,]")
 _COLLECTION_PATTERN = re.compile(
-    r"""\[.*\]|\{.*\}|\((?:['"0-9]|np\.).*\)|(?:set)?\(\)""", re.DOTALL
+    r"""\[.*\]|\{.*\}|\((?:['"]|[0-9.]+,|np\.).*\)|(?:set)?\(\)""", re.DOTALL
 )
 _QUOTED_ITEM_PATTERN = re.compile(r"""(?:np\.str_\()?(?:'([^']*)'|"([^"]*)")\)?""")
 _DAMAGED_CELL_PATTERN = re.compile(r"[\x00-\x1f\x7f]|^#[A-Za-z/0]+[!?]$")
+_NOT_A_LIST = "is not a list of classes, such as pram;dog"
 # Below this many labels, a column of distinct values may still be a task.
 _IDENTIFIER_COLUMN_ROWS_MIN = 20
 
@@ -102,7 +103,7 @@ class _Column:
             if normalize_class_name(cell) in self._table.missing_values:
                 continue
             with self._describe_errors(cell):
-                classes = _split_cell(cell, is_set)
+                classes = self._find_known_class(cell) or _split_cell(cell, is_set)
                 if len(classes) > 1 and not is_set:
                     raise ValueError(f"has {len(classes)} classes; {self._suggest_multi_label()}")
             if classes or is_set:
@@ -110,6 +111,13 @@ class _Column:
         if not any(items):
             raise self._create_error("has no label; select the tasks with --task")
         return items
+
+    def _find_known_class(self, cell: str) -> list[str]:
+        """A model's class may have a name that looks like a list or a number."""
+        if self._known_task is None or self._kind == "multi_label":
+            return []
+        index = self._known_task.find_class_name(cell)
+        return [] if index is None else [self._known_task.class_names[index]]
 
     def _convert_masks(self, items: _Items) -> tuple[TaskSpec, dict[str, int]]:
         class_count, known = len(next(iter(items.values()))), self._known_task
@@ -213,10 +221,12 @@ def _split_cell(cell: str, is_set: bool) -> list[str]:
     """Return the normalized classes. Brackets make a list in a column of any kind."""
     if _COLLECTION_PATTERN.fullmatch(cell):
         items = _split_collection(cell)
+    elif is_set:
+        items = [item.strip(" '\"") for item in _SEPARATOR_PATTERN.split(cell)]
+        if any(sum(map(item.count, "([{")) != sum(map(item.count, ")]}")) for item in items):
+            raise ValueError(_NOT_A_LIST)
     else:
-        items = (
-            [item.strip(" '\"") for item in _SEPARATOR_PATTERN.split(cell)] if is_set else [cell]
-        )
+        items = [cell]
     if any(_DAMAGED_CELL_PATTERN.search(item.strip()) for item in items):
         raise ValueError("has a control character or a formula's error")
     names = map(_normalize_item, items)
@@ -232,7 +242,7 @@ def _split_collection(cell: str) -> list[str]:
     quoted = [single or double for single, double in _QUOTED_ITEM_PATTERN.findall(content)]
     rest = _QUOTED_ITEM_PATTERN.sub("", content)
     if re.search(r"[^\s,]" if quoted else r"""[][{}:'"]""", rest):
-        raise ValueError("is not a list of classes, such as pram;dog")
+        raise ValueError(_NOT_A_LIST)
     words = rest.replace(",", " ").split()
     if all(_NUMBER_PATTERN.fullmatch(word) or word.lower() in _MASK_VALUES for word in words):
         return quoted + words
