@@ -83,6 +83,7 @@ async def test_a_round_that_a_rollback_ended_blames_no_box(replica):
     await asyncio.to_thread(replica.operator.roll_back, 1)
     result = await asyncio.to_thread(replica.operator.explain_box, "box-a", 1)
     assert "`mirabel rollback` ended the round" in result.explanation
+    assert not (await asyncio.to_thread(replica.operator.list_manifests))[0].absent
 
 
 async def test_tag_refuses_an_id_that_no_box_has(replica):

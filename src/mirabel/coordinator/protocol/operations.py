@@ -270,11 +270,12 @@ class Operations:
             skipped = committer.describe_skip(
                 head, list_task_names(old.tasks), inventory.box_ids, new.reason.split()[0]
             )
+            skipped = replace(skipped, absent={})  # no update was due yet
             committed = describe_commit(
                 skipped, version, new.details, list_task_names(new.details.tasks)
             )
             committed = replace(
-                committed, round=head.round + 1, reason=new.reason, absent={}, previously_absent={}
+                committed, round=head.round + 1, reason=new.reason, previously_absent={}
             )
             if candidate:
                 committed = _record_assessment(committed, candidate.assessment, new.canary_tag)
