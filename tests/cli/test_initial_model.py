@@ -140,6 +140,14 @@ def test_fit_needs_force_to_forget_classes_or_learn_nothing(
     assert (tmp_path / "next.safetensors").exists()
 
 
+def test_fit_needs_force_to_forget_a_class_of_a_multi_label_task(tmp_path):
+    masks = np.stack([DATA.labels[1] == 0, DATA.labels[1] == 1, DATA.labels[0] < 2], axis=1)
+    fit_labels(tmp_path, "--force", "--training-steps", 1, multilabels_objects=masks)
+    options = ("--weights", tmp_path / "next.safetensors", "--refit-heads")
+    with pytest.raises(InputError, match=r"no training row for 2\b"):
+        fit_labels(tmp_path, *options, multilabels_objects=masks & [True, True, False])
+
+
 def test_fit_describes_a_plain_file_that_has_heads(tmp_path, dataset_file, model_file):
     plain_file, output_file = tmp_path / "plain.safetensors", tmp_path / "next.safetensors"
     safetensors.numpy.save_file(safetensors.numpy.load_file(model_file), plain_file)

@@ -65,3 +65,9 @@ def test_new_class_does_not_hide_a_loss_on_the_old_ones(kind, new_label):
     labels, previous_answers = [0, 1] * 20 + [new_label] * 60, [0, 1] * 20 + [0] * 60
     assert find_defects(labels, labels, previous_answers, kind) == ""
     assert "worse than" in find_defects(labels, flip_labels(labels, 16), previous_answers, kind)
+
+
+def test_errors_on_a_new_class_are_no_loss_on_the_old_ones():
+    labels = [0b01, 0b10] * 20
+    answers = [label | 0b100 * (row < 16) for row, label in enumerate(labels)]
+    assert "worse than" not in find_defects(labels, answers, labels, "multi_label")

@@ -149,15 +149,16 @@ def test_boot_at_1970_does_not_expire_the_frames(tmp_path, is_set_before_reboot)
         clock.advance(3600)
 
 
-@pytest.mark.parametrize("damaged_byte", [1, 15], ids=["version", "time"])
-def test_frames_with_a_damaged_header_are_read_and_expire(tmp_path, damaged_byte):
+@pytest.mark.parametrize("damaged_bytes", [[1], [15], [1, 14]], ids=["version", "time", "both"])
+def test_frames_with_a_damaged_header_are_read_and_expire(tmp_path, damaged_bytes):
     clock = Clock()
     clock.wall_s = time.time() + 1
     for number in range(2):
         open_store(tmp_path, clock).add_requests([create_request(number)])
     index = min((tmp_path / "frames").glob("*.index"))
     content = bytearray(index.read_bytes())
-    content[damaged_byte] ^= 2
+    for offset in damaged_bytes:
+        content[offset] ^= 2 if offset != 14 else 0x40  # the latter makes the time earlier
     index.write_bytes(content)
     for expected in ([0, 1], []):
         assert list_kept_numbers(open_store(tmp_path, clock), 2) == expected
@@ -183,10 +184,12 @@ def test_store_opens_once_a_full_disk_has_space(tmp_path):
             raise OSError(errno.ENOSPC, "No space left on device")
         return open_store(tmp_path)
 
+    open_store(tmp_path).add_requests([create_request(0)])
     queue = frame_queue.FrameQueue(create_store, lambda: None)
+    queue.add_request(create_request(0))  # lost, so its label must not reach the earlier frame
     assert queue.submit(lambda store: True).result() is None
     has_space.set()
-    assert queue.submit(lambda store: True).result()
+    assert queue.submit(lambda store: list_kept_numbers(store, 1)).result() == []
     queue.add_request(create_request(0))
     assert queue.submit(lambda store: list_kept_numbers(store, 1)).result() == [0]
 

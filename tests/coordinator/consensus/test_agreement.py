@@ -100,6 +100,14 @@ async def test_own_vote_counts_only_once_the_synced_log_is_recorded_and_counted(
     assert (tmp_path / "second/progress").read_bytes() > second_record
 
 
+async def test_peer_that_cannot_check_a_result_counts_as_agreeing(tmp_path):
+    """Otherwise the first replica of a rolling upgrade from 0.2.0 could read nothing."""
+    agreement, _ = create_agreement(tmp_path, [SAME, None])
+    unchecked = Confirmation("replica-1", "", None, 0)
+    agreement._peers.request_confirmation = lambda *_: asyncio.sleep(0, unchecked)
+    await agreement.confirm_result(RESULT)
+
+
 async def test_confirmation_records_the_peers_log(tmp_path):
     agreement, _ = create_agreement(tmp_path, [SAME, None])
     for _ in range(2):  # the next confirmation saves what the first one observed

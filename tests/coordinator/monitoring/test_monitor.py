@@ -1,7 +1,9 @@
+from types import SimpleNamespace
+
 import pytest
 
 from mirabel.coordinator.monitoring.monitor import ROUND_COUNT_MAX, SAMPLE_COUNT_MAX
-from mirabel.coordinator.monitoring.telemetry import RETENTION_S
+from mirabel.coordinator.monitoring.telemetry import RETENTION_S, FleetTelemetry
 from mirabel.wire.boxes import DriftStatus
 from mirabel.wire.manifest import RejectedUpdate
 from tests.support.histories import create_manifest
@@ -136,6 +138,23 @@ def test_a_box_whose_last_two_rounds_were_lost_is_not_learning(fleet):
         "no_compute): box-0",
         "validation_failed): box-3",
     ]
+
+
+def test_one_lost_round_or_a_routine_rejection_is_no_warning(fleet):
+    fleet.send_report("box-0", 1, fields={"upload_result": "trainer_late"})
+    for box_id in ("box-1", "box-2"):
+        fleet.send_report(box_id, 1)
+    rejected = (RejectedUpdate("box-1", "no_examples"), RejectedUpdate("box-2", "refused"))
+    fleet.monitor.observe_manifest(create_manifest(1, rejected=rejected))
+    fleet.monitor.observe_manifest(create_manifest(2, rejected=rejected))
+    fleet.monitor.observe_manifest(create_manifest(3, status="skipped", reason="rollback"))
+    fleet.send_status()
+    assert [text.split(": ")[1] for text in fleet.monitor.list_warnings()] == ["box-2"]
+
+
+def test_short_rounds_do_not_make_a_box_silent_during_a_failover():
+    record = SimpleNamespace(received_s=0.0)
+    assert FleetTelemetry(1, round_period_s=1.0).is_reporting(record, 4.0)
 
 
 async def test_a_drift_alarm_that_outlasts_two_rounds_is_a_warning(fleet, client):
