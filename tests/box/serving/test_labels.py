@@ -41,6 +41,14 @@ def test_label_for_an_id_of_several_tasks_needs_its_task(tmp_path, model_names):
         assert post_labels(server, ("frame", answers, "doors")).document["unknown"] == 1
 
 
+def test_repeated_id_whose_frames_are_all_gone_is_ambiguous(tmp_path):
+    options = {"stored_frames": {"sample_fraction": 1e-9}, "label_store_bytes_max": 1}
+    with run_server_process(tmp_path, **options) as server:
+        for image in create_images(2)[:, None]:
+            server.send_request(encode_inference(image, id="frame"))
+        assert post_labels(server, ("frame", 0)).document["ambiguous"] == 1
+
+
 def test_id_stays_ambiguous_when_one_of_its_answers_is_evicted(tmp_path):
     with run_server_process(tmp_path, label_store_bytes_max=1500) as server:
         for name in ("crowding", "doors"):
