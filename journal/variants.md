@@ -247,3 +247,51 @@ many. The difference is that each of 87 mutations now fails a test, where half s
 
 The five-seed table in docs/policies.md was measured at 56d78cf. After it, the stable model had to be at
 its old error to win any trial, and the simulator began to batch labels.
+
+## The comparison of release 0.2.0
+
+Seeds 201 to 205, with 200 boxes on `stadium_exit` and 60 otherwise. docs/policies.md defines the
+columns, and has the workloads that were measured again.
+
+| scenario | model | data | `oracle` | `dpp` | its excess (sd) | best baseline's excess | ratio | goal | c1, c2: `dpp` | baseline | `oracle` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| stadium_exit | perceptron | synthetic | 11.6 | 17.0 | 5.4 (1.4) | 11.4 `lazy-fedavg` | 2.13 (missed) | 2.5 | 30.0, 16.5 | 33.3, 26.2 | 9.9, 7.8 |
+| stadium_exit | perceptron | Fashion | 15.3 | 17.6 | 2.4 (1.1) | 5.5 `lazy-fedavg` | 2.29 (missed) | 2.5 | 23.9, 16.8 | 27.9, 21.3 | 14.6, 12.6 |
+| stadium_exit | convnet | synthetic | 11.7 | 13.9 | 2.2 (0.5) | 8.4 `fedavg-adam` | 3.81 | 2.5 | 19.6, 12.7 | 25.8, 24.6 | 11.0, 8.9 |
+| stadium_exit | convnet | Fashion | 16.0 | 20.1 | 4.2 (0.8) | 12.5 `fedavg-adam` | 3.01 | 2.5 | 26.3, 17.7 | 58.6, 28.1 | 14.8, 11.8 |
+| stadium_exit | residual net | synthetic | 12.3 | 15.5 | 3.2 (0.9) | 5.6 `fedavg-adam` | 1.74 (missed) | 2.5 | 19.4, 14.2 | 23.4, 17.7 | 12.0, 9.6 |
+| stadium_exit | residual net | Fashion | 16.5 | 21.6 | 5.1 (0.7) | 9.4 `fedavg-adam` | 1.83 (missed) | 2.5 | 28.0, 20.1 | 44.8, 25.6 | 14.9, 12.3 |
+| storm | perceptron | synthetic | 14.0 | 17.4 | 3.5 (0.5) | 8.4 `lazy-fedavg` | 2.43 (missed) | 2.5 | 22.7, 11.3 | 29.7, 20.5 | 7.7, 6.1 |
+| storm | perceptron | Fashion | 15.7 | 20.6 | 4.9 (1.6) | 8.6 `lazy-fedavg` | 1.76 (missed) | 2.5 | 23.7, 15.6 | 31.1, 22.9 | 10.9, 8.6 |
+| storm | convnet | synthetic | 13.5 | 17.8 | 4.3 (1.2) | 12.7 `static` | 2.95 | 2.5 | 20.9, 14.6 | 31.1, 26.3 | 7.8, 6.2 |
+| storm | convnet | Fashion | 16.6 | 22.6 | 6.0 (1.0) | 19.6 `static` | 3.30 | 2.5 | 25.8, 17.7 | 63.4, 46.2 | 11.2, 8.6 |
+| storm | residual net | synthetic | 14.0 | 19.6 | 5.5 (0.7) | 10.0 `fedavg-adam` | 1.81 (missed) | 2.5 | 23.3, 15.5 | 32.6, 24.3 | 7.6, 5.9 |
+| storm | residual net | Fashion | 16.8 | 24.2 | 7.3 (1.7) | 13.3 `lazy-fedavg` | 1.81 (missed) | 2.5 | 27.4, 20.8 | 48.1, 29.7 | 10.8, 8.3 |
+| two_drifts | perceptron | synthetic | 12.7 | 17.8 | 5.1 (0.6) | 17.9 `lazy-fedavg` | 3.48 | 2.5 | 27.6, 18.3 | 48.9, 39.9 | 13.3, 9.6 |
+| two_drifts | perceptron | Fashion | 16.2 | 18.8 | 2.6 (0.2) | 9.8 `lazy-fedavg` | 3.73 | 2.5 | 26.0, 18.6 | 39.7, 30.6 | 17.7, 14.5 |
+| two_drifts | convnet | synthetic | 13.2 | 14.7 | 1.5 (0.5) | 10.4 `fedavg-adam` | 6.99 | 2.5 | 18.1, 14.1 | 28.0, 29.0 | 14.0, 10.9 |
+| two_drifts | convnet | Fashion | 17.7 | 21.2 | 3.5 (0.4) | 18.2 `fedavg-adam` | 5.12 | 2.5 | 27.6, 19.6 | 64.8, 42.9 | 17.9, 14.1 |
+| two_drifts | residual net | synthetic | 14.2 | 17.1 | 2.9 (0.6) | 9.9 `fedavg-adam` | 3.45 | 2.5 | 20.6, 16.5 | 33.3, 28.5 | 15.1, 12.7 |
+| two_drifts | residual net | Fashion | 17.9 | 25.4 | 7.6 (2.8) | 15.8 `fedavg-adam` | 2.09 (missed) | 2.5 | 36.0, 26.2 | 55.0, 41.3 | 18.1, 14.5 |
+| long_drift | perceptron | synthetic | 9.1 | 11.9 | 2.9 (0.7) | 7.4 `lazy-fedavg` | 2.58 | 2 | 28.7, 18.0 | 33.6, 26.6 | 11.5, 8.5 |
+| long_drift | perceptron | Fashion | 13.0 | 14.0 | 1.0 (0.3) | 3.7 `lazy-fedavg` | - | 2 | 24.2, 17.4 | 27.7, 21.7 | 16.0, 13.3 |
+| uneven_labels | perceptron | synthetic | 13.3 | 19.4 | 6.1 (1.5) | 18.6 `lazy-fedavg` | 3.03 | 2 | 36.7, 20.7 | 49.2, 41.4 | 16.3, 10.8 |
+| uneven_labels | perceptron | Fashion | 17.3 | 19.4 | 2.1 (0.8) | 11.0 `lazy-fedavg` | 5.22 | 2 | 30.0, 19.6 | 44.9, 34.3 | 19.5, 16.0 |
+| two_tilts | perceptron | synthetic | 12.9 | 20.6 | 7.6 (1.8) | 16.1 `lazy-fedavg` | 2.11 | 2 | 31.0, 22.2 | 45.5, 37.5 | 13.3, 9.4 |
+| two_tilts | perceptron | Fashion | 16.2 | 18.7 | 2.4 (0.2) | 13.5 `lazy-fedavg` | 5.56 | 2 | 24.0, 16.8 | 55.8, 34.4 | 16.2, 12.9 |
+| drift_only | perceptron | synthetic | 8.2 | 9.1 | 0.9 (0.1) | 3.0 `lazy-fedavg` | - | 2 | 31.3, 22.8 | 55.4, 41.6 | 19.7, 14.0 |
+| drift_only | perceptron | Fashion | 10.2 | 10.6 | 0.4 (0.1) | 2.0 `lazy-fedavg` | - | 2 | 32.5, 22.1 | 50.6, 40.6 | 22.0, 17.8 |
+| minority | perceptron | synthetic | 8.2 | 8.6 | 0.4 (0.2) | 1.8 `frozen` | - | 2 | 45.3, 34.4 | 69.6, 70.4 | 39.7, 32.6 |
+| minority | perceptron | Fashion | 9.7 | 9.7 | 0.1 (0.2) | 1.5 `lazy-fedavg` | - | 2 | 36.4, 22.7 | 61.8, 59.8 | 29.7, 21.8 |
+| two_surges | perceptron | synthetic | 13.5 | 16.9 | 3.4 (0.7) | 9.6 `lazy-fedavg` | 2.81 | 2 | 26.5, 28.8 | 34.2, 34.3 | 11.2, 23.4 |
+| two_surges | perceptron | Fashion | 16.2 | 18.7 | 2.5 (0.5) | 6.9 `lazy-fedavg` | 2.77 | 2 | 22.5, 37.6 | 27.8, 37.7 | 15.3, 34.2 |
+| scarce_labels | perceptron | synthetic | 13.9 | 21.4 | 7.6 (1.7) | 12.0 `lazy-fedavg` | 1.58 (missed) | 2 | 36.5, 24.6 | 36.2, 30.3 | 17.3, 11.5 |
+| scarce_labels | perceptron | Fashion | 17.6 | 19.3 | 1.7 (0.3) | 5.1 `lazy-fedavg` | 3.05 | 2 | 26.4, 19.8 | 32.1, 24.3 | 20.7, 16.8 |
+| budget_420 | perceptron | synthetic | 11.9 | 16.0 | 4.1 (1.0) | 9.7 `lazy-fedavg` | 2.35 | 1.7 | 24.6, 15.1 | 32.3, 23.1 | 11.5, 8.6 |
+| budget_420 | perceptron | Fashion | 15.7 | 16.9 | 1.2 (0.3) | 4.0 `lazy-fedavg` | 3.27 | 1.7 | 21.3, 15.8 | 25.5, 19.4 | 16.1, 13.4 |
+| budget_315 | perceptron | synthetic | 12.6 | 21.5 | 8.9 (2.2) | 14.9 `lazy-fedavg` | 1.67 (missed) | 1.7 | 34.4, 23.1 | 36.8, 30.8 | 11.5, 8.4 |
+| budget_315 | perceptron | Fashion | 16.2 | 21.6 | 5.4 (1.1) | 8.6 `lazy-fedavg` | 1.60 (missed) | 1.7 | 30.9, 21.0 | 32.8, 26.2 | 15.9, 13.2 |
+| budget_280 | perceptron | synthetic | 17.5 | 30.2 | 12.7 (3.0) | 16.6 `static` | 1.31 (missed) | 1.7 | 41.9, 29.1 | 36.2, 31.8 | 11.8, 8.6 |
+| budget_280 | perceptron | Fashion | 21.0 | 29.3 | 8.3 (1.0) | 10.5 `static` | 1.26 (missed) | 1.7 | 37.7, 25.7 | 32.3, 25.6 | 16.2, 13.5 |
+| budget_245 | perceptron | synthetic | 25.2 | 40.3 | 15.1 (3.6) | 15.7 `static` | 1.04 (missed) | 1.25 | 54.4, 38.1 | 37.0, 32.6 | 11.8, 8.8 |
+| budget_245 | perceptron | Fashion | 28.3 | 38.5 | 10.2 (1.3) | 10.1 `static` | 0.99 (missed) | 1.25 | 48.0, 35.8 | 33.2, 26.7 | 16.5, 13.6 |
