@@ -1,7 +1,7 @@
 # An independent check of the promises
 
 The author of this check wrote none of the product. It is `tools/promise_check`, described in
-docs/promises.md, and it imports nothing from `mirabel`.
+docs/promises.md. Only its PyTorch model imports `mirabel`. The last section has the newest runs.
 
 ## What is promised, and the rule that checks it
 
@@ -17,11 +17,19 @@ docs/promises.md, and it imports nothing from `mirabel`.
 | P4 | At most once; a receipt is honoured; task weights are recorded | `counted_twice`, `receipt_dropped`, `never_sent`, `invalid_weights`, `weights_differ_from_manifest` |
 | coordinator.md | A slow or cut upload continues through the spool; a cut or corrupt body gets no receipt | `wrong_receipt`, `receipt_dropped` |
 | P5 | Service does not depend on the trainer | `service_depends_on_trainer`; trainer and agent faults excuse nothing under P1 |
-| coordinator.md, security.md | Freeze, rollback, revoke and enroll take effect, and a stale replica undoes none | `freeze_ignored`, `rollback_ignored`, `unrequested_rollback`, `revoke_ignored`, `enroll_ignored` |
+| coordinator.md, security.md | Freeze, rollback, revoke and enroll take effect, and a stale replica undoes none | `freeze_ignored`, `rollback_ignored`, `unrequested_commit`, `revoke_ignored`, `enroll_ignored` |
+| replicas.md, box.md | A damaged file of one replica or of a box loses nothing, even while a peer is down or hangs; the stores converge | The rules of P2 to P4, `stores_differ`, `blob_missing` |
+| box.md | Without the second record a node waits, and then recovers by itself | `not_recovered`, `version_decreased` |
+| models.md | The named version and variant reproduce an answer, in PyTorch, INT8 and with scales; INT8 is stated | `wrong_output`, `export_differs` |
+| variants.md | No box gets a step that fewer than three made, unless it is one of them; a rejected step is never carried over; a variant stays until its number is needed | `small_stable_step`, `private_model_disclosed`, `weights_differ_from_manifest`, `changed_without_update`, `variant_dropped` |
+| publishing.md | `publish`, `promote` and `rollback` commit exactly the named models, once; a canary goes by tag and is never trained | `publish_ignored`, `promote_ignored`, `unrequested_commit`, `canary_misassigned`, `counted_in_canary` |
+| runbook.md | A restore has the backup's models and credentials, and reuses no number | `restore_ignored`, `broken_chain`, `enroll_ignored` |
+| scheduling.md | No state sustains itself once its cause has gone | `collapse`, `stopped_serving` |
 
-Not covered: power loss (a kill keeps the page cache), partitions, slow links, throttles, clock steps,
-full or corrupt disks, TLS on a box's own port, the native device, mixed versions, an etcd member that
-needs a snapshot, backup and restore, and fleets of more than four boxes.
+Not covered: power loss (a kill keeps the page cache), partitions (a hung peer stands in for one), slow
+links, throttles, clock steps, full disks, TLS on a box's own port, mixed versions, an etcd member that
+needs a snapshot, witnesses, `gate-data`, new tasks or classes, `_all` requests, encoded images,
+adaptation, the refusal allowance, covered lenses, and fleets of more than four boxes.
 
 ## Design
 
@@ -330,3 +338,66 @@ Not covered: `publish`, canaries, INT8, adaptation, a PyTorch model, and nodes w
   1.09. No promise covers it. The manual and the changelog now give the figures; the scheduler is unchanged.
 - **The restart test's wait** (cd1bdc6) is as strict as intended. Its log line follows the start of the
   member's process and precedes its joining, and the assertions are unchanged.
+
+## After 0.2.0: damaged files, publishing, PyTorch and privacy
+
+The author of this section wrote none of the product before the fix in finding 1. All runs had eight
+vCPUs of an AMD EPYC virtual machine and etcd 3.4.23, unless they say otherwise.
+
+**Additions to the check.** The table at the top has the rules. No earlier limit or rate changed.
+
+- Each of seven kinds of replica file is damaged in two situations. In one, a bare majority commits and
+  dies, and its damaged member returns first, with the replica that missed the commit. In the other, it
+  returns while its peers hang but their etcd members run. A box returns with a damaged file at the same time.
+- The markers now trace every model: each must be one of the base version's plus its listed updates. That
+  also finds each model's parent, and so the boxes that may get it. Uploaders claim a drift in groups of one
+  to three, stay away in some rounds, and ask for every variant with their own credentials.
+- The PyTorch model pads its features with zeros, so that 384 weights of the heads get no gradient and
+  hold the markers, also when only scales are trained.
+- INT8 answers are recomputed through the documented Python interface, to the same 0.001 in log
+  probability. So the check shows that boxes serve the named weights, but not that the quantiser is right.
+- The stores are compared by running stock etcd alone on each stopped replica's files.
+
+**Negative controls.** Stages `3` and `no-record` plant 29 violations in their own records. Release 0.2.0 is
+a real one: `--seed 8103 --stages 3 --only "damage etcd" --repeats 3`, on two cores, reported a version that
+decreased (65 views) and was reused (11), a replica that never recovered, and steps of one or two boxes in
+the stable model. The run ended at its ninth fault.
+
+**Findings.**
+
+1. **`mirabel restart` after `mirabel restore` started a new fleet at version 1** (seed 8101, 4 of 4 stages).
+   The launcher kept each node's configuration from its own start, so the replicas saw the bootstrap mark
+   and no `[restore]` table. The runbook says to run `up`, but nothing refused this order. `restart` now
+   reads the file again: `test_a_replica_that_is_restarted_after_a_restore_starts_from_the_backup`.
+2. **A restored replica answered 401 to valid credentials** for up to 1.5 s, in most restores of 3 or 5
+   replicas, because it read the table of generations before the restore had written it. A box then waits a
+   minute. Fixed in 1658018, and not seen since.
+3. **A box refuses every request with `no_model` while it changes precision**, for 0.13 s with this model,
+   because it measures its speed again. P1 allows that, but the manual did not name it. It does now.
+4. **Four requests were late by more than any one measured stall**, all on a machine whose host withheld
+   over a third of the CPU time that it asked for, and where 700 to 900 replies a stage were late within a stall.
+
+   | Seed, stage | Reply | Deadline | Longest stall |
+   | --- | --- | --- | --- |
+   | 8102, `scales` | 504 after 107 ms | 74 ms | 22 ms, in the run queue |
+   | 8106, `scales` | 504 after 184 ms, 0.35 s after a boot | 150 ms | 19 ms, of a core |
+   | 8106, `int8` | 504 after 187 ms, 0.4 s after a boot | 150 ms | 31 ms, of a core |
+   | 8106, `torch` | 200 after 33.8 ms | 30.3 ms | 3 ms, of the client |
+
+   On that machine, in seed 8102, the overloaded box also answered only 60% and 69.7% of its peak in two
+   windows, amid repeated stalls of 12 to 60 ms. Writing 12 GB of memory before a run did not reduce the stalls.
+
+**Rules that were wrong, and what replaced them.** Each was corrected, and the same record checked again.
+
+| The rule | Its false report | Now |
+| --- | --- | --- |
+| `not_on_majority` | One holder was damaged and the other down, so both ready replicas lacked a model. They had it 0.2 s after the holder was ready | A damaged replica counts as a holder until 3 s after the last replica listens |
+| The same | Versions after a backup were missing after its restore | A restore ends the duty to hold them |
+| `small_stable_step` | One box's update of all zeros was counted, and the model kept its bytes | Equal bytes are no step |
+| `stopped_serving` | Finding 3 | `no_model` is allowed if the next answers, within 1 s or after an outage, have another precision |
+| `freeze_ignored` | A restore raises the round of a frozen fleet | A freeze ends at `resume` or `restore` |
+| `publish_ignored`, `promote_ignored` | A failed command took the commit of its successful retry | Successful commands are matched first |
+| `collapse` | The last window was shorter than 2 s | It is not judged |
+| `export_differs` | The check read a variant's stored file under the wrong version | Versions are sorted as numbers |
+
+Apart from these, seeds 8101, 8102 and 8104 to 8106 had no violation in 23 stages on both devices.

@@ -9,6 +9,9 @@ from mirabel.learning.exchange.updates import inspect_update
 from mirabel.learning.model.model import load_model
 from tools.promise_check import model as checker_model
 from tools.promise_check.cluster import copy_extents
+from tools.promise_check.evidence import Export
+from tools.promise_check.history import Inference
+from tools.promise_check.serving_checks import matches_export
 
 
 def test_the_check_imports_nothing_from_the_product():
@@ -30,6 +33,14 @@ def test_its_own_formats_and_forward_pass_agree_with_the_product(tmp_path):
     payload = checker_model.encode_marker_update(weights, "uploader-1", 7, 3, wrong_count=9)
     summary = inspect_update(model, payload)
     assert (summary.norm, summary.record.base_version) == (1, 3)
+
+
+def test_an_answer_must_state_the_precision_of_its_model():
+    export = Export("", "", True, np.zeros(1), {"task": np.array([[0.25, 0.75]])})
+    answer = Inference("", "box", "task", [0], True, labels=[1], probabilities=[0.25, 0.75])
+    assert not matches_export(answer, export)
+    answer.precision = "int8"
+    assert matches_export(answer, export)
 
 
 def test_a_sparse_file_is_copied_exactly(tmp_path):

@@ -92,6 +92,11 @@ def commit_while_frozen(history: History) -> None:
     history.replica_views[-1].round += 1
 
 
+def refuse_for_lack_of_model(history: History) -> None:
+    answer = find_answer(history, 7)
+    answer.status, answer.error = 503, "refused: no_model"
+
+
 def list_trained_manifests(history: History) -> list[Manifest]:
     return [item for item in history.get_manifests().values() if item["updates"]]
 
@@ -165,6 +170,7 @@ MUTATIONS: dict[str, Callable[[History], None]] = {
     "P1 collapse": refuse_most_requests,
     "P1 lost": drop_reply,
     "P1 late": delay_answer,
+    "P1 stopped_serving": refuse_for_lack_of_model,
     "P1 wrong_output": perturb_output,
     "P1 uncommitted_version": name_unknown_variant,
     "P1 unexpected_status": accept_invalid_pixels,
@@ -184,6 +190,7 @@ MUTATIONS: dict[str, Callable[[History], None]] = {
     "P4 changed_without_update": hide_variant_updates,
     "P2 variant_dropped": drop_variants,
     "operator publish_ignored": replace_published_files,
+    "operator unrequested_commit": replace_published_files,
     "operator promote_ignored": hide_promotions,
     "operator restore_ignored": restore_version_1,
     "operator rollback_ignored": change_rollback_target,
