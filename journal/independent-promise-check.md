@@ -386,6 +386,10 @@ the stable model. The run ended at its ninth fault.
 
    On that machine, in seed 8102, the overloaded box also answered only 60% and 69.7% of its peak in two
    windows, amid repeated stalls of 12 to 60 ms. Writing 12 GB of memory before a run did not reduce the stalls.
+5. **On two cores, a PyTorch box refuses late while it loads its first model** (seeds 1 and 8107, 88 replies
+   each). Four boxes started at once, and `no_model` came after up to about 0.3 s, with no stall of the server's
+   main thread. Nothing had been admitted. The likely cause is the loading thread, which holds the GIL at a low
+   priority; I did not isolate it. It did not occur on eight cores.
 
 **Rules that were wrong, and what replaced them.** Each was corrected, and the same record checked again.
 
