@@ -7,6 +7,7 @@ hook would not do: some libraries apply the activation inside the normalisation 
 import functools
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
@@ -280,8 +281,8 @@ class TorchScaledNetwork:
 @functools.cache
 def has_fast_bfloat16() -> bool:
     """Without these instructions, bfloat16 is emulated and slower than float32."""
-    capabilities = torch.cpu.get_capabilities()
-    return any(capabilities.get(name) for name in ("avx512_bf16", "amx_bf16", "bf16"))
+    flags = Path("/proc/cpuinfo").read_text().split()
+    return not {"avx512_bf16", "amx_bf16", "bf16"}.isdisjoint(flags)
 
 
 def _run_backward(
@@ -291,7 +292,7 @@ def _run_backward(
     results = torch.autograd.grad(
         features, targets, torch.from_numpy(gradient), materialize_grads=True
     )
-    gain, shift, *others = (result.contiguous().numpy() for result in results)
+    gain, shift, *others = (result.detach().contiguous().numpy() for result in results)
     return gain, shift, dict(zip(parameters, others, strict=True))
 
 
