@@ -1,6 +1,7 @@
 import msgspec
 import numpy as np
 import pytest
+import torch
 from torch import nn
 
 from mirabel.common.errors import InputError
@@ -46,14 +47,42 @@ def create_irregular_backbone(spec):
     return TorchBackbone(IrregularNetwork, spec)
 
 
+def anchor_initial_model(factory_name, gate_data):
+    model = Model(create_spec(f"{__name__}:{factory_name}"))
+    return anchor_model(model, model.initialize_weights(0), gate_data, SCALES_POLICY.training)[:2]
+
+
 def anchor_irregular_model():
-    model = Model(create_spec(f"{__name__}:create_irregular_backbone"))
-    weights = model.initialize_weights(0)
-    return anchor_model(model, weights, create_frames(64, 1), SCALES_POLICY.training)[:2]
+    return anchor_initial_model("create_irregular_backbone", create_frames(64, 1))
+
+
+class DegenerateNetwork(nn.Module):
+    """`norm` has a constant channel, a negative scale and a zero one. Two biases have two uses."""
+
+    def __init__(self):
+        super().__init__()
+        self.stem, self.norm = nn.Conv2d(5, 4, 1, bias=False), nn.BatchNorm2d(4)
+        self.joined, self.assigned, self.last = (nn.Linear(4, 4) for _ in range(3))
+        self.stem.weight.data[0] = 0
+        self.norm.weight.data[1:3] = torch.tensor([-1.0, 0.0])
+
+    def forward(self, images):
+        values = self.norm(self.stem(images.permute(0, 3, 1, 2))).permute(0, 2, 3, 1)
+        values = self.assigned(self.joined(values) + torch.stack([self.joined.bias]))
+        values[:, 0, 0] = self.assigned.bias
+        return self.last(values.reshape(len(images), -1, self.last.weight.shape[1])).amax(1)
+
+
+def create_degenerate_backbone(spec):
+    return TorchBackbone(DegenerateNetwork, spec)
+
+
+def anchor_degenerate_model():
+    return anchor_initial_model("create_degenerate_backbone", create_frames(256, 1))
 
 
 class RoutedNetwork(nn.Module):
-    """Noise, such as the probe's, reaches `rare`, and no frame does. `unused` feeds nothing."""
+    """Only rows with a bright pixel, as the probe has, reach `rare`. `unused` feeds nothing."""
 
     def __init__(self):
         super().__init__()
@@ -70,6 +99,10 @@ def create_routed_backbone(spec):
     return TorchBackbone(RoutedNetwork, spec)
 
 
+def create_unbiased_backbone(spec):
+    return TorchBackbone(lambda: nn.Sequential(nn.Flatten(), nn.Linear(320, 4, bias=False)), spec)
+
+
 def list_layer_names(model):
     return [layer.weight_name.removesuffix(".weight") for layer in model.anchoring.layers]
 
@@ -77,14 +110,18 @@ def list_layer_names(model):
 def test_a_layer_is_scaled_only_if_the_scale_can_be_folded_into_it():
     assert list_layer_names(anchor_version_1()[0]) == ["norm", "mixer", "block", "pooled"]
     assert list_layer_names(anchor_irregular_model()[0]) == ["norm", "strided", "last"]
+    assert list_layer_names(anchor_degenerate_model()[0]) == ["norm", "last"]
 
 
-def test_a_layer_is_scaled_only_if_the_gate_data_reaches_the_features_through_it():
-    plain = Model(create_spec(f"{__name__}:create_routed_backbone"))
-    initial = plain.initialize_weights(0)
-    model, weights, _ = anchor_model(plain, initial, create_frames(64, 1), SCALES_POLICY.training)
-    assert plain.serialize(model.fold_weights(weights)) == plain.serialize(initial)
-    assert list_layer_names(model) == ["stem"]
+@pytest.mark.parametrize(("bright_count", "expected"), [(0, ["stem"]), (1, ["stem", "rare"])])
+def test_a_layer_is_scaled_only_if_the_gate_data_reaches_the_features_through_it(
+    bright_count, expected
+):
+    frames = create_frames(64, 1)
+    frames.inputs[:bright_count, 0] = 255
+    model, weights = anchor_initial_model("create_routed_backbone", frames)
+    assert all(np.isfinite(tensor).all() for tensor in model.fold_weights(weights).values())
+    assert list_layer_names(model) == expected
 
 
 def test_float_inputs_keep_their_precision_in_a_training_pass(monkeypatch):
@@ -108,7 +145,20 @@ def test_anchoring_changes_no_answer_and_leaves_few_parameters():
     assert plain.serialize(model.fold_weights(weights)) == plain.serialize(plain_weights)
 
 
-@pytest.mark.parametrize("create_model", [anchor_version_1, anchor_irregular_model])
+def test_anchoring_a_trained_version_again_keeps_its_answers():
+    model, weights = anchor_version_1()
+    weights[scales.SHIFT] = weights[scales.SHIFT] + 1
+    frames = create_frames(32, 2)
+    new_model, new_weights, _ = anchor_model(model, weights, frames, SCALES_POLICY.training)
+    np.testing.assert_array_equal(
+        new_model.compute_features(new_weights, frames.inputs),
+        model.compute_features(weights, frames.inputs),
+    )
+
+
+@pytest.mark.parametrize(
+    "create_model", [anchor_version_1, anchor_irregular_model, anchor_degenerate_model]
+)
 @pytest.mark.parametrize(("has_bfloat16", "tolerance"), [(False, 0.01), (True, 0.1)])
 def test_folded_weights_compute_the_training_pass(
     create_model, has_bfloat16, tolerance, monkeypatch
@@ -127,6 +177,16 @@ def test_folded_weights_compute_the_training_pass(
     errors = model.prepare(trained).compute_features(inputs) - features
     assert np.linalg.norm(errors) < tolerance * np.linalg.norm(features)
     assert all(gradient.any() for gradient in run_backward(features)[:2])
+
+
+def test_a_constant_channel_stays_at_its_anchor():
+    model, weights = anchor_degenerate_model()
+    network, zeros = (
+        model.backbone.create_scaled_network(weights, model.anchoring),
+        weights[scales.GAIN],
+    )
+    forward = network.run_forward(create_frames(16, 2).inputs, zeros, zeros)
+    assert forward.log_deviation[[0, 2]] == pytest.approx(0, abs=0.01)
 
 
 def test_the_anchors_are_the_statistics_of_the_gate_data():
@@ -156,6 +216,20 @@ def test_a_pooled_layer_before_another_layer_has_a_gradient():
     )
     forward = network.run_forward(inputs, zeros, zeros)
     assert forward.backward(forward.features)[0].all()
+    # It has only one value per row, too few for batch statistics.
+    forward = network.run_forward(inputs // 2, zeros, zeros)
+    assert (forward.mean != 0).tolist() == [False] * 5 + [True] * 4
+
+
+def test_a_pass_of_fedavg_adam_reads_the_base_weights_of_the_latest_step(monkeypatch):
+    monkeypatch.setattr(torch_scales, "has_fast_bfloat16", lambda: True)
+    model, weights = anchor_version_1(get_policy("fedavg-adam"))
+    weights["pooled.weight"] = weights["pooled.weight"].copy()
+    network = model.backbone.create_scaled_network(weights, model.anchoring)
+    arguments = (create_frames(8, 2).inputs, weights[scales.GAIN], weights[scales.SHIFT])
+    assert network.run_forward(*arguments).features.std(axis=0).any()
+    weights["pooled.weight"][:] = 0
+    assert not np.ptp(network.run_forward(*arguments).features, axis=0).any()
 
 
 @pytest.mark.parametrize(
@@ -186,6 +260,8 @@ def test_only_a_large_model_with_gate_data_trains_scales(
 def test_an_explicit_request_for_scales_that_cannot_be_met_is_an_error():
     with pytest.raises(InputError, match="need 32 rows of gate data, and there are 31"):
         anchor_model(*train_version_1(), create_frames(31, 1), SCALES_POLICY.training)
+    with pytest.raises(InputError, match="no trainable layer with a bias"):
+        anchor_initial_model("create_unbiased_backbone", create_frames(32, 1))
     model = load_small_model()
     with pytest.raises(InputError, match="need a TorchBackbone"):
         anchor_model(model, model.initialize_weights(0), create_data(64, 0), SCALES_POLICY.training)

@@ -105,7 +105,8 @@ def find_scaled_layers(
 
     def record_call(call: _Call) -> Any:
         output = call.run()
-        if isinstance(output, torch.Tensor | tuple):  # reading a shape is not a use
+        # Reading a shape is not a use. An assignment to a slice, which returns `None`, is one.
+        if output is None or any(map(torch.is_tensor, _flatten_values([output]))):
             values = _flatten_values([*call.arguments, *call.keywords.values()])
             use_counts.update(names[id(value)] for value in values if id(value) in names)
         weight_name, bias_name = (names.get(id(call.get_argument(n))) for n in ("weight", "bias"))
