@@ -36,6 +36,12 @@ def test_rounds_keep_their_period_without_an_onset(has_alarm):
     assert list_round_ends(has_alarm) == list(range(120, 1200, 120))
 
 
+def test_a_short_period_still_leaves_time_for_an_upload():
+    rule = EarlyCommitRule(EarlyCommitSettings(), period_s=10)
+    rule.observe_alarm("box-0", True, 0)
+    assert rule.limit_round_end(10, 0) == 1.5
+
+
 def test_constant_new_alarms_only_double_the_rate_of_rounds():
     assert len(list_round_ends(lambda index, now_s: now_s % 10 == 5)) == 20
 

@@ -76,6 +76,20 @@ class DivergentInFog(nn.Module):
         return self.layer(values / (values.std(1, keepdim=True) + 0.01) ** 3)
 
 
+class RareSpike(nn.Module):
+    """Among its 43,200 activations per row, one is large if the first pixel is 1."""
+
+    def __init__(self):
+        super().__init__()
+        self.layer = nn.Linear(432, 8)
+        self.register_buffer("spike", 100 * torch.eye(1, 43_200).view(100, 432))
+
+    def forward(self, images):
+        values = images.flatten(1)[:, None]
+        is_spike = (values[..., :1] * 255 - 1).abs() < 0.01
+        return self.layer(values + is_spike * self.spike).mean(1)
+
+
 def create_backbone(spec):
     return mirabel.TorchBackbone(globals()[spec.input_name], spec)
 
@@ -129,6 +143,14 @@ def test_ranges_ignore_light_in_which_the_network_diverges():
     model, weights = load_model(DivergentInFog)
     candidate = next(model.backbone.generate_int8_candidates(weights, FRAMES))
     assert measure_error(model, weights, candidate.ranges, FRAMES) < 0.02
+
+
+def test_ranges_clip_an_activation_that_is_one_in_300_000():
+    model, weights = load_model(RareSpike)
+    frames = np.full((8, *SHAPE), 2, np.uint8) | FRAMES[:8]
+    frames[-1, 0, 0, 0] = 1
+    ranges = next(model.backbone.generate_int8_candidates(weights, frames)).ranges
+    assert measure_error(model, weights, ranges, frames[:-1]) < 0.03
 
 
 def test_rounding_keeps_the_sum_of_taps_once_statistics_have_followed_a_dark_drift():

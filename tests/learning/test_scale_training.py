@@ -19,6 +19,7 @@ from mirabel.learning.training.operations import OperationCounter
 from mirabel.learning.training.optimizer import create_optimizer
 from mirabel.learning.training.rebalancing import compute_frame_weights
 from mirabel.learning.training.scale_gradients import ScaleGradients
+from mirabel.learning.training.store import ExampleStore
 from mirabel.scheduling.demand import TaskGuidance
 from tests.support.scales import (
     SCALES_POLICY,
@@ -102,6 +103,30 @@ def test_an_alarm_restarts_the_round_so_that_one_step_gives_the_new_statistics()
     learner.discard_examples(0, 5.0)  # repeated with every job
     committed = commit_updates(model, weights, [learner.build_update()])
     assert measure_errors(model, committed, dark_frames)[0] < 0.2
+    assert decode_update(model, learner.build_update())[0].example_counts == (340, 340, 340)
+
+
+def test_a_step_spends_the_credit_of_every_label_in_its_batch():
+    model, weights = anchor_version_1()
+    record, _ = decode_update(
+        model, run_steps(create_learner(model, weights, create_frames(100, 2)))
+    )
+    assert 10 <= record.step_count <= 12  # 1.6 epochs of 100 frames, in batches of up to 16
+
+
+def test_a_batch_replays_frames_that_are_older_than_the_window():
+    policy = get_policy("dpp", {"training.parameters": "scales", "training.replay_fraction": 0.25})
+    learner = create_learner(*anchor_version_1(), create_frames(100, 2, is_dark=True), policy)
+    learner.add_examples(list_examples(create_frames(100, 3)), 600.0)
+    is_dark = learner.plan_step(600.0).batch.inputs[..., 0].max(axis=(1, 2)) < 60
+    assert 1 <= is_dark.sum() <= 4
+
+
+def test_a_task_whose_labels_are_all_discarded_earns_no_epochs_of_a_drift():
+    store = ExampleStore(anchor_version_1()[0], SCALES_POLICY.training, OperationCounter(), 0)
+    store.discard_examples(0, 5.0)
+    store.discard_examples(1, np.inf)
+    assert store.find_drifted_tasks(10.0).tolist() == [True, False, False]
 
 
 def test_the_task_weights_are_the_loss_weights():
@@ -130,6 +155,28 @@ def test_rebalancing_restores_the_class_mix_of_every_kind_of_task():
     for own, expected in zip(labels, anchored.labels, strict=True):
         gap = own.mean() - expected.mean()
         assert abs(np.average(own, weights=weights) - expected.mean()) < 0.3 * abs(gap)
+
+
+def test_rebalancing_keeps_a_class_that_the_anchors_lack():
+    weights = compute_frame_weights(TASKS[:1], np.array([[0] * 99 + [1]]), np.zeros((1, 256), int))
+    assert weights[-1] > 0.3
+
+
+@pytest.mark.parametrize(
+    ("task", "labels", "anchor_labels"),
+    [(TASKS[1], [49, 16], [50, 17]), (TASKS[2], [0b01, 0b11], [0b10, 0b11])],
+    ids=["near counts", "sets of equal size"],
+)
+def test_rebalancing_groups_labels_that_have_many_values(task, labels, anchor_labels):
+    own, anchored = np.repeat(labels, [80, 20])[None], np.repeat(anchor_labels, [25, 75])[None]
+    assert compute_frame_weights([task], own, anchored)[:80].sum() == pytest.approx(25, abs=2)
+
+
+def test_rebalancing_meets_the_mix_of_every_task_when_labels_are_correlated():
+    own = np.repeat([[0, 0, 1, 1], [0, 1, 0, 1]], [700, 100, 100, 100], axis=1)
+    anchored = np.repeat([[0, 1, 1], [0, 0, 1]], [64, 128, 64], axis=1)
+    weights = compute_frame_weights([TASKS[0]] * 2, own, anchored)
+    assert np.average(own, 1, weights) == pytest.approx(anchored.mean(1), abs=0.04)
 
 
 def test_a_new_class_mix_is_not_taken_for_a_change_of_the_inputs():
@@ -211,6 +258,15 @@ def test_fedavg_adam_trains_every_weight_and_averages_the_batch_statistics():
     # The server's learning rate of 1.5 does not apply to them.
     assert delta[scales.RUNNING_LOG_DEVIATION].max() < -0.5
     assert committed[scales.RUNNING_MEAN] == pytest.approx(delta[scales.RUNNING_MEAN], abs=0.05)
+
+
+def test_fedavg_adam_has_one_learning_rate_for_every_weight():
+    policy = get_policy("fedavg-adam", {"codec.update_bits": 32})
+    model, weights = anchor_version_1(policy)
+    payload = run_steps(create_learner(model, weights, create_frames(50, 2, True), policy), 1)
+    delta = model.view_parameters(decode_update(model, payload)[1])
+    for name in ("stem.weight", "heads.weight", scales.GAIN):
+        assert np.abs(delta[name]).max() == pytest.approx(policy.training.learning_rate, rel=0.1)
 
 
 def test_a_box_waits_for_enough_frames_to_measure_statistics():

@@ -13,6 +13,7 @@ import mirabel
 from mirabel.common.errors import InputError
 from mirabel.learning.fitting.checkpoints import import_backbone, read_checkpoint
 from mirabel.learning.model.backbone import INT8_RANGES
+from mirabel.learning.runtime import torch_adapter
 from mirabel.learning.runtime.onnx_runtime import OnnxSession
 from mirabel.learning.training.gradients import expand_gradient
 
@@ -227,6 +228,28 @@ def test_integer_kernels_that_differ_from_the_quantized_model_are_not_used(monke
     prepared = model.prepare(weights)
     assert (prepared.runtime, prepared.precision) == ("onnxruntime", "fp32")
     assert "integer kernels differ" in caplog.records[0].reason
+
+
+def test_a_module_that_pytorch_serves_fills_its_cache_before_threads_share_it(monkeypatch):
+    class CachedAlias(Alias, CachedTensor):
+        def adapt(self, values):
+            cache_states.append(self.cache is not None)
+            return CachedTensor.adapt(self, values + self.alias)
+
+    cache_states = []
+    monkeypatch.setitem(globals(), "CachedAlias", CachedAlias)
+    model = load_model(CachedAlias)
+    model.prepare(model.initialize_weights(0))
+    prepared = model.prepare(draw_weights(model, 1))
+    cache_states.clear()
+    prepared.compute_features(INPUTS)
+    assert cache_states == [True]
+
+
+def test_the_probe_keeps_its_contrast_after_a_filter():
+    spec = mirabel.ModelSpec((mirabel.TaskSpec("task", 2),), input_shape=(96, 96, 3))
+    probe = torch_adapter._create_block_inputs(spec)
+    assert probe.reshape(24, 4, 24, 4, 3).mean(axis=(1, 3)).std() > 0.9 * probe.std()
 
 
 def test_a_module_that_fails_on_one_row_is_refused():
