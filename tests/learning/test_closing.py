@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from mirabel.coordinator.protocol.publishing import restore_table
 from mirabel.learning.aggregation import closing
 from mirabel.learning.aggregation.closing import BaseVersion, RoundCloser
 from mirabel.learning.exchange.sketches import (
@@ -75,6 +76,19 @@ def test_clusters_are_the_drifts(sizes):
     )
     expected = np.split(np.arange(len(rows)), np.cumsum(sizes)[:-1])
     assert sorted(map(list, clusters)) == list(map(list, expected))
+
+
+@pytest.mark.parametrize(
+    ("between", "within", "count", "cluster_count"),
+    [(0.3, 0.38, 20, 1), (0.5, 0.75, 20, 2), (0, 0.02, 200, 1)],
+)
+def test_groups_are_split_only_if_they_differ_clearly(between, within, count, cluster_count):
+    cosine = (within - between) / (1 - between)
+    parts = [draw_vectors(seed, count, cosine, SKETCH_BYTES) for seed in (1, 2)]
+    rows = (1 - between) ** 0.5 * np.concatenate(parts)
+    rows += between**0.5 * draw_vectors(3, 1, 1, SKETCH_BYTES)
+    rows /= np.linalg.norm(rows, axis=1, keepdims=True)
+    assert len(cluster_sketches(rows, np.full(len(rows), 50))) == cluster_count
 
 
 def test_each_drift_founds_a_variant_and_stays_out_of_the_stable_model():
@@ -181,6 +195,13 @@ def test_updates_of_zeros_do_not_hide_a_contributor():
     assert close_round(closer, create_base(), payloads).skip_reason is None
 
 
+def test_updates_without_weight_do_not_hide_a_contributor():
+    counts = {"example_counts": (0,) * 3, "wrong_counts": (0,) * 3}
+    payloads = {k: replace_record(item, **counts) for k, item in create_updates("idle", 5).items()}
+    result = close_round(CLOSER, create_base(), payloads | create_updates("alone", 1))
+    assert result.skip_reason == "too_few_contributors"
+
+
 def test_a_restore_keeps_the_variants_that_the_next_round_does_not_train():
     base = create_base({}, {"private_box_ids": frozenset({"alone"})})._replace(version=1_000_000)
     assert len(close_round(CLOSER, base, create_updates("quiet", 3)).table.variants) == 2
@@ -217,12 +238,14 @@ def test_a_refused_stable_step_does_not_hold_back_a_variant():
     result = close_round(CLOSER, create_base({}), payloads)
     assert result.models.keys() == {1}
     assert set(result.rejected.values()) == {"validation_failed"}
+    assert result.table.gate_reference == CLOSER.create_table(WEIGHTS).gate_reference
 
 
 def test_short_updates_are_pooled_and_not_split():
     rows = np.concatenate([draw_vectors(seed, 6, 0.3, SKETCH_BYTES) for seed in (1, 2)])
     rows /= np.linalg.norm(rows, axis=1, keepdims=True)
     assert len(cluster_sketches(rows, np.full(12, 10))) == 1
+    assert len(cluster_sketches(rows, np.repeat([500, 30], (7, 5)))) == 1
     clusters = cluster_sketches(rows, np.tile([80, 80, 80, 80, 3, 3], 2))
     assert sorted(map(list, clusters)) == [list(range(6)), list(range(6, 12))]
 
@@ -299,6 +322,8 @@ def test_a_private_variant_is_never_split_and_goes_only_to_its_last_contributors
     base = create_base({"private_box_ids": frozenset({"pair0", "pair1"})})
     result = close_round(CLOSER, base, create_updates("pair", 1, 1, score=20))
     assert [item.private_box_ids for item in result.table.variants] == [{"pair0"}]
+    result = close_round(CLOSER, base, create_updates("pair", 1, 1, scale=0))
+    assert result.table.variants[0].private_box_ids == {"pair0", "pair1"}
 
 
 def test_the_stable_model_takes_a_fraction_of_the_step_that_a_variant_takes():
@@ -322,3 +347,29 @@ def test_boxes_are_offered_the_stable_model_s_error_on_each_class():
     weights = WEIGHTS | {"heads.bias": WEIGHTS["heads.bias"] - 1e3 * np.eye(9, dtype=np.float32)[2]}
     rates = CLOSER.create_table(weights).create_offer(1, "box").class_error_rates[0]
     np.testing.assert_allclose(np.frombuffer(rates, np.uint8) / 255, [0, 0, 1, 0], atol=0.08)
+
+
+def test_one_member_s_alarm_or_impossible_counts_add_no_task_to_a_variant():
+    base = create_base({"task_indices": (2,)})
+    base = base._replace(table=replace(CLOSER.create_table(WEIGHTS), variants=base.table.variants))
+    payloads = create_updates("rain", 20, 1)
+    payloads = {key: replace_record(item, wrong_counts=(0,) * 3) for key, item in payloads.items()}
+    changes = {"drift_scores": (0, 7, 0), "wrong_counts": (5000, 0, 0)}
+    payloads["rain0"] = replace_record(payloads["rain0"], **changes)
+    assert close_round(CLOSER, base, payloads).table.variants[0].task_indices == (2,)
+
+
+def test_a_variant_whose_outputs_overflow_is_refused():
+    base = create_base({"task_indices": (0, 1, 2)})
+    base.weights[1] = {name: 1e15 * tensor for name, tensor in WEIGHTS.items()}
+    result = close_round(CLOSER, base, create_updates("rain", 3, 1))
+    assert result.skip_reason == "validation_failed: the outputs are not finite"
+
+
+def test_the_gate_s_reference_starts_again_with_new_data_and_at_a_rollback():
+    gate, zeros = CLOSER.gate, {name: 0 * tensor for name, tensor in WEIGHTS.items()}
+    best = gate.create_reference(WEIGHTS, None)
+    other_gate = RoundCloser(MODEL, get_policy("dpp"), create_data(300, 2)).gate
+    assert other_gate.create_reference(zeros, best) == other_gate.create_reference(zeros, None)
+    table = VariantTable(gate_reference=gate.check_accuracy(zeros, best, 0).reference)
+    assert restore_table(table, table, 10).gate_reference == gate.create_reference(zeros, None)

@@ -14,6 +14,7 @@ from mirabel.learning.variants.signatures import (
     SignatureMemory,
 )
 from mirabel.learning.variants.trials import Trial, TrialResult, TrialRows, TrialScore
+from mirabel.scheduling.detection import SCORE_MAX
 
 DAY, NIGHT, FOG = 120, 60, 180  # mean brightness
 
@@ -326,6 +327,26 @@ def test_a_box_joins_a_variant_of_two_tasks_with_only_its_drifted_camera():
     assert (box.selector.stable_task_indices, box.take_reasons()) == ((1,), ["labels"])
 
 
+@pytest.mark.parametrize(
+    ("cameras", "outcomes", "expected"),
+    [
+        ((0, 1), [False], {0}),
+        ((0, 1), [True] * 4, {0, 1}),
+        ((0, 1), [], {0, 1}),
+        ((ALL_TASKS_CAMERA,), [False], {0, 1}),
+    ],
+    ids=["clean", "suspected", "unlabelled", "shared"],
+)
+def test_only_a_camera_s_own_labels_keep_it_off_its_variant(cameras, outcomes, expected):
+    box = Box(create_offer(1, task_indices=(0, 1)))
+    box.cameras = cameras
+    box.run(8, [1, 0], has_compute=False)
+    for is_wrong in outcomes:
+        box.add_label(1, is_wrong, 5)
+    assert box.selector.alarms.list_tasks() == (0,)
+    assert (box.run(1, [1, 0]), box.selector.task_indices) == (1, expected)
+
+
 def test_an_alarm_ends_when_its_task_gets_no_more_labels():
     box = Box(tasks=(0, 1))
     box.run(60, [0.7])
@@ -345,6 +366,7 @@ def test_two_cameras_do_not_take_turns_on_two_variants():
     box.tasks = ()
     box.take_reasons()
     assert (box.run(30, [], NIGHT), box.take_reasons()) == (2, [])
+    assert box.run(5, [], {0: NIGHT, 1: DAY}) == 1
 
 
 def test_a_camera_that_never_drifted_does_not_keep_its_box_on_the_variant():
@@ -436,3 +458,74 @@ def test_nearly_equal_frames_with_one_label_are_one_piece_of_evidence(noise, lab
     )
     box.selector.observe_labels(examples, 1.0)
     assert bool(box.selector.alarms.list_tasks()) == is_alarmed
+
+
+def test_an_alarm_that_ends_leaves_no_drift_and_the_next_gets_its_own_trials():
+    box = Box(create_offer(1))
+    box.run(60, [0.7, 0.9])
+    box.run(120, [0.0, 0.9])
+    assert not box.selector.has_drift(box.now_s)
+    assert box.run(30, [0.7, 0.1]) == 1
+
+
+def test_a_move_between_variants_ends_the_alarm_on_the_first():
+    box = Box(create_offer(1), create_offer(2), start_variant=1)
+    box.run(20, [1, 1, 0], has_compute=False)
+    box.start_version(2)
+    assert (box.selector.task_indices, box.selector.alarms.list_tasks()) == ({0}, ())
+
+
+def test_a_founder_moves_its_alarmed_tasks_too_and_no_task_that_the_version_lacks():
+    box = Box(tasks=(1,))
+    box.run(10, [1])
+    box.start_version(1, variants=(create_offer(1, task_indices=(0, 2)),))
+    assert box.selector.task_indices == {0, 1}
+
+
+def test_a_published_task_has_a_detector_once_it_is_offered():
+    box = Box()
+    for error_rates, expected in (((0.1,) * 2, ()), ((0.1,) * 3, (2,))):
+        box.start_version(0, error_rates=error_rates)
+        for _ in range(200):
+            box.add_label(2, True, box.offer.version)
+        assert box.selector.alarms.list_tasks() == expected
+    assert max(box.selector.get_focus().drift_scores) == SCORE_MAX
+
+
+def test_no_trial_runs_without_new_labels_of_the_variant_s_tasks():
+    box = Box(create_offer(1), start_variant=1, tasks=())
+    box.run(60, [])
+    for _ in range(8):
+        box.add_label(1, True, 5, 1)
+    box.run(1, [])
+    assert (box.selector.alarms.list_tasks(), box.trials) == ((1,), [])
+
+
+def test_a_choice_by_labels_stands_while_its_model_is_downloaded():
+    box = meet_night(create_offer(2))
+    box.run(15, [1, 1, 0], NIGHT, has_compute=False)
+    selector = box.selector
+    selector.record_trial(TrialResult(selector.trial, (TrialScore(2, 9, 0, 0.0),)), box.now_s)
+    for _ in range(40):
+        box.add_label(0, True, 5, 1)
+    selector.observe_frames(0, box.generator.normal(DAY, 30, (24, SAMPLE_VALUE_COUNT)), box.now_s)
+    selector.review_choice(box.now_s)
+    assert (selector.requested_variant, selector.trial) == (2, None)
+
+
+def test_a_variant_that_lost_in_one_drift_is_tried_again_in_the_next():
+    box = meet_night(create_offer(2, 20))
+    box.run(100, [0.7, 0.2, 0.9], NIGHT)
+    assert box.run(10, [0.1, 0.3, 0.3]) == 0
+    assert box.run(3, [0.1, 0.1, 0.1], NIGHT) == 1
+    assert box.run(100, [0.7, 0.3, 0.0], NIGHT) == 2
+
+
+@pytest.mark.parametrize(("frame_count", "interval_s"), [(24, 5), (23, 5), (24, 4)])
+def test_a_reference_takes_four_full_windows_in_15_s(frame_count, interval_s):
+    memory = SignatureMemory()
+    memory.add_frames(np.full((frame_count, SAMPLE_VALUE_COUNT), NIGHT))
+    for index in range(4):
+        memory.record_signature("night", index * interval_s)
+    memory.add_frames(np.full((24, SAMPLE_VALUE_COUNT), DAY))
+    assert (memory.find_match("night") is None) == ((frame_count, interval_s) == (24, 5))

@@ -37,7 +37,7 @@ class ErrorDetector:
         self._correct_count = (
             fraction * self._expected_count * (1 if offered_ratio is None else offered_ratio)
         )
-        self._labels_per_s, self._labelled_at_s = 0.0, -math.inf
+        self._labels_per_s, self.labelled_at_s = 0.0, -math.inf
         self._discount = 0.0  # of the score, for that rate
         self.reset_scores()
 
@@ -51,7 +51,7 @@ class ErrorDetector:
 
     def expire_scores(self, now_s: float) -> None:
         """Only labels lower a score, so an alarm would otherwise outlast a task that gets none."""
-        if now_s > self._labelled_at_s + _SCORE_TIMEOUT_S:
+        if now_s > self.labelled_at_s + _SCORE_TIMEOUT_S:
             self.reset_scores()
 
     @property
@@ -76,9 +76,9 @@ class ErrorDetector:
 
     def observe_label(self, is_wrong: bool, gate_accuracy: float, now_s: float) -> None:
         """`gate_accuracy` is the stable model's on this label's class, or 1 if it is unknown."""
-        self._labels_per_s *= math.exp((self._labelled_at_s - now_s) / _RATE_TIME_CONSTANT_S)
+        self._labels_per_s *= math.exp((self.labelled_at_s - now_s) / _RATE_TIME_CONSTANT_S)
         self._labels_per_s += 1 / _RATE_TIME_CONSTANT_S
-        self._labelled_at_s = now_s
+        self.labelled_at_s = now_s
         self._discount = math.log(max(self._labels_per_s / _QUIET_LABELS_PER_S, 1))
         error_rate = self.predict_error_rate(gate_accuracy)
         for index, fraction in enumerate(_LOST_FRACTIONS):

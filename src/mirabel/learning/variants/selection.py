@@ -196,14 +196,14 @@ class VariantSelector:
         # A few rows show that a model is better, but not which of several is the best.
         if len(winners) == 1 or (winners and not 0 < self._tried_row_count < TRIAL_ROW_COUNT / 2):
             best = min(winners, key=lambda score: score.error_rate)
-            self._request_variant(best.variant, "labels", now_s)
+            self._request_variant(best.variant, trial, "labels", now_s)
 
     def _plan_alarm_trial(self, alarmed: tuple[int, ...], is_certain: bool, now_s: float) -> None:
         """Try every model that may fit, again whenever the alarm's labels have doubled."""
         if self.trial and self._tried_row_count:
             is_overdue = now_s >= self.trial.created_at_s + _TRIAL_TIMEOUT_S
             if is_overdue and is_certain and not self._served:
-                self._request_variant(self.trial.variants[0], "untested", now_s)
+                self._request_variant(self.trial.variants[0], self.trial, "untested", now_s)
             return
         detectors = [self.alarms.detectors[task] for task in alarmed]
         row_count = sum(detector.onset_label_count for detector in detectors)
@@ -232,14 +232,15 @@ class VariantSelector:
         self.trial = trial if variants else None
         self._tried_at_s, self._untried_label_count = now_s, 0
 
-    def _request_variant(self, variant: int, reason: Reason, now_s: float) -> None:
-        """Move the variant's tasks to it, except a camera whose labels suggest no drift."""
+    def _request_variant(self, variant: int, trial: Trial, reason: Reason, now_s: float) -> None:
+        """Move the variant's tasks to it, except a camera whose recent labels show no drift."""
         offer, detectors = self._offer.find_variant(variant), self.alarms.detectors
         tasks = frozenset(
             task
             for task in self._list_variant_tasks(offer, self.alarms.list_tasks())
             if task in self.task_indices
             or task not in self._cameras
+            or detectors[task].labelled_at_s < trial.since_s
             or detectors[task].score >= SUSPECTED_SCORE
         )
         self._request_switch(Switch(variant, tasks, reason), now_s)
