@@ -6,6 +6,7 @@ import pytest
 
 from mirabel.box.agent.byte_budget import ByteBudget
 from mirabel.box.serving.models import ModelLoader
+from mirabel.box.shared_state import SharedState
 from mirabel.box.storage import models
 from mirabel.common.files import compute_digest
 from mirabel.learning.model.base_weights import split_model
@@ -112,3 +113,24 @@ async def test_a_corrupt_base_is_never_served_and_is_replaced(box, fleet, tmp_pa
     await box.wait_for_version(fleet.commit_version().version)
     path.unlink()  # the server keeps its copy
     assert loader._read_models(box.state.get_announcement()).version == 5
+
+
+@pytest.mark.parametrize("is_found_by_server", [True, False])
+async def test_a_corrupt_base_is_replaced_without_a_new_version(
+    box, fleet, monkeypatch, is_found_by_server
+):
+    path = box.data_dir / f"models/{publish_seed(fleet, 1)}.base"
+    if not is_found_by_server:  # it serves its own copy, while the trainer maps the file
+        monkeypatch.setattr(models, "BASE_VERIFICATION_INTERVAL_S", 0)
+    await box.boot()
+    await box.wait_for_version(2)
+    content, status = path.read_bytes(), path.stat()
+    corrupt_file(path)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    wake_calls = []
+    monkeypatch.setattr(SharedState, "wake_server", lambda _: wake_calls.append(None))
+    if is_found_by_server:
+        with pytest.raises(InvalidModelError, match="corrupt"):
+            ModelLoader(MODEL, box.state)._read_models(box.state.get_announcement())
+    await wait_until_async(lambda: wake_calls)  # which retries a failed load
+    assert path.read_bytes() == content

@@ -68,18 +68,20 @@ class ModelInstaller:
 
     async def run(self) -> None:
         failures = FailureLog("model_install")
-        retry_max_s = get_report_interval_s(self._context.config.fleet.round_period_s)
+        round_period_s = self._context.config.fleet.round_period_s
+        retry_max_s = get_report_interval_s(round_period_s)
         while True:
             for backoff_s in generate_backoffs(0.1, retry_max_s):
                 try:
                     await self._install_models()
+                    await self._repair_base()
                     break
                 except (UnavailableError, RefusedError, InvalidModelError, OSError) as error:
                     failures.record_failure(error)
                     await self._signal.wait(backoff_s)
                     await self._wait_for_budget(retry_max_s)
             failures.record_success()
-            await self._signal.wait()
+            await self._signal.wait(round_period_s)  # the timeout is for `_repair_base`
 
     def _find_intact_file(self, files: list[ModelFile], version: int | None) -> ModelFile | None:
         """Prefer the variant that was served last, and then the stable model."""
@@ -102,6 +104,16 @@ class ModelInstaller:
             await self._store_file(fetch)
             await self._announce_installed_model()
             self._on_fetched()
+
+    async def _repair_base(self) -> None:
+        """Replace a missing or corrupt base of the installed model. No new version may come."""
+        file, disk = self.planner.installed, self._context.disk
+        digest = await disk.run(self._store.find_base_digest, file) if file else None
+        if digest and not await disk.run(self._store.has_base, digest):
+            base = await self._downloader.fetch_base(digest)
+            await disk.run(self._store.write_base, digest, base)
+            self._downloader.discard_downloads()
+            self._context.shared_state.wake_server()  # it retries a load that failed
 
     async def _store_file(self, fetch: Fetch) -> None:
         file, disk = fetch.file, self._context.disk

@@ -97,7 +97,7 @@ def _copy_file(path: Path) -> mmap.mmap:
 
 
 def _copy_base(directory: Path, digest: str) -> mmap.mmap:
-    """The agent may have verified the file months ago. It replaces one that is missing."""
+    """The agent may have verified the file a day ago. It replaces one that is missing."""
     buffer = _copy_file(path := get_base_path(directory, digest))
     if compute_digest(memoryview(buffer)) != digest:
         path.unlink()

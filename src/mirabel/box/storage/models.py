@@ -9,6 +9,7 @@ import contextlib
 import logging
 import mmap
 import re
+import time
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -25,6 +26,9 @@ from mirabel.common.files import (
 from mirabel.learning.model.model_files import InvalidModelError, decode_tensors, get_base_digest
 
 logger = logging.getLogger(__name__)
+
+# A base file lives for months, and the trainer maps it without verifying it.
+BASE_VERIFICATION_INTERVAL_S = 86_400
 
 _NAME_PATTERN = re.compile(r"(\d+)-([0-9a-f]{64})(?:-([1-9]))?\.safetensors")
 
@@ -61,7 +65,8 @@ class ModelStore:
         self._data_dir = data_dir
         self._directory = data_dir / "models"
         self._selection_path = data_dir / "selection.json"
-        self._verified_bases: dict[str, tuple[int, int, int]] = {}  # inode, size and mtime
+        # By digest: the file's inode, size and mtime, and when it was verified.
+        self._verified_bases: dict[str, tuple[tuple[int, ...], float]] = {}
         create_directory(self._directory)
         # A previous agent may have been killed between a rename and its directory fsync.
         sync_directory(self._directory)
@@ -85,18 +90,26 @@ class ModelStore:
         return content
 
     def has_base(self, digest: str) -> bool:
-        """Return whether the base file is intact. It is read again only after it has changed."""
+        """Return whether the base file is intact. It is read again daily, or once it changes."""
         path = get_base_path(self._directory, digest)
         try:
             status = path.stat()
         except OSError:
             return False
         signature = (status.st_ino, status.st_size, status.st_mtime_ns)
-        if self._verified_bases.get(digest) != signature:
+        verified, time_s = self._verified_bases.get(digest, ((), 0.0))
+        if verified != signature or time.monotonic() - time_s > BASE_VERIFICATION_INTERVAL_S:
             if _read_verified(path, digest) is None:
                 return False
-            self._verified_bases[digest] = signature
+            self._verified_bases[digest] = (signature, time.monotonic())
         return True
+
+    def find_base_digest(self, file: ModelFile) -> str | None:
+        """Return `None` if `file` names no base file, or is unreadable. It is not verified."""
+        try:
+            return read_base_digest(map_file(self.get_path(file)))
+        except (OSError, ValueError, InvalidModelError):
+            return None
 
     def map_base(self, digest: str) -> mmap.mmap:
         return map_file(get_base_path(self._directory, digest))
@@ -107,12 +120,8 @@ class ModelStore:
         self.has_base(digest)  # otherwise the next version, perhaps in a surge, would read it back
 
     def delete_unused_bases(self, needed_digest: str | None) -> None:
-        unused = {path.stem for path in self._directory.iterdir() if path.suffix == ".base"}
-        unused.discard(needed_digest or "")
-        for file in self.list_models() if unused else ():
-            with contextlib.suppress(OSError, ValueError, InvalidModelError):
-                unused.discard(read_base_digest(map_file(self.get_path(file))) or "")
-        for digest in unused:
+        digests = {path.stem for path in self._directory.iterdir() if path.suffix == ".base"}
+        for digest in digests - {needed_digest, *map(self.find_base_digest, self.list_models())}:
             get_base_path(self._directory, digest).unlink()
 
     def write_model(self, file: ModelFile, content: Bytes) -> None:
