@@ -121,14 +121,19 @@ FOCUSED_SEARCHES = {
 
 def find_first_violation(bug, seed_count):
     """Return the first seed that exposes `bug`, with the violation, or `None`."""
+    focus = FOCUSED_SEARCHES.get(bug)
     with plant_bug(bug):
         for seed in range(seed_count):
-            focus = FOCUSED_SEARCHES.get(bug)
             try:
                 (World(seed, *focus) if focus else create_seeded_world(seed)).run()
             except ViolationError as error:
-                return f"caught at seed {seed}: {error}"
-    return None
+                violation = f"caught at seed {seed}: {error}"
+                break
+        else:
+            return None
+    if focus:  # no other test runs this world, whose violation must come from the bug
+        World(seed, *focus).run()
+    return violation
 
 
 @contextlib.contextmanager
