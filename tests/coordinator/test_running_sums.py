@@ -11,9 +11,9 @@ from mirabel.coordinator.protocol.aggregator import RoundBase
 from mirabel.coordinator.protocol.messages import Sum, SumTerm
 from mirabel.coordinator.protocol.records import Architecture, VersionDetails
 from mirabel.coordinator.storage.segments import UploadEntry
-from mirabel.learning.exchange.updates import TrainingRecord, decode_update, encode_update
+from mirabel.learning.exchange.updates import TrainingRecord, encode_update
 from mirabel.learning.exchange.variants import Variant, VariantTable
-from mirabel.learning.model.model import HEAD_BIAS, HEAD_WEIGHT, load_model
+from mirabel.learning.model.model import load_model
 from mirabel.wire.fleet import FleetSettings
 from tests.support.clusters import SMALL_SPEC
 
@@ -56,7 +56,7 @@ def count_reads(aggregator, payloads, presummed_ids, requested_ids, round_number
     )
 
     def sum_terms(terms):
-        items = ((payloads[term.box_id], term.coefficients) for term in terms)
+        items = ((payloads[term.box_id], term.coefficients[0]) for term in terms)
         return aggregator.sum_updates(Architecture(), items)
 
     read_count = 0
@@ -123,14 +123,3 @@ def test_each_variant_has_a_sum_of_its_own(tmp_path):
     random = np.random.default_rng(5)
     payloads = {f"box-{index}": create_update(random, variant=index % 2) for index in range(20)}
     assert count_reads(create_aggregator(tmp_path, "dpp"), payloads, payloads, payloads) == 0
-
-
-def test_a_closer_of_release_0_1_gets_its_coefficient_for_each_head(tmp_path):
-    model, payload = load_model(SMALL_SPEC), create_update(np.random.default_rng(6))
-    total = create_aggregator(tmp_path, "dpp").sum_updates(
-        Architecture(), [(payload, (2.0, 3.0, 0.0))]
-    )
-    actual = model.view_parameters(np.frombuffer(total, np.float32))
-    for name, tensor in model.view_parameters(decode_update(model, payload)[1]).items():
-        factors = [3.0] * 4 + [0.0] * 3 if name in (HEAD_WEIGHT, HEAD_BIAS) else 2.0
-        np.testing.assert_allclose(actual[name], tensor * factors, atol=1e-8)

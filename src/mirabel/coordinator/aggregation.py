@@ -27,16 +27,9 @@ from mirabel.learning.exchange.updates import (
 )
 from mirabel.learning.exchange.variants import STABLE, GateReference
 from mirabel.learning.fitting.anchoring import anchor_model
-from mirabel.learning.model.backbone import FloatArray
 from mirabel.learning.model.base_weights import ModelFiles, split_model
 from mirabel.learning.model.examples import LabelledData
-from mirabel.learning.model.model import (
-    HEAD_BIAS,
-    HEAD_WEIGHT,
-    InvalidModelError,
-    Model,
-    load_model,
-)
+from mirabel.learning.model.model import InvalidModelError, Model, load_model
 from mirabel.learning.model.model_files import decode_description, decode_tensors
 from mirabel.learning.model.quality import Assessment, assess_model
 from mirabel.learning.model.scales import Anchoring
@@ -166,19 +159,9 @@ class ModelAggregator:
         return planner.plan_round(self._decode_base(base), decoded, base.allows_variants)
 
     def sum_updates(
-        self, architecture: Architecture, items: Iterable[tuple[Bytes, Sequence[float]]]
+        self, architecture: Architecture, items: Iterable[tuple[Bytes, float]]
     ) -> Bytes:
-        model = self.get_model(*architecture)
-        corrections = np.zeros(model.parameter_count, np.float32)
-
-        def scale_heads(payload: Bytes, coefficients: Sequence[float]) -> tuple[Bytes, float]:
-            if len(set(coefficients)) > 1:
-                _add_head_corrections(model, payload, coefficients, corrections)
-            return payload, coefficients[0]
-
-        total = sum_updates(model, (scale_heads(*item) for item in items))
-        total += corrections
-        return total.view(np.uint8).data
+        return sum_updates(self.get_model(*architecture), items).view(np.uint8).data
 
     def presum_update(self, architecture: Architecture, entry: UploadEntry, payload: Bytes) -> None:
         record, delta = decode_update(self.get_model(*architecture), payload)
@@ -194,8 +177,6 @@ class ModelAggregator:
         self._running_sums.release_sums(round_number)
 
     def reduce_terms(self, request: Sum) -> tuple[Bytes, list[SumTerm]] | None:
-        if any(len(set(term.coefficients)) > 1 for term in request.terms):
-            return None
         coefficients = {(term.box_id, term.digest): term.coefficients[0] for term in request.terms}
         if (reduction := self._running_sums.reduce_terms(request.round, coefficients)) is None:
             return None
@@ -245,13 +226,3 @@ class ModelAggregator:
         except InputError as error:
             name = f"validation_file = '{path}'" if is_configured else "the gate's data"
             raise InputError(str(error).replace(str(path), name)) from None
-
-
-def _add_head_corrections(
-    model: Model, payload: Bytes, coefficients: Sequence[float], corrections: FloatArray
-) -> None:
-    """In a rolling upgrade, a closer that runs 0.1.0 gives each head its own coefficient."""
-    excess = np.repeat(np.subtract(coefficients[1:], coefficients[0]), model.class_counts)
-    tensors = model.view_parameters(decode_update(model, payload)[1])
-    for name in (HEAD_WEIGHT, HEAD_BIAS):
-        model.view_parameters(corrections)[name] += tensors[name] * excess

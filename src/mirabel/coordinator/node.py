@@ -197,7 +197,6 @@ class Node:
         """Learn of the boxes that the peer has heard from, once it has answered a heartbeat."""
         while not self.peers.is_responsive(peer_id):
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
-        # A replica of release 0.1.0 has no such endpoint.
         with contextlib.suppress(UnavailableError):
             self.monitor.restore_reports(await self.peers.fetch_last_reports(peer_id))
 

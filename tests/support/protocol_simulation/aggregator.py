@@ -62,7 +62,7 @@ class ListingAggregator:
         return RoundPlan(targets, {}, {}, (1.0,))
 
     def sum_updates(self, architecture, items):
-        return msgspec.json.encode([(compute_digest(item), scales[0]) for item, scales in items])
+        return msgspec.json.encode([(compute_digest(item), scale) for item, scale in items])
 
     def presum_update(self, architecture, entry, payload):
         self._presummed[entry.round].add((entry.box_id, entry.digest))

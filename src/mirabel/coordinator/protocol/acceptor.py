@@ -137,11 +137,11 @@ class Acceptor:
         ]
         unreadable = [term.box_id for term, upload in uploads if upload is None]
 
-        def read_items(first_index: int) -> Iterator[tuple[Bytes, Sequence[float]]]:
+        def read_items(first_index: int) -> Iterator[tuple[Bytes, float]]:
             for term, upload in uploads[first_index::SUM_THREAD_COUNT]:
                 try:
                     if upload is not None:
-                        yield self._uploads.read_upload(upload), term.coefficients
+                        yield self._uploads.read_upload(upload), term.coefficients[0]
                 except CorruptDataError as error:
                     logger.error("upload_unreadable", extra={"error": str(error)})
                     unreadable.append(term.box_id)

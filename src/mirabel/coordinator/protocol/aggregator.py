@@ -59,9 +59,9 @@ class Aggregator(Protocol):
         """Weight the updates, given each box's `UploadEntry.summary`."""
 
     def sum_updates(
-        self, architecture: Architecture, items: Iterable[tuple[Bytes, Sequence[float]]]
+        self, architecture: Architecture, items: Iterable[tuple[Bytes, float]]
     ) -> Bytes:
-        """Return the sum of the payloads, each scaled by its `SumTerm.coefficients`."""
+        """Return the sum of the payloads, each scaled by its coefficient."""
 
     def presum_update(self, architecture: Architecture, entry: UploadEntry, payload: Bytes) -> None:
         """Optionally do part of the summation now, for an update that is on this replica's disk."""

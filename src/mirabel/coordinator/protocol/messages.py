@@ -37,7 +37,7 @@ class Fence(Message, frozen=True, tag=True):
 class SumTerm(Message, frozen=True, array_like=True):
     box_id: str
     digest: str
-    coefficients: tuple[float, ...]  # one, or with a head of format 1, one more for each task
+    coefficients: tuple[float, ...]  # one; a closer that runs 0.2.0 may repeat it
 
 
 class Sum(Message, frozen=True, tag=True):

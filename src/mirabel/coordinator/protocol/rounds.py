@@ -99,9 +99,6 @@ class Rounds:
         self, head: Head, base: RoundBase, inventory: RoundInventory
     ) -> tuple[RoundPlan, RoundResult]:
         aggregator, architecture = self.aggregator, base.details.architecture
-        # Release 0.1.0 expects a coefficient for the backbone and one for each head.
-        task_count = len(aggregator.list_task_names(architecture.tasks))
-        repeat_count = 1 + task_count if head.format == 1 else 1
         readable = dict(inventory.uploads)
         # An update with a receipt may be intact on a silent replica, so no commit may omit it.
         must_skip = bool(inventory.lost_box_ids) and not inventory.every_replica_answered
@@ -112,9 +109,8 @@ class Rounds:
                 return plan, RoundResult(base.details.table, "unreadable_update")
             totals: dict[int, Bytes] = {}
             for variant, target in plan.targets.items():
-                terms = {key: (value,) * repeat_count for key, value in target.coefficients.items()}
                 partial = await collect_partial_sums(
-                    self.replicas, head.round, architecture, readable, terms
+                    self.replicas, head.round, architecture, readable, target.coefficients
                 )
                 if partial.unreadable_box_ids:
                     must_skip = not partial.every_replica_answered

@@ -31,12 +31,12 @@ async def collect_partial_sums(
     round_number: int,
     architecture: Architecture,
     uploads: Mapping[str, HeldUpload],
-    coefficients: Mapping[str, tuple[float, ...]],
+    coefficients: Mapping[str, float],
 ) -> PartialSums:
     """Have each upload in `coefficients` summed by one holder, or raise `HolderFailedError`."""
     uploads = {box_id: uploads[box_id] for box_id in coefficients}
     terms = {
-        box_id: SumTerm(box_id, upload.entry.digest, coefficients[box_id])
+        box_id: SumTerm(box_id, upload.entry.digest, (coefficients[box_id],))
         for box_id, upload in uploads.items()
     }
 
