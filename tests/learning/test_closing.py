@@ -373,3 +373,11 @@ def test_the_gate_s_reference_starts_again_with_new_data_and_at_a_rollback():
     assert other_gate.create_reference(zeros, best) == other_gate.create_reference(zeros, None)
     table = VariantTable(gate_reference=gate.check_accuracy(zeros, best, 0).reference)
     assert restore_table(table, table, 10).gate_reference == gate.create_reference(zeros, None)
+
+
+def test_a_variant_offers_an_error_rate_only_once_boxes_have_served_it():
+    base, rates = create_base(), []
+    for payloads in (create_updates("rain", 3, score=20), create_updates("rain", 3, 1)):
+        base = advance_version(base, close_round(CLOSER, base, payloads))
+        rates.append(base.table.variants[0].error_rates)
+    assert rates == [(), (0.18,) * 3]

@@ -17,7 +17,7 @@ class VariantOffer(Message, frozen=True):
     created_version: int  # tells apart the variants that have had this number
     task_indices: tuple[int, ...] = ()  # the tasks that had drifted on its founders
     contributor_count: int = 0  # in the last round that trained it
-    error_rates: tuple[float | None, ...] = ()  # by task, on those contributors' labels
+    error_rates: tuple[float | None, ...] = ()  # by task, on their labels; not when founded
     is_harmless: bool = False  # the gate found it as good as the stable model on its other tasks
 
 

@@ -207,7 +207,8 @@ def _describe_drift(
             if rate > expected + _DRIFTED_EXCESS_MIN + noise:
                 tasks.add(task)
     task_indices = tuple(sorted(tasks.union(entry.task_indices)))
-    return replace(entry, task_indices=task_indices, error_rates=error_rates)
+    # The founders' labels describe its parent, and partly the time before the drift.
+    return replace(entry, task_indices=task_indices, error_rates=() if is_new else error_rates)
 
 
 def _average_error_rates(records: Sequence[TrainingRecord]) -> ErrorRates:
