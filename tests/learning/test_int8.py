@@ -90,6 +90,11 @@ class RareSpike(nn.Module):
         return self.layer(values + is_spike * self.spike).mean(1)
 
 
+class Spectrum(Convnet):
+    def forward(self, images):
+        return super().forward(torch.fft.fft(images).abs())
+
+
 def create_backbone(spec):
     return mirabel.TorchBackbone(globals()[spec.input_name], spec)
 
@@ -194,6 +199,12 @@ def test_auto_keeps_float32_if_the_kernels_fail_their_check(set_row_times, monke
     monkeypatch.setattr(onnx_int8, "_KERNEL_ERROR_MAX", -1)
     choice = precision.choose_precision(model, weights, label_frames(model, weights), "auto")
     assert choice.note.startswith("INT8 is not used: the integer kernels")
+
+
+def test_a_module_that_cannot_be_exported_is_named_as_the_reason():
+    model, weights = load_model(Spectrum)
+    choice = precision.choose_precision(model, weights, label_frames(model, weights), "auto")
+    assert choice.note == "INT8 is not used: ONNX Runtime cannot serve the module"
 
 
 def test_auto_leaves_the_layer_with_the_most_error_in_float32(set_row_times):

@@ -2,6 +2,7 @@ import pytest
 
 from mirabel.common.errors import InputError
 from mirabel.learning.policy.policies import POLICY_NAMES, get_policy
+from tests.support.commands import run_command
 
 
 def test_only_the_oracle_trains_centrally():
@@ -42,3 +43,10 @@ def test_an_override_of_a_removed_setting_is_ignored_with_a_warning(caplog):
     overrides = {"training.whitening.temperature": 1, "aggregation": {"spectral_gain_max": 1}}
     assert get_policy("dpp", overrides) == get_policy("dpp")
     assert [record.message for record in caplog.records] == ["removed_setting_ignored"] * 2
+
+
+def test_a_command_prints_the_details_of_a_warning(tmp_path):
+    policy = "dpp,aggregation.spectral_exponent=1"
+    options = ("--data-dir", tmp_path, "--policy", policy, "--dataset", tmp_path / "missing.npz")
+    result = run_command("up", *options, expected_status=2)
+    assert "removed_setting_ignored key=aggregation.spectral_exponent\n" in result.stderr

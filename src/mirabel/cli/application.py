@@ -14,6 +14,7 @@ import typer
 
 from mirabel.cli import commands
 from mirabel.common.errors import InputError, OperationError
+from mirabel.common.logs import configure_command_logging
 from mirabel.common.text import escape_control_characters
 
 
@@ -50,6 +51,7 @@ def create_application() -> typer.Typer:
 def run_application() -> None:
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")
+    configure_command_logging()
     try:
         create_application()(prog_name="mirabel")
     except (InputError, OperationError, OSError) as error:

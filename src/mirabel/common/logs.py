@@ -9,6 +9,8 @@ from datetime import UTC, datetime
 
 import msgspec
 
+from mirabel.common.text import escape_control_characters
+
 _STANDARD_ATTRIBUTES = frozenset(logging.makeLogRecord({}).__dict__) | {"message", "asctime"}
 
 
@@ -24,13 +26,30 @@ class JsonFormatter(logging.Formatter):
             "node": self._node_id,
             "logger": record.name,
             "event": record.getMessage(),
-        } | {key: value for key, value in vars(record).items() if key not in _STANDARD_ATTRIBUTES}
+        } | _get_extra_fields(record)
         if record.exc_info:
             entry["traceback"] = self.formatException(record.exc_info)
         return msgspec.json.encode(entry, enc_hook=str).decode()
+
+
+class CommandFormatter(logging.Formatter):
+    def formatMessage(self, record: logging.LogRecord) -> str:  # noqa: N802
+        fields = (f"{key}={value}" for key, value in _get_extra_fields(record).items())
+        return escape_control_characters(" ".join((record.message, *fields)))
+
+
+def configure_command_logging() -> None:
+    """Print warnings with their fields, which Python's default handler omits."""
+    handler = logging.StreamHandler()
+    handler.setFormatter(CommandFormatter())
+    logging.basicConfig(handlers=[handler])
 
 
 def configure_logging(node_id: str, level: str = "info") -> None:
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(node_id))
     logging.basicConfig(level=level.upper(), handlers=[handler], force=True)
+
+
+def _get_extra_fields(record: logging.LogRecord) -> dict[str, object]:
+    return {key: value for key, value in vars(record).items() if key not in _STANDARD_ATTRIBUTES}

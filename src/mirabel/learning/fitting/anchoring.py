@@ -72,7 +72,7 @@ def _measure_anchors(
     if gate_data is None or len(gate_data) < ANCHOR_ROW_COUNT_MIN:
         raise InputError(
             f"the anchors of scales need {ANCHOR_ROW_COUNT_MIN} rows of gate data, "
-            f"and there are {len(gate_data or ())}; see --validation"
+            f"and there are {len(gate_data or ())}; see --validation and `mirabel gate-data`"
         )
     sample = gate_data.sample_rows(scales.ANCHOR_ROW_COUNT, seed=0)
     layers = backbone.find_scaled_layers(weights, batch_norm_only=trains_base)

@@ -54,10 +54,14 @@ def choose_precision(
         )
     if not (data := calibration_data or gate_data):
         raise InputError("--precision int8 needs --dataset, to measure the activations' ranges")
-    inputs = _sample_rows(data, _CALIBRATION_ROW_COUNT).inputs
-    gate_data = _sample_rows(gate_data or data, _COMPARED_ROW_COUNT_MAX)
+    inputs = data.sample_rows(_CALIBRATION_ROW_COUNT, seed=0).inputs
+    gate_data = (gate_data or data).sample_rows(_COMPARED_ROW_COUNT_MAX, seed=0)
     float_model, float_accuracies = model.prepare(weights, 1), None
-    reason = "the module has no convolution or dense layer that ONNX Runtime can serve"
+    reason = (
+        "the module has no convolution or dense layer to round"
+        if float_model.runtime == "onnxruntime"
+        else "ONNX Runtime cannot serve the module"
+    )
     for candidate in model.backbone.generate_int8_candidates(weights, inputs):
         int8_model = model.prepare({**weights, INT8_RANGES: candidate.ranges}, 1)
         if int8_model.precision != "int8":
@@ -90,10 +94,6 @@ def choose_precision(
     if precision == "int8":
         raise InputError(f"model {model.spec.factory!r} cannot use INT8: {reason}")
     return PrecisionChoice(weights, f"INT8 is not used: {reason}")
-
-
-def _sample_rows(data: LabelledData, row_count: int) -> LabelledData:
-    return data.select_rows(np.random.default_rng(0).permutation(len(data))[:row_count])
 
 
 def _measure_accuracies(prepared: PreparedModel, data: LabelledData) -> dict[str, float]:
