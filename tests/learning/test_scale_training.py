@@ -91,6 +91,12 @@ def test_an_alarm_of_one_task_discards_whole_frames():
     assert all(learner.plan_step(10.0).batch.inputs[..., 0].max() < 60 for _ in range(20))
 
 
+def test_excluding_a_task_keeps_the_other_labels_of_its_frames():
+    learner = create_learner(*anchor_version_1(), create_frames(100, 2))
+    learner.discard_examples(1, np.inf)
+    assert set(learner.plan_step(0.0).batch.task_indices) == {0, 2}
+
+
 def test_an_alarm_restarts_the_round_so_that_one_step_gives_the_new_statistics():
     model, weights = anchor_version_1()
     dark_frames = create_frames(40, 3, is_dark=True)

@@ -88,7 +88,8 @@ class ExampleStore:
         """Return whether any recent example was dropped."""
         self._onsets_s[task_index] = before_s
         mask = (self._task_indices == task_index) & (self._times_s < before_s)
-        if self._groups_frames:
+        # A drift outdates a frame for every task. Discarding all of a task's labels is no drift.
+        if self._groups_frames and before_s < math.inf:
             mask |= np.isin(self._frame_keys, self._frame_keys[mask]) & (self._times_s < before_s)
         mask &= self._times_s > -np.inf
         has_recent_rows = bool(mask[: self._ring_capacity].any())
