@@ -57,7 +57,7 @@ class Fleet:
         return serve_examples(MODEL, weights, data, task_index).is_wrong.mean()
 
     def _train_box(self, index, distribution, label_offset):
-        learner, (version, table, weights, _) = self._learners[index], self.base
+        learner, (version, table, weights, *_) = self._learners[index], self.base
         offer, variant = table.create_offer(version, f"box-{index}"), self.get_variant(index)
         selector = self._selectors[index]
         selector.start_model(offer, variant, self._now_s)
