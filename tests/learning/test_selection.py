@@ -529,3 +529,10 @@ def test_a_reference_takes_four_full_windows_in_15_s(frame_count, interval_s):
         memory.record_signature("night", index * interval_s)
     memory.add_frames(np.full((24, SAMPLE_VALUE_COUNT), DAY))
     assert (memory.find_match("night") is None) == ((frame_count, interval_s) == (24, 5))
+
+
+def test_a_camera_stays_on_a_harmless_variant_whose_boxes_begin_to_drift_on_its_task():
+    box = Box(create_offer(1, is_harmless=True), start_variant=1, tasks=(0, 1))
+    box.run(5, [0.1, 0.1])
+    box.start_version(1, variants=(create_offer(1, task_indices=(0, 1), is_harmless=True),))
+    assert box.selector.stable_task_indices == ()

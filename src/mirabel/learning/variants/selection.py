@@ -57,6 +57,8 @@ class VariantSelector:
         self._task_count = task_count
         self._offer = VersionOffer(0)
         self._served: VariantOffer | None = None  # `None` is the stable model
+        # The variant's own tasks at the last switch. The gate finds it harmless only on the others.
+        self._unmeasured_tasks = frozenset[int]()
         self._requested: Switch | None = None
         self._cameras = defaultdict[int, SignatureMemory](SignatureMemory)
         self._onsets_s: dict[int, float] = {}
@@ -87,7 +89,7 @@ class VariantSelector:
             return ()
         cameras = self._cameras.keys() - self.task_indices - {ALL_TASKS_CAMERA}
         if self._served.is_harmless:
-            cameras &= set(self._served.task_indices)  # the gate measured only its other tasks
+            cameras &= self._unmeasured_tasks
         return tuple(sorted(cameras))
 
     def has_drift(self, now_s: float) -> bool:
@@ -257,6 +259,7 @@ class VariantSelector:
         if identity != previous:
             moved |= switch.task_indices
         self.task_indices = switch.task_indices
+        self._unmeasured_tasks = self._list_variant_tasks(self._served, ())
         for task in moved:
             is_labelled_onset = task in switch.task_indices and switch.reason != "inputs"
             if not is_labelled_onset:
