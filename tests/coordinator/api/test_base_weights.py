@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from mirabel.cluster.backups import write_backup
 from mirabel.common.errors import OperationError
+from mirabel.common.files import compute_digest
 from mirabel.coordinator import guidance
 from mirabel.coordinator.consensus.membership import bootstrap_replica
 from mirabel.coordinator.node import HEARTBEAT_INTERVAL_S
@@ -17,6 +18,7 @@ from mirabel.coordinator.storage.blobs import BlobStore
 from mirabel.learning.datasets.datasets import write_dataset
 from mirabel.learning.exchange.deltas import apply_delta
 from mirabel.learning.exchange.updates import create_random_update
+from mirabel.learning.model.base_weights import ModelFiles
 from mirabel.learning.model.model_files import BASE_DIGEST, decode_tensors, get_base_digest
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import Report
@@ -75,7 +77,13 @@ def count_bases(replica):
     return len(list(replica.config.data_dir.glob("blobs/*.base")))
 
 
-async def test_versions_share_a_base_through_publishes_rollbacks_and_a_restore(replica, tmp_path):
+async def test_versions_share_a_base_through_publishes_rollbacks_and_a_restore(
+    replica, tmp_path, monkeypatch
+):
+    decoded, decode_weights = [], ModelFiles.decode_weights
+    monkeypatch.setattr(
+        ModelFiles, "decode_weights", lambda *args: decoded.append(args[0]) or decode_weights(*args)
+    )
     assert "train scales" in (await publish_seed(replica, 2))["note"]
     await train_scales(replica)
     content = await train_scales(replica)  # version 4
@@ -107,6 +115,9 @@ async def test_versions_share_a_base_through_publishes_rollbacks_and_a_restore(r
     assert await asyncio.to_thread(replica.operator.download_model, version) == exported
     await train_scales(replica)
     assert count_bases(replica) == 2
+    assert decoded
+    for content, base in decoded:  # the gate never ran a version on another version's base
+        assert get_base_digest(decode_tensors(content)) == (base and compute_digest(base))
 
 
 async def test_a_commit_and_a_rollback_do_not_read_the_base(replica, monkeypatch):
@@ -120,6 +131,14 @@ async def test_a_commit_and_a_rollback_do_not_read_the_base(replica, monkeypatch
     await run_command(replica, "rollback", 2)
     assert "model" in kinds
     assert "base" not in kinds
+
+
+async def test_a_rollback_is_refused_if_its_base_is_lost(replica):
+    await publish_seed(replica, 2)
+    await run_command(replica, "rollback", 1)
+    next(replica.config.data_dir.glob("blobs/*.base")).write_bytes(b"")
+    status, body = await replica.send_request("POST", "/v1/admin/rollback/2")
+    assert (status, b".base" in body) == (503, True)
 
 
 async def test_uploads_are_paced_by_the_size_of_the_current_model(replica, monkeypatch):
