@@ -16,8 +16,8 @@ is one more blob that a version names, which gives it majority storage, repair, 
 (P2). A box makes it durable before the file that names it, whose name still bounds the version (P3).
 
 What it costs: `GET /v1/models/{digest}` alone is no longer a whole model, so `export` joins the two
-files and folds the scales. A base file lives for months, so the agent verifies it at each start,
-daily, and whenever its inode, size or time changes, and the server verifies the copy that it makes.
+files and folds the scales. A base file lives for months, so the agent verifies it at each start
+and daily, and the server verifies the copy that it makes.
 The agent checks once a round period, not only at a new version: a frozen fleet commits none, and a
 server that restarted on a corrupt base refused everything until the next commit.
 

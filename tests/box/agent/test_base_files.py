@@ -1,9 +1,8 @@
 """A box downloads, verifies and stores the base weights of a model that trains scales once."""
 
-import os
-
 import pytest
 
+from mirabel.box.agent import downloader
 from mirabel.box.agent.byte_budget import ByteBudget
 from mirabel.box.serving.models import ModelLoader
 from mirabel.box.shared_state import SharedState
@@ -39,9 +38,13 @@ async def test_a_base_is_downloaded_and_hashed_once_and_kept_while_a_file_names_
     box, fleet, monkeypatch
 ):
     digests = []
-    monkeypatch.setattr(
-        models, "compute_digest", lambda data: digests.append(compute_digest(data)) or digests[-1]
-    )
+
+    def record_digest(content):
+        digests.append(compute_digest(content))
+        return digests[-1]
+
+    for module in (models, downloader):
+        monkeypatch.setattr(module, "compute_digest", record_digest)
     first = publish_seed(fleet, 1)
     await box.boot()
     await box.wait_for_version(2)
@@ -54,8 +57,23 @@ async def test_a_base_is_downloaded_and_hashed_once_and_kept_while_a_file_names_
     second = publish_seed(fleet, 2)
     await box.wait_for_version(6)
     assert list_bases(box) == {first, second}
+    # A rollback needs the base of the file that it replaces.
+    await box.wait_for_version(fleet.add_version(fleet.pointers[1].digest).version)
+    assert len(fleet.list_paths(f"/v1/models/{first}")) == 1
+    await box.wait_for_version(fleet.add_version(fleet.pointers[5].digest).version)
     await box.wait_for_version(fleet.commit_version().version)
     assert list_bases(box) == {second}
+
+
+async def test_a_corrupt_download_of_a_base_is_repeated(box, fleet):
+    path = f"/v1/models/{publish_seed(fleet, 1)}"
+    content = fleet.files[path]
+    fleet.files[path] = content[:-1] + bytes([content[-1] ^ 1])
+    await box.boot()
+    await wait_until_async(lambda: len(fleet.list_paths(path)) >= 2)
+    assert not list_bases(box)
+    fleet.files[path] = content
+    await box.wait_for_version(2)
 
 
 async def test_a_new_version_does_not_restart_the_download_of_its_base(box, fleet, caplog):
@@ -96,14 +114,16 @@ async def test_a_corrupt_base_is_never_served_and_is_replaced(box, fleet, tmp_pa
     await box.wait_for_version(2)
     await box.stop()
     corrupt_file(path)
+    content = fleet.files.pop(url := f"/v1/models/{path.stem}")
     await box.boot(version_floor_file=tmp_path / "floor")
+    await wait_until_async(lambda: len(fleet.list_paths(url)) >= 2)
+    assert box.get_version() == 0
+    fleet.files[url] = content
     await box.wait_for_version(2)
     assert compute_digest(path.read_bytes()) == path.stem
 
     await box.wait_for_version(fleet.commit_version().version)
-    status = path.stat()
     corrupt_file(path)
-    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))  # so the agent does not notice
     loader, announcement = ModelLoader(MODEL, box.state), box.state.get_announcement()
     with pytest.raises(InvalidModelError, match="corrupt"):
         loader._read_models(announcement)
@@ -124,9 +144,8 @@ async def test_a_corrupt_base_is_replaced_without_a_new_version(
         monkeypatch.setattr(models, "BASE_VERIFICATION_INTERVAL_S", 0)
     await box.boot()
     await box.wait_for_version(2)
-    content, status = path.read_bytes(), path.stat()
+    content = path.read_bytes()
     corrupt_file(path)
-    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
     wake_calls = []
     monkeypatch.setattr(SharedState, "wake_server", lambda _: wake_calls.append(None))
     if is_found_by_server:

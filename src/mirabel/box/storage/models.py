@@ -7,7 +7,9 @@ The base file that a model file names is written before it, and is kept while an
 
 import contextlib
 import logging
+import math
 import mmap
+import os
 import re
 import time
 from collections.abc import Iterable
@@ -65,8 +67,7 @@ class ModelStore:
         self._data_dir = data_dir
         self._directory = data_dir / "models"
         self._selection_path = data_dir / "selection.json"
-        # By digest: the file's inode, size and mtime, and when it was verified.
-        self._verified_bases: dict[str, tuple[tuple[int, ...], float]] = {}
+        self._verified_times_s: dict[str, float] = {}  # of the base files, by digest
         create_directory(self._directory)
         # A previous agent may have been killed between a rename and its directory fsync.
         sync_directory(self._directory)
@@ -90,18 +91,15 @@ class ModelStore:
         return content
 
     def has_base(self, digest: str) -> bool:
-        """Return whether the base file is intact. It is read again daily, or once it changes."""
+        """Return whether the base file exists, and was intact at its last verification."""
         path = get_base_path(self._directory, digest)
-        try:
-            status = path.stat()
-        except OSError:
+        if not os.path.exists(path):  # noqa: PTH110 (pathlib raises on an I/O error)
             return False
-        signature = (status.st_ino, status.st_size, status.st_mtime_ns)
-        verified, time_s = self._verified_bases.get(digest, ((), 0.0))
-        if verified != signature or time.monotonic() - time_s > BASE_VERIFICATION_INTERVAL_S:
+        age_s = time.monotonic() - self._verified_times_s.get(digest, -math.inf)
+        if age_s > BASE_VERIFICATION_INTERVAL_S:
             if _read_verified(path, digest) is None:
                 return False
-            self._verified_bases[digest] = (signature, time.monotonic())
+            self._verified_times_s[digest] = time.monotonic()
         return True
 
     def find_base_digest(self, file: ModelFile) -> str | None:
@@ -117,7 +115,7 @@ class ModelStore:
     def write_base(self, digest: str, content: Bytes) -> None:
         """Make `content`, which the caller has verified, durable."""
         write_atomically(get_base_path(self._directory, digest), content)
-        self.has_base(digest)  # otherwise the next version, perhaps in a surge, would read it back
+        self._verified_times_s[digest] = time.monotonic()
 
     def delete_unused_bases(self, needed_digest: str | None) -> None:
         digests = {path.stem for path in self._directory.iterdir() if path.suffix == ".base"}
