@@ -206,7 +206,7 @@ class Model(TaskHeads):
                 raise InvalidModelError(f"it is for {actual.input}, expected {expected.input}")
             weights = model_files.decode_tensors(buffer)
             if (base_digest := model_files.get_base_digest(weights)) is not None:
-                if read_base is None or not self.trains_scales:
+                if read_base is None:
                     raise InvalidModelError("it lacks the base weights; use `mirabel export`")
                 weights = model_files.decode_tensors(read_base(base_digest)) | weights
             if mismatch := model_files.find_tensor_mismatch(weights, self.tensor_types):
