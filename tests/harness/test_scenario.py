@@ -62,9 +62,10 @@ def test_error_is_one_line_with_the_file_key_and_value(tmp_path, text, expected)
 
 def test_windows_file_with_a_relative_dataset_path(tmp_path):
     (tmp_path / "own.npz").touch()
-    text = HEAD + '[data]\nsource = "own.npz"\n'
+    text = HEAD + '[data]\nsource = "own.npz"\nweights = "v1"\n'
     (tmp_path / "test.toml").write_bytes(text.replace("\n", "\r\n").encode("utf-8-sig"))
     assert load_scenario(tmp_path / "test.toml").data.source == str(tmp_path / "own.npz")
+    assert load_scenario(tmp_path / "test.toml").data.weights == str(tmp_path / "v1")
 
 
 def test_adjacent_box_ranges_cover_each_box_once():

@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from mirabel.common.errors import InputError
+from mirabel.harness.data.assets import prepare_assets
 from mirabel.harness.data.mosaics import MosaicComposer
 from mirabel.harness.data.photograph_drifts import PHOTOGRAPH_DRIFTS, apply_photograph_drift
 from mirabel.harness.data.pools import load_pools
@@ -17,6 +18,16 @@ from tests.support.scenarios import create_event, create_scenario
 @pytest.fixture
 def dataset_file(tmp_path):
     return write_photographs(tmp_path / "photographs.npz")
+
+
+def create_small_scenario(dataset_file, *events, **traffic):
+    return create_scenario(
+        *events,
+        duration_s=1,
+        box_count=1,
+        traffic={"task_mix": {"_all": 1}, **traffic},
+        data={"source": str(dataset_file), "mosaic_size": 24},
+    )
 
 
 def test_a_mosaics_labels_describe_its_photographs(dataset_file):
@@ -42,6 +53,54 @@ def test_no_photograph_is_in_two_parts_whatever_the_seeds(dataset_file, monkeypa
         MosaicSource(dataset_file, 24, seed)
     assert rows_by_part[:4] == rows_by_part[4:]
     assert sum(map(len, rows_by_part[:4])) == len(set().union(*rows_by_part)) == 500
+
+
+def test_pools_and_composed_frames_draw_from_their_own_part(dataset_file, tmp_path, monkeypatch):
+    composers, used_parts, initialize = [], [], MosaicComposer.__init__
+
+    def record_composer(self, *arguments):
+        composers.append(self)
+        initialize(self, *arguments)
+
+    def record_part(self, *_):
+        used_parts.append(Part(composers.index(self) % len(Part)))
+        return 0, [0, 0, 0]
+
+    monkeypatch.setattr(MosaicComposer, "__init__", record_composer)
+    monkeypatch.setattr(MosaicComposer, "compose_frame", record_part)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    for options in ((), ("--part", "validation"), ("--part", "requests")):
+        invoke_command("compose-frames", dataset_file, tmp_path / "a.npz", "--count", 1, *options)
+    assert used_parts == [Part.VERSION_1, Part.VALIDATION, Part.LABELLED_REQUESTS]
+    used_parts.clear()
+    pools = load_pools(create_small_scenario(dataset_file))
+    for key, rows in pools.rows_by_pool.items():
+        expected = Part.LABELLED_REQUESTS if key.labelled else Part.UNLABELLED_REQUESTS
+        assert set(used_parts[rows.start : rows.stop]) == {expected}
+
+
+def test_any_name_selects_a_drift_and_jpeg_pools_are_cached_apart(dataset_file):
+    drift = create_event("drift", 0, 1, task="_all", name="dusk")
+    plain, encoded = (
+        load_pools(create_small_scenario(dataset_file, drift, jpeg_size=size))
+        for size in (None, [16, 16])
+    )
+    assert not np.array_equal(plain.inputs, encoded.inputs)
+
+
+def test_compose_frames_does_not_overwrite_its_photographs(dataset_file):
+    with pytest.raises(InputError, match="is PHOTOGRAPHS"):
+        invoke_command("compose-frames", dataset_file, dataset_file, "--count", 1)
+
+
+def test_settings_that_could_have_no_effect_are_refused(tmp_path):
+    with pytest.raises(InputError, match=r"data\.precision = 'int8' needs"):
+        prepare_assets(DataSettings(precision="int8", initial_step_count=0), 1)
+    np.savez(tmp_path / "a.npz", inputs=np.zeros((90, 4), np.float32), labels_a=np.arange(90) % 3)
+    with pytest.raises(InputError, match="jpeg_size needs images"):
+        load_pools(
+            create_scenario(traffic={"jpeg_size": [8, 8]}, data={"source": str(tmp_path / "a.npz")})
+        )
 
 
 @pytest.mark.parametrize("name", PHOTOGRAPH_DRIFTS)

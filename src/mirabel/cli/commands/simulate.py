@@ -155,6 +155,8 @@ def compose_frames(
         raise InputError(f"--drift {drift!r}: expected one of {', '.join(PHOTOGRAPH_DRIFTS)}")
     if frame_count > (count_max := DATASET_BYTES_MAX // (3 * side**2)):
         raise InputError(f"--count {frame_count}: a dataset holds {count_max} frames of {side} px")
+    if output_path.resolve() == dataset_file.resolve():
+        raise InputError(f"{output_path}: OUTPUT is PHOTOGRAPHS, which it would replace")
     source = MosaicSource(dataset_file, side, seed=0)
     parts = {"training": Part.VERSION_1, "validation": Part.VALIDATION}
     data = draw_part(source, parts.get(part, Part.LABELLED_REQUESTS), frame_count)

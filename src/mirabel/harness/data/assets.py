@@ -46,6 +46,8 @@ def prepare_assets(
     examples = open_source(settings, seed)
     if settings.weights is not None:
         return _import_weights(examples, settings, seed, validation_file)
+    if settings.precision not in (None, "fp32"):
+        raise InputError(f"data.precision = {settings.precision!r} needs data.weights or --weights")
     spec, step_count = examples.spec, settings.initial_step_count
     if settings.model is not None:
         spec = msgspec.structs.replace(spec, factory=settings.model)
