@@ -1,12 +1,16 @@
 """Refusals that buy training time are bounded, and are spent only while a task drifts."""
 
 import functools
+import math
 
 import numpy as np
 import pytest
 
+from mirabel.scheduling.core import ServingCore
 from mirabel.scheduling.costs import ComputeCosts
-from tests.support.scheduling import draw_arrivals, simulate_box
+from mirabel.scheduling.latency import LatencyModel
+from mirabel.scheduling.settings import ServingSettings
+from tests.support.scheduling import DEADLINE_S, draw_arrivals, simulate_box
 
 BUDGET_UNITS_PER_S = 280  # a surge overloads this device
 
@@ -74,3 +78,26 @@ def test_box_whose_batches_have_little_overhead_waits_only_during_a_drift():
         return simulate_box(*draw_arrivals((200,), 20), on_tick=set_drift, costs=costs).batch_count
 
     assert count_batches(True) < 0.4 * count_batches(False)
+
+
+def test_reservation_that_an_expensive_image_starts_stays_within_the_allowance():
+    """Every second request is an image that is always refused, and costs as much as 100 rows."""
+
+    def count_answers(has_drift):
+        core = ServingCore(ServingSettings(), DEADLINE_S, LatencyModel(0.0002, 0.002))
+        core.has_drift, answer_count, duration_s, finish_s = has_drift, 0, 0.0, math.inf
+        for index, now_s in enumerate(np.arange(0, 30, 1 / 1000).tolist()):
+            core.plan_wait(now_s, math.inf)
+            if finish_s <= now_s:
+                core.finish_batch(duration_s, now_s)
+                finish_s = math.inf
+            decode_s = 0.0 if index % 2 else 0.2
+            core.submit(index, (0,), 1, now_s, now_s + DEADLINE_S, now_s, decode_s)
+            if batch := core.start_batch(now_s):
+                answer_count += len(batch.requests)
+                duration_s = 0.0002 + 0.002 * batch.row_count
+                finish_s = now_s + duration_s
+        return answer_count
+
+    assert count_answers(False) > 0.9 * 500 * 30
+    assert count_answers(False) - count_answers(True) <= 0.015 * 1000 * 30

@@ -19,6 +19,7 @@ class Arrivals:
         self.rows_per_s = self.decode_fraction = 0.0
         self._deadline_s = deadline_s
         self._admitted_s = defaultdict[int, float](float)  # by route, decaying like the rate
+        self._admitted_row_count = 0.0  # likewise
         self._mean_interval_s = deadline_s
         self._arrived_at_s = self._delayed_until_s = -math.inf
 
@@ -28,11 +29,17 @@ class Arrivals:
         decode_fraction = self.offered_decode_s / elapsed_s
         self.decode_fraction += (1 - decay) * (decode_fraction - self.decode_fraction)
         self.offered_row_count, self.offered_decode_s = 0, 0.0
+        self._admitted_row_count *= decay
         for route in self._admitted_s:
             self._admitted_s[route] *= decay
 
-    def record_admission(self, route: int, work_s: float) -> None:
+    def record_admission(self, route: int, row_count: int, work_s: float) -> None:
         self._admitted_s[route] += work_s
+        self._admitted_row_count += row_count
+
+    def compute_service_rate(self) -> float:
+        """Return the rows per second of a busy device, for requests like those lately admitted."""
+        return self._admitted_row_count / (sum(self._admitted_s.values()) or math.inf)
 
     def is_heavy(self, route: int) -> bool:
         """Return whether `route` has lately had about as much of the device as any other."""

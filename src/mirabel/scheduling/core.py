@@ -171,7 +171,7 @@ class ServingCore(Generic[R]):
         last.add_entry(entry, due_s)
         self._queued_row_count += row_count
         self._queued_decode_s += decode_s
-        arrivals.record_admission(route, work_s)
+        arrivals.record_admission(route, row_count, work_s)
         return None
 
     def check_arrival(self, arrival_s: float, now_s: float) -> Refusal | None:
@@ -378,7 +378,7 @@ class ServingCore(Generic[R]):
             # Waiting has not used the allowance, so the queue drains and the device then idles.
             queued_s = self.latency.predict_work(self._queued_row_count, self._queued_decode_s)
             self._reserved_until_s = max(self._free_at_s, now_s) + queued_s + self._deadline_s
-            budget.debt_row_count = row_count * self._deadline_s / work_s
+            budget.debt_row_count = self._deadline_s * self._arrivals.compute_service_rate()
         return reason
 
     def _update_estimates(self, now_s: float) -> None:
