@@ -5,6 +5,7 @@ A request is admitted on its headers, and decoded with its batch. Both steps rai
 
 import contextlib
 import math
+import struct
 import sys
 import time
 from collections.abc import Iterator
@@ -26,6 +27,11 @@ _HEADER_CPU_MAX_S = 0.02
 _EVENT_COUNT_MAX = 10_000
 _BYTES_PER_EVENT = 64  # a PNG's data can be split into chunks of a few kilobytes
 _START_OF_SCAN = 0xDA  # after 0xFF
+_PNG_SIGNATURE_BYTES, _PNG_CHECKSUM_BYTES = 8, 4
+_PNG_CHUNK_HEADER = struct.Struct(">I4s")
+_COMPRESSED_CHUNK_TYPES = (b"zTXt", b"iTXt", b"iCCP")
+_DEFLATE_RATIO_MAX = 1032
+_EVENTS_PER_CHUNK_MIN = 8
 
 Image.preinit()
 
@@ -49,8 +55,10 @@ class EncodedImages:
             image = open_image(content[:_SHORT_HEADER_BYTES], PIXEL_COUNT_MAX, ("JPEG",))
             has_short_header = True
         except InputError:
+            cpu_before_s = time.thread_time()
             with _limit_work(0, _HEADER_CPU_MAX_S):
                 image, has_short_header = open_image(content, PIXEL_COUNT_MAX), False
+            self.decode_s += time.thread_time() - cpu_before_s  # the decoder parses it again
         self._files.append((content, has_short_header))
         self.decode_s += _predict_duration(image, content, self._input_shape)
 
@@ -66,14 +74,35 @@ class EncodedImages:
 def _predict_duration(image: Image.Image, content: bytes, input_shape: tuple[int, ...]) -> float:
     """The coefficients are upper fits; journal/encoded-images.md has the measurements."""
     pixel_count = image.width * image.height
-    resize_ns = 300_000 + 25 * math.prod(input_shape[:2])
+    resize_ns = 300_000 + 25 * math.prod(input_shape[:2]) + 120 * image.height
     if image.format == "PNG":
-        return 1e-9 * (resize_ns + 29 * pixel_count + 2 * len(content))
+        data_ns = 29 * pixel_count + 2 * len(content)
+        return 1e-9 * (resize_ns + data_ns) + _predict_chunk_duration(content)
     byte_ns = 40 if image.info.get("progressive") else 10
     # Each scan visits every block. `bytes.count` would take a tenth of the decoding time.
     data = np.frombuffer(content, np.uint8)
     scan_count = int(np.count_nonzero((data[:-1] == 0xFF) & (data[1:] == _START_OF_SCAN)))
     return 1e-9 * (resize_ns + byte_ns * len(content) + 0.5 * pixel_count * (1 + scan_count))
+
+
+def _predict_chunk_duration(content: bytes) -> float:
+    """Return the time for a PNG's chunks from its first data on, which its header does not show."""
+    offset, duration_ns = _PNG_SIGNATURE_BYTES, 0
+    for _ in range(_compute_event_limit(len(content)) // _EVENTS_PER_CHUNK_MIN):
+        if offset + _PNG_CHUNK_HEADER.size > len(content):
+            break
+        byte_count, chunk_type = _PNG_CHUNK_HEADER.unpack_from(content, offset)
+        offset += _PNG_CHUNK_HEADER.size + byte_count + _PNG_CHECKSUM_BYTES
+        if duration_ns or chunk_type == b"IDAT":
+            duration_ns += 6000
+            if chunk_type in _COMPRESSED_CHUNK_TYPES:
+                expanded_bytes = min(_DEFLATE_RATIO_MAX * byte_count, PngImagePlugin.MAX_TEXT_CHUNK)
+                duration_ns += 2 * expanded_bytes
+    return 1e-9 * duration_ns
+
+
+def _compute_event_limit(byte_count: int) -> int:
+    return _EVENT_COUNT_MAX + byte_count // _BYTES_PER_EVENT
 
 
 @contextlib.contextmanager
@@ -83,7 +112,7 @@ def _limit_work(byte_count: int, cpu_max_s: float) -> Iterator[None]:
     Pillow parses markers, chunks and EXIF tags in Python, holding the GIL, and a small file can
     hold hundreds of thousands of them. A profile hook bounds every such loop at once.
     """
-    event_count = _EVENT_COUNT_MAX + byte_count // _BYTES_PER_EVENT
+    event_count = _compute_event_limit(byte_count)
     cpu_end_s = time.thread_time() + cpu_max_s
 
     def count_event(frame: object, event: str, argument: object) -> None:

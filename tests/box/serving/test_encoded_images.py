@@ -10,6 +10,7 @@ import pytest
 import tritonclient.http as triton
 from PIL import Image
 
+from mirabel.box.encoded_images import EncodedImages
 from mirabel.learning.datasets.images import decode_image
 from mirabel.learning.model.spec import ModelSpec
 from tests.support.serving import INFER_PATH, SPEC, encode_request, run_server_process
@@ -104,3 +105,25 @@ def test_length_prefixes_must_match_the_shape(server, binary):
 def test_file_whose_decoding_cannot_fit_in_the_deadline_is_refused_undecoded(server):
     request = encode_base64_request([declare_png_size(5000, 5000)], parameters={"timeout": 100_000})
     assert "refused: deadline" in server.send_request(request).document["error"]
+
+
+TEXT_CHUNK = encode_chunk(b"zTXt", b"key\0\0" + zlib.compress(bytes(1_000_000)))
+
+
+@pytest.mark.parametrize(
+    "file",
+    [
+        pytest.param(PNG[:-12] + TEXT_CHUNK * 90 + PNG[-12:], id="text after the pixels"),
+        pytest.param(encode_image("PNG", (1, 1_000_000)), id="one column"),
+    ],
+)
+def test_small_file_that_would_make_its_batch_late_is_refused_undecoded(server, file):
+    request = encode_base64_request([file], parameters={"timeout": 60_000})
+    assert "refused: deadline" in server.send_request(request).document.get("error", "")
+
+
+def test_time_to_parse_a_long_header_is_part_of_the_predicted_decoding():
+    plain, commented = EncodedImages(SHAPE, 0.15), EncodedImages(SHAPE, 0.15)
+    plain.add_file(JPEG + bytes(2800))
+    commented.add_file(JPEG[:2] + (b"\xff\xfe\0\14" + bytes(10)) * 200 + JPEG[2:])
+    assert commented.decode_s > 1.2 * plain.decode_s
