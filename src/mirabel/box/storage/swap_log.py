@@ -9,6 +9,7 @@ in a third file, and the next boot moves it into the log.
 """
 
 import contextlib
+import os
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -55,9 +56,11 @@ def append_swaps(data_dir: Path, entries: Sequence[SwapEntry]) -> None:
 
 def write_provisional_end(data_dir: Path, entry: SwapEntry) -> None:
     """Overwrite in place, so that a power loss leaves this end or an earlier one."""
-    path = data_dir / _END_FILE_NAME
-    with path.open("r+b" if path.exists() else "wb") as file:
-        file.write(msgspec.json.encode(entry).ljust(_END_FILE_BYTES))
+    descriptor = os.open(f"{data_dir}/{_END_FILE_NAME}", os.O_WRONLY | os.O_CREAT, 0o666)
+    try:
+        os.write(descriptor, msgspec.json.encode(entry).ljust(_END_FILE_BYTES))
+    finally:
+        os.close(descriptor)
 
 
 def read_provisional_ends(data_dir: Path) -> list[SwapEntry]:

@@ -47,19 +47,27 @@ def list_sample_indices(input_shape: tuple[int, ...]) -> Array:
 
 def _compute_statistics(samples: Array) -> Array:
     """Return the brightness, contrast and sharpness of each band, and random projections."""
-    values = samples.astype(np.float64)
+    # This runs with cold caches, where the number of calls and of bytes decides its cost.
+    values = samples.astype(np.float32)
     first, second = values.reshape(len(values), 2, _BAND_COUNT, -1).swapaxes(0, 1)
+    weights = np.full(first.shape[-1], 1 / first.shape[-1], np.float32)
     with np.errstate(all="ignore"):
-        projections = (values * _get_signs()).reshape(len(values), -1, _PROJECTION_COUNT)
-        parts = (first.mean(2), first.std(2), np.abs(first - second).mean(2), projections.mean(1))
-        statistics = np.concatenate(parts, axis=1)
+        means = first @ weights
+        deviations = first - means[..., None]
+        contrasts = np.sqrt((deviations * deviations) @ weights)
+        pair_sums = (first + second).reshape(len(values), -1, _PROJECTION_COUNT)
+        projections = np.einsum("nij,ij->nj", pair_sums, _get_projection_weights())
+        parts = (means, contrasts, np.abs(first - second) @ weights, projections)
+        statistics = np.concatenate(parts, axis=1, dtype=np.float64)
     finite: Array = statistics[np.isfinite(statistics).all(axis=1)]
     return finite
 
 
 @functools.cache
-def _get_signs() -> Array:
-    return np.tile(np.random.default_rng(1).choice((-1, 1), SAMPLE_VALUE_COUNT // 2), 2)
+def _get_projection_weights() -> Array:
+    signs = np.random.default_rng(1).choice((-1, 1), SAMPLE_VALUE_COUNT // 2)
+    weights: Array = (signs * _PROJECTION_COUNT / SAMPLE_VALUE_COUNT).astype(np.float32)
+    return weights.reshape(-1, _PROJECTION_COUNT)
 
 
 class SignatureMemory:
