@@ -18,8 +18,8 @@ is one more blob that a version names, which gives it majority storage, repair, 
 What it costs: `GET /v1/models/{digest}` alone is no longer a whole model, so `export` joins the two
 files and folds the scales. A base file lives for months, so the agent verifies it at each start
 and daily, and the server verifies the copy that it makes.
-The agent checks once a round period, not only at a new version: a frozen fleet commits none, and a
-server that restarted on a corrupt base refused everything until the next commit.
+The agent checks once a round period, not only at a new version: a frozen fleet commits none, so a
+rollback onto a base that had decayed on the box's disk would never have been served.
 
 **Older releases.** Serving folded weights to 0.2.0 boxes would need a second digest and a 45 MB file
 for each version. Instead `publish` anchors nothing while such a box or replica is known.
