@@ -226,6 +226,25 @@ in each of two or three rounds, so now every box tries the larger ones until the
 0.2.0 is the training temperature, which was removed for the sake of the probabilities: 1.1 points on
 `two_drifts`, against 0.3 for the spectral step.
 
+### Variants of several tasks
+
+On seeds 902 and 903, with 20 boxes and the perceptron, some boxes drifted on two cameras and later
+ones on only one of them. The later boxes moved both cameras to the variant, and the clean one never
+alarmed there, since the variant is expected to err. Their other tasks lost 4.2 points to `frozen`,
+and 11 in one round. Leaving behind a camera whose recent labels show no drift made that -0.1 and 0.0.
+
+A harmless variant also kept a camera whose drift had ended. Releasing it took 3 points off the error
+of boxes on which two drifts of three end. Applied to the tasks that a variant gains later, that cost
+0.9 point on `dusk`, so those stay. The two rules together cost 0.2 there. Moving a camera to the
+variant at an ordinary alarm, in place of a certain one, then gained nothing.
+
+### A new variant's error rate
+
+A new variant offered its founders' error rate, which includes their labels from before the drift.
+After a drift late in a round they alarmed on their own variant: three real boxes ended on two private
+variants, at 50-58% error against 40-49% on one (one run each). Offering no rate until boxes have served it took two
+such workloads from 21.4 to 20.2% bad answers and from 9.5 to 9.2%, and changed none of five bundled ones.
+
 ### On real boxes
 
 Five native boxes with ResNet-18 in INT8 answered 20 photographs a second each, with labels 10 s late.
@@ -239,14 +258,17 @@ night by their inputs within 5 s. There was no other alarm or switch, and no lat
 | Variants, detection and the gate | lines | numeric constants | branches |
 | --- | --- | --- | --- |
 | release 0.2.0 | 1,636 | 70 | 136 |
-| now | 1,936 | 63 | 139 |
+| now | 1,967 | 64 | 141 |
 
 The constants are the numbers in module-level assignments, and the branches are `if` and `while`. We
 expected about 950 lines. Ten rules went, but signatures, cameras and the harmless check brought as
-many. The difference is that each of 87 mutations now fails a test, where half survived before.
+many. Of 158 mutations, all but five fail a test, where half survived before. Those five remove the
+limits on a signature's memory and on the listed classes, the gate's one row of slack, and the
+clustering's margin for very few boxes.
 
 The five-seed table in docs/policies.md was measured at 56d78cf. After it, the stable model had to be at
-its old error to win any trial, and the simulator began to batch labels.
+its old error to win any trial, the simulator began to batch labels, and the rules for variants of
+several tasks and for a new variant's error rate were added.
 
 ## The comparison of release 0.2.0
 

@@ -15,13 +15,14 @@ from mirabel.learning.exchange.sketches import (
 )
 from mirabel.learning.exchange.updates import (
     TrainingRecord,
+    UpdateSummary,
     encode_update,
     inspect_update,
     replace_record,
 )
 from mirabel.learning.exchange.variants import Variant, VariantTable
 from mirabel.learning.policy.policies import get_policy
-from mirabel.learning.variants.clustering import cluster_sketches
+from mirabel.learning.variants.clustering import cluster_sketches, find_drift_groups
 from tests.support.learning import (
     advance_version,
     close_round,
@@ -381,3 +382,16 @@ def test_a_variant_offers_an_error_rate_only_once_boxes_have_served_it():
         base = advance_version(base, close_round(CLOSER, base, payloads))
         rates.append(base.table.variants[0].error_rates)
     assert rates == [(), (0.18,) * 3]
+
+
+def test_many_weak_alarms_with_a_faint_common_direction_found_nothing():
+    record = TrainingRecord((50,), (9,), (1.0,), 50, drift_scores=(8,))
+    rows = draw_vectors(1, 100, 0.007, SKETCH_BYTES)
+    summaries = {str(i): UpdateSummary(record, 1.0, encode_sketch(r)) for i, r in enumerate(rows)}
+    assert find_drift_groups(summaries) == []
+
+
+def test_a_long_update_among_many_does_not_dominate_a_refused_step():
+    payloads = create_updates("bad", 12, scale=100) | create_updates("long", 1, scale=250)
+    summaries = {box_id: inspect_update(MODEL, item) for box_id, item in payloads.items()}
+    assert CLOSER.plan_round(create_base(), summaries).targets[0].dominant_box_id is None

@@ -10,6 +10,7 @@ from mirabel.common.errors import InputError
 from mirabel.coordinator import node
 from mirabel.coordinator.explanation import explain_decided_round
 from mirabel.coordinator.monitoring import last_reports
+from mirabel.learning.aggregation.closing import RoundCloser
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import DriftStatus, Report
 from mirabel.wire.manifest import CountedUpdate
@@ -158,3 +159,18 @@ async def test_figures_need_a_credential_off_loopback(replica, monkeypatch):
     replica.config = replace(replica.config, public_monitoring=True)
     await replica.start()
     assert await get_status("/metrics", "") == 200
+
+
+async def test_a_close_knows_the_boxes_that_only_report(replica, monkeypatch):
+    bases, plan_round = [], RoundCloser.plan_round
+
+    def record_base(closer, base, *arguments):
+        bases.append(base)
+        return plan_round(closer, base, *arguments)
+
+    monkeypatch.setattr(RoundCloser, "plan_round", record_base)
+    for box_id in ("box-a", "box-b"):
+        await send_report(replica, box_id, serving_variant=2)
+    await replica.send_upload(replica.create_upload("box-c"))
+    assert (await replica.decide_round(1)).reason == "too_few_contributors"
+    assert bases[-1].serving_counts == {2: 2}
