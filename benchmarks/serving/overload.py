@@ -23,10 +23,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from benchmarks.serving.processes import CHECKOUT
-
-os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1")
-sys.path.append(str(CHECKOUT / "examples" / "resnet18"))
+os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1")  # before NumPy is imported
+sys.path.append(str(Path(__file__).parents[2] / "examples" / "resnet18"))
 
 import numpy as np
 import psutil

@@ -62,6 +62,11 @@ def test_overload_stays_near_the_bound_and_spares_light_tasks():
     assert np.nanmax(outcomes.latencies_s) <= WINDOW_S
 
 
+def test_overloaded_box_keeps_its_batches_large():
+    outcomes = simulate_box(*draw_arrivals((900,), 10))
+    assert np.isfinite(outcomes.latencies_s).sum() / 10 > 310  # of at most 350
+
+
 def test_two_overloaded_tasks_get_similar_rates():
     outcomes = simulate_box(*draw_arrivals((900, 250, 4), 30))
     answered = np.bincount(outcomes.task_indices[~np.isnan(outcomes.latencies_s)])

@@ -31,3 +31,8 @@ def test_burst_of_stalls_is_not_taken_for_periodic_once_it_has_ended():
     stalls_s = [(0.024 * index, 0.02) for index in range(4)]
     assert create_host(stalls_s, 0.1).compute_margin(0.25, 0.1) > 0.14
     assert create_host(stalls_s, 0.3).compute_margin(0.45, 0.3) == pytest.approx(0.026)
+
+
+def test_next_stall_is_expected_after_the_shortest_running_time():
+    host = create_host([(0, 0.03), (0.1, 0.03), (0.14, 0.03), (0.24, 0.03), (0.34, 0.03)], 0.37)
+    assert host.compute_margin(0.42, 0.37) == pytest.approx(0.036)

@@ -15,13 +15,14 @@ from tests.support.scheduling import DEADLINE_S, draw_arrivals, simulate_box
 BUDGET_UNITS_PER_S = 280  # a surge overloads this device
 
 
+def set_drift(server, now_s):
+    server.core.has_drift = True
+
+
 @functools.cache
 def simulate_surge(has_drift, rate_per_s=240, **settings):
-    def set_drift(server, now_s):
-        server.core.has_drift = has_drift
-
-    arrivals = draw_arrivals((rate_per_s, 8, 4), 100)
-    return simulate_box(*arrivals, on_tick=set_drift, budget=BUDGET_UNITS_PER_S, **settings)
+    arrivals, on_tick = draw_arrivals((rate_per_s, 8, 4), 100), set_drift if has_drift else None
+    return simulate_box(*arrivals, on_tick=on_tick, budget=BUDGET_UNITS_PER_S, **settings)
 
 
 def get_extra_refusals(outcomes, rate_per_s=240):
@@ -44,8 +45,10 @@ def test_drift_buys_compute_with_few_refusals_and_no_late_request(rate_per_s):
     assert len(outcomes.list_late_arrivals()) == 0
 
 
-def test_fraction_of_zero_makes_admission_independent_of_labels():
-    steady, drifting = (simulate_surge(d, learning_refusal_fraction=0.0) for d in (False, True))
+@pytest.mark.parametrize("reserve_training", [False, True])
+def test_fraction_of_zero_makes_admission_independent_of_labels(reserve_training):
+    settings = {"learning_refusal_fraction": 0.0, "reserve_training": reserve_training}
+    steady, drifting = (simulate_surge(has_drift, **settings) for has_drift in (False, True))
     np.testing.assert_array_equal(steady.latencies_s, drifting.latencies_s)
 
 
@@ -58,9 +61,6 @@ def test_larger_reservation_refuses_only_the_heavy_task_and_stays_within_its_bou
 
 @pytest.mark.parametrize("fraction", [0.0, 0.015])
 def test_overloaded_box_that_gains_nothing_by_waiting_reserves_the_allowance(fraction):
-    def set_drift(server, now_s):
-        server.core.has_drift = True
-
     # As on a CPU with a large model, rows cost much more than a batch's overhead.
     options = {"costs": ComputeCosts(batch_overhead_units=0.1), "on_tick": set_drift}
     arrivals = draw_arrivals((700,), 60)
@@ -71,11 +71,8 @@ def test_overloaded_box_that_gains_nothing_by_waiting_reserves_the_allowance(fra
 
 def test_box_whose_batches_have_little_overhead_waits_only_during_a_drift():
     def count_batches(has_drift):
-        def set_drift(server, now_s):
-            server.core.has_drift = has_drift
-
-        costs = ComputeCosts(batch_overhead_units=0.3)
-        return simulate_box(*draw_arrivals((200,), 20), on_tick=set_drift, costs=costs).batch_count
+        costs, on_tick = ComputeCosts(batch_overhead_units=0.3), set_drift if has_drift else None
+        return simulate_box(*draw_arrivals((200,), 20), on_tick=on_tick, costs=costs).batch_count
 
     assert count_batches(True) < 0.4 * count_batches(False)
 
@@ -101,3 +98,29 @@ def test_reservation_that_an_expensive_image_starts_stays_within_the_allowance()
 
     assert count_answers(False) > 0.9 * 500 * 30
     assert count_answers(False) - count_answers(True) <= 0.015 * 1000 * 30
+
+
+def test_greedy_box_reserves_nothing():
+    outcomes = simulate_box(*draw_arrivals((700,), 10), on_tick=set_drift, batching="greedy")
+    assert outcomes.leftover_units_per_s < 1
+
+
+def test_box_that_refuses_only_in_bursts_reserves_nothing():
+    arrivals = draw_arrivals((100,), 30, clump_size=50)
+    steady, drifting = (simulate_box(*arrivals, on_tick=tick) for tick in (None, set_drift))
+    assert drifting.get_refused_fraction() == pytest.approx(steady.get_refused_fraction(), abs=1e-3)
+
+
+def test_waiting_batch_starts_when_the_expected_arrivals_have_filled_it():
+    costs = ComputeCosts(batch_overhead_units=0.3)
+    outcomes = simulate_box(*draw_arrivals((200,), 10), on_tick=set_drift, costs=costs)
+    assert np.nanmedian(outcomes.latencies_s) < 0.04
+
+
+def test_box_that_is_overloaded_by_decoding_alone_reserves_the_allowance():
+    core = ServingCore(ServingSettings(), DEADLINE_S, LatencyModel(0.0001, 0.0001))
+    core.has_drift, refusals = True, set()
+    for now_s in np.arange(0, 1, 0.002).tolist():
+        core.plan_wait(now_s, math.inf)
+        refusals.add(core.submit(now_s, (0,), 1, now_s, now_s + DEADLINE_S, now_s, decode_s=0.01))
+    assert "training" in refusals
