@@ -162,8 +162,9 @@ class InferenceEngine:
             self._stall_logged_at_s = now_s
             logger.warning("server_stalled", extra={"lateness_ms": round(1000 * delay_s)})
         # On the native device, the CPU time of the replies is part of the service time.
-        duration_s = completion.duration_s + (0 if self._device.is_metered else delay_s)
-        core.finish_batch(duration_s, now_s, completion.decode_s)
+        # A delay beyond the margin is a stall.
+        reply_s = 0.0 if self._device.is_metered else min(delay_s, core.host.margin_s)
+        core.finish_batch(completion.duration_s + reply_s, now_s, completion.decode_s)
 
     def start_batch(self, now_s: float) -> None:
         """Start the next batch if it is due."""

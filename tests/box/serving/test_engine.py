@@ -1,0 +1,57 @@
+import time
+from unittest.mock import MagicMock, Mock
+
+import pytest
+
+from mirabel.box.serving.batches import Inference
+from mirabel.box.serving.device import Completion
+from mirabel.box.serving.engine import InferenceEngine
+from mirabel.scheduling.core import ServingCore
+from mirabel.scheduling.latency import LatencyModel
+from mirabel.scheduling.settings import ServingSettings
+
+
+def create_engine(is_metered=False):
+    device, shared_state = Mock(is_metered=is_metered), MagicMock()
+    device.get_completion_time.return_value = float("inf")
+    engine = InferenceEngine(device, shared_state, 0.15)
+    engine.responder, engine.next_loaded = Mock(), Mock(stable_task_indices=())
+    engine.start_serving(ServingCore(ServingSettings(), 0.15, LatencyModel(0.001, 0.002)))
+    return engine, device, shared_state
+
+
+def run_request(engine, device, reply_delay_s=0.0, error=None):
+    now_s = time.monotonic()
+    request = Inference((0,), 1, now_s, now_s + 0.15, b"", False, None, error)
+    assert engine.submit(request, now_s) is None
+    device.take_completion.return_value = Completion(Mock(), 0.003, now_s - reply_delay_s, 0.0)
+    engine.start_batch(now_s)
+
+
+def test_pause_during_the_replies_of_a_native_batch_does_not_slow_the_estimate():
+    engine, device, _ = create_engine()
+    run_request(engine, device, reply_delay_s=0.4)
+    assert engine.core.latency.row_s == pytest.approx(0.002)
+
+
+@pytest.mark.parametrize(("error", "sample_count"), [(None, 1), ("truncated", 0)])
+def test_zeros_of_an_invalid_image_are_not_sampled_as_a_frame(error, sample_count):
+    engine, device, shared_state = create_engine()
+    run_request(engine, device, error=error)
+    assert shared_state.frame_samples.add_frame.call_count == sample_count
+
+
+@pytest.mark.parametrize("has_drift", [0, 1])
+def test_core_follows_the_drift_flag_of_the_agent(has_drift):
+    engine, _, shared_state = create_engine()
+    shared_state.has_drift = [has_drift]
+    engine.plan_wait(True, 0, 0.0, 0.0)
+    assert engine.core.has_drift == bool(has_drift)
+
+
+@pytest.mark.parametrize(("is_metered", "refusal"), [(True, None), (False, "deadline")])
+def test_decoding_overlaps_the_work_of_a_metered_device(is_metered, refusal, monkeypatch):
+    monkeypatch.setattr("mirabel.box.serving.engine.get_cpu_slowdown", lambda: 1.0)
+    engine, _, _ = create_engine(is_metered)
+    request = Inference((0,), 50, 0.0, 0.15, b"", False, Mock(decode_s=0.1), None)
+    assert engine.submit(request, 0.0) == refusal
