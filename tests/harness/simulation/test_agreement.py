@@ -6,8 +6,8 @@ from mirabel.harness.history.events import read_events
 from mirabel.harness.results.summary import summarize_run
 from tests.support.commands import invoke_command, run_command
 
-DRIFTED = {"boxes": [0, 0.5], "task": "hot", "duration_s": 12}
-OVERLOADED = {"boxes": [0.8, 1], "task": "cold", "duration_s": 12}
+DRIFTED = {"boxes": [0, 0.5], "task": "hot", "duration_s": 18}
+OVERLOADED = {"boxes": [0.8, 1], "task": "cold", "duration_s": 18}
 
 
 def list_variants(manifest):
@@ -22,8 +22,8 @@ def test_simulator_agrees_with_a_real_cluster(write_scenario, tmp_path):
         DRIFTED | {"kind": "drift", "name": "tilt_left"},
         OVERLOADED | {"kind": "surge", "rate_per_s": 450},
         box_count=6,
-        duration_s=12,
-        round_period_s=4,
+        duration_s=18,
+        round_period_s=6,  # with 4 s, milliseconds decide between a fifth and a sixth step
         coordinator_count=1,
         traffic={"label_fraction": 0.5, "label_delay_s": 0.2, "rate_per_s": 40},
     )
@@ -35,7 +35,7 @@ def test_simulator_agrees_with_a_real_cluster(write_scenario, tmp_path):
     assert real.offered == simulated.offered
     # Without learning, 20% of the requests would be answered wrongly.
     assert 0.04 < simulated.wrong / simulated.offered < 0.1 < simulated.refused / simulated.offered
-    assert real.wrong == pytest.approx(simulated.wrong, abs=0.02 * real.offered)
+    assert real.wrong == pytest.approx(simulated.wrong, abs=0.013 * real.offered)
     assert real.refused == pytest.approx(simulated.refused, abs=0.02 * real.offered)
     uploaded_bytes = simulated.bytes_per_box_per_round.up
     assert real.bytes_per_box_per_round.up == pytest.approx(uploaded_bytes, rel=0.2)
