@@ -1,0 +1,84 @@
+# The main job against the ordinary stack
+
+## The problem
+
+The design for the surge on photographs had been composed from separate measurements, and had never
+run as a whole. Its estimates of the bad-answer rate over six minutes were 28% for us, 34.5% without
+early commits, 56% for mosec in float32 and 33% for mosec in INT8. docs/photographs.md has the final
+figures. Everything below was tuned on night, rain, fog, blur and glare, with seeds 1 to 3.
+
+## The setup
+
+- The machines have eight virtual cores. The six surging boxes get one each; the two quiet boxes, three
+  coordinators and the load share two. Two machines would have put 41 MB/s through a tunnel on the
+  boxes' own cores.
+- Machines differ, and a core slows by about a quarter when all are busy. One idle core served 116 to
+  264 frames/s in float32 and 380 to 774 in INT8. So systems are paired on one machine, and each run
+  records the runtime's rate with six cores busy.
+- The drift begins halfway through a round, which is the average case. The estimates had it begin with a
+  round, which makes FedAvg wait 120 s for its first commit and not 60.
+
+## Tuning the ordinary stack
+
+It has our ONNX Runtime sessions, INT8 calibration, JPEG decoder, bfloat16 training and an interval loss
+for the count. Its updates travel through shared memory, and it has no gate and no replicas.
+
+Serving, one run of 42 s each at 250 frames/s. Each precision ran on one machine; float32's was slow.
+
+| Precision | Batch, wait in ms, queue | Unanswered, % | Of 57,155 requests, late |
+| --- | --- | --- | --- |
+| float32 | 4, 1, 8 | 63 | 3,414 |
+| | 4, 1, 4 | 63 | 1,464 |
+| | 2, 1, 6 | 62 | 1,317 |
+| | **8, 1, 4** | 58 | 1,075 |
+| INT8 | 8, 30, 16 | 0.5 | 0 |
+| | 4, 10, 32 | 0.9 | 388 |
+| | 8, 30, 32 | 1.6 | 745 |
+| | 16, 50, 32 | 3.7 | 1,824 |
+| | 8, 15, 24 | 0.4 | 105 |
+
+INT8 uses 8, 15, 16, which then left 0.01% unanswered in a whole run. In float32 a queue that is long
+enough for the best batch makes mosec compute requests that have already timed out.
+
+Learning, offline with the same trainer: six boxes, and the mean error in per cent over night, rain and
+fog after round 1 / round 2, on 1,200 frames.
+
+| Steps of 16 a round | Rate 0.0001 | 0.0003 | 0.001 | 0.002 |
+| --- | --- | --- | --- | --- |
+| 3 | 33.3 / 33.4 | 33.1 / 32.2 | 34.2 / 32.4 | 36.3 / 35.5 |
+| 8 | 32.8 / 31.8 | **32.9 / 31.2** | 39.5 / 30.5 | 43.0 / 30.6 |
+| 20 | 32.1 / 30.7 | 31.9 / 28.6 | 31.8 / 27.5 | 37.3 / 29.5 |
+| 60 | 29.4 / 28.3 | 27.3 / 25.9 | **25.7 / 23.9** | 25.8 / 25.2 |
+
+Frozen, the error is 64%: the averaged statistics do nearly all of the work. In float32 the box is
+overloaded, and each second of training a round costs 0.4 point of bad answers, so it trains with half
+of the core for the last 4 s: 5 to 9 steps. In INT8 it trains in the idle time of the last 50 s: 90 to
+130 steps on a fast machine. Training late gives it the most labels of the drift.
+
+The central reference on night's 7,028 labelled frames: one epoch at 0.001 errs on 23.5%; three at
+0.0003, 0.001 and **0.002** on 21.6, 20.4 and 19.7%.
+
+## What each fix gained
+
+Night, seed 1, one run a row unless there is a range. mosec had 60.8 and 70.2% in float32 on two
+machines, and 34.6% in INT8.
+
+| State | Bad answers, % | First useful model, s | Late requests of 559,000 |
+| --- | --- | --- | --- |
+| INT8 and scales | 73.6 | never | 0 |
+| Frames kept for 30 s and not 8, so that labels match; the new detector; early commits | 31.1-31.2 | 22.2-22.5 | 17-62 |
+| Repeated frames count once in the detector; shorter margins in the first early round; the agent no longer hashes the base file in the surge | 29.3 | 18.9 | 18 |
+
+- The first early round had 8 s of dead time: a box uploaded 4.5 s before its end, and heard of the
+  commit 3 s after it. A box with an alarm now uses a quarter of the margins, in a round of 6 s and
+  not 7.8. The 3.4 s gained are 0.4 point. What remains is the labels' 10 s, a tick of 2.5 s and that round.
+- That leaves 1.4 points to the false alarms, each of which discarded examples and restarted the trainer.
+  A wrong guess was that scales learn less than all weights: without the alarms the error at four
+  minutes is 25.5%, against FedAvg's 25.6.
+- Many late requests came in the 0.25 s in which the agent read and hashed 45 MB for the first delta.
+  The boxes log the rest as slowdowns, which is probably the shared core.
+- At twice the capacity, 85% of labels were unknown, since frames were evicted just before their labels
+  came; a faster core would have matched none. One id in 24 is now kept three times as long. Thinning
+  old generations by age was considered, and needs more code for the same sample.
+- After a publish or a rollback every box raised an alarm, because the first offer has no error rates
+  from the gate. The worked example showed it.
