@@ -38,8 +38,8 @@ One epoch of AdamW from timm/resnet18.a1_in1k, on frames that use 18,000 photogr
 ## Drifts
 
 Each was written once, by eye, and measured only against the frozen version 1 (600 frames, mean of the
-three tasks). None was changed afterwards. The last three were held out: no learning ran on them
-before the final series.
+three tasks). None was changed afterwards. The last three were held out: nothing was tuned on
+them.
 
 | None | JPEG | night | rain | fog | blur | glare | snow | infrared | interference |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
