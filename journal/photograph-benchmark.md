@@ -55,6 +55,9 @@ overloaded, and each second of training a round costs 0.4 point of bad answers, 
 of the core for the last 4 s: 5 to 9 steps. In INT8 it trains in the idle time of the last 50 s: 90 to
 130 steps on a fast machine. Training late gives it the most labels of the drift.
 
+Training for 115 s and not 50 gave 34.5% bad answers against 34.6 on night (the latter at a rate of
+0.0006), and 33.6 against 33.0 on rain.
+
 The central reference on night's 7,028 labelled frames: one epoch at 0.001 errs on 23.5%; three at
 0.0003, 0.001 and **0.002** on 21.6, 20.4 and 19.7%.
 
