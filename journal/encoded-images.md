@@ -8,7 +8,7 @@ and a small file can ask for far more: a 95 kB PNG of 5700x5700 pixels takes 180
 | Option | Verdict |
 | --- | --- |
 | On the event loop | Rejected on paper. A 1080p PNG would block every other request for 60 ms |
-| After admission, as part of the batch | Rejected on paper. A wrong prediction would make other admitted requests late, and a damaged file would be found after admission |
+| After admission, as part of the batch | Rejected on paper, and [chosen later](short-memory.md#images). A wrong prediction would make other admitted requests late, and a damaged file would be found after admission |
 | A process | It would isolate the GIL and the C decoders. Started on demand it would refuse the first frames, and started at boot it would cost every box memory, also those that never see an image. Not built |
 | **A thread, between two admission checks** | Pillow releases the GIL while it decodes. The header gives a predicted cost, the serving core reserves that time, and the usual admission follows the decoding. A wrong prediction wastes CPU time, and admits nothing late |
 

@@ -31,6 +31,11 @@ such stalls in a row were taken for periodic, which left no running time: 8-13 a
 cold caches give a small model, by which the predicted decoding was scaled. That was not the cause, but it is a
 risk, so decoding has its own slowdown.
 
+A wrong prediction now delays the whole batch. A 100 kB PNG with compressed text after its pixels was predicted at 1 ms and took 96.
+At 6 a second beside 200 valid frames/s, it left 549-636 of 1,000 answered and made 16-22 late. The prediction now counts a PNG's chunks, the
+image's rows and the time that a long header took: 979-999 answered, and 0, 0, 9, 10 and 11 late. A file that really takes 80 ms can still
+overrun its prediction by more than the margin.
+
 A load at the server's own priority made 7-14 requests late in two swaps. Its thread is now niced by 5, which replaces the
 margin that was announced before each load.
 
@@ -38,7 +43,8 @@ margin that was announced before each load.
 
 The margin is the longest stall of the last 1.25 s. The hold, its doubling, the decay, the similar delays, the feedback from
 misses and the rule that a metered batch runs through a stop are gone. The last one had gained only on the metered device:
-stopped for 75 of each 100 ms at 250/s, it now answers about 70/s and not 177.
+stopped for 75 of each 100 ms at 250/s, it now answers about 70/s and not 177. Restoring it gave 160/s in virtual time, but 10 of the
+240 runs below were then late, so it stays out.
 
 With so few samples, a box that slept through stops underestimated them. In 240 virtual runs with random periodic stops,
 0.2.0 was late in 12, the short memory in 7, and the short memory with every stop timed in 2.
@@ -63,6 +69,9 @@ drift alarm. Virtual time, 350 units/s; points refused over greedy batching, and
 | 292 | 0.02, 2 | 1.02, 29 |
 | 462 | 0.01, 0.1 | 1.16, 5.8 |
 | 1,312 | 0, 0 | 0.95, 13 |
+
+A reservation was first charged by the cost of the request that started it. With some images of 200 ms among the rows, that was
+under one row, and the box refused 36-64 points more than greedy batching. Charged by the admitted requests' mean cost, it refuses 1.3-1.6.
 
 At 250 frames/s of ResNet-18, waiting for full batches leaves the trainer 24-28% of the core, against 9-12%. A CPU waits only
 during a drift, because waiting would also slow a client that keeps a fixed number of requests in flight.
@@ -108,6 +117,19 @@ After a pause, five throttled native boxes on one core had 201-751 late requests
 out of the loop's queue. Reading those at a limited rate gave 70-459. Accepting them still comes first, and a starved box needs 0.3 s for that.
 
 ## CPU time per request: higher, not lower
+
+Cores by process, with 60 boxes and 5,500 requests/s on two vCPUs. Each figure is the mean of five runs, one on each of five machines,
+in rotated order; identical runs differ by 10%.
+
+| Build | Servers | Agents | Coordinators and etcd | Generator |
+| --- | --- | --- | --- | --- |
+| 0.2.0 | 0.90 | 0.030 | 0.25 | 0.24 |
+| This release | 0.98 | 0.069 | 0.29 | 0.26 |
+| Without input signatures | 0.98 | 0.050 | 0.29 | 0.26 |
+| Also without the quiet box's shorter wait and the swap log's provisional end | 0.97 | 0.049 | 0.31 | 0.27 |
+
+The shorter wait is all of the servers' 12% more wake-ups. Signatures are half of the agents' increase. Computing them in float32, as
+matrix products, takes a quarter of the time in a loop, and changed nothing measurable here: with cold caches the number of calls decides.
 
 Among 30 metered servers, stack samples put 35% of a surging box in the forward pass and 21% in waking up; for a quiet box it is 23% and 49%.
 The rest is flat: no function exceeds 5%. Reading 2 MB of cold weights takes 200 µs. Splitting the products so that OpenBLAS does not
