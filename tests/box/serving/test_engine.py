@@ -55,3 +55,10 @@ def test_decoding_overlaps_the_work_of_a_metered_device(is_metered, refusal, mon
     engine, _, _ = create_engine(is_metered)
     request = Inference((0,), 50, 0.0, 0.15, b"", False, Mock(decode_s=0.1), None)
     assert engine.submit(request, 0.0) == refusal
+
+
+@pytest.mark.parametrize(("job_count", "refusal"), [(1, None), (2, "stale")])
+def test_request_is_stale_sooner_while_bodies_wait_for_their_parsing(job_count, refusal):
+    engine, _, _ = create_engine()
+    engine.plan_wait(True, job_count, 0.06, 0.06)
+    assert engine.check_arrival((0,), 0.0, 0.06) == refusal
