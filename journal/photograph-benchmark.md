@@ -30,7 +30,7 @@ Serving, one run of 42 s each at 250 frames/s. Each precision ran on one machine
 | float32 | 4, 1, 8 | 63 | 3,414 |
 | | 4, 1, 4 | 63 | 1,464 |
 | | 2, 1, 6 | 62 | 1,317 |
-| | **8, 1, 4** | 58 | 1,075 |
+| | 8, 1, 4 | 58 | 1,075 |
 | INT8 | 8, 30, 16 | 0.5 | 0 |
 | | 4, 10, 32 | 0.9 | 388 |
 | | 8, 30, 32 | 1.6 | 745 |
@@ -39,6 +39,11 @@ Serving, one run of 42 s each at 250 frames/s. Each precision ran on one machine
 
 INT8 uses 8, 15, 16, which then left 0.01% unanswered in a whole run. In float32 a queue that is long
 enough for the best batch makes mosec compute requests that have already timed out.
+
+That search nearly gave a false result. With a queue of 4, the final series had a ratio of 2.08 to ours.
+On a machine of ordinary speed, queues of 4, 8 and 12 then left 42, 36 and 38% unanswered, so all nine
+float32 runs were repeated with **8, 1, 8**. It was better in eight, by 3 to 8 points, and the ratio fell
+to 1.94. It answered 120 to 175 frames/s, where the runtime alone served 152 to 229.
 
 Learning, offline with the same trainer: six boxes, and the mean error in per cent over night, rain and
 fog after round 1 / round 2, on 1,200 frames.
@@ -85,3 +90,9 @@ machines, and 34.6% in INT8.
   old generations by age was considered, and needs more code for the same sample.
 - After a publish or a rollback every box raised an alarm, because the first offer has no error rates
   from the gate. The worked example showed it.
+
+## What is left
+
+The first 19 s cost 1 to 2 points, and 10 s of them are the labels' delay. The rest is the error of the
+adapted model, 6 points above central training. About 4 of those are the capacity of scales
+([scales.md](scales.md)), and training all weights would cost megabytes a round.

@@ -26,7 +26,7 @@ class Tuning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 TUNINGS = {
-    "mosec-fp32": Tuning("fp32", 8, 1, 4, 4, 0, 3e-4),
+    "mosec-fp32": Tuning("fp32", 8, 1, 8, 4, 0, 3e-4),
     "mosec-int8": Tuning("int8", 8, 15, 16, 50, 20, 1e-3),
 }
 
