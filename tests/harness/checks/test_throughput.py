@@ -27,6 +27,7 @@ def count_violations(directory, phases, fault=None, task_indices=(0,), has_dedic
         ([(100, 0), (80, 20), (100, 0)], ("pause", 4, 5), {"slow_recovery": 1}),
         ([(100, 0), (170, 30), (170, 30)], ("pause", 8, 9), {}),
         ([(100, 0), (0, 100), (100, 0)], ("crash", 4, 5), {}),
+        ([(100, 0), (0, 100), (100, 0)], ("crash", 4.5, 4.9), {}),
     ],
 )
 def test_box_keeps_most_of_its_peak_and_recovers_in_time(tmp_path, phases, fault, expected):

@@ -34,6 +34,8 @@ def check_throughput(
         for fault in (fault for fault in faults if box_index in fault.box_indices):
             end_s = min(fault.end_s, run.duration_s)
             if fault.kind == "crash":  # the box may have to wait for the coordinators
+                # The second in which it crashed may hold answers from before the crash.
+                end_s = max(end_s, int(fault.time_s) + 1)
                 end_s += np.append(served[int(end_s) :].any(axis=1), True).argmax()
             is_disturbed[select_seconds_touching(fault.time_s, end_s + RECOVERY_S)] = True
         # A surge that begins or ends in a window exceeds the capacity for only a part of it.
