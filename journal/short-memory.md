@@ -138,3 +138,17 @@ pack them saved 14% of the forward pass at 13 rows, and only with AVX-512 kernel
 A prototype on 0.2.0 saved 34% with four changes together: one wake-up per batch, by replaying the metered device in the time of the
 receive timestamps (12%); byte templates for requests and replies (10%); those products (7%); and one copy of the weights for all boxes (5%).
 mypyc added 4%. None of them helps a bus, and the first two are second paths through the server, so none was built.
+
+## Stops that fall within a batch
+
+One chaos test had two or three late requests in about one run of 24, over a second after a CPU shortage began. The
+box was overloaded, and slept through each 62 ms batch of the metered device. Stops of 38 ms every 307 ms, nearly five
+batches, fell inside those sleeps for seconds, so the margin was still at its minimum when one met a completion.
+
+| In virtual time, runs of 300 with a late request after the first second | That shortage | Random ones | Cost |
+| --- | --- | --- | --- |
+| Before | 21 | 11 | |
+| Wake twice per margin during every batch | 0 | 1 | Reading input earlier cut a surge's leftover compute from over 50 units/s to 19 |
+| **The same, only in an overload** | 0 | 1 | At most 0.15 point more refusals |
+
+A handler for SIGCONT would have seen the harness's stops, but not a cgroup's or a hypervisor's, so it was not tried.

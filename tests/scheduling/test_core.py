@@ -209,6 +209,15 @@ def test_box_that_is_stopped_periodically_is_on_time_after_a_second(rates_per_s,
     assert outcomes.get_refused_fraction(outcomes.arrivals_s > 62) < 0.005
 
 
+@pytest.mark.parametrize("seed", [11, 21, 68])
+def test_overloaded_box_notices_stops_that_fall_within_its_batches(seed):
+    outcomes = simulate_box(
+        *draw_arrivals((378,), 8, seed=seed),
+        get_resume_time=stop_periodically(0.038, 0.307, start_s=2),
+    )
+    assert np.all(outcomes.list_late_arrivals() < 3)
+
+
 def test_stop_between_admission_and_start_does_not_expire_a_request_that_can_finish():
     server = create_server(get_resume_time=stop_periodically(0.075, 0.1))
     server.run_until(1.99, [(s, (0,), 1, DEADLINE_S) for s in np.arange(0, 1.9, 0.02).tolist()])

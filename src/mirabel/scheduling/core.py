@@ -197,6 +197,9 @@ class ServingCore(Generic[R]):
         defers_input = may_defer_input and now_s < until_s < math.inf
         if defers_input:
             until_s = min(until_s, now_s + _READ_INTERVAL_FRACTION * self._timeout_min_s)
+            if self._is_overloaded and completion_s < math.inf and not self._target_s:
+                # A stall that fits inside a sleep goes unseen, until one meets a completion.
+                until_s = min(until_s, now_s + host.margin_s / 2)
         elif host.is_stopping:
             # Only a pending timer shows when a stall began.
             until_s = min(until_s, now_s + host.guard_s / 2)
