@@ -148,4 +148,40 @@ databases, 60 snapshots, 80 log records, 63 blobs, 36 second records and 17 uplo
 | 22 | P1, 92 late requests | The hypervisor stole 0.3 to 10.8 s per vCPU in these, against 1.4 s in the median run. Not investigated further |
 | 5102 | P5, more requests unserved during a trainer's pause | Not investigated |
 
-The series in docs/fault-injection.md ran after that fix, on new seeds.
+After that fix, seeds 6000-6139 broke none of P2 to P5, and 18 of them had 82 late requests in all.
+
+The series in docs/fault-injection.md ran at 483f951, before the [wake-ups in an overload](short-memory.md). The checker reported a
+collapse in nine of its runs. In seven (7042, 7048, 7057, 7133, 7167, 7190, 7197) a box had crashed and restarted within one second, and
+was waiting for the coordinators with no model, as it must. The checker took the answers from before the crash for its return.
+With that corrected, their stored histories show no collapse. The other two are 7173, with 22 s stolen, and 7143, which answered 4 of 6
+requests a second in one window and was not investigated.
+
+## The series of release 0.2.0
+
+These runs were four at a time on each of twelve 8-vCPU AMD EPYC virtual machines, with rounds of 4 s.
+**P1 did not hold in 10 of the 240.** No run had another violation or a traceback.
+
+| `--device` | Seeds | Requests | Commits | Failed runs | Late, lost | Longest time from a fault's end to a decided round: median, worst |
+| --- | --- | --- | --- | --- | --- | --- |
+| `metered` | 300-499 | 5.8 million | 1,283 | 6 of 200 | 14, 0 | 3.1 s, 8.1 s |
+| `native` | 500-539 | 1.1 million | 201 | 4 of 40 | 2,433, 12 | 4.0 s, 9.4 s |
+
+- Five of the six metered failures were on a box under `cpu_shortage`.
+- Three native failures began as a paused box resumed. In the worst, seed 531, the boxes were also
+  throttled to 48% during two surges. They had 2,308 late and 12 lost requests in 3 s.
+- A host that stops a vCPU for longer than a box's slack also breaks P1; see [scheduling](../docs/scheduling.md).
+  The benchmark prints each run's stolen time per vCPU: 0.2 s in the median of the metered runs, and 3.8 s
+  at most. Seven of the ten failed runs had at most 0.3 s.
+
+The metered runs had these faults:
+
+| Fault | Count |
+| --- | --- |
+| Coordinator crash: disk kept, empty, old, damaged | 505, 53, 49, 97 |
+| Hung disk of a coordinator | 510 |
+| Box crash: disk kept, empty, old | 81, 66, 80 |
+| Trainer crash | 141 |
+| Pause: coordinator, box, trainer | 289, 160, 73 |
+| Partition | 513 |
+| Clock skew: coordinator, box, trainer | 105, 69, 26 |
+| `bad_update`, `cpu_shortage`, `offline`, `report_delay`, `slow_link`, `throttle`, `upload_flood` | 200 each |
