@@ -218,6 +218,13 @@ def test_overloaded_box_notices_stops_that_fall_within_its_batches(seed):
     assert np.all(outcomes.list_late_arrivals() < 3)
 
 
+@pytest.mark.parametrize(("target_latency_ms", "wakes_early"), [(None, True), (90, False)])
+def test_only_an_unshared_box_wakes_during_a_batch_in_an_overload(target_latency_ms, wakes_early):
+    server = create_server(target_latency_ms=target_latency_ms)
+    server.run_until(2, [(s, (0,), 1, DEADLINE_S) for s in np.arange(0, 2, 0.002).tolist()])
+    assert (server.core.plan_wait(2, 2.06).until_s < 2.05) == wakes_early
+
+
 def test_stop_between_admission_and_start_does_not_expire_a_request_that_can_finish():
     server = create_server(get_resume_time=stop_periodically(0.075, 0.1))
     server.run_until(1.99, [(s, (0,), 1, DEADLINE_S) for s in np.arange(0, 1.9, 0.02).tolist()])

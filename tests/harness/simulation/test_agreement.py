@@ -1,8 +1,9 @@
 """The simulator and a real cluster must give the same results for the same scenario."""
 
+import numpy as np
 import pytest
 
-from mirabel.harness.history.events import read_events
+from mirabel.harness.history.events import ComputeSample, read_events
 from mirabel.harness.results.summary import summarize_run
 from tests.support.commands import invoke_command, run_command
 
@@ -13,6 +14,16 @@ OVERLOADED = {"boxes": [0.8, 1], "task": "cold", "duration_s": 18}
 def list_variants(manifest):
     """The overloaded box is left out: whether it completes a step is a matter of milliseconds."""
     return {item.box_id: item.variant for item in manifest.updates if item.box_id != "box-0005"}
+
+
+def sum_device_times(directory):
+    """Return the drifted boxes' seconds of serving and of training, 15 s into the run."""
+    samples, totals = read_events(directory).get_events(ComputeSample), np.zeros(2)
+    for box_index in range(3):
+        rows = [(s.time_s, s.serving_s, s.training_s) for s in samples if s.box_index == box_index]
+        times_s, *columns = zip(*rows, strict=True)
+        totals += [np.interp(15, times_s, column) for column in columns]
+    return totals
 
 
 @pytest.mark.cluster
@@ -37,6 +48,9 @@ def test_simulator_agrees_with_a_real_cluster(write_scenario, tmp_path):
     assert 0.04 < simulated.wrong / simulated.offered < 0.1 < simulated.refused / simulated.offered
     assert real.wrong == pytest.approx(simulated.wrong, abs=0.013 * real.offered)
     assert real.refused == pytest.approx(simulated.refused, abs=0.02 * real.offered)
+    expected_times_s, actual_times_s = map(sum_device_times, directories)
+    assert actual_times_s[0] == pytest.approx(expected_times_s[0], rel=0.03)
+    assert actual_times_s[1] == pytest.approx(expected_times_s[1], rel=0.15)
     uploaded_bytes = simulated.bytes_per_box_per_round.up
     assert real.bytes_per_box_per_round.up == pytest.approx(uploaded_bytes, rel=0.2)
 
