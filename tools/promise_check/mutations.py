@@ -130,8 +130,14 @@ def train_canary(history: History) -> None:
 
 
 def hide_variant_updates(history: History) -> None:
-    for item in next(m for m in list_trained_manifests(history) if m["variants"])["updates"]:
-        item["variant"] = 0
+    """Make it appear that a round founded a variant with no update."""
+    manifest = next(
+        item
+        for item in list_trained_manifests(history)
+        if any(variant["created_version"] == item["version"] for variant in item["variants"])
+    )
+    for update in manifest["updates"]:
+        update["variant"] = 0
 
 
 def drop_variants(history: History) -> None:
