@@ -404,4 +404,47 @@ the stable model. The run ended at its ninth fault.
 | `collapse` | The last window was shorter than 2 s | It is not judged |
 | `export_differs` | The check read a variant's stored file under the wrong version | Versions are sorted as numbers |
 
-Apart from these, seeds 8101, 8102 and 8104 to 8106 had no violation in 23 stages on both devices.
+Apart from these, seeds 8101, 8102 and 8104 to 8106 had no violation in 24 stages on both devices.
+
+### The final runs
+
+At 483f951, all ten stages ran on both devices, side by side on ten machines, with seeds that had not been
+used. No rule of P2 to P5, privacy, canaries, commands or stores was violated, no request was lost, and all
+2,129,650 answers matched their exports. Both negative controls broke the required rules.
+
+| | `--seed 9311` | `--seed 9312 --device native` |
+| --- | --- | --- |
+| Share of the requested CPU time that the hosts withheld | 11% to 47% | 6% to 32% |
+| Answers on time | 931,136 | 1,196,868 |
+| Answers from a variant; in INT8 | 470,841; 114,150 | 764,344; 132,179 |
+| Late within a stall of a core; the client; the run queue | 1,637; 176; 21 | 24; 17; 0 |
+| **Late beyond any one stall** | **8** | 0 |
+| **Windows under 70% of the peak** | **5** | 0 |
+| Receipts held | 1,951 | 2,056 |
+| Damaged files of replicas; of boxes | 120; 66 | 118; 55 |
+| Private models, none disclosed | 201 | 286 |
+
+Three changes landed during those runs, the last of them 36a24de. Eight short stages then ran on it with
+`--seed 9313`: `scales-int8`, `tls` and `1` on both devices, `int8` on the metered one and `torch` on the
+native one. They had 593,561 answers on time, 339 late within a stall, **4 late beyond one**, and no other violation.
+
+**So P1 failed on the metered device**, and those stages were not run again:
+
+| Seed, stage | Reply | Deadline | Longest stall | What the record shows |
+| --- | --- | --- | --- | --- |
+| 9311, `3` | 200 after 41.0 and 34.3 ms | 39.4 and 33.8 ms | None | The excess is below the 3 ms from which stalls are recorded |
+| 9311, `3` | 200 after 66.8 ms | 47.9 ms | 13 ms, of the client | Not isolated |
+| 9311, `3` | 504 after 44.1 and 173.1 ms | 41.7 and 150 ms | 4 ms each | The box reports `stalled`. Not isolated |
+| 9311, `scales-int8` | 200 after 73.6 ms | 39.4 ms | 32 ms, of the client | That stall leaves 2 ms |
+| 9311, `int8` | 504 after 162.6 and 156.4 ms | 150 ms | 3 ms | The box reports `slowdown`, 0.1 s after a swap. It had waited 28 ms in the run queue during the load |
+| 9313, `scales-int8` | 504 after 256.8 and 242.0 ms | 150 ms | 89 ms of a core; 62 ms in the run queue | The box reports `stalled`. The rule does not add stalls of different sources |
+| 9313, `scales-int8` | 504 after 168.4 and 166.2 ms | 150 ms | 11 ms, in the run queue | The box reports `slowdown`. Not isolated |
+
+Stage `3` ran on the host that withheld 47%. It had 1,433 of the explained replies and all five low windows,
+in which the overloaded box answered 67% to 69.8% of its peak. The promises assume a host that gives the
+server the CPU, so these runs neither show nor exclude a fault. The four `slowdown` replies, with a PyTorch
+model, are the likeliest to be the product's own.
+
+One planted violation, `changed_without_update`, went unreported in the native `no-record` stage: the
+round that it chose left nothing to hide. It now takes a round that founded a variant, and the same record then
+gave 29 of 29, like the other three.
