@@ -57,3 +57,12 @@ two minutes. The two were not measured apart, and most of it is two early commit
 | Two rounds, then a rollback | 113 kB a version on each box, beside one base file |
 | Rollbacks to version 1, and with one box downgraded, to the anchored version | Refused. With `--force` that box keeps serving its version, and follows after its upgrade |
 | A backup, a restore onto empty disks, and a round | Same answers; the round commits |
+
+## Traffic with other architectures
+
+`mirabel simulate photographs` with four boxes in float32, three of which go to 60 frames/s at night: five commits in
+420 s, one run each. Upload and download together, against a limit of 400 kB:
+
+| Model | MobileNetV3 | ConvNeXt-atto | ViT-tiny | EfficientNet-B0 |
+| --- | --- | --- | --- | --- |
+| kB a box every two minutes | 90 | 87 | 131 | 190 |
