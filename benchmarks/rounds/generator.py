@@ -21,7 +21,6 @@ import uvloop
 from mirabel.cluster.plan import format_box_id
 from mirabel.common.files import compute_digest
 from mirabel.common.processes import raise_open_file_limit
-from mirabel.coordinator.api.listener import TCP_NOTSENT_LOWAT
 from mirabel.learning.exchange.updates import decode_update
 from mirabel.learning.model.model import load_model
 from mirabel.scheduling.demand import DemandReport
@@ -47,7 +46,7 @@ ROUND_TIMEOUT_S = 300.0
 # Real boxes each have a kernel. These share one with the replicas, and 12 GB of unsent uploads
 # would exceed its `tcp_mem`, which makes it drop packets on every connection.
 UNSENT_BYTES_MAX = 128 << 10
-SO_MAX_PACING_RATE = 47  # Linux
+SO_MAX_PACING_RATE, TCP_NOTSENT_LOWAT = 47, 25  # Linux; some builds of Python lack these names
 CELLULAR_SEGMENT_BYTES = 1400
 
 
