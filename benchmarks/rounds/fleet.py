@@ -9,10 +9,9 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-import msgspec
 import numpy as np
 
-from benchmarks.rounds.generator import MARKER, RoundOrder, run_generator
+from benchmarks.rounds.generator import MARKER, RoundOrder, StartOrder, run_generator
 from benchmarks.rounds.measurement import ResourceMeter, use_checkout, use_cores
 from mirabel.cluster.local import LocalCluster, plan_local_coordinator
 from mirabel.cluster.plan import LOCAL_RECORD_ROOT, FleetPlan
@@ -40,15 +39,16 @@ class Traffic:
     tls: bool = False
     is_compressed: bool = False
     uplink_mbit_s: tuple[float, float] | None = None  # each box draws log-uniformly from the range
+    is_connected: bool = True  # each box starts with an open connection, as a running box has
 
     @property
-    def codec(self):
-        uncompressed = CodecSettings(update_bits=FLOAT_BITS, delta_bits=FLOAT_BITS)
-        return CodecSettings() if self.is_compressed else uncompressed
+    def policy_overrides(self):
+        uncompressed = {"codec": {"update_bits": FLOAT_BITS, "delta_bits": FLOAT_BITS}}
+        return {} if self.is_compressed else uncompressed
 
     def create_shared_update(self, model):
         return create_random_update(
-            model, 0, self.codec.update_bits if self.is_compressed else None
+            model, 0, CodecSettings().update_bits if self.is_compressed else None
         )
 
 
@@ -73,6 +73,18 @@ class Fleet:
         self._connections = connections
         self._traffic = traffic
 
+    def start_boxes(self, window_s):
+        """Have every box fetch its first model, and return the figures."""
+        started_at = time.monotonic()
+        for connection in self._connections:
+            connection.send(StartOrder(window_s))
+        failure_counts = [item for connection in self._connections for item in connection.recv()]
+        return {
+            "boxes": len(failure_counts),
+            "ready_s": time.monotonic() - started_at,
+            "failed_on_every_replica": sum(map(bool, failure_counts)),
+        }
+
     def play_round(self, upload_leads_s, sends_reports=False, during_round=lambda ends_at: None):
         """Play one round, check it, and return its figures.
 
@@ -83,7 +95,7 @@ class Fleet:
         ends_at = time.monotonic() + state.remaining_s
         window = upload_leads_s and tuple(ends_at - lead_s for lead_s in upload_leads_s)
         order = RoundOrder(state.round, state.model.version, ends_at, window, sends_reports)
-        pids = [pid for node in self.cluster.read_nodes().coordinators for pid in node.pids]
+        pids = [pid for node in self.cluster.read_nodes().coordinators for pid in node.pids[:1]]
         with ResourceMeter(pids) as meter:
             for connection in self._connections:
                 connection.send(order)
@@ -96,6 +108,7 @@ class Fleet:
         return figures | {
             "counted": len(manifest.updates),
             "server_cpu_s": meter.cpu_s,
+            "busiest_main_process_cpu_s": meter.root_cpu_s_max,
             "server_peak_rss_mb": round(meter.peak_rss_mb),
         }
 
@@ -180,7 +193,7 @@ def run_fleet(options, box_count, round_period_s, traffic, replica_count=3, has_
             fleet=FleetSettings(
                 fleet_id="benchmark",
                 model=assets.spec,
-                policy_overrides={"codec": msgspec.to_builtins(traffic.codec)},
+                policy_overrides=traffic.policy_overrides,
                 round_period_s=round_period_s,
             ),
             initial_model_file=assets.initial_model_file,
@@ -192,7 +205,8 @@ def run_fleet(options, box_count, round_period_s, traffic, replica_count=3, has_
             record_root=LOCAL_RECORD_ROOT if has_record else None,
         )
         with use_cores(options.server_cores), use_checkout(options.checkout):
-            cluster = stack.enter_context(LocalCluster(Path(directory), plan))
+            # The launcher of an older checkout has no option for cores.
+            cluster = stack.enter_context(LocalCluster(Path(directory), plan, cores_per_box=None))
         config = read_toml(cluster.layout.get_config_file("coordinator-0"), CoordinatorConfig)
         target = Target(
             tuple(node.url for node in cluster.read_nodes().coordinators),

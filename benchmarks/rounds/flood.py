@@ -8,6 +8,7 @@ follows the last upload at once. Two unreported rounds first measure the flood's
 
 from benchmarks.rounds.fleet import Traffic, run_fleet
 from benchmarks.rounds.measurement import create_parser, print_result
+from benchmarks.rounds.roofline import measure_roofline
 
 # The flood should outlast the round by this much. The grace period is 2 s.
 OVERRUN_S = 1.0
@@ -40,6 +41,7 @@ def main():
             options, box_count, options.rounds, options.tls, options.replicas, options.down
         ):
             print_result(**figures)
+        print_result(**measure_roofline(options, box_count, options.tls))
 
 
 if __name__ == "__main__":

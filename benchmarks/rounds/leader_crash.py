@@ -14,7 +14,6 @@ from random import Random
 from benchmarks.rounds.fleet import Traffic, run_fleet
 from benchmarks.rounds.measurement import create_parser, print_result
 
-ROUND_PERIOD_S = 12.0
 FLOOD_WINDOW_S = 5.0
 COUNTED_FRACTION_MIN = 0.99
 COMMIT_DELAY_MAX_S = 5.0
@@ -23,8 +22,8 @@ CASES = [(3, 1, "flood"), (3, 1, "close"), (5, 2, "flood"), (5, 2, "close")]
 
 
 def measure_crash(options, replica_count, killed_count, phase, random):
-    with run_fleet(options, options.boxes, ROUND_PERIOD_S, Traffic(), replica_count) as fleet:
-        fleet.play_round((ROUND_PERIOD_S - 1, 2.0))
+    with run_fleet(options, options.boxes, options.round_period, Traffic(), replica_count) as fleet:
+        fleet.play_round((options.round_period - 1, 2.0))
         leader_id = fleet.find_leader()
         nodes = sorted(
             fleet.cluster.read_nodes().coordinators, key=lambda node: node.id != leader_id
@@ -52,11 +51,13 @@ def main():
     parser = create_parser(__doc__)
     parser.add_argument("--boxes", type=int, default=1000)
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--round-period", type=float, default=12.0)
+    parser.add_argument("--cases", type=int, default=len(CASES), help="run only the first ones")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     random = Random(options.seed)
     failure_count = 0
-    for replica_count, killed_count, phase in CASES * options.repeats:
+    for replica_count, killed_count, phase in CASES[: options.cases] * options.repeats:
         figures = measure_crash(options, replica_count, killed_count, phase, random)
         passed = (
             figures["counted"] >= COUNTED_FRACTION_MIN * figures["sent"]

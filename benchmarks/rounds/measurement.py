@@ -60,10 +60,13 @@ def use_checkout(checkout):
 
 
 class ResourceMeter:
-    """Measures the CPU time of some processes, and the peak of their summed RSS."""
+    """Measures the CPU time of some processes and their descendants, and their peak summed RSS."""
 
     def __init__(self, pids):
-        self._processes = [psutil.Process(pid) for pid in pids if psutil.pid_exists(pid)]
+        self._roots = [psutil.Process(pid) for pid in pids if psutil.pid_exists(pid)]
+        self._processes = [
+            process for root in self._roots for process in (root, *root.children(recursive=True))
+        ]
         self._cpu_ranges = {}
         self._stop = threading.Event()
         self._thread = threading.Thread(target=self._sample_until_stopped)
@@ -72,6 +75,11 @@ class ResourceMeter:
     @property
     def cpu_s(self):
         return float(sum(last - first for first, last in self._cpu_ranges.values()))
+
+    @property
+    def root_cpu_s_max(self):
+        ranges = [self._cpu_ranges.get(root.pid, (0.0, 0.0)) for root in self._roots]
+        return max(last - first for first, last in ranges)
 
     def __enter__(self):
         self._sample_processes()
