@@ -46,6 +46,9 @@ FRAME_BYTES_MAX = 1 << 30
 
 # Calls to a peer that misses a heartbeat are aborted, so this bounds a call to a hung peer.
 HEARTBEAT_TIMEOUT_S = 1.5
+# Where no other replica can take a peer's part in a majority, suspecting it early gains nothing,
+# and suspecting a busy one wrongly refuses every box and aborts the close.
+REQUIRED_PEER_TIMEOUT_S = 6.0
 # This one applies only to a peer that answers heartbeats and not the call.
 CALL_TIMEOUT_S = 60.0
 
@@ -139,8 +142,11 @@ class PeerClient:
         """Return the peer's heartbeat. If there is none, abort the calls to that peer."""
         state = self.states[replica_id]
         loop = asyncio.get_running_loop()
+        responsive_ids = list(filter(self.is_responsive, self.states))
+        is_required = replica_id in responsive_ids and 2 * len(responsive_ids) == len(self.states)
+        timeout_s = REQUIRED_PEER_TIMEOUT_S if is_required else HEARTBEAT_TIMEOUT_S
         try:
-            async with asyncio.timeout(HEARTBEAT_TIMEOUT_S):
+            async with asyncio.timeout(timeout_s):
                 state.heartbeat, _ = await self._post_frame(
                     replica_id, HEARTBEAT_PATH, heartbeat, b"", Heartbeat
                 )
