@@ -9,7 +9,7 @@ from tests.support.coordinators import run_embedded_replica
 from tests.support.waiting import wait_until_async
 
 
-@pytest.mark.parametrize(("outage_s", "expected_s"), [(700, 300), (5000, 20)])
+@pytest.mark.parametrize(("outage_s", "expected_s"), [(700, 300), (5000, 10)])
 async def test_restart_keeps_the_deadline_but_leaves_time_to_upload(
     tmp_path, monkeypatch, outage_s, expected_s
 ):
@@ -27,7 +27,7 @@ async def test_restart_keeps_the_deadline_but_leaves_time_to_upload(
         await replica.stop()
         monkeypatch.setattr(deadline, "time", SimpleNamespace(time=lambda: time.time() + outage_s))
         await replica.start()
-        assert expected_s - 10 < await wait_until_async(read_remaining_s) <= expected_s
+        assert expected_s - 5 < await wait_until_async(read_remaining_s) <= expected_s
 
 
 async def test_deadline_of_an_earlier_head_does_not_shorten_the_round(tmp_path):

@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+from types import SimpleNamespace
 
 import pytest
 import uvloop
@@ -18,6 +19,7 @@ from mirabel.wire.client import (
 )
 from tests.support.fake_coordinator import BOX_ID, serve_fake_fleet
 from tests.support.learning import load_small_model
+from tests.support.protocol_simulation.event_loop import VirtualTimeLoop
 from tests.support.waiting import wait_until_async
 
 # The client's timeouts are real.
@@ -124,13 +126,15 @@ async def test_a_download_times_out_in_a_pause_but_not_while_it_progresses():
     assert offsets == [None, 8]
 
 
-async def test_a_queued_download_waits_longer_for_its_first_chunk(monkeypatch):
+@pytest.mark.parametrize("is_head_queued", [False, True])
+async def test_a_queued_download_waits_longer_for_its_first_chunk(monkeypatch, is_head_queued):
     monkeypatch.setattr("mirabel.wire.client.QUEUED_DOWNLOAD_TIMEOUT_FACTOR", 100)
 
     async def send_after_delay(request):
         response = web.StreamResponse(headers={"Content-Length": "5"})
+        await asyncio.sleep(0.5 * is_head_queued)
         await response.prepare(request)
-        await asyncio.sleep(0.5)
+        await asyncio.sleep(0.5 * (not is_head_queued))
         await response.write(b"model")
         return response
 
@@ -192,3 +196,23 @@ async def test_update_is_not_sent_repeatedly_into_an_outage(fleet, client):
     assert len(fleet.list_paths("/v1/rounds/")) == len(fleet.replicas)
     fleet.set_mode("healthy")
     assert (await task).digest == UPLOAD.digest
+
+
+def test_probes_become_rare_in_a_long_outage(monkeypatch):
+    probe_times_s = []
+
+    def refuse_connection(method, url, **_):
+        probe_times_s.append(asyncio.get_running_loop().time())
+        raise ConnectionRefusedError
+
+    async def upload_for_a_minute():
+        clock = SimpleNamespace(monotonic=asyncio.get_running_loop().time)
+        monkeypatch.setattr("mirabel.wire.client.time", clock)
+        client = CoordinatorClient(SimpleNamespace(request=refuse_connection), "abc", "credential")
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(client.upload_update(UPLOAD), 60)
+
+    with asyncio.Runner(loop_factory=lambda: VirtualTimeLoop(lambda: 0.0)) as runner:
+        runner.run(upload_for_a_minute())
+    assert sum(time_s < 2 for time_s in probe_times_s) >= 6
+    assert 5 <= sum(time_s > 20 for time_s in probe_times_s) <= 21

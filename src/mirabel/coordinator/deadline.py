@@ -14,8 +14,9 @@ import msgspec
 from mirabel.common.files import write_atomically
 from mirabel.common.structs import Message
 from mirabel.coordinator.node import Node
+from mirabel.scheduling.report_timing import get_report_interval_s
 
-POLL_INTERVAL_S = 0.1
+POLL_INTERVAL_S = 0.01  # a box that reports before the next poll is given a whole period
 
 
 class _SavedDeadline(Message, frozen=True):
@@ -27,14 +28,14 @@ class _SavedDeadline(Message, frozen=True):
 async def keep_deadline(node: Node) -> None:
     """Restore the saved deadline, and then save that of each head until cancelled."""
     view, path = node.replica.view, node.config.data_dir / "deadline"
-    while node.waiting_reason is not None:  # no box can upload yet
-        await asyncio.sleep(POLL_INTERVAL_S)
     with contextlib.suppress(OSError, msgspec.DecodeError):
         saved = msgspec.json.decode(await asyncio.to_thread(path.read_bytes), type=_SavedDeadline)
+        while node.waiting_reason is not None:  # no box can upload yet
+            await asyncio.sleep(POLL_INTERVAL_S)
         if saved.sequence == (head := view.get_head()).sequence:
-            uploader_ids = {item.box_id for item in node.replica.uploads.list_entries(head.round)}
-            upload_time_s = node.guidance.estimate_upload_time_s(uploader_ids)
-            view.observe_head(head, max(saved.ends_at - time.time(), upload_time_s))
+            # Within this time every box reports and starts to upload. The grace covers the rest.
+            interval_s = get_report_interval_s(node.config.fleet.round_period_s)
+            view.observe_head(head, max(saved.ends_at - time.time(), interval_s))
     while True:
         head = view.get_head()
         saved = _SavedDeadline(1, head.sequence, time.time() + view.get_remaining_s())

@@ -15,6 +15,10 @@ Absences = dict[str, tuple[str, ...]]  # box ids by reason
 
 _COMMANDS = ("rollback", "publish", "promote")  # each skips the open round, and is its reason
 
+_UNFINISHED = (
+    "its link or the replicas were too slow to finish the upload. Boxes with that result in this "
+    "round: {box_count}; many suggest the replicas"
+)
 _REASONS = {
     # The coordinator's own findings.
     "revoked": "its credential was revoked",
@@ -32,7 +36,8 @@ _REASONS = {
     "canary": "it serves a canary, which is never trained",
     "nothing_new": "it had nothing new to teach, so it saved the bytes",
     "byte_budget": "its byte budget did not cover the upload",
-    "link_too_slow": "its link was too slow to finish the upload before the round closed",
+    "unfinished": _UNFINISHED,
+    "link_too_slow": _UNFINISHED,  # from a box that runs 0.2.0, which could not tell either
 }
 # By the note of a counted update, or the reason of a rejected one; see docs/variants.md.
 _REMARKS = {
@@ -106,8 +111,9 @@ def explain_decided_round(
         return False, f"No update was due: `mirabel {manifest.reason}` ended the round early."
     for reason, box_ids in (*corrections.items(), *manifest.absent.items()):
         if box_id in box_ids:
-            text = _REASONS.get(reason, f"the box reported the result {reason!r}")
-            return False, f"No update arrived: {text}."
+            text = _REASONS.get(reason, "the box reported the result {reason!r}")
+            box_count = len({*corrections.get(reason, ()), *manifest.absent.get(reason, ())})
+            return False, f"No update arrived: {text.format(reason=reason, box_count=box_count)}."
     if manifest.decided_at is None:
         return False, "No update arrived. The release that decided this round kept no reasons."
     return False, (

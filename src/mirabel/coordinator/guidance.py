@@ -2,7 +2,7 @@
 
 import asyncio
 import zlib
-from collections.abc import Iterable, Set
+from collections.abc import Iterable
 from itertools import islice
 
 import msgspec
@@ -16,12 +16,11 @@ from mirabel.learning.policy.early_commits import EarlyCommitRule
 from mirabel.learning.policy.policies import Policy
 from mirabel.scheduling.controller import TaskWeightController
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
-from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.scheduling.upload_timing import get_failover_s
 from mirabel.wire.boxes import Report
 from mirabel.wire.fleet import FleetSettings
 
-RELAYED_REPORT_COUNT_MAX = 8192  # in one heartbeat
+RELAYED_REPORT_COUNT_MAX = 1024  # in one heartbeat, which must beat its timeout on a lossy link
 # Pacing spreads a round's uploads so that they arrive at no more than these rates, which two
 # replicas sustain on one core each. A longer window costs the earliest boxes training time,
 # so each rate gives way at a fraction of the period. Small updates leave more slack.
@@ -121,12 +120,6 @@ class GuidanceService:
     def take_unsent_reports(self, peer_id: str) -> tuple[Report, ...]:
         unsent = self._unsent[peer_id]
         return tuple(map(unsent.pop, list(islice(unsent, RELAYED_REPORT_COUNT_MAX))))
-
-    def estimate_upload_time_s(self, uploader_ids: Set[str]) -> float:
-        """Return how long the other boxes need after an outage, to report and then to upload."""
-        interval_s = get_report_interval_s(self._fleet.round_period_s)
-        waiting_count = len(self._monitor.telemetry.boxes.keys() - uploader_ids)
-        return interval_s + max(interval_s, waiting_count / PACED_UPLOADS_PER_S)
 
     def compute_upload_lead_s(self, box_id: str) -> float:
         """Return how long before the round's end this box's upload should end."""

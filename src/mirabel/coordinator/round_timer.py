@@ -9,11 +9,13 @@ from mirabel.coordinator.health import is_close_overdue, select_closer
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import Head
-from mirabel.scheduling.upload_timing import get_grace_s
+from mirabel.scheduling.upload_timing import get_grace_limit_s, get_grace_s
 
 logger = logging.getLogger(__name__)
 
 GRACE_POLL_INTERVAL_S = 0.02
+# A grace period that brought more than this fraction of the round's updates is repeated.
+GRACE_GAIN_FRACTION_MIN = 0.01
 # Boxes that were uploading to a replica that fell silent need this long to reach another.
 BOX_FAILOVER_S = 3.0
 CHECK_INTERVAL_S = 0.25
@@ -27,6 +29,7 @@ class RoundTimer:
         self._node = node
         self._view = node.replica.view
         self._grace_s = get_grace_s(node.config.fleet.round_period_s)
+        self._grace_limit_s = get_grace_limit_s(node.config.fleet.round_period_s)
 
     async def close_rounds(self) -> None:
         """Close each round when it is due, forever."""
@@ -94,20 +97,32 @@ class RoundTimer:
         )
 
     async def _wait_for_uploads(self, head: Head) -> None:
-        """Return once no replica has an upload in flight, or when the grace period ends."""
-        deadline = asyncio.get_running_loop().time() + self._view.get_remaining_s() + self._grace_s
+        """Wait for a backlog that is draining, but only one grace period for stragglers."""
+        uploads = self._node.replica.uploads
+        count = len(uploads.list_entries(head.round))
+        while (remaining_s := self._view.get_remaining_s() + self._grace_limit_s) > 0:
+            if await self._wait_until_idle(head, min(self._grace_s, remaining_s)):
+                return
+            previous_count, count = count, len(uploads.list_entries(head.round))
+            if count - previous_count <= GRACE_GAIN_FRACTION_MIN * count:
+                return
+
+    async def _wait_until_idle(self, head: Head, duration_s: float) -> bool:
+        """Return true once no replica has an upload in flight, or false after `duration_s`."""
+        deadline = asyncio.get_running_loop().time() + duration_s
         while self._view.head is head and not self._is_fenced(head):
             timeout_s = deadline - asyncio.get_running_loop().time()
             if timeout_s <= 0:
-                return
+                return False
             probe = asyncio.create_task(self._has_uploads_in_flight())
             try:
                 await asyncio.wait([probe], timeout=timeout_s)
                 if not probe.done() or not probe.result():
-                    return
+                    return probe.done()
             finally:
                 probe.cancel()
             await asyncio.sleep(GRACE_POLL_INTERVAL_S)
+        return True
 
     async def _has_uploads_in_flight(self) -> bool:
         node = self._node

@@ -38,6 +38,11 @@ def get_grace_s(round_period_s: float) -> float:
     return min(GRACE_MAX_S, round_period_s / 2)
 
 
+def get_grace_limit_s(round_period_s: float) -> float:
+    """Return how long after a round's end its grace may last while receipts keep being issued."""
+    return scale_to_period(round_period_s, 0.25, get_grace_s(round_period_s), 20.0)
+
+
 class UploadPlanner:
     """Fits the upload's start to the slowest of the box's last uploads."""
 

@@ -103,7 +103,7 @@ class Report(Message, frozen=True, array_like=True):
     serving_s: NonNegativeFloat  # device time since boot
     training_s: NonNegativeFloat
     # The last round for which the box decided whether to upload, and a code for the result, such
-    # as "uploaded" or "link_too_slow". docs/box.md lists the codes.
+    # as "uploaded" or "unfinished". docs/box.md lists the codes.
     upload_round: NonNegativeInt = 0
     upload_result: Identifier | None = None
     serving_variant: NonNegativeInt = 0

@@ -39,8 +39,8 @@ KEEPALIVE_S = 240.0
 # After a failover, a client tries its first replica this often, to rebalance the load.
 REBALANCE_INTERVAL_S = 30.0
 TIMEOUT_FACTOR_MAX = 8
-# After a commit, a replica sends a download's head at once and queues its body. Reconnecting would
-# only lengthen that queue, so the first chunk gets this multiple of the timeout.
+# After a commit or a depot's start, downloads queue at a replica that has just answered. Leaving it
+# would only add handshakes, so the connection and the first chunk get this multiple of the timeout.
 QUEUED_DOWNLOAD_TIMEOUT_FACTOR = 5
 # A replica needs this long to notice a cut connection and record what it has received.
 RESUME_DELAY_S = 0.02
@@ -214,7 +214,10 @@ class CoordinatorClient:
                     attempts[url] = asyncio.create_task(run_attempt(url))
                 if url in attempts:
                     await self._wait_while_healthy(url, attempts[url], expected_s)
-                await asyncio.sleep(backoff_s)
+                # Thousands of boxes that probe twice a second would slow a replica's recovery.
+                factor = (time.monotonic() - self.upload_start_time_s) / self._base_timeout_s
+                factor = 1 if self.is_connected else min(max(factor, 1), TIMEOUT_FACTOR_MAX)
+                await asyncio.sleep(factor * backoff_s)
 
         starter = asyncio.create_task(start_attempts())
         try:
@@ -297,15 +300,15 @@ class CoordinatorClient:
         headers = {"Range": f"bytes={len(content)}-"} if content else {}
         # aiohttp 3.14 can leave its `sock_read` timer running after a large body. It then fails the
         # next request on that connection, so the timeout for a pause is kept here.
-        pause = asyncio.timeout(self._timeout_s)
+        queue_timeout_s = QUEUED_DOWNLOAD_TIMEOUT_FACTOR * self._base_timeout_s
+        pause = asyncio.timeout(max(queue_timeout_s, self._timeout_s))
 
-        def restart_timeout(factor: float = 1.0) -> None:
+        def restart_timeout() -> None:
             if not pause.expired():
-                pause.reschedule(asyncio.get_running_loop().time() + factor * self._timeout_s)
+                pause.reschedule(asyncio.get_running_loop().time() + self._timeout_s)
 
         try:
             async with pause, self._request("GET", url, headers, _NO_TIMEOUT) as response:
-                restart_timeout(QUEUED_DOWNLOAD_TIMEOUT_FACTOR)
                 if response.status != HTTPStatus.PARTIAL_CONTENT:
                     content.clear()
                 if len(content) + (response.content_length or 0) > bytes_max:

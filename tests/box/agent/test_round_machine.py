@@ -99,13 +99,19 @@ def test_upload_is_suspended_in_an_outage_and_resumes_if_the_round_is_still_open
     assert (type(effect), effect.upload) == (SendUpload, UPLOAD)
 
 
+def test_upload_continues_for_as_long_as_the_coordinators_may_extend_the_grace(machine):
+    start_upload(machine)
+    assert machine.accept_directive(create_directive(-20.0), 140.0) == []
+    assert machine.handle_timer(143.0) == [CancelUpload(UPLOAD)]
+
+
 def test_next_round_cancels_the_upload_and_a_slow_link_moves_the_stop_time(machine):
     lead_s = 120 - machine.get_job().stop_time_s
     start_upload(machine)
     effects = machine.accept_directive(create_directive(118.0, 6), 122.0)
     assert effects == [CancelUpload(UPLOAD), QueryUpload(UPLOAD)]
     machine.finish_upload(UPLOAD, UploadOutcome.TOO_LATE, 14.0)
-    assert machine.last_result.code == "link_too_slow"
+    assert machine.last_result.code == "unfinished"
     assert 240 - machine.get_job().stop_time_s > lead_s + 28
 
 

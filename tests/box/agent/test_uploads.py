@@ -107,6 +107,17 @@ async def test_byte_budget_skips_an_upload_and_keeps_downloads(box, fleet):
     assert not fleet.uploads
 
 
+@pytest.mark.parametrize(("remaining_s", "replica_count"), [(-10, 1), (-100, 3)])
+async def test_box_leaves_a_replica_only_when_its_round_outlasts_every_grace(
+    box, fleet, monkeypatch, remaining_s, replica_count
+):
+    monkeypatch.setattr("mirabel.box.agent.reporter.get_grace_limit_s", lambda _: 60.0)
+    fleet.set_remaining_s(remaining_s)
+    await box.boot()
+    await box.wait_for_requests("/v1/reports", 3)
+    assert sum("/v1/reports" in replica.paths for replica in fleet.replicas) == replica_count
+
+
 async def test_report_carries_lateness_and_the_software_version(box, fleet):
     await box.boot()
     box.state.late_count[0] = 7

@@ -79,6 +79,16 @@ async def test_the_reason_for_a_missed_round_stays_with_that_round(replica):
         assert expected in result.explanation
 
 
+async def test_unfinished_uploads_are_not_blamed_on_the_link_alone(replica):
+    await send_report(replica, "box-a", upload_round=1, upload_result="unfinished")
+    await send_report(replica, "box-b")
+    await replica.decide_round(1)
+    await send_report(replica, "box-b", upload_round=1, upload_result="unfinished")
+    text = (await asyncio.to_thread(replica.operator.explain_box, "box-b", 1)).explanation
+    assert "its link or the replicas" in text
+    assert "in this round: 2;" in text
+
+
 async def test_a_round_that_a_rollback_ended_blames_no_box(replica):
     await send_report(replica, "box-a")
     await asyncio.to_thread(replica.operator.roll_back, 1)

@@ -19,6 +19,7 @@ from mirabel.scheduling.report_timing import (
     ReportPlanner,
     get_report_interval_s,
 )
+from mirabel.scheduling.upload_timing import get_grace_limit_s
 from mirabel.security.credentials import read_credential
 from mirabel.wire.boxes import Directive, Report
 from mirabel.wire.client import RefusedError, UnavailableError
@@ -43,6 +44,7 @@ class Reporter:
         self._is_urgent = is_urgent
         period_s = context.config.fleet.round_period_s
         self._interval_s = get_report_interval_s(period_s)
+        self._overdue_s = get_grace_limit_s(period_s) + self._interval_s / 2
         self._planner = ReportPlanner(period_s)
         self._polls = PollPlanner(period_s, random.random)
         self._witnesses = WitnessStore(context.config.data_dir, context.disk)
@@ -85,7 +87,7 @@ class Reporter:
         self._failures.record_success()
         is_current = self._on_directive(directive)
         remaining_s = math.inf if directive.frozen else directive.remaining_s
-        if not is_current or remaining_s < -self._interval_s / 2:
+        if not is_current or remaining_s < -self._overdue_s:
             # The replica may be cut off from the others.
             client.fail_over_from(client.current_url)
         self._polls.record_reply(remaining_s, time.monotonic(), self._is_urgent())

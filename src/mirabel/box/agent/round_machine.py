@@ -19,12 +19,17 @@ from typing import NamedTuple
 from mirabel.box.agent.model_planner import ModelPlanner
 from mirabel.box.training.messages import Checkpoint, RoundKey, TrainingJob
 from mirabel.common.files import Bytes
-from mirabel.scheduling.upload_timing import GRACE_MAX_S, UploadPlanner, UploadSchedule
+from mirabel.scheduling.upload_timing import (
+    GRACE_MAX_S,
+    UploadPlanner,
+    UploadSchedule,
+    get_grace_limit_s,
+)
 from mirabel.wire.boxes import Directive, UploadStatus
 from mirabel.wire.client import Upload
 
-# How long after the round's end an upload continues: the coordinators' grace, and the reply.
-UPLOAD_GRACE_TIMEOUT_S = GRACE_MAX_S + 2.0
+# An upload continues this long after the coordinators can last have taken it, for the reply.
+RECEIPT_TIMEOUT_S = 2.0
 # A round that is shorter than this fraction of the period is an early commit.
 EARLY_ROUND_FRACTION = 0.75
 
@@ -71,7 +76,7 @@ class UploadOutcome(Enum):
 
     RECEIPT = "uploaded"
     REFUSED = "refused"
-    TOO_LATE = "link_too_slow"
+    TOO_LATE = "unfinished"  # the box cannot tell whether its link or the replicas were slow
     UNREACHABLE = "unreachable"
 
 
@@ -87,6 +92,7 @@ class RoundMachine:
     def __init__(self, round_period_s: float, models: ModelPlanner, stored: Upload | None) -> None:
         """`stored` is the update on disk, which an earlier agent may or may not have sent."""
         self._round_period_s = round_period_s
+        self._upload_timeout_s = get_grace_limit_s(round_period_s) + RECEIPT_TIMEOUT_S
         self._models = models
         self._planner = UploadPlanner(round_period_s)
         self._pending_upload = stored  # until the box knows whether it was accepted
@@ -168,10 +174,10 @@ class RoundMachine:
         self.wake_time_s = math.inf
         upload, directive = self._pending_upload, self._directive
         if upload is not None and self._phase is _Phase.SENDING:
-            if now_s >= self._end_time_s + UPLOAD_GRACE_TIMEOUT_S:
+            if now_s >= self._end_time_s + self._upload_timeout_s:
                 self._phase = _Phase.SUSPENDED
                 return [CancelUpload(upload)]
-            self.wake_time_s = self._end_time_s + UPLOAD_GRACE_TIMEOUT_S
+            self.wake_time_s = self._end_time_s + self._upload_timeout_s
         # A resume, or a new leader, may still give a frozen or overdue round a later end.
         elif directive is not None and not directive.frozen and now_s <= self._end_time_s:
             if self._phase is _Phase.TRAINING:
@@ -251,7 +257,7 @@ class RoundMachine:
             self._planner.record_checkpoint(now_s - stop_time_s, completed=completed)
 
     def _start_sending(self, upload: Upload) -> list[Effect]:
-        self._phase, self.wake_time_s = _Phase.SENDING, self._end_time_s + UPLOAD_GRACE_TIMEOUT_S
+        self._phase, self.wake_time_s = _Phase.SENDING, self._end_time_s + self._upload_timeout_s
         return [SendUpload(upload, self._planner.estimate_transfer_s(len(upload.payload)))]
 
     def _record_result(

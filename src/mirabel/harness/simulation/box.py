@@ -8,7 +8,7 @@ import numpy as np
 from mirabel.box.agent.model_planner import Fetch, ModelPlanner
 from mirabel.box.agent.reporter import REPORT_BYTES
 from mirabel.box.agent.round_machine import (
-    UPLOAD_GRACE_TIMEOUT_S,
+    RECEIPT_TIMEOUT_S,
     CancelUpload,
     Effect,
     RoundMachine,
@@ -50,7 +50,7 @@ from mirabel.learning.variants.selection import VariantSelector
 from mirabel.learning.variants.trials import TrialResult
 from mirabel.scheduling.demand import DemandReport
 from mirabel.scheduling.report_timing import PollPlanner, ReportPlanner, is_flush_due
-from mirabel.scheduling.upload_timing import get_grace_s
+from mirabel.scheduling.upload_timing import GRACE_MAX_S, get_grace_s
 from mirabel.wire.boxes import Directive, ModelPointer
 from mirabel.wire.client import Upload
 
@@ -339,7 +339,7 @@ class SimulatedBox:
         # The grace is only for an upload that began before the round's end.
         if self._link.find_online_time(start_s) < end_s:
             self._upload_end_s, sent = self._link.transfer_bytes(
-                "up", len(upload.payload), start_s, end_s + UPLOAD_GRACE_TIMEOUT_S
+                "up", len(upload.payload), start_s, end_s + GRACE_MAX_S + RECEIPT_TIMEOUT_S
             )
             coordinator_count = self._context.scenario.coordinator_count
             self._up_bytes += sent * (
