@@ -12,9 +12,11 @@ demo: setup
 	@$(BIN)/mirabel demo
 
 # Tests marked `cluster` depend on timing, so they get the machine to themselves.
+# They start hundreds of interpreters, which PYTHONDONTWRITEBYTECODE would make compile the source.
 test: setup .venv/.torch
 	@tools/install-test-programs.sh .tools
-	$(BIN)/pytest -q -m "not cluster" --numprocesses auto --maxprocesses 8
+	@$(BIN)/python -m compileall -q src tests/support
+	$(BIN)/pytest -q -m "not cluster" --numprocesses auto --maxprocesses 8 --dist worksteal
 	$(BIN)/pytest -q -m cluster
 
 # The oldest release of each dependency that pyproject.toml allows, under a wheel of this checkout.

@@ -1,10 +1,13 @@
 import gc
 import os
+import sys
 
 import pytest
 
 for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"):
     os.environ.setdefault(variable, "1")
+# No test trusts a public authority, and aiohttp parses them on import, for 60 ms in each process.
+os.environ["SSL_CERT_FILE"] = os.devnull
 
 
 def pytest_collection_finish():
@@ -12,6 +15,16 @@ def pytest_collection_finish():
     event loop for longer than the shortest timeouts in the tests."""
     gc.collect()
     gc.freeze()
+    gc.set_threshold(20_000, 20, 20)
+
+
+@pytest.fixture(autouse=True)
+def reset_torch_thread_count():
+    """Serving with PyTorch raises it for the process. Its threads then spin against the other
+    workers, which makes every later training step ten times slower."""
+    yield
+    if torch := sys.modules.get("torch"):
+        torch.set_num_threads(1)
 
 
 def _fail_skip_in_ci(report):

@@ -15,6 +15,8 @@ RULES_PATH = Path(__file__).parents[3] / "deploy" / "alerts.yml"
 UP = 'up{job="mirabel-coordinator",instance="%s"}'
 READY = 'mirabel_coordinator_ready{instance="%s"}'
 THREE_REPLICAS = {UP % name: "1+0" for name in "abc"} | {READY % name: "1+0" for name in "abc"}
+# MirabelFrozen takes 6 h to fire, so in the shorter cases it must not even be pending.
+FIRING, PENDING = 'ALERTS{alertstate="firing"}', 'ALERTS{alertname="MirabelFrozen"}'
 
 # Each value is "start+increment per minute".
 HEALTHY = THREE_REPLICAS | {
@@ -56,7 +58,7 @@ FAULTS = {
     "MirabelRefusalsHigh": {'mirabel_fleet_refused_total{task="a"}': "0+30"},
     "MirabelErrorHigh": {'mirabel_fleet_wrong_total{task="a"}': "0+40"},
     "MirabelVersionLag": {'mirabel_fleet_version_lag_boxes{lag="3+"}': "20+0"},
-    "MirabelBoxesWentSilent": {'mirabel_fleet_boxes{state="reporting"}': "100+0x365 40+0"},
+    "MirabelBoxesWentSilent": {'mirabel_fleet_boxes{state="reporting"}': "100+0x35 40+0"},
     "MirabelBoxLabelsUnmatched": {'mirabel_box_labels_total{result="unknown"}': "0+60"},
     "MirabelBoxLate": {'mirabel_box_late_requests_total{cause="stalled"}': "0+1"},
     "MirabelBoxHasNoModel": {'mirabel_box_refused_requests_total{reason="no_model"}': "0+9"},
@@ -109,8 +111,8 @@ def test_each_rule_fires_on_its_fault_and_on_no_other(tmp_path):
             ],
             "promql_expr_test": [
                 {
-                    "expr": 'group by (alertname) (ALERTS{alertstate="firing"})',
-                    "eval_time": "370m",
+                    "expr": f"group by (alertname) ({alerts})",
+                    "eval_time": f"{minutes}m",
                     "exp_samples": [
                         {"labels": f'{{alertname="{name}"}}', "value": 1}
                         for name in filter(None, names.split("|"))
@@ -119,6 +121,9 @@ def test_each_rule_fires_on_its_fault_and_on_no_other(tmp_path):
             ],
         }
         for names, changes in FAULTS.items()
+        for minutes, alerts in [
+            (370, FIRING) if names == "MirabelFrozen" else (40, f"{FIRING} or {PENDING}")
+        ]
     ]
     path = tmp_path / "tests.json"
     path.write_text(json.dumps({"rule_files": [str(RULES_PATH)], "tests": tests}))
