@@ -185,3 +185,11 @@ The metered runs had these faults:
 | Partition | 513 |
 | Clock skew: coordinator, box, trainer | 105, 69, 26 |
 | `bad_update`, `cpu_shortage`, `offline`, `report_delay`, `slow_link`, `throttle`, `upload_flood` | 200 each |
+
+## Notes on seeds 7000-7199 and 500-539
+
+- A host that stops a vCPU for longer than a box's slack breaks P1; see [scheduling](../docs/scheduling.md). The benchmark prints each
+  run's stolen time per vCPU. It was 0.8 to 27 s in the 27 runs, 22 s in the one with 108 late requests, and 19 s in the one
+  that missed the limit of 15 s for a round.
+- The native failure is seed 531, in which throttled boxes resume from a pause in a surge. Only 0.4 s was stolen.
+- Two runs broke the rule against a collapse of throughput, for one window each.

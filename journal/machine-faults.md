@@ -63,3 +63,11 @@ pages for 50-76 ms without rescheduling. The harness now copies without readahea
 In seed 319, three boxes resumed from a pause on two cores. Each refused its backlog for
 `SCHED_RR`'s whole 100 ms time slice, and two other boxes stalled for 92-96 ms. A server now yields
 every 5 ms. The seed failed two runs of two before that change, and passed two of two after it.
+
+## The run on five machines, in short
+
+The run used three coordinator machines, one machine of 8 boxes and one for the load, with TLS and
+5 s rounds. It had power losses on one coordinator, on all of them and on the boxes, a disk capped at
+40 IOPS, one-way and two-way partitions, clocks an hour off and a replaced machine. All 75 committed
+versions and 513 receipts survived. **P1 did not hold:** 4 of 262,044 answers reached the client after
+150-157 ms. The boxes logged no stall, and the record cannot tell whether the network was the cause.

@@ -77,3 +77,34 @@ product overflows. That branch has run only on an emulated CPU.
 
 On the worked example's 1,000 frames, INT8 changed the three tasks' accuracy from 100, 75.4 and 98.6%
 to 100, 72.9 and 97.2%. That loss, and ranges that go stale in a drift, are why it was off by default.
+
+## The costs of ResNet-18 in full
+
+ResNet-18 on one core of a shared AMD EPYC virtual machine, in ms per row at batches of 1, 4 and 8. Each figure is the worse median
+of two runs of `taskset -c 0 python benchmarks/models/runtimes.py`:
+
+| Runtime | 96 px | 224 px | Error of the features | CPU time to prepare a version, 96 and 224 px |
+| --- | --- | --- | --- | --- |
+| PyTorch | 27.2, 11.7, 8.5 | 57.7, 33.4, 27.8 | | |
+| ONNX Runtime | 6.6, 5.6, 5.2 | 23.5, 24.5, 24.7 | 1e-6 | 84 and 166 ms |
+| ONNX Runtime, INT8 | 2.2, 1.6, 1.6 | 8.0, 7.2, 7.3 | 0.06 | 140 and 241 ms |
+
+Preparing a version delays the serving thread by at most 8 ms at a time. A server with the INT8 model
+at 96 px, on that core (`python -m benchmarks.models.swaps`, three runs of 20 s):
+
+| Frames per second | From announcing a version to serving it | Refused | Late |
+| --- | --- | --- | --- |
+| 0 | 0.15 s | | |
+| 250 | 0.9 to 1.5 s, at most 2.4 | None | None |
+| 800, an overload | 2.0 to 2.3 s, at most 2.5 | 27-33%; 23-34% without swaps | 0 to 25 of 16,000; 0 to 30 without swaps |
+
+With that model at 224 px and 1,000 validation frames, on four cores of the same kind
+(`python benchmarks/models/gate.py`, the range of two runs with two repeats):
+
+| What | Measured |
+| --- | --- |
+| The gate, for one candidate, in float32 | 8.3 to 15.6 s, which is 0.84 to 1.21 times one pass of the runtime |
+| The same in INT8 | 2.8 to 5.8 s, or 1.17 to 1.39 passes |
+| From a round's deadline to its commit, with 8 updates of scales, in INT8 | 3.2 to 7.0 s |
+| From a replica's start until it is ready | 4.7 s |
+| A replica's peak memory through those rounds | 0.83 GB |

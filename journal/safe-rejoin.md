@@ -129,3 +129,37 @@ So the first schedule showed only that replicas come back: the dangerous combina
   changes its protobuf library and no longer loads `.snap` files, and the replica reads the log's records.
 - If one replica dies while another is being replaced, the third has no quorum until one returns. That is
   two faults of three.
+
+## Random faults and a rolling upgrade, with confirmed results
+
+### Random faults
+
+`benchmarks.membership.random_faults` injects faults in real replicas while clients increment a counter.
+It fails if a read goes back, a value is acknowledged twice, no write succeeds within 15 s of the last
+fault, or a replica has not rejoined 30 s later. No seed below failed. Together they had 1,298 kills, 188
+old disks, 175 empty disks, 161 damaged files, 58 hung disks, 31 compactions, 126 kills during another's
+restart, 43 crashes inside a replacement and 37,207 acknowledged writes.
+
+| `python -m benchmarks.membership.random_faults` | etcd | Longest time to resume |
+| --- | --- | --- |
+| `--seeds 10 --first-seed 1000` | 3.4.23 | 6.6 s |
+| `--seeds 10 --first-seed 2000 --progress-dir` | 3.4.23 | 2.1 s |
+| `--seeds 10 --first-seed 3000 --replicas 5` | 3.4.23 | 4.1 s |
+| `--seeds 10 --first-seed 4000 --replicas 5 --progress-dir` | 3.4.23 | 2.3 s |
+| `--seeds 5 --first-seed 5000` | 3.5.30 | 3.6 s |
+| `--seeds 5 --first-seed 6000 --progress-dir` | 3.5.30 | 2.1 s |
+
+The first four ran side by side on eight vCPUs, and the last two on three.
+
+### A rolling upgrade
+
+`python -m benchmarks.membership.rolling_upgrade --old-source DIR` starts three TLS replicas and six boxes
+with release 0.2.0, whose `src` is `DIR`. It upgrades them one by one under 120 requests/s with labels,
+and checks the promises. In three runs on three vCPUs, one of them with `--boxes-first`, all 453 receipts
+and 77 commits survived, and no admitted request of the 38,835 was late or lost. A replica was ready
+again within 2.7 s.
+
+A box does not serve while it restarts: 154 to 178 requests a run could not connect. One to four a run
+crossed the close of their connection, after the box had stopped admitting, and got no reply.
+
+Replicas of release 0.1.0 must be upgraded to 0.2.0 first, or all at once.

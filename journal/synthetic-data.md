@@ -57,3 +57,24 @@ Errors are per cent, for stop crowding / door counting / road hazards.
 ## Changes since the freeze
 
 None.
+
+## Error rates by drift, with the present version 1
+
+Error rates of the reference model at severity 1, in per cent for the three tasks. Chance is
+80 / 80 / 83 on synthetic data and 90 / 60 / 70 on Fashion-MNIST. "Random features" and "new heads"
+fit only the heads, on an untrained backbone and on version 1's.
+
+| data | drift | random features | version 1 | new heads | whole model retrained |
+| --- | --- | --- | --- | --- | --- |
+| synthetic | none | 53 / 58 / 45 | 10 / 6 / 6 | 10 / 5 / 6 | 9 / 5 / 6 |
+| synthetic | rain | 60 / 65 / 63 | 72 / 79 / 55 | 54 / 60 / 33 | 17 / 8 / 6 |
+| synthetic | night | 56 / 62 / 58 | 79 / 80 / 75 | 52 / 54 / 20 | 13 / 10 / 6 |
+| synthetic | crowd | 57 / 66 / 61 | 76 / 79 / 72 | 57 / 63 / 36 | 14 / 14 / 6 |
+| Fashion-MNIST | none | 23 / 19 / 13 | 12 / 9 / 6 | 12 / 9 / 6 | 12 / 8 / 6 |
+| Fashion-MNIST | rain | 45 / 32 / 28 | 80 / 58 / 70 | 51 / 32 / 32 | 18 / 14 / 10 |
+| Fashion-MNIST | night | 34 / 29 / 19 | 86 / 68 / 79 | 29 / 22 / 17 | 16 / 12 / 8 |
+| Fashion-MNIST | crowd | 40 / 28 / 26 | 68 / 48 / 54 | 38 / 27 / 24 | 17 / 13 / 8 |
+
+```sh
+python benchmarks/policies/data_properties.py [--dataset fashion-mnist.npz]
+```

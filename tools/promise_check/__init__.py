@@ -2,5 +2,5 @@
 
 It drives real clusters through the command line, signals and HTTP, records what its clients sent
 and received, and checks that record. Only `convnet.py`, which is a user's model, imports `mirabel`.
-docs/promises.md has more.
+README.md has more.
 """

@@ -2,7 +2,7 @@
 
 To confirm a result, each replica reads the same keys at the same revision from its own member, and
 saves the end of its log. So a confirmed result is in a majority of the databases, and each of those
-replicas will notice if its log loses the entry. docs/replicas.md has the safety argument.
+replicas will notice if its log loses the entry. README.md has the safety argument.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""Decide when and how a stopped etcd member may start. docs/replicas.md has the safety argument.
+"""Decide when and how a stopped etcd member may start. README.md has the safety argument.
 
 Raft assumes that a member remembers every vote and acknowledgement, and a disk can break that.
 
