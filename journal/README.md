@@ -1,0 +1,102 @@
+# Journal
+
+Each entry records one design decision: the problem, every option that was tried with its numbers, and the
+choice. An entry describes the code of its day. The [manual](../README.md#documentation) describes today's.
+
+## Serving
+
+- [Admission and the just-enough reservation](serving-scheduler.md)
+- [One serving core, and a box that is short of CPU time](serving-core.md)
+- [A scheduler that forgets, and images that are decoded after admission](short-memory.md)
+- [Buying training time with refusals](refusal-budget.md)
+- [Why a real-time server still stalls](stalls.md)
+- [The server's request path, and 1,000 servers on 32 cores](serving-request-path.md)
+- [Bounding the work that a body causes](untrusted-bodies.md)
+- [JPEG and PNG requests](encoded-images.md)
+- [Serving ResNet-18 on one core](resnet-serving.md)
+
+## Models and data
+
+- [Serving a user's PyTorch model](model-runtime.md)
+- [What is served is the named weights](served-weights.md)
+- [INT8 by default, where it pays](int8-by-default.md)
+- [Version 1, and tasks that are not classifications](version-1-and-task-kinds.md)
+- [When a model needs `--force`](model-quality.md)
+- [A label means one thing](reading-labels.md)
+
+## Learning
+
+- [The optimiser on the box](local-optimizer.md)
+- [From the average to the next version](server-step.md)
+- [How much each update counts](aggregation-weights.md)
+- [Training only scales, shifts and heads](scales.md)
+- [Adaptation between commits](adaptation.md)
+- [A drift on boxes with few labels and idle compute](quiet-boxes.md)
+- [Early commits](early-commits.md)
+- [Variants inside a version](variants.md)
+- [The task weight controller](controller.md)
+- [Quantised updates and deltas](update-codec.md)
+
+## The box
+
+- [The agent and the trainer](box-processes.md)
+- [One agent and one trainer for the real and the simulated box](box-state-machines.md)
+- [Never serving an older version](box-boot-rule.md)
+- [A box that hangs, cannot write its floor, or has no clock](box-recovery.md)
+- [A box's memory](box-memory.md)
+- [The label path](label-path.md)
+- [Frames on disk for late labels](stored-frames.md)
+- [Reports, upload timing and retries](cellular-transfers.md)
+- [Variants within 400 kB a round](variant-downloads.md)
+
+## Rounds and storage
+
+- [The round protocol and recovery](round-protocol.md)
+- [Receipts after an fsync, or from memory](receipts-after-fsync.md)
+- [A register of receipts](receipt-register.md)
+- [The upload data path](upload-data-path.md)
+- [6,000 boxes on slow links, and what a replica does when it is overloaded](slow-uplinks.md)
+- [Summing updates as they arrive](running-sums.md)
+- [No input may stop the rounds](commands-and-closes.md)
+- [Variants in the head, and 90 days of manifests](versions-and-history.md)
+- [Versions share their base weights](shared-base-weights.md)
+- [Flat memory on a coordinator](coordinator-memory.md)
+
+## Replicas
+
+- [Choosing the coordinator leader](leader-election.md)
+- [Restarting from an old, empty or damaged disk](safe-rejoin.md)
+- [Believing etcd only where a majority agrees](confirmed-results.md)
+- [Replicas that answer heartbeats and cannot work](coordinator-health.md)
+- [A round's deadline after every replica restarts](deadline-after-restart.md)
+- [The dashboard and the report](dashboard.md)
+
+## Test tools
+
+- [Starting 1,000 boxes on one machine](local-launcher.md)
+- [The load generator](load-generator.md)
+- [Injecting faults on one machine](fault-injection.md)
+- [Checkers that are sound and can fail](promise-checkers.md)
+- [The history format and the streaming check](history-format.md)
+- [The simulator](simulator.md)
+- [Synthetic scenes and drifts](synthetic-data.md)
+- [A workload of photographs](photograph-workload.md)
+
+## Comparisons
+
+- [Making the learning measure sound](measure.md)
+- [Tuning the oracle and the baselines](baseline-tuning.md)
+- [What each part of `dpp` gains by itself](learning-ablation.md)
+- [The main job against the ordinary stack](photograph-benchmark.md)
+
+## Runs and reviews
+
+- [Fitting 1,000 boxes on 32 cores](full-size-runs.md)
+- [Faults on separate machines, and what the chaos runs found](machine-faults.md)
+- [An independent check of the promises](independent-promise-check.md)
+- [First use, and inputs that nothing was tuned to](first-use-review.md)
+- [The acceptance runs for v0.1.0](first-release.md)
+- [The serving figures of release 0.2.0](serving-figures-0.2.0.md)
+- [The known faults of 0.1.0](known-faults.md)
+- [The known faults of 0.2.0](known-faults-0.2.0.md)
+- [The coordinators' figures of 0.1.0](coordinator-figures-0.1.0.md)
