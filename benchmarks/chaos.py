@@ -6,7 +6,7 @@ Each run has its own cores. Odd seeds use TLS, every other pair of seeds has the
 every fifth seed has five coordinators. With `--damage`, a run lasts 60 s and three of one
 coordinator's files are damaged, each while a peer lags.
 A round must be decided within 15 s of the end of a fault.
-Each result has the CPU time that a hypervisor stole, which excuses nothing but explains lateness.
+Each result has the CPU time that a hypervisor stole, which exempts nothing but explains lateness.
 Only the directories of failed runs are kept. `runs.jsonl` has one line per seed; to combine several
 machines, concatenate those files and pass the result to `--report`.
 """

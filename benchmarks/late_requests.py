@@ -4,7 +4,7 @@
     python benchmarks/late_requests.py explain RESULTS PART... > late.csv
 
 A stall is a time in which a process of the highest priority on one vCPU did not run. RESULTS is the
-output of `mirabel merge`, whose faults excuse the requests of a killed box.
+output of `mirabel merge`, whose faults exempt the requests of a killed box.
 """
 
 import argparse
@@ -20,7 +20,7 @@ import msgspec
 import numpy as np
 import psutil
 
-from mirabel.harness.checks.excuses import NO_CAUSE, Excuses
+from mirabel.harness.checks.exemptions import NO_CAUSE, Exemptions
 from mirabel.harness.history.events import Injection, read_events
 from mirabel.harness.history.requests import Outcome, classify_outcomes, list_request_files
 from mirabel.harness.history.run import get_history_directory, read_run_info
@@ -57,14 +57,14 @@ def select_cause(overrun_ms, send_lag_ms, stall_ms):
     return "sent_late" if send_lag_ms >= max(overrun_ms, DELAY_MS_MIN) else "unexplained"
 
 
-def explain_part(directory, run, excuses):
+def explain_part(directory, run, exemptions):
     part_file = get_history_directory(directory) / PART_FILE_NAME
     start_time = msgspec.json.decode(part_file.read_bytes(), type=Part).start_time
     stalls = np.fromfile(directory / "stalls.txt", sep=" ").reshape(-1, 4)
     for file in list_request_files(directory):
         for block in file.read_blocks():
             missed = block[classify_outcomes(block, run.deadline_ms) >= Outcome.LATE]
-            for request in missed[excuses.find_causes(missed) == NO_CAUSE]:
+            for request in missed[exemptions.find_causes(missed) == NO_CAUSE]:
                 time_s, latency_ms = request["scheduled_us"] / 1e6, request["latency_us"] / 1000
                 due_at, lag_ms = start_time + time_s, request["send_lag_us"] / 1000
                 stall_ms = measure_stall_ms(stalls, due_at, due_at + latency_ms / 1000)
@@ -92,8 +92,8 @@ def main():
             multiprocessing.Process(target=record_core_stalls, args=(core,)).start()
         return
     run = read_run_info(options.results)
-    excuses = Excuses(run, read_events(options.results).get_events(Injection))
-    rows = [row for directory in options.parts for row in explain_part(directory, run, excuses)]
+    exemptions = Exemptions(run, read_events(options.results).get_events(Injection))
+    rows = [row for directory in options.parts for row in explain_part(directory, run, exemptions)]
     csv.writer(sys.stdout, lineterminator="\n").writerows([COLUMNS.split(), *rows])
     print(dict(Counter(row[-1] for row in rows)), file=sys.stderr)
 

@@ -20,40 +20,15 @@ sys.path.append(str(Path(__file__).parents[2] / "examples" / "resnet18"))
 
 import msgspec
 import numpy as np
-import psutil
 
 import mirabel
+from benchmarks.serving.bare_server import start_server
 from benchmarks.serving.frame_load import FrameLoad
-from mirabel.box.config import BoxConfig, DeviceSettings
-from mirabel.box.hooks import BoxHooks
-from mirabel.box.serving.server import create_listener, run_server
-from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.models import get_base_path
 from mirabel.common.files import compute_digest
-from mirabel.common.processes import fork_process
 from mirabel.learning.fitting.anchoring import anchor_model
 from mirabel.learning.model.base_weights import split_model
 from mirabel.learning.policy.policies import get_policy
-from mirabel.wire.fleet import FleetSettings
-
-
-def start_server(model, directory, core):
-    config = BoxConfig(
-        id="box",
-        data_dir=directory,
-        port=0,
-        coordinator_urls=("unused",),
-        credential_file=Path("unused"),
-        device=DeviceSettings("native"),
-        fleet=FleetSettings(fleet_id="benchmark", model=model.spec),
-    )
-    shared_state, listener = SharedState(model), create_listener(config)
-
-    def serve_requests():
-        os.sched_setaffinity(0, {core})
-        run_server(config, model, shared_state, BoxHooks(), listener)
-
-    return psutil.Process(fork_process(serve_requests)), listener.getsockname()[1], shared_state
 
 
 def swap_model(shared_state, path):

@@ -30,16 +30,12 @@ import numpy as np
 import psutil
 from PIL import Image
 
-from mirabel.box.config import BoxConfig
-from mirabel.box.hooks import BoxHooks
-from mirabel.box.serving.server import create_listener, run_server
-from mirabel.box.shared_state import SharedState
+from benchmarks.serving.bare_server import start_server
 from mirabel.common.processes import fork_process, raise_open_file_limit
 from mirabel.harness.load.client import Endpoint, HttpClient
 from mirabel.learning.model.model import load_model
 from mirabel.learning.model.model_files import decode_description
 from mirabel.learning.model.spec import ModelSpec, TaskSpec
-from mirabel.wire.fleet import FleetSettings
 
 DEADLINE_S = 0.15
 WARM_UP_S = 2
@@ -76,12 +72,8 @@ def encode_request(input_name, size):
     return head % (len(text) + len(binary), len(text)) + text + binary
 
 
-def run_on_core(core, function):
+def run_trainer(core):
     os.sched_setaffinity(0, {core})
-    function()
-
-
-def run_trainer():
     os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     source = np.ones(8 << 20, np.uint8)
     while True:
@@ -120,18 +112,8 @@ class Server:
         self.model_file = arguments.model_file or directory / "model.safetensors"
         if not arguments.model_file:
             self.model_file.write_bytes(model.serialize(model.initialize_weights(1)))
-        config = BoxConfig(
-            id="box",
-            data_dir=directory,
-            port=0,
-            coordinator_urls=("unused",),
-            credential_file=Path("unused"),
-            fleet=FleetSettings(fleet_id="benchmark", model=model.spec),
-        )
-        self.state, listener = SharedState(model), create_listener(config)
-        self.endpoint = Endpoint(socket.AF_INET, listener.getsockname())
-        serve = functools.partial(run_server, config, model, self.state, BoxHooks(), listener)
-        self.pid = fork_process(functools.partial(run_on_core, core, serve))
+        process, port, self.state = start_server(model, directory, core)
+        self.pid, self.endpoint = process.pid, Endpoint(socket.AF_INET, ("127.0.0.1", port))
         if arguments.drift:
             self.state.has_drift[0] = 1
         self.swap_model()
@@ -139,7 +121,7 @@ class Server:
             if os.waitpid(self.pid, os.WNOHANG)[0]:
                 sys.exit("the server has exited")
             time.sleep(0.1)
-        self.trainer_pid = fork_process(functools.partial(run_on_core, core, run_trainer))
+        self.trainer_pid = fork_process(functools.partial(run_trainer, core))
 
     def swap_model(self):
         self.state.announce_model(self.state.get_serving_version() + 1, self.model_file)

@@ -100,7 +100,7 @@ def test_no_process_survives_a_killed_runner_even_if_it_is_paused(tmp_path):
     wait_until(lambda: not any(map(is_running, descendants)))
 
 
-def test_parts_merge_and_only_a_declared_crash_is_excused(tmp_path):
+def test_parts_merge_and_only_a_declared_crash_is_exempt(tmp_path):
     traffic = {"label_fraction": 1, "label_delay_s": 0}
     scenario = create_scenario(
         duration_s=5, box_count=2, coordinator_count=1, round_period_s=4, traffic=traffic

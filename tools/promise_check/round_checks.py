@@ -90,12 +90,12 @@ def check_replicas(history: History, exports: dict[int, Export], result: Result)
         views = list(group)
         if any(disclosed_version < view.version in restored_versions for view in views):
             disclosed_digests = []
-        excused = [
+        exempt = [
             node for node, start_s, end_s in repairs if disclosed_s < start_s < sent_s < end_s
         ]
         for digest in disclosed_digests:
             lacking = [v.node_id for v in views if digest not in v.stored_digests]
-            lacking = [node_id for node_id in lacking if node_id not in excused]
+            lacking = [node_id for node_id in lacking if node_id not in exempt]
             if len(lacking) > history.replica_count // 2:
                 text = f"at {sent_s:.3f} s, {lacking} lack {digest} of version {disclosed_version}"
                 result.add_violation("P2 not_on_majority", text)

@@ -54,7 +54,7 @@ def get_deadline_s(request: Inference) -> float:
     return min(request.timeout_s, DEADLINE_S) if shortened else DEADLINE_S
 
 
-def is_excused(request: Inference, outages: list[Fault]) -> bool:
+def is_exempt(request: Inference, outages: list[Fault]) -> bool:
     end_s = min(request.received_s, request.sent_s + get_deadline_s(request))
     for fault in outages:
         if fault.kind == "terminate":
@@ -87,8 +87,8 @@ def check_deadlines(history: History, exports: dict[int, Export], result: Result
             excess_s = request.latency_s - get_deadline_s(request)
             if request.status not in (NO_REPLY, 504) and excess_s <= 0:
                 counts[{200: "answered", 503: "refused"}.get(request.status, "400 or 404")] += 1
-            elif is_excused(request, outages):
-                counts["excused"] += 1
+            elif is_exempt(request, outages):
+                counts["exempt"] += 1
             elif request.status == NO_REPLY:
                 result.add_violation("P1 lost", describe_request(request))
             else:

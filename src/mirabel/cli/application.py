@@ -20,9 +20,9 @@ from mirabel.common.text import escape_control_characters
 
 def _print_version(requested: bool) -> None:
     if requested:
-        from importlib.metadata import version
+        from mirabel import __version__
 
-        print("mirabel", version("mirabel"))
+        print("mirabel", __version__)
         raise typer.Exit
 
 

@@ -39,9 +39,9 @@ def list_child_pids(pid: int) -> list[int]:
     return sorted(children)
 
 
-def exit_with_parent(parent_pid: int, signal_number: int = signal.SIGKILL) -> None:
-    """Have the kernel send `signal_number` when the thread that created this process exits."""
-    _call_prctl(_PR_SET_PDEATHSIG, int(signal_number))
+def exit_with_parent(parent_pid: int) -> None:
+    """Have the kernel send SIGKILL when the thread that created this process exits."""
+    _call_prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     if os.getppid() != parent_pid:
         os._exit(1)
 

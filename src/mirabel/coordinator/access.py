@@ -65,8 +65,8 @@ class AccessControl:
         entry = await self._store.read_key(get_generation_key(role, name))
         return entry.revision if entry else 0
 
-    async def read_generation(self, name: str, role: Role = "box") -> int:
-        entry = await self._store.read_key(get_generation_key(role, name))
+    async def read_generation(self, box_id: str) -> int:
+        entry = await self._store.read_key(get_generation_key("box", box_id))
         return int(entry.value) if entry else 0
 
     async def enroll(

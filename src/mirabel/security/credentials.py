@@ -46,14 +46,14 @@ def generate_secret() -> bytes:
 
 
 def read_secret(path: Path) -> bytes:
-    text = _read_text(path).lower()
+    text = read_key_file(path).lower()
     if not _SECRET_PATTERN.fullmatch(text):
         raise InputError(f"{path}: expected one key of 64 hexadecimal digits per line")
     return text.encode()
 
 
 def read_credential(path: Path) -> str:
-    credential = _read_text(path)
+    credential = read_key_file(path)
     if not _CREDENTIAL_PATTERN.fullmatch(credential):
         raise InputError(f"{path}: expected a credential, v1.ROLE.NAME.GENERATION.SIGNATURE")
     return credential
@@ -99,7 +99,7 @@ def _compute_signature(key: bytes, claims: str) -> str:
     return hmac.digest(key, claims.encode(), "sha256")[:16].hex()
 
 
-def _read_text(path: Path) -> str:
+def read_key_file(path: Path) -> str:
     try:
         return path.read_text(encoding="utf-8-sig", errors="replace").strip()
     except OSError as error:

@@ -5,6 +5,7 @@ import secrets
 from pathlib import Path
 
 from mirabel.common.errors import InputError
+from mirabel.security.credentials import read_key_file
 
 _TOKEN_PATTERN = re.compile(r"[!-~]{16,256}")
 
@@ -15,10 +16,7 @@ def generate_label_credential() -> bytes:
 
 
 def read_label_credential(path: Path) -> str:
-    try:
-        token = path.read_text(encoding="utf-8-sig", errors="replace").strip()
-    except OSError as error:
-        raise InputError(f"{path}: {error.strerror}") from None
+    token = read_key_file(path)
     if not _TOKEN_PATTERN.fullmatch(token):
         raise InputError(f"{path}: expected one token of 16 to 256 printable ASCII characters")
     return token

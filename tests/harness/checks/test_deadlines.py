@@ -62,7 +62,7 @@ def test_miss_that_overlaps_a_fault_of_its_box_is_published_by_cause(history, ki
         ("surge", "box", 15, LATE),
     ],
 )
-def test_nothing_else_is_excused(history, kind, target, time_s, fields):
+def test_nothing_else_is_exempt(history, kind, target, time_s, fields):
     history.add_injection(kind, 10, 20, target=target)
     history.add_requests(time_s, **fields)
     assert sum(history.count_violations("P1").values()) == 1

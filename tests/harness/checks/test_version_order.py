@@ -22,7 +22,7 @@ def test_order_uses_the_actual_send_time(history):
     assert history.count_violations("P3") == {"version_decreased": 1}
 
 
-def test_a_restart_does_not_excuse_an_older_version(history):
+def test_a_restart_does_not_exempt_an_older_version(history):
     history.add_injection("crash", 2, 4, disk="old")
     history.add_requests([1, 5], version=[2, 1])
     assert history.count_violations("P3") == {"version_decreased": 1}

@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import importlib.metadata
 import logging
 import random
 import signal
@@ -10,6 +9,7 @@ import ssl
 import time
 from collections import Counter
 
+from mirabel import __version__
 from mirabel.box.agent.byte_budget import ByteBudget
 from mirabel.box.agent.concurrency import DiskThread
 from mirabel.box.agent.context import AgentContext
@@ -39,8 +39,6 @@ from mirabel.wire.client import create_session, order_replicas
 from mirabel.wire.fleet import compute_settings_checksums
 
 logger = logging.getLogger(__name__)
-
-SOFTWARE_VERSION = importlib.metadata.version("mirabel")
 
 
 class Agent:
@@ -141,7 +139,7 @@ class Agent:
             late_count=state.late_count[0],
             model_labelled=model_labelled,
             model_wrong=model_wrong,
-            software_version=SOFTWARE_VERSION,
+            software_version=__version__,
             settings_checksums=self._settings_checksums,
             model_format=NEWEST_FORMAT,
             has_version_floor=self._context.config.version_floor_file is not None,

@@ -148,7 +148,6 @@ def run_coordinator_node(
 ) -> None:
     """Run one coordinator replica, with its etcd member, until SIGINT or SIGTERM."""
     from mirabel.common.logs import configure_logging
-    from mirabel.common.processes import raise_open_file_limit
     from mirabel.common.toml_files import read_toml
     from mirabel.coordinator.config import CoordinatorConfig
     from mirabel.coordinator.consensus.membership import bootstrap_replica
@@ -156,7 +155,6 @@ def run_coordinator_node(
 
     config = read_toml(config_file, CoordinatorConfig)
     configure_logging(config.id, config.log_level)
-    raise_open_file_limit()
     if bootstrap:
         bootstrap_replica(config)
     run_coordinator(config)

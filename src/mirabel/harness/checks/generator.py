@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from mirabel.harness.checks.excuses import FIRST_SLOWDOWN_CAUSE, Excuses
+from mirabel.harness.checks.exemptions import FIRST_SLOWDOWN_CAUSE, Exemptions
 from mirabel.harness.checks.findings import Finding, ViolationCounter, collect_violations
 from mirabel.harness.history.events import EventLog, Injection
 from mirabel.harness.history.histogram import DurationHistogram
@@ -17,13 +17,13 @@ LAG_P99_DEADLINE_FRACTION = 0.2
 class GeneratorChecker:
     def __init__(self, run: RunInfo, events: EventLog) -> None:
         self._run = run
-        self._excuses = Excuses(run, events.get_events(Injection))
+        self._exemptions = Exemptions(run, events.get_events(Injection))
         self._overdue = ViolationCounter("load", "sent_after_deadline")
         self.lags = DurationHistogram()
 
     def observe_requests(self, requests: Requests) -> None:
         # A dead or paused box blocks its connections, which is not the generator's lag.
-        measured = self._excuses.find_causes(requests) >= FIRST_SLOWDOWN_CAUSE
+        measured = self._exemptions.find_causes(requests) >= FIRST_SLOWDOWN_CAUSE
         lags_us = requests["send_lag_us"]
         self.lags.add_durations(lags_us[measured])
         self._overdue.add_requests(requests, measured & (lags_us > self._run.deadline_ms * 1000))

@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from mirabel.harness.checks.excuses import CAUSES
+from mirabel.harness.checks.exemptions import CAUSES
 from mirabel.harness.checks.findings import Finding, collect_violations
 from mirabel.harness.history.events import ComputeSample, EventLog, Injection
 from mirabel.harness.history.requests import Outcome

@@ -66,8 +66,8 @@ def check_run(directory: Path) -> CheckedRun:
             check_isolation(run, comparisons),
             generator.build_finding(files),
         ],
-        misses_by_cause=deadlines.count_excused(Outcome.LATE, Outcome.LOST),
-        unreachable_by_cause=deadlines.count_excused(Outcome.UNREACHABLE),
+        misses_by_cause=deadlines.count_exempt(Outcome.LATE, Outcome.LOST),
+        unreachable_by_cause=deadlines.count_exempt(Outcome.UNREACHABLE),
         send_lags=generator.lags,
         trainer_comparisons=comparisons,
     )

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from mirabel.harness.checks.excuses import CAUSES
+from mirabel.harness.checks.exemptions import CAUSES
 from mirabel.harness.checks.findings import Case
 from mirabel.harness.history.events import Injection
 from mirabel.harness.history.requests import Outcome

@@ -33,7 +33,7 @@ from mirabel.wire.boxes import Receipt
 
 
 class ExternalFault(Settings, frozen=True, kw_only=True):
-    kind: Identifier  # "crash", "pause" and "throttle" excuse a box as in a scenario
+    kind: Identifier  # "crash", "pause" and "throttle" exempt a box as in a scenario
     nodes: Annotated[tuple[Identifier, ...], msgspec.Meta(min_length=1)]
     start_time: NonNegativeFloat  # Unix time, read before the fault
     end_time: NonNegativeFloat  # read once the nodes accept connections again

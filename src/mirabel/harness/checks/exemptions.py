@@ -1,4 +1,4 @@
-"""The only faults that excuse a missed deadline: a box's kill or pause, and a slowdown's start."""
+"""The only faults that exempt a missed deadline: a box's kill or pause, and a slowdown's start."""
 
 from collections.abc import Sequence
 
@@ -16,7 +16,7 @@ NO_CAUSE = len(CAUSES)
 FIRST_SLOWDOWN_CAUSE = CAUSES.index(SLOWDOWNS[0])
 
 
-class Excuses:
+class Exemptions:
     def __init__(self, run: RunInfo, injections: Sequence[Injection]) -> None:
         self._deadline_us = round(run.deadline_ms * 1000)
         self._windows: list[tuple[int, float, float, NDArray[np.bool_]]] = []
@@ -35,7 +35,7 @@ class Excuses:
         """Return each request's index in `CAUSES`, or `NO_CAUSE`.
 
         A request lasts until its reply or its deadline, whichever is first, so a fault never
-        excuses a request that had already missed its deadline.
+        exempts a request that had already missed its deadline.
         """
         causes = np.full(len(requests), NO_CAUSE, np.intp)
         if not len(requests) or not self._windows:
