@@ -69,6 +69,15 @@ def test_a_truncated_file_or_one_for_reordered_tasks_is_refused():
             model.deserialize(invalid)
 
 
+@pytest.mark.parametrize("row_count", [4, 19, 20, 40])
+def test_features_of_a_batch_are_those_of_its_rows(row_count):
+    backbone = Perceptron(ModelSpec(SMALL_SPEC.tasks), (384, 200))
+    weights = backbone.initialize_weights(0)
+    inputs = np.random.default_rng(0).integers(0, 256, (row_count, 1, 28, 28), np.uint8)
+    expected = np.concatenate([backbone.compute_features(weights, row) for row in inputs])
+    np.testing.assert_allclose(backbone.compute_features(weights, inputs), expected, atol=1e-4)
+
+
 def create_backbone_with_wrong_width(spec):
     backbone = Perceptron(spec, (8,))
     backbone.feature_count = 9

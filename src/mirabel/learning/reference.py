@@ -19,9 +19,10 @@ from mirabel.learning.model.spec import ModelSpec
 LAYER_WIDTHS = (384, 384, 128)
 INPUT_COUNT_MAX = 32_768  # each input adds 1.5 kB of weights, so this is a model of 51 MB
 
-# A matrix product packs the whole weight matrix first, which costs as much as seven
-# vector-matrix products.
-_VECTOR_PRODUCT_ROWS_MAX = 7
+# OpenBLAS packs the whole matrix before a product, which takes longer than a batch's arithmetic.
+# With AVX-512 it skips that in a product of up to this many multiplications.
+_UNPACKED_PRODUCT_MAX = 1_000_000
+_PANEL_WIDTHS = (64, 32)
 
 _PIXEL_CENTER = np.float32(128)
 _PIXEL_SCALE = np.float32(1 / 128)
@@ -76,15 +77,26 @@ class Perceptron:
         if self._has_pixel_inputs:
             values -= _PIXEL_CENTER
             values *= _PIXEL_SCALE
-        row_by_row = 1 < len(values) <= _VECTOR_PRODUCT_ROWS_MAX
         activations = [values]
         for (weight_name, bias_name), zeros in zip(self._names, self._zeros, strict=True):
-            matrix = weights[weight_name]
-            values = (values[:, None] @ matrix)[:, 0] if row_by_row else values.dot(matrix)
+            values = _multiply_matrices(values, weights[weight_name])
             values += weights[bias_name]
             np.maximum(values, zeros, out=values)
             activations.append(values)
         return activations
+
+
+def _multiply_matrices(values: FloatArray, matrix: FloatArray) -> FloatArray:
+    """Split a small batch's product into panels of columns, so that none is packed."""
+    column_count = matrix.shape[1]
+    if values.size * column_count > _UNPACKED_PRODUCT_MAX:
+        for width in _PANEL_WIDTHS:
+            if values.size * width <= _UNPACKED_PRODUCT_MAX and not column_count % width:
+                products = np.empty((len(values), column_count // width, width), np.float32)
+                panels = matrix.reshape(len(matrix), -1, width).swapaxes(0, 1)
+                np.matmul(values, panels, products.swapaxes(0, 1))
+                return products.reshape(-1, column_count)
+    return values @ matrix
 
 
 def create_backbone(spec: ModelSpec) -> Perceptron:
