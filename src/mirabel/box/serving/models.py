@@ -3,17 +3,15 @@
 import functools
 import logging
 import mmap
-import os
 from concurrent.futures import Future
 from pathlib import Path
 
 from mirabel.box.serving.adaptation import AdaptedModelReader
 from mirabel.box.serving.background import BackgroundWorker
 from mirabel.box.serving.batches import LoadedModel
-from mirabel.box.serving.priority import lock_buffer
+from mirabel.box.serving.sealed_files import map_sealed_copy
 from mirabel.box.shared_state import Announcement, SharedState
 from mirabel.box.storage.models import get_base_path
-from mirabel.common.files import compute_digest
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.model import InvalidModelError, Model
 
@@ -75,7 +73,7 @@ class ModelLoader:
         )
 
     def _read_model(self, path: Path, version: int, variant: int) -> LoadedModel:
-        buffer = _copy_file(path)
+        buffer, _ = map_sealed_copy(path)
         model = self._model.read_architecture(buffer)
         weights = model.deserialize(buffer, lambda digest: self._copy_base(path.parent, digest))
         prepared = model.prepare(weights)
@@ -83,23 +81,10 @@ class ModelLoader:
         return LoadedModel(version, variant, model, prepared, adaptation)
 
 
-def _copy_file(path: Path) -> mmap.mmap:
-    """Copy the file into locked anonymous memory, so that nothing later waits for the disk.
-
-    Mapping the file would not do: `mmap` updates the access time, which can wait for the file
-    system's journal, and it holds the GIL and the address space's lock meanwhile.
-    """
-    with path.open("rb") as file:
-        buffer = mmap.mmap(-1, os.fstat(file.fileno()).st_size, mmap.MAP_PRIVATE)
-        file.readinto(buffer)
-    lock_buffer(buffer)
-    return buffer
-
-
 def _copy_base(directory: Path, digest: str) -> mmap.mmap:
     """The agent may have verified the file a day ago. It replaces one that is missing."""
-    buffer = _copy_file(path := get_base_path(directory, digest))
-    if compute_digest(memoryview(buffer)) != digest:
+    buffer, actual_digest = map_sealed_copy(path := get_base_path(directory, digest))
+    if actual_digest != digest:
         path.unlink()
         raise InvalidModelError(f"{path} was corrupt")
     return buffer

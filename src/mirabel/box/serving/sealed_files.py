@@ -1,0 +1,53 @@
+"""Map a model file through an immutable copy in memory, of which a host needs only one.
+
+Mapping the file itself would not do: `mmap` and page faults could wait for the disk, and a damaged
+disk would change the answers. Servers that share a copy find it in the CPU's last-level cache.
+"""
+
+import contextlib
+import fcntl
+import mmap
+import os
+import shutil
+import weakref
+from pathlib import Path
+
+from mirabel.box.serving.priority import lock_buffer
+from mirabel.common.files import compute_digest
+
+_NAME = "mirabel-model"
+_SEALS = fcntl.F_SEAL_WRITE | fcntl.F_SEAL_SHRINK
+_LINK_DIRECTORY = Path("/dev/shm")
+
+
+def map_sealed_copy(path: Path) -> tuple[mmap.mmap, str]:
+    """Return the content of `path` and its digest. The kernel frees a copy with its last user."""
+    with path.open("rb") as file:
+        copy = os.fdopen(os.memfd_create(_NAME, os.MFD_ALLOW_SEALING | os.MFD_CLOEXEC), "wb")
+        shutil.copyfileobj(file, copy)
+    copy.flush()
+    fcntl.fcntl(copy, fcntl.F_ADD_SEALS, _SEALS)
+    buffer = mmap.mmap(copy.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+    weakref.finalize(buffer, copy.close)
+    digest = compute_digest(memoryview(buffer))
+    # A user has at most 256 links, so stale ones are overwritten and need no pruning.
+    link = _LINK_DIRECTORY / f"{_NAME}-{os.geteuid()}-{digest[:2]}"
+    if shared := _map_linked_copy(link, digest):
+        buffer = shared
+    else:
+        with contextlib.suppress(OSError):
+            link.unlink(missing_ok=True)
+            link.symlink_to(f"/proc/{os.getpid()}/fd/{copy.fileno()}")
+    lock_buffer(buffer)
+    return buffer, digest
+
+
+def _map_linked_copy(link: Path, digest: str) -> mmap.mmap | None:
+    """The link is not trusted: it may be stale, and name any descriptor of any process."""
+    with contextlib.suppress(OSError, ValueError):
+        if link.readlink().readlink().name.startswith(f"memfd:{_NAME}"):
+            with os.fdopen(os.open(link, os.O_RDONLY | os.O_NONBLOCK), "rb") as file:
+                if fcntl.fcntl(file, fcntl.F_GET_SEALS) & _SEALS == _SEALS:
+                    buffer = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+                    return buffer if compute_digest(memoryview(buffer)) == digest else None
+    return None

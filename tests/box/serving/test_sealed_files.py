@@ -1,0 +1,53 @@
+import os
+from pathlib import Path
+
+import pytest
+
+from mirabel.box.serving import sealed_files
+from mirabel.box.serving.sealed_files import map_sealed_copy
+
+
+@pytest.fixture
+def path(tmp_path, monkeypatch):
+    monkeypatch.setattr(sealed_files, "_LINK_DIRECTORY", tmp_path)
+    (tmp_path / "model").write_bytes(b"weights")
+    return tmp_path / "model"
+
+
+def list_mapped_inodes():
+    lines = Path("/proc/self/maps").read_text().splitlines()
+    return {line.split()[4] for line in lines if "memfd:mirabel-model" in line}
+
+
+def test_equal_files_share_one_copy_that_is_freed_with_its_last_user(path):
+    inodes, descriptor_count = list_mapped_inodes(), len(list(Path("/proc/self/fd").iterdir()))
+    buffers = [map_sealed_copy(path)[0] for _ in range(3)]
+    path.write_bytes(b"damaged")
+    assert [buffer[:] for buffer in buffers] == [b"weights"] * 3
+    assert len(list_mapped_inodes() - inodes) == 1
+    buffers.clear()
+    assert list_mapped_inodes() <= inodes
+    assert len(list(Path("/proc/self/fd").iterdir())) <= descriptor_count
+
+
+def test_link_to_other_content_or_to_a_writable_copy_is_ignored(path):
+    map_sealed_copy(path)
+    (link,) = path.parent.glob("mirabel-model-*")
+    path.with_name("other").write_bytes(b"WEIGHTS")
+    other_buffer, _ = map_sealed_copy(path.with_name("other"))
+    (other_link,) = set(path.parent.glob("mirabel-model-*")) - {link}
+    other_link.replace(link)
+    assert map_sealed_copy(path)[0][:] == b"weights" != other_buffer[:]
+
+    with os.fdopen(os.memfd_create("mirabel-model"), "wb", 0) as writable:
+        writable.write(b"weights")
+        link.unlink()
+        link.symlink_to(f"/proc/self/fd/{writable.fileno()}")
+        buffer, _ = map_sealed_copy(path)
+        os.pwrite(writable.fileno(), b"damaged", 0)
+        assert buffer[:] == b"weights"
+
+
+def test_copy_is_private_on_a_host_without_the_link_directory(path, monkeypatch):
+    monkeypatch.setattr(sealed_files, "_LINK_DIRECTORY", path.parent / "absent")
+    assert map_sealed_copy(path)[0][:] == b"weights"
