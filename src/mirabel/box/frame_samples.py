@@ -23,9 +23,13 @@ class FrameSamples:
 
     def __init__(self, model: Model) -> None:
         self._dtype, self._indices = model.input_dtype, list_sample_indices(model.spec.input_shape)
-        shape = (_CAMERA_COUNT, WINDOW_FRAME_COUNT, SAMPLE_VALUE_COUNT)
-        memory = mmap.mmap(-1, int(np.prod(shape)) * self._dtype.itemsize)
-        self._rows = np.frombuffer(memory, self._dtype).reshape(shape)
+        # The server copies a frame that is smaller than the indices whole. The agent samples it.
+        self._is_whole = model.spec.input_bytes <= self._indices.nbytes
+        sample_bytes = SAMPLE_VALUE_COUNT * self._dtype.itemsize
+        self._row_bytes = model.spec.input_bytes if self._is_whole else sample_bytes
+        self._memory = mmap.mmap(-1, _CAMERA_COUNT * WINDOW_FRAME_COUNT * self._row_bytes)
+        values = np.frombuffer(self._memory, self._dtype)
+        self._rows = values.reshape(_CAMERA_COUNT, WINDOW_FRAME_COUNT, -1)
         self._write_counts = memoryview(mmap.mmap(-1, 8 * _CAMERA_COUNT)).cast("q")
         self._intervals = [-1] * _CAMERA_COUNT  # the server's: that of each camera's last sample
         self._read_counts = [0] * _CAMERA_COUNT  # the agent's
@@ -37,8 +41,10 @@ class FrameSamples:
         camera = task_indices[0] if len(task_indices) == 1 else ALL_TASKS_CAMERA
         if (interval := int(now_s / FRAME_INTERVAL_S)) != self._intervals[camera]:
             self._intervals[camera], count = interval, self._write_counts[camera]
-            values = np.frombuffer(inputs, self._dtype)
-            self._rows[camera, count % WINDOW_FRAME_COUNT] = values.take(self._indices)
+            if not self._is_whole:
+                inputs = np.frombuffer(inputs, self._dtype).take(self._indices).tobytes()
+            start = (camera * WINDOW_FRAME_COUNT + count % WINDOW_FRAME_COUNT) * self._row_bytes
+            self._memory[start : start + self._row_bytes] = inputs[: self._row_bytes]
             self._write_counts[camera] = count + 1
 
     def take_samples(self) -> Iterator[tuple[int, Array]]:
@@ -49,4 +55,5 @@ class FrameSamples:
                     max(self._read_counts[camera], count - WINDOW_FRAME_COUNT), count
                 )
                 self._read_counts[camera] = count
-                yield camera, self._rows[camera, indices % WINDOW_FRAME_COUNT]
+                rows = self._rows[camera, indices % WINDOW_FRAME_COUNT]
+                yield camera, rows.take(self._indices, axis=1) if self._is_whole else rows
