@@ -15,7 +15,7 @@ MODEL = load_model(SPEC)
 
 
 def append_example(state, version):
-    return state.record_label(np.full((28, 28), 9), 1, 2, True, version)
+    return state.record_label(bytes([9] * 28 * 28), 1, 2, True, version)
 
 
 def test_full_ring_drops_new_examples_and_wraps_after_a_read():

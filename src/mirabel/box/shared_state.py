@@ -18,7 +18,6 @@ from typing import NamedTuple
 import numpy as np
 
 from mirabel.box.frame_samples import FrameSamples
-from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import TASK_COUNT_MAX
@@ -37,6 +36,7 @@ _RECORD_HEADER = struct.Struct("II")  # checksum and length
 _DEVICE_FORMAT = struct.Struct("dddd")
 _VERSION_FORMAT = struct.Struct("qqQ")  # version, variant and a mask of tasks; two paths follow
 _HEADS_FORMAT = struct.Struct("qqq")  # version, variant and column count; the values follow
+_LABEL_FORMAT = struct.Struct("=qq?qb")  # the fields of `Examples` that follow the inputs
 _SWAP_FORMAT = struct.Struct("dqq")
 _READ_ATTEMPT_COUNT = 100
 
@@ -113,12 +113,11 @@ class _ExampleRing:
         stop = self._write_offset[0] + row_count * self._record_bytes
         return stop - _round_down_to_page(self._read_offset[0]) <= len(self._memory)
 
-    def append_row(self, row: tuple[object, ...]) -> bool:
+    def append_row(self, content: bytes) -> bool:
         if not self.has_capacity(1):
             return False
         start = self._write_offset[0]
         stop = start + self._record_bytes
-        content = np.array(row, self._dtype).tobytes()
         record = memoryview(_RECORD_HEADER.pack(zlib.crc32(content), len(content)) + content)
         for part in self._split_range(start, stop):
             length = part.stop - part.start
@@ -328,7 +327,7 @@ class SharedState:
 
     def record_label(
         self,
-        inputs: Array,
+        inputs: bytes | bytearray,
         task_index: int,
         label: int,
         is_wrong: bool,
@@ -344,4 +343,5 @@ class SharedState:
         if version == self._serving_model[0] and variant == self._serving_model[1]:
             self.model_labelled[task_index] += 1
             self.model_wrong[task_index] += int(is_wrong)
-        return self._examples.append_row((inputs, task_index, label, is_wrong, version, variant))
+        fields = _LABEL_FORMAT.pack(task_index, label, is_wrong, version, variant)
+        return self._examples.append_row(bytes(inputs) + fields)

@@ -24,7 +24,9 @@ def save_labels(directory, row_count, **options):
     config.data_dir.mkdir()
     state, frame = SharedState(MODEL), np.ones(MODEL.spec.input_shape, np.uint8)
     for index in range(row_count):
-        assert state.record_label(frame, index % 2, LABELS[index % 2], True, version=index)
+        assert state.record_label(
+            frame.tobytes(), index % 2, LABELS[index % 2], True, version=index
+        )
     LabelSaver(msgspec.structs.replace(config, fleet=settings), state).save_labels(1)
     return [record.examples for record in LabelLogReader(config.data_dir).read_records()]
 

@@ -22,7 +22,7 @@ def create_engine(is_metered=False):
 
 def run_request(engine, device, reply_delay_s=0.0, error=None):
     now_s = time.monotonic()
-    request = Inference((0,), 1, now_s, now_s + 0.15, b"", False, None, error)
+    request = Inference((0,), 1, now_s, now_s + 0.15, b"", False, None, error, True)
     assert engine.submit(request, now_s) is None
     device.take_completion.return_value = Completion(Mock(), 0.003, now_s - reply_delay_s, 0.0)
     engine.start_batch(now_s)
@@ -53,7 +53,7 @@ def test_core_follows_the_drift_flag_of_the_agent(has_drift):
 def test_decoding_overlaps_the_work_of_a_metered_device(is_metered, refusal, monkeypatch):
     monkeypatch.setattr("mirabel.box.serving.engine.get_cpu_slowdown", lambda: 1.0)
     engine, _, _ = create_engine(is_metered)
-    request = Inference((0,), 50, 0.0, 0.15, b"", False, Mock(decode_s=0.1), None)
+    request = Inference((0,), 50, 0.0, 0.15, b"", False, Mock(decode_s=0.1), None, True)
     assert engine.submit(request, 0.0) == refusal
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import gc
 import gzip
+import itertools
 import json
 
 import numpy as np
@@ -127,6 +128,41 @@ def test_invalid_framing(stream, status):
     with pytest.raises(HttpError) as error:
         read_bodies(stream, 1000)
     assert error.value.status == status
+
+
+def create_template(decoder, request_id, datatype="UINT8"):
+    """Return the template of a request with the JSON `request_id`, its JSON and its rows."""
+    rows = bytes(decoder.model.spec.input_bytes)
+    tensor = {"data": None, "datatype": datatype, "parameters": {"binary_data_size": len(rows)}}
+    text = json.dumps(create_body(tensor, id="ID", parameters={"timeout": 50_000})).encode()
+    text = text.replace(b'"ID"', request_id)
+    request = run_steps(parse_request(memoryview(text)))
+    return decoder.create_template(request, text, len(text + rows)), text, rows
+
+
+@pytest.mark.parametrize("request_id", [b'"abc"', b'""', b"null"])
+def test_template_matches_only_what_the_parser_reads_alike(request_id):
+    decoder = create_decoder()
+    template, text, rows = create_template(decoder, request_id)
+    assert template.match_body(text + rows)
+    assert not template.match_body(text + rows + b"0")
+    for offset, byte in itertools.product(range(len(text)), b'"\\,1x \n\xff'):
+        edited = text[:offset] + bytes([byte]) + text[offset + 1 :]
+        if match := template.match_body(edited + rows):
+            request = run_steps(parse_request(memoryview(edited)))
+            layout, inputs = decode_rows(decoder, edited, rows)
+            assert match == (layout, request.id or "", request.timeout_s, inputs, None)
+
+
+@pytest.mark.parametrize("request_id", [b'"timeout"', rb'"\u0069mage"'])
+def test_id_that_is_also_another_string_gives_no_template(request_id):
+    assert create_template(create_decoder(), request_id)[0] is None
+
+
+def test_template_refuses_rows_that_are_not_finite():
+    template, text, _ = create_template(create_decoder("FP32"), b'"a"', "FP32")
+    with pytest.raises(HttpError, match="not a finite FP32"):
+        template.match_body(text + np.full(4, np.nan, np.float32).tobytes())
 
 
 @pytest.mark.parametrize("datatype", ["UINT8", "FP32"])

@@ -63,6 +63,14 @@ def test_all_tasks_come_from_one_batch(server, client, is_binary):
     assert server.shared_state.read_demand(0).offered == (3, 3, 3)
 
 
+@pytest.mark.parametrize("is_binary", [False, True])
+def test_labels_alone_are_those_that_come_with_probabilities(server, client, is_binary):
+    expected = infer_images(client, "_all", create_images(40))
+    for name in ("doors.label", "riders.label", "hazards.label"):
+        result = infer_images(client, "_all", create_images(40), [name], is_binary)
+        np.testing.assert_array_equal(result.as_numpy(name), expected.as_numpy(name))
+
+
 def test_outputs_select_the_tasks_that_are_answered_and_can_be_labelled(server, client):
     result = infer_images(client, "_all", IMAGES[:1], ["hazards.label"], request_id="a")
     assert [output["name"] for output in result.get_response()["outputs"]] == ["hazards.label"]

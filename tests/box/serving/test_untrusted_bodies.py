@@ -80,9 +80,7 @@ def list_steps(request):
     model, answers = load_model(SPEC), RecentAnswers(1 << 20, 60)
     if head.path == LABELS_PATH:
         answers.add_request(AnsweredRequest("answered", (0,), b"rows", [0, 0], 1, 0), 0.0)
-        endpoint = labels.LabelEndpoint(
-            model, lambda: dict(enumerate(SPEC.tasks)), answers, None, Mock()
-        )
+        endpoint = labels.LabelEndpoint(lambda: dict(enumerate(SPEC.tasks)), answers, None, Mock())
         job = endpoint.handle_request(head, None, body, 0, 0)
     else:
         engine = Mock(loaded=None, **{"check_arrival.return_value": None})
@@ -189,10 +187,13 @@ def test_exception_in_a_handler_fails_only_its_request(tmp_path, monkeypatch, ro
         assert client.send_request(encode_inference(images)).status == 200
 
 
-def test_input_that_overflows_the_model_gets_an_error_and_takes_no_label(tmp_path):
+@pytest.mark.parametrize("outputs", [[], [{"name": "label"}]])
+def test_input_that_overflows_the_model_gets_an_error_and_takes_no_label(tmp_path, outputs):
     spec = ModelSpec(SPEC.tasks, SPEC.factory, input_datatype="FP32")
     bodies = [
-        create_json_body(np.full((1, 28, 28), value), {"datatype": "FP32"}, id=str(value))
+        create_json_body(
+            np.full((1, 28, 28), value), {"datatype": "FP32"}, id=str(value), outputs=outputs
+        )
         for value in (3.4e38, 0.5)
     ]
     with run_server_process(tmp_path, spec=spec) as server:

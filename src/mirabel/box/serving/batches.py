@@ -12,9 +12,12 @@ from mirabel.box.encoded_images import EncodedImages
 from mirabel.box.serving.adaptation import AdaptedModelReader
 from mirabel.common.errors import InputError
 from mirabel.learning.model.backbone import Array, FloatArray
-from mirabel.learning.model.model import Model, PreparedModel
+from mirabel.learning.model.model import HEAD_BIAS, HEAD_WEIGHT, Model, PreparedModel
 
 logger = logging.getLogger(__name__)
+
+NOT_FINITE = -1
+_NO_PROBABILITIES = np.empty((0, 0), np.float32)
 
 
 class LoadedModel(NamedTuple):
@@ -36,19 +39,16 @@ class Inference(msgspec.Struct, gc=False):
     is_pinned: bool
     images: EncodedImages | None  # `decode_images` replaces them with `inputs`, or with `error`
     error: str | None
+    needs_probabilities: bool  # False if it asks only for the labels of classifiers
 
 
 class BatchResult(msgspec.Struct, frozen=True, gc=False):
     """Pairs are ordered by request, then by task, then by row. This holds no weights."""
 
-    version: int
-    variant: int
-    precision: str
+    provenance: tuple[int, int, str, bool]  # version, variant, precision and whether it is adapted
     inputs: Array  # by row
-    probabilities: FloatArray  # by pair
-    labels: list[int]  # by pair
-    is_finite: bool
-    is_adapted: bool
+    probabilities: FloatArray  # by pair; empty if no request needs them
+    labels: list[int]  # by pair; `NOT_FINITE` for an output that is not finite
 
 
 def decode_images(model: Model, requests: Sequence[Inference]) -> None:
@@ -69,42 +69,52 @@ def compute_batch(loaded: LoadedModel, requests: Sequence[Inference]) -> BatchRe
     model, prepared = loaded.model, adapted or loaded.prepared
     content = b"".join([request.inputs for request in requests])
     inputs = np.frombuffer(content, model.input_dtype).reshape(-1, *model.spec.input_shape)
-    pair_tasks, pair_rows = [task for request in requests for task in request.task_indices], None
-    if not len(pair_tasks) == len(requests) == len(inputs):
-        pair_tasks, pair_rows = _list_pairs(requests)
-    task_indices = np.array(pair_tasks)
+    tasks, rows, needs_probabilities = _list_pairs(requests)
     try:
-        probabilities = prepared.predict(inputs, task_indices, pair_rows)
-        labels = model.decide_labels(probabilities, task_indices).tolist()
-        is_finite = math.isfinite(np.add.reduce(probabilities, axis=None))
+        if needs_probabilities:
+            task_indices = np.array(tasks)
+            row_indices = None if len(rows) == len(inputs) else np.array(rows)
+            probabilities = prepared.predict(inputs, task_indices, row_indices)
+            answers = model.decide_labels(probabilities, task_indices)
+            if not math.isfinite(np.add.reduce(probabilities, axis=None)):
+                answers[~np.isfinite(probabilities).all(axis=1)] = NOT_FINITE
+            labels = answers.tolist()
+        else:
+            probabilities, labels = _NO_PROBABILITIES, _find_classes(prepared, inputs, tasks, rows)
     except Exception:
         logger.exception("inference_failed", extra={"version": loaded.version})
         return None
-    return BatchResult(
-        loaded.version,
-        loaded.variant,
-        prepared.precision,
-        inputs,
-        probabilities,
-        labels,
-        is_finite,
-        adapted is not None,
-    )
+    provenance = (loaded.version, loaded.variant, prepared.precision, adapted is not None)
+    return BatchResult(provenance, inputs, probabilities, labels)
 
 
 def create_probe(model: Model, row_count: int) -> Inference:
     """Return a request of zeros, with which to measure the device."""
     inputs = np.zeros((row_count, *model.spec.input_shape), model.input_dtype)
-    return Inference((0,), row_count, 0.0, math.inf, inputs.tobytes(), False, None, None)
+    return Inference((0,), row_count, 0.0, math.inf, inputs.tobytes(), False, None, None, True)
 
 
-def _list_pairs(requests: Sequence[Inference]) -> tuple[list[int], Array]:
-    tasks: list[int] = []
-    rows: list[int] = []
-    first_row = 0
+def _list_pairs(requests: Sequence[Inference]) -> tuple[list[int], list[int], bool]:
+    """Return each pair's task and row, and whether any request needs probabilities."""
+    tasks, rows, first_row, needs_probabilities = [], [], 0, False
     for request in requests:
         for task_index in request.task_indices:
-            tasks += [task_index] * request.row_count
-            rows += range(first_row, first_row + request.row_count)
+            for row in range(first_row, first_row + request.row_count):
+                tasks.append(task_index)
+                rows.append(row)
         first_row += request.row_count
-    return tasks, np.array(rows)
+        needs_probabilities = needs_probabilities or request.needs_probabilities
+    return tasks, rows, needs_probabilities
+
+
+def _find_classes(
+    prepared: PreparedModel, inputs: Array, tasks: list[int], rows: list[int]
+) -> list[int]:
+    """With cold caches, this loop is cheaper than the dozen NumPy functions of a softmax."""
+    all_logits = prepared.compute_features(inputs) @ prepared.weights[HEAD_WEIGHT]
+    all_logits += prepared.weights[HEAD_BIAS]
+    logits_by_row, columns, labels = all_logits.tolist(), prepared.model.head_slices, []
+    for task_index, row in zip(tasks, rows, strict=True):
+        logits = logits_by_row[row][columns[task_index]]
+        labels.append(logits.index(max(logits)) if math.isfinite(sum(logits)) else NOT_FINITE)
+    return labels

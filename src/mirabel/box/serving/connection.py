@@ -19,7 +19,7 @@ from mirabel.box.serving.http import (
     RequestReader,
     mark_last_reply,
 )
-from mirabel.box.serving.jobs import Job, JobRunner, Reply, encode_exception
+from mirabel.box.serving.jobs import Job, JobRunner, PendingReply, Reply, encode_exception
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.serving.tls_session import TlsSession
 
@@ -129,6 +129,15 @@ class Connection:
         self._reader.feed_bytes(data)
         self._handle_requests(now_s)
 
+    def send_reply(self, reply: PendingReply, content: bytes) -> bool:
+        """Complete `reply`. Return False if it is part of a pipeline, which then needs `flush`."""
+        if len(self._replies) != 1 or self._replies[0] is not reply or self._is_closing:
+            reply.content = content
+            return False
+        del self._replies[0]
+        self._send_output(content if self._tls is None else self._tls.encrypt(content))
+        return True
+
     def flush(self) -> None:
         """Send the replies that are complete and not behind an incomplete one."""
         replies = self._replies
@@ -198,7 +207,7 @@ class Connection:
             result = handler(self, body, arrival_s, now_s)
         except Exception as error:
             return encode_exception(error)
-        if not isinstance(result, Job):
+        if type(result) is not Job:
             return result
         reply = self._pool.jobs.start_job(result, self._finish_job)
         self._is_paused = reply is None

@@ -45,7 +45,7 @@ class HttpFrontend:
         engine.responder = inference = InferenceEndpoint(
             model, engine, answers, frames, deadline_s, row_count_max
         )
-        labels = LabelEndpoint(model, inference.get_tasks, answers, frames, shared_state)
+        labels = LabelEndpoint(inference.get_tasks, answers, frames, shared_state)
         router = Router(settings, listener, shared_state, engine, inference, labels)
         heads = HeadCache(router.route_request, settings.header_bytes_max)
         self.jobs = JobRunner(engine.get_slack_s, settings.buffered_bytes_max)

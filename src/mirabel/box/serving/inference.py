@@ -7,10 +7,9 @@ from collections.abc import Sequence
 from typing import Any
 
 import msgspec
-import numpy as np
 
 from mirabel.box.encoded_images import EncodedImages
-from mirabel.box.serving.batches import BatchResult, Inference
+from mirabel.box.serving.batches import NOT_FINITE, BatchResult, Inference
 from mirabel.box.serving.connection import Connection
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.http import Body, HttpError, RequestHead, decompress_body
@@ -19,10 +18,10 @@ from mirabel.box.serving.jobs import Job, Reply, Steps
 from mirabel.box.serving.metrics import LATENCY_BOUNDS_S
 from mirabel.box.serving.outputs import ALL_TASKS, Layout, encode_provenance
 from mirabel.box.serving.protocol import (
-    Request,
+    DecodedRequest,
     RequestDecoder,
+    RequestTemplate,
     parse_request,
-    parse_short_request,
 )
 from mirabel.box.serving.refusals import LATE_REPLIES, REFUSAL_REPLIES
 from mirabel.box.storage.frame_queue import FrameQueue
@@ -35,13 +34,14 @@ _FAILURE_REPLY = HttpError(500, "the model raised an exception; see the box's lo
 _NOT_FINITE_REPLY = HttpError(400, "the model's output for this input is not finite").encode_reply()
 
 
-class InferenceRoute(msgspec.Struct, frozen=True):
+class InferenceRoute(msgspec.Struct):
     """What the head of an inference request determines."""
 
     head: RequestHead
     model_name: str
     json_bytes: int | None
     version: str | None
+    template: RequestTemplate | None = None  # of its last request with a binary tensor
 
 
 class _Exchange(Inference, gc=False):
@@ -102,27 +102,17 @@ class InferenceEndpoint:
         now_s: float,
     ) -> Reply | Job:
         engine, decoder = self._engine, self._decoders.get(route.model_name)
-        if decoder is None or not engine.loaded or decoder.model is not engine.loaded.model:
-            if not engine.loaded and route.model_name not in (
-                *self._model.spec.task_names,
-                ALL_TASKS,
-            ):
+        if decoder is None or engine.loaded is None or decoder.model is not engine.loaded.model:
+            names = (*self._model.spec.task_names, ALL_TASKS)
+            if not engine.loaded and route.model_name not in names:
                 return REFUSAL_REPLIES["no_model"]  # the version that it waits for may add the task
             decoder = self._get_decoder(route.model_name)
         if reason := engine.check_arrival(decoder.task_indices, arrival_s, now_s):
             return REFUSAL_REPLIES[reason]
-        json_bytes = route.json_bytes
-        # The usual request, a short one with a binary input, needs no job.
-        if (
-            json_bytes
-            and json_bytes <= len(body) <= JSON_STEP_BYTES
-            and not route.head.is_compressed
-        ):
-            request = parse_short_request(body[:json_bytes])
-            layout = decoder.get_layout(request)
-            if (inputs := decoder.get_binary_inputs(request, body[json_bytes:])) is not None:
-                exchange = self._create_exchange(route, connection, request, layout, arrival_s)
-                return self._submit(route, exchange, inputs, now_s)
+        template = route.template
+        request = template.match_body(body) if template and template.decoder is decoder else None
+        if request is not None:
+            return self._submit(route, connection, request, arrival_s, now_s)
         steps = self._decode_request(route, connection, decoder, body, arrival_s)
         return Job(steps, len(body), functools.partial(self._check_arrival, decoder, arrival_s))
 
@@ -130,14 +120,10 @@ class InferenceEndpoint:
         if result is None or not exchanges:
             _send_replies(exchanges, _FAILURE_REPLY)
             return
-        counters, version, variant = self._engine.counters, result.version, result.variant
-        provenance = encode_provenance(version, variant, result.precision, result.is_adapted)
-        first_pair = 0
-        connection, frames = exchanges[0].connection, self._frames
+        counters, (version, variant, _, _) = self._engine.counters, result.provenance
+        provenance = encode_provenance(*result.provenance)
+        first_pair, frames, pipelines = 0, self._frames, set()
         for exchange in exchanges:
-            if exchange.connection is not connection:
-                connection.flush()  # consecutive replies of a pipeline need only one write
-                connection = exchange.connection
             request_id, row_count = exchange.id, exchange.row_count
             end_pair = first_pair + row_count * len(exchange.task_indices)
             content = exchange.layout.encode_reply(request_id, provenance, result, first_pair)
@@ -145,12 +131,11 @@ class InferenceEndpoint:
                 content = LATE_REPLIES[self._engine.record_late_request(now_s)]
             elif exchange.error is not None:
                 content = _create_image_error(exchange.error).encode_reply()
-            elif result.is_finite or np.isfinite(result.probabilities[first_pair:end_pair]).all():
+            elif NOT_FINITE not in (answers := result.labels[first_pair:end_pair]):
                 latency_s = now_s - exchange.arrival_s
                 counters.latency_counts[bisect_left(LATENCY_BOUNDS_S, latency_s)] += 1
                 counters.latency_sum_s += latency_s
                 if request_id:
-                    answers = result.labels[first_pair:end_pair]
                     answered = AnsweredRequest(
                         request_id,
                         exchange.task_indices,
@@ -164,9 +149,11 @@ class InferenceEndpoint:
                     self._answers.add_request(answered, now_s)
             else:
                 content = _NOT_FINITE_REPLY
-            exchange.content = content
+            if not exchange.connection.send_reply(exchange, content):
+                pipelines.add(exchange.connection)
             first_pair = end_pair
-        connection.flush()
+        for connection in pipelines:
+            connection.flush()
         if frames:
             frames.flush()
 
@@ -205,8 +192,6 @@ class InferenceEndpoint:
             )
         if route.json_bytes == 0:
             request = decoder.create_raw_request(len(body))
-        elif json_bytes <= JSON_STEP_BYTES:
-            request = parse_short_request(body[:json_bytes])
         else:
             request = yield from parse_request(memoryview(body)[:json_bytes])
         layout = decoder.get_layout(request)
@@ -216,11 +201,12 @@ class InferenceEndpoint:
         images = None
         if isinstance(inputs, list):
             images, inputs = (yield from self._open_images(inputs)), b""
+        elif json_bytes < len(body) <= 8 * JSON_STEP_BYTES and not route.head.is_compressed:
+            route.template = decoder.create_template(request, bytes(body[:json_bytes]), len(body))
         if decoder.model is not self.get_model():  # a swap has changed the tasks
             layout = self._get_decoder(route.model_name).get_layout(request)
-        exchange = self._create_exchange(route, connection, request, layout, arrival_s)
-        exchange.images = images
-        return self._submit(route, exchange, inputs, time.monotonic())
+        decoded = (layout, request.id or "", request.timeout_s, inputs, images)
+        return self._submit(route, connection, decoded, arrival_s, time.monotonic())
 
     def _open_images(self, files: list[bytes]) -> Steps[EncodedImages]:
         images = EncodedImages(self._model.spec.input_shape, self._deadline_s)
@@ -233,37 +219,31 @@ class InferenceEndpoint:
                 raise _create_image_error(str(error)) from None
         return images
 
-    def _create_exchange(
+    def _submit(
         self,
         route: InferenceRoute,
         connection: Connection,
-        request: Request,
-        layout: Layout,
+        request: DecodedRequest,
         arrival_s: float,
-    ) -> _Exchange:
-        timeout_s = self._deadline_s
-        if request.parameters and request.parameters.timeout:
-            timeout_s = min(timeout_s, request.parameters.timeout * 1e-6)
-        return _Exchange(
-            layout.task_indices,
-            layout.row_count,
-            arrival_s,
-            arrival_s + timeout_s,
-            b"",
-            route.version is not None,
-            None,
-            None,
-            connection,
-            request.id or "",
-            layout,
-        )
-
-    def _submit(
-        self, route: InferenceRoute, exchange: _Exchange, inputs: Body, now_s: float
+        now_s: float,
     ) -> Reply:
         if route.version is not None and not self._engine.closed_reason:
             self.check_version(route.version)
-        exchange.inputs = inputs
+        layout, request_id, timeout_s, inputs, images = request
+        exchange = _Exchange(
+            layout.task_indices,
+            layout.row_count,
+            arrival_s,
+            arrival_s + (timeout_s if timeout_s < self._deadline_s else self._deadline_s),
+            inputs,
+            route.version is not None,
+            images,
+            None,
+            layout.needs_probabilities,
+            connection,
+            request_id,
+            layout,
+        )
         reason = self._engine.submit(exchange, now_s)
         return REFUSAL_REPLIES[reason] if reason else exchange
 

@@ -24,6 +24,7 @@ _TEXT_BYTES_PER_ELEMENT_MAX = 128  # enough for nested arrays with one indented 
 _REFERENCE_SCAN_S_PER_BYTE = 7e-9
 _NESTED_START = re.compile(rb"\[\s*\[")
 _NOT_STRUCTURE = bytes(set(range(256)) - set(b"[],"))
+_UINT8 = np.dtype(np.uint8)
 _decode_integers = msgspec.json.Decoder(list[int]).decode
 _BASE64_DECODER = msgspec.json.Decoder(list[bytes | tuple[bytes]])  # flat, or nested as [n, 1]
 _decode_floats = msgspec.json.Decoder(list[float]).decode
@@ -57,7 +58,11 @@ def _measure_scan_duration_per_byte() -> float:
 def check_inputs(inputs: Body, shape: tuple[int, ...], dtype: np.dtype[Any]) -> Body:
     if len(inputs) != math.prod(shape) * dtype.itemsize:
         raise _create_count_error(f"{len(inputs) / dtype.itemsize:.10g} elements", shape)
-    if dtype.kind == "f" and not np.isfinite(np.frombuffer(inputs, dtype)).all():
+    return check_finite(inputs, dtype)
+
+
+def check_finite(inputs: Body, dtype: np.dtype[Any]) -> Body:
+    if dtype is not _UINT8 and not np.isfinite(np.frombuffer(inputs, dtype)).all():
         raise HttpError(400, "the input holds a value that is not a finite FP32")
     return inputs
 

@@ -11,7 +11,7 @@ from collections import deque
 from collections.abc import Callable, Generator
 from concurrent.futures import Future
 from dataclasses import dataclass
-from typing import Any, Protocol, TypeVar
+from typing import Any, Protocol, TypeVar, final
 
 from mirabel.box.serving.http import HttpError
 
@@ -38,6 +38,7 @@ class PendingReply(Protocol):
 Reply = bytes | PendingReply
 
 
+@final
 @dataclass(slots=True)
 class Job:
     steps: Steps[Reply]

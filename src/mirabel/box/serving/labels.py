@@ -1,11 +1,9 @@
 """The `/v1/labels` route: match each label to its answer, and queue the example for training."""
 
 import reprlib
-from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping
 
 import msgspec
-import numpy as np
 
 from mirabel.box.serving.connection import Connection
 from mirabel.box.serving.http import Body, HttpError, RequestHead, decompress_body, encode_reply
@@ -20,7 +18,6 @@ from mirabel.box.storage.recent_answers import (
     AnsweredRequest,
     RecentAnswers,
 )
-from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import TaskSpec
 
 _LOOKUP_COUNT = 256  # ids per search of the stored frames
@@ -47,14 +44,12 @@ _VALUE_DECODER = msgspec.json.Decoder(int | str | list[bool | int | str | list[b
 class LabelEndpoint:
     def __init__(
         self,
-        model: Model,
         get_tasks: Callable[[], Mapping[int, TaskSpec]],
         answers: RecentAnswers,
         frames: FrameQueue | None,
         shared_state: SharedState,
     ) -> None:
         self.counts = {"accepted": 0, "unknown": 0, "ambiguous": 0, "dropped": 0}
-        self._model = model
         self._get_tasks = get_tasks
         self._answers = answers
         self._frames = frames
@@ -174,12 +169,12 @@ class LabelEndpoint:
             answer.labelled_tasks |= 1 << task_index
         if self._frames:
             self._frames.submit(lambda store: store.mark_labelled(request_id, task_index))
-        model, task = self._model, self._get_tasks()[task_index]
-        inputs = np.frombuffer(content, model.input_dtype).reshape(-1, *model.spec.input_shape)
+        task, row_bytes = self._get_tasks()[task_index], len(content) // len(labels)
         for row, label in enumerate(labels):
             is_wrong = task.is_wrong(answers[row], label)
+            inputs = content[row * row_bytes : (row + 1) * row_bytes]
             self._shared_state.record_label(
-                inputs[row], task_index, label, is_wrong, answer.version, answer.variant
+                inputs, task_index, label, is_wrong, answer.version, answer.variant
             )
             yield 0.0
         return "accepted"
@@ -189,14 +184,14 @@ def _merge_answers(
     recent: list[AnsweredRequest], stored: list[StoredAnswer]
 ) -> dict[int, list[_Answer]]:
     """Both stores drop their oldest requests first, so their i-th newest are the same request."""
-    merged = defaultdict[int, list[_Answer]](list)
+    merged: dict[int, list[_Answer]] = {}
     for request in recent[:ANSWER_COUNT_MAX_PER_ID]:
         for task_index in request.task_indices:
-            merged[task_index].append(request)
-    stored_counts = Counter[int]()
+            merged.setdefault(task_index, []).append(request)
+    indices: dict[int, int] = {}
     for answer in stored:
-        answers, index = merged[answer.task_index], stored_counts[answer.task_index]
-        stored_counts[answer.task_index] += 1
+        answers = merged.setdefault(answer.task_index, [])
+        index = indices[answer.task_index] = indices.get(answer.task_index, -1) + 1
         twin = answers[index] if index < len(answers) else None
         if not (isinstance(twin, AnsweredRequest) and twin.inputs):
             answers[index : index + 1] = [answer]

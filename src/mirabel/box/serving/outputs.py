@@ -27,6 +27,7 @@ class Output(NamedTuple):
     task_index: int
     datatype: str
     row_shape: tuple[int, ...]
+    is_classifier: bool
 
     def describe_tensor(self, row_count: int) -> dict[str, Any]:
         return {"name": self.name, "datatype": self.datatype, "shape": [row_count, *self.row_shape]}
@@ -47,7 +48,8 @@ def list_outputs(spec: ModelSpec, model_name: str) -> list[Output]:
                     else {"probabilities": ("FP32", classes)}
                 ),
             }
-            outputs += [Output(prefix + name, index, *types) for name, types in tensors.items()]
+            for name, types in tensors.items():
+                outputs.append(Output(prefix + name, index, *types, task.kind == "classification"))
     if not outputs:
         names = [*spec.task_names, ALL_TASKS]
         raise HttpError(404, f"unknown model {model_name[:64]!r}, expected one of {names}")
@@ -68,12 +70,13 @@ def encode_provenance(version: int, variant: int, precision: str, is_adapted: bo
 class Layout:
     """The validated shape of a request and of its reply, which many requests share."""
 
-    __slots__ = ("_outputs", "_pack_labels", "_template", "row_count", "task_indices")
-
     def __init__(self, model_name: str, row_count: int, outputs: dict[Output, bool]) -> None:
         """`outputs` tells whether each is binary."""
         self.row_count = row_count
         self.task_indices = tuple(sorted({output.task_index for output in outputs}))
+        self.needs_probabilities = not all(
+            output.is_classifier and output.datatype == "INT64" for output in outputs
+        )
         self._pack_labels = struct.Struct(f"<{row_count}q").pack
         self._outputs, tensors = [], []
         for output, is_binary in outputs.items():

@@ -1,13 +1,16 @@
 """Inference requests of the Open Inference Protocol, with JSON or binary tensors."""
 
+import math
 import reprlib
 from typing import Annotated
 
 import msgspec
 
+from mirabel.box.encoded_images import EncodedImages
 from mirabel.box.serving.http import Body, HttpError
 from mirabel.box.serving.inputs import (
     JSON_STEP_BYTES,
+    check_finite,
     check_inputs,
     convert_data,
     decode_json,
@@ -24,6 +27,8 @@ from mirabel.learning.model.spec import ModelSpec
 JSON_LENGTH_HEADER = b"inference-header-content-length"
 ENCODED_INPUT = "encoded_image"
 RequestId = Annotated[str, msgspec.Meta(max_length=1024)]
+# The layout, the id, the timeout in seconds, and either the rows or the files that hold them.
+DecodedRequest = tuple[Layout, str, float, Body, EncodedImages | None]
 
 _LAYOUT_COUNT_MAX = 256
 _NULL = msgspec.Raw(b"null")
@@ -62,6 +67,10 @@ class Request(msgspec.Struct, gc=False):
     parameters: _RequestParameters | None = None
     outputs: tuple[_Output, ...] | None = None
 
+    @property
+    def timeout_s(self) -> float:
+        return 1e-6 * (self.parameters.timeout or math.inf) if self.parameters else math.inf
+
 
 class _RawInput(msgspec.Struct, gc=False):
     name: msgspec.Raw
@@ -80,26 +89,52 @@ class _RawRequest(msgspec.Struct, gc=False):
 
 _REQUEST_DECODER = msgspec.json.Decoder(Request)
 _RAW_REQUEST_DECODER = msgspec.json.Decoder(_RawRequest)
+_decode_id = msgspec.json.Decoder(RequestId).decode
 
 
 def accepts_encoded_images(spec: ModelSpec) -> bool:
     return spec.input_datatype == "UINT8" and is_image_shape(spec.input_shape)
 
 
-def parse_short_request(text: Body) -> Request:
-    return decode_json(_REQUEST_DECODER, text, "inference request")
-
-
 def parse_request(text: memoryview) -> Steps[Request]:
     """Parse everything but the input's data, which stays a view of `text`."""
+    if len(text) <= JSON_STEP_BYTES:
+        return decode_json(_REQUEST_DECODER, text, "inference request")
     yield predict_scan_duration(len(text))
     raw = decode_json(_RAW_REQUEST_DECODER, text, "inference request")
     data, raw.inputs[0].data = raw.inputs[0].data, _NULL
     if len(envelope := msgspec.json.encode(raw)) > JSON_STEP_BYTES:
         raise HttpError(413, f"the JSON outside the input's data exceeds {JSON_STEP_BYTES} bytes")
-    request = parse_short_request(envelope)
+    request = yield from parse_request(memoryview(envelope))
     request.inputs[0].data = data
     return request
+
+
+class RequestTemplate(msgspec.Struct, gc=False):
+    """A valid request with a binary tensor. A client's next one differs only in its id and rows."""
+
+    decoder: "RequestDecoder"
+    prefix: bytes  # the JSON before the id, or all of it
+    suffix: bytes
+    id_end: int
+    body_bytes: int
+    layout: Layout
+    timeout_s: float
+
+    def match_body(self, body: Body) -> DecodedRequest | None:
+        """Return None unless `body` is such a request, and is valid."""
+        prefix, suffix, id_end = self.prefix, self.suffix, self.id_end
+        id_start, json_end = len(prefix), id_end + len(suffix)
+        if len(body) != self.body_bytes or body[:id_start] != prefix:
+            return None
+        try:
+            request_id = _decode_id(body[id_start:id_end]) if id_start < id_end else ""
+        except ValueError:
+            return None
+        if body[id_end:json_end] != suffix:
+            return None
+        inputs = check_finite(body[json_end:], self.decoder.model.input_dtype)
+        return self.layout, request_id, self.timeout_s, inputs, None
 
 
 class RequestDecoder:
@@ -111,7 +146,6 @@ class RequestDecoder:
         self._outputs = {output.name: output for output in list_outputs(model.spec, model_name)}
         self.task_indices = tuple(sorted({item.task_index for item in self._outputs.values()}))
         self._row_count_max = row_count_max
-        self._integer_row_bytes = model.spec.input_bytes if model.input_dtype.kind == "u" else -1
         self._layouts: dict[tuple[object, ...], Layout] = {}
 
     def create_raw_request(self, byte_count: int) -> Request:
@@ -132,13 +166,19 @@ class RequestDecoder:
             layout = self._layouts[key] = Layout(self.model_name, tensor.shape[0], outputs)
         return layout
 
+    def create_template(self, request: Request, text: bytes, size: int) -> RequestTemplate | None:
+        """`text` is the JSON of a body of `size` bytes. Return None if the id cannot be located."""
+        token = b"" if request.id is None else b'"%b"' % request.id.encode()
+        start = text.rfind(token)
+        if len(text) > JSON_STEP_BYTES or b"\\" in text or (token and text.find(token) != start):
+            return None
+        end, layout = start + len(token), self.get_layout(request)
+        return RequestTemplate(self, text[:start], text[end:], end, size, layout, request.timeout_s)
+
     def get_binary_inputs(self, request: Request, binary: Body) -> Body | None:
         """Return the rows in `binary`, which follows the JSON, or None if they need decoding."""
         tensor = request.inputs[0]
         binary_bytes = tensor.parameters.binary_data_size if tensor.parameters else None
-        is_whole = binary_bytes == len(binary) == tensor.shape[0] * self._integer_row_bytes
-        if is_whole and tensor.data is _NULL and tensor.datatype == "UINT8":
-            return binary
         if (binary_bytes is None) == (tensor.data == _NULL):
             raise HttpError(400, "the input needs either data or parameters.binary_data_size")
         if len(binary) != (binary_bytes or 0):

@@ -11,14 +11,13 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 import msgspec
-from prometheus_client import CONTENT_TYPE_LATEST
 
 from mirabel.box.serving.connection import Connection, Handler
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.http import Body, HttpError, RequestHead, encode_reply
 from mirabel.box.serving.inference import InferenceEndpoint, InferenceRoute
 from mirabel.box.serving.labels import LabelEndpoint
-from mirabel.box.serving.metrics import encode_metrics
+from mirabel.box.serving.metrics import CONTENT_TYPE, generate_metrics
 from mirabel.box.serving.outputs import ALL_TASKS, list_outputs
 from mirabel.box.serving.protocol import ENCODED_INPUT, JSON_LENGTH_HEADER, accepts_encoded_images
 from mirabel.box.serving.settings import ServerSettings
@@ -153,14 +152,10 @@ class Router:
         return _encode_json_reply(document)
 
     def _describe_metrics(self) -> bytes:
-        text = encode_metrics(
-            tuple(task.name for task in self._inference.get_tasks().values()),
-            self._shared_state,
-            self._engine.counters,
-            self._labels.counts,
-            self._read_gauges(),
-        )
-        return encode_reply(200, text, CONTENT_TYPE_LATEST)
+        names = [task.name for task in self._inference.get_tasks().values()]
+        state, counters = self._shared_state, self._engine.counters
+        lines = generate_metrics(names, state, counters, self._labels.counts, self._read_gauges())
+        return encode_reply(200, "".join(lines).encode(), CONTENT_TYPE)
 
     def _read_gauges(self) -> Iterator[tuple[str, str, float]]:
         version = self._shared_state.get_serving_version()
