@@ -1,25 +1,42 @@
-"""On-time answers and CPU time per request of `mirabel run`, by interval.
+"""On-time answers, late requests and CPU time per request of `mirabel run`, by interval.
 
     taskset -c 0-1 python benchmarks/serving/dense_host.py --boxes 90
+    taskset -c 0-1 python benchmarks/serving/dense_host.py --boxes 70 --hog-at-s 20
     python benchmarks/serving/dense_host.py --scenario rate_steps --interval-s 20
 
 Without a scenario, three boxes in ten surge from the fifth second on. Further options go to
-`mirabel run`, which is whichever version `python -m mirabel` finds.
+`mirabel run`. Run it as root: a process of the highest priority on each core records the stalls of
+that core, which come from the hypervisor or from the kernel's limit on real-time threads.
 """
 
 import argparse
+import functools
 import itertools
 import json
+import math
+import os
+import signal
 import subprocess
 import sys
 import tempfile
+import time
+from collections import Counter
 from pathlib import Path
 
 import numpy as np
+import psutil
 
+from mirabel.box.serving.priority import raise_priority
+from mirabel.common.processes import fork_process
+from mirabel.harness.clock import RunClock
+from mirabel.harness.history.events import ManifestObservation, ResourceSample, read_events
 from mirabel.harness.history.requests import Outcome, classify_outcomes, list_request_files
 
 DEADLINE_MS = 150
+MONITOR_PRIORITY, HOG_PRIORITY, SAMPLER_PRIORITY = 50, 40, 2
+MONITOR_INTERVAL_S = 0.01
+HOG_DURATION_S = 2
+ROLES = ("server", "agent", "trainer")
 SURGE_SCENARIO = """
 name = "dense_host"
 duration_s = 40
@@ -34,60 +51,170 @@ rate_per_s = 250
 """
 
 
-def read_cpu_samples(directory, group):
-    """Return the times and the mean cores of the nodes in `group`."""
-    lines = (directory / "history" / "runner.events").read_text().splitlines()
-    samples = [json.loads(line) for line in lines if f'"group":"{group}"' in line]
-    return np.array([(sample["time_s"], sample["cpu_cores"]) for sample in samples[1:]]).T
+def sleep_until(clock, time_s):
+    time.sleep(max(0.0, time_s - clock.get_time_s()))
 
 
-def print_intervals(directory, interval_s):
-    rows, box_count = [], 0
+def record_stalls(core, clock, path):
+    """Append the start and end of each interval in which `core` may not have run."""
+    os.sched_setaffinity(0, {core})
+    raise_priority(0, MONITOR_PRIORITY)
+    with path.open("a", buffering=1) as file:
+        while True:
+            start_s = clock.get_time_s()
+            time.sleep(MONITOR_INTERVAL_S)
+            if (end_s := clock.get_time_s()) - start_s > 2 * MONITOR_INTERVAL_S:
+                print(start_s, end_s, file=file)
+
+
+def occupy_core(core, clock, start_s):
+    os.sched_setaffinity(0, {core})
+    raise_priority(0, HOG_PRIORITY)
+    sleep_until(clock, start_s)
+    while clock.get_time_s() < start_s + HOG_DURATION_S:
+        pass
+
+
+def read_cpu_time(pid):
+    """Return the CPU time of all threads of `pid`, from its POSIX CPU clock."""
+    try:
+        return time.clock_gettime(~pid << 3 | 2)
+    except OSError:
+        return math.nan
+
+
+def record_cpu_times(directory, clock, interval_s, path):
+    """Append the totals of each role, and the cores' stolen and idle time, at each interval."""
+    raise_priority(0, SAMPLER_PRIORITY)
+    boxes = json.loads((directory / "cluster" / "cluster.json").read_text())["boxes"]
+    with path.open("a", buffering=1) as file:
+        for index in itertools.count():
+            sleep_until(clock, index * interval_s)
+            totals_s = [sum(read_cpu_time(box[f"{role}_pid"]) for box in boxes) for role in ROLES]
+            times_s = np.array([(core.steal, core.idle) for core in psutil.cpu_times(percpu=True)])
+            print(*totals_s, *times_s[list(os.sched_getaffinity(0))].sum(axis=0), file=file)
+
+
+def play_run(command, directory, arguments):
+    """Return the output of `command`, and leave the monitors' files in `directory`."""
+    clock_file, cores = directory / "cluster" / "clock", sorted(os.sched_getaffinity(0))
+    with (directory / "output.log").open("w") as log:
+        process = subprocess.Popen(command, stdout=log, stderr=subprocess.STDOUT)
+    while process.poll() is None and not (clock_file.exists() and any(clock_file.read_bytes())):
+        time.sleep(0.05)
+    if process.poll() is None:
+        clock, cpu_file = RunClock(clock_file), directory / "cpu_times"
+        calls = [(record_cpu_times, directory, clock, arguments.interval_s, cpu_file)]
+        calls += [(record_stalls, core, clock, directory / "stalls") for core in cores]
+        if arguments.hog_at_s:
+            calls += [(occupy_core, core, clock, arguments.hog_at_s) for core in cores[::2]]
+        pids = [fork_process(functools.partial(*call)) for call in calls]
+        process.wait()
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+            os.waitpid(pid, 0)
+    return (directory / "output.log").read_text()
+
+
+def read_outcomes(directory):
+    """Return the counts by second and outcome, and the late requests."""
+    counts, late = np.zeros(10_000 * len(Outcome), np.int64), []
     for file in list_request_files(directory):
         for block in file.read_blocks():
             outcomes = classify_outcomes(block, DEADLINE_MS).astype(np.int64)
-            # The last column counts the late requests that the box replied to in time.
-            is_lagged = block["latency_us"] - block["send_lag_us"] <= 1000 * DEADLINE_MS
-            is_lagged &= (outcomes == Outcome.LATE) & (block["status"] != 504)
-            first_cells = block["scheduled_us"] // round(1e6 * interval_s) * (len(Outcome) + 1)
-            cells = np.append(first_cells + outcomes, first_cells[is_lagged] + len(Outcome))
-            rows.append(np.bincount(cells, minlength=1000 * (len(Outcome) + 1)))
-            box_count = max(box_count, block["box_index"].max() + 1)
-    table = np.sum(rows, axis=0).reshape(-1, len(Outcome) + 1)
-    times_s, box_cores = read_cpu_samples(directory, "box")
-    print("from s  offered/s  on time/s  refused %    late (by send lag)  lost  box us/request")
-    for index in np.flatnonzero(table.any(axis=1)):
-        correct, wrong, refused, late, lost, unreachable, lagged = table[index]
-        offered, start_s = table[index, :-1].sum(), index * interval_s
-        is_inside = (start_s + 2 < times_s) & (times_s <= start_s + interval_s + 2)
-        cpu_s = box_count * interval_s * box_cores[is_inside].mean() if is_inside.any() else np.nan
+            cells = block["scheduled_us"] // 1_000_000 * len(Outcome) + outcomes
+            counts += np.bincount(cells, minlength=len(counts))
+            late.append(block[outcomes == Outcome.LATE])
+    counts = counts.reshape(-1, len(Outcome))
+    return counts[: np.flatnonzero(counts.any(axis=1))[-1] + 1], np.concatenate(late)
+
+
+def print_intervals(directory, counts, events, interval_s):
+    cpu_times_s = np.diff(np.loadtxt(directory / "cpu_times"), axis=0)
+    samples = [item for item in events.get_events(ResourceSample) if item.group == "generator"]
+    print(
+        "from s  offered/s  on time/s  refused %    late  lost  "
+        "us/request: server  agent  trainer  generator  stolen %  idle %"
+    )
+    for index, (*roles_s, stolen_s, idle_s) in enumerate(cpu_times_s[: len(counts) // interval_s]):
+        start_s = index * interval_s
+        row = counts[start_s : start_s + interval_s].sum(axis=0)
+        correct, wrong, refused, late, lost, unreachable = row
+        cores = [item.cpu_cores for item in samples if 0 < item.time_s - start_s - 2 <= interval_s]
+        costs_us = 1e6 * np.array([*roles_s, interval_s * np.mean(cores or np.nan)]) / row.sum()
+        total_s = interval_s * len(os.sched_getaffinity(0))
         print(
-            f"{start_s:6.0f}{offered / interval_s:11.0f}{(correct + wrong) / interval_s:11.0f}"
-            f"{100 * refused / offered:11.2f}{late:8}{lagged:14}{lost + unreachable:6}"
-            f"{1e6 * cpu_s / offered:16.0f}"
+            f"{start_s:6}{row.sum() / interval_s:11.0f}{(correct + wrong) / interval_s:11.0f}"
+            f"{100 * refused / row.sum():11.2f}{late:8}{lost + unreachable:6}"
+            + "{:20.0f}{:7.0f}{:9.0f}{:11.0f}".format(*costs_us)
+            + f"{100 * stolen_s / total_s:10.2f}{100 * idle_s / total_s:8.1f}"
         )
-    late_count, offered = table[:, Outcome.LATE].sum(), table[:, :-1].sum()
-    print(f"late: {late_count} of {offered} ({late_count / offered:.4%})")
+
+
+def print_late_requests(directory, late, offered_count):
+    """A request counts as explained if the stalls that overlap it cover its excess latency."""
+    stalls_s = np.array((directory / "stalls").read_text().split(), float).reshape(-1, 2)
+    starts_ms = late["scheduled_us"] // 1000
+    ends_ms = starts_ms + late["latency_us"] // 1000
+    is_stalled = np.zeros(ends_ms.max(initial=0) + 1, bool)  # by millisecond, on any core
+    for start_ms, end_ms in (1000 * stalls_s).astype(int):
+        is_stalled[start_ms + round(1000 * MONITOR_INTERVAL_S) : end_ms] = True
+    stalled_ms = np.cumsum(is_stalled)
+    excess_ms = late["latency_us"] / 1000 - DEADLINE_MS
+    is_explained = stalled_ms[ends_ms] - stalled_ms[starts_ms] > np.maximum(excess_ms, 0)
+    is_lagged = (late["send_lag_us"] / 1000 >= excess_ms) & (late["status"] != 504)
+    print(
+        f"late: {len(late)} of {offered_count} ({len(late) / offered_count:.4%}): "
+        f"{is_explained.sum()} in a stall of a core, {(is_lagged & ~is_explained).sum()} more by "
+        f"send lag, {(~is_lagged & ~is_explained).sum()} others; "
+        f"statuses {dict(Counter(late['status'].tolist()))}; "
+        f"worst seconds {dict(Counter((starts_ms // 1000).tolist()).most_common(6))}\n"
+        f"stalls: {len(stalls_s)}, the longest {1000 * np.diff(stalls_s).max(initial=0):.0f} ms"
+    )
+
+
+def print_rounds(events):
+    manifests = {
+        item.manifest.round: item.manifest for item in events.get_events(ManifestObservation)
+    }
+    for number, manifest in sorted(manifests.items()):
+        absent = {reason: len(boxes) for reason, boxes in manifest.absent.items()}
+        if manifest.updates or manifest.rejected:
+            print(
+                f"round {number}: {manifest.status} after {manifest.commit_delay_s:.1f} s, "
+                f"{len(manifest.updates)} updates counted, rejected "
+                f"{dict(Counter(item.reason for item in manifest.rejected))}, absent {absent}"
+            )
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--scenario")
-    parser.add_argument("--interval-s", type=float, default=10)
+    parser.add_argument("--interval-s", type=int, default=10)
+    parser.add_argument("--hog-at-s", type=int, help="take half of the cores for 2 s at this time")
+    parser.add_argument("--python", default=sys.executable, help="runs another release")
+    parser.add_argument("--output-dir", type=Path, help="a new directory that keeps the results")
     arguments, run_options = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as name:
-        scenario, output_directory = Path(name, "dense_host.toml"), Path(name, "results")
+        scenario = Path(name, "dense_host.toml")
         scenario.write_text(SURGE_SCENARIO)
-        command = [sys.executable, "-m", "mirabel", "run", arguments.scenario or scenario]
-        command += ["--output-dir", output_directory, *run_options]
-        output = subprocess.run(command, capture_output=True, text=True)
-        if not (output_directory / "summary.json").exists():
-            sys.exit(output.stdout[-1000:] + output.stderr[-1000:])
-        lines = output.stdout.splitlines()
-        for line, details in itertools.pairwise(lines):
-            if line.startswith(("P5  ", "load  ")):
+        directory = arguments.output_dir or Path(name, "results")
+        directory.mkdir(parents=True)
+        command = [arguments.python, "-m", "mirabel", "run", arguments.scenario or scenario]
+        output = play_run([*command, "--output-dir", directory, *run_options], directory, arguments)
+        if not (directory / "summary.json").exists():
+            sys.exit(output[-2000:])
+        for line, details in itertools.pairwise(output.splitlines()):
+            if line.startswith(("P2  ", "P3  ", "P4  ", "P5  ", "load  ")):
                 print(*line.split()[:2], details.strip())
-        print_intervals(output_directory, arguments.interval_s)
+        (counts, late), events = read_outcomes(directory), read_events(directory)
+        print_rounds(events)
+        print_intervals(directory, counts, events, arguments.interval_s)
+        print_late_requests(directory, late, counts.sum())
+        if arguments.hog_at_s:
+            rows = counts[arguments.hog_at_s :][:14]
+            percentages = 100 * rows[:, : Outcome.WRONG + 1].sum(axis=1) / rows.sum(axis=1)
+            print("on time by second from the hog's start, %:", *percentages.round(1))
 
 
 if __name__ == "__main__":

@@ -118,8 +118,11 @@ def test_slowdown_causes_misses_only_in_its_first_second_and_capacity_recovers(f
     ),
     st.sampled_from([1, 8, 256]),
     st.sampled_from([None, 80]),
+    st.booleans(),
 )
-def test_every_admitted_request_finishes_by_its_deadline(requests, batch_rows_max, target_ms):
+def test_every_admitted_request_finishes_by_its_deadline(
+    requests, batch_rows_max, target_ms, is_replaying
+):
     gaps_s, task_indices, row_counts, timeouts_s = zip(*requests, strict=True)
     outcomes = simulate_box(
         np.cumsum(gaps_s),
@@ -128,6 +131,7 @@ def test_every_admitted_request_finishes_by_its_deadline(requests, batch_rows_ma
         timeouts_s,
         batch_rows_max=batch_rows_max,
         target_latency_ms=target_ms,
+        is_replaying=is_replaying,
     )
     is_admitted = ~np.isnan(outcomes.latencies_s)
     assert np.all(outcomes.latencies_s[is_admitted] > 0)
@@ -135,7 +139,7 @@ def test_every_admitted_request_finishes_by_its_deadline(requests, batch_rows_ma
 
 
 def test_admission_counts_from_arrival_and_charges_several_tasks_one_pass():
-    core = create_server().core
+    core = create_server(is_replaying=False).core
     core.plan_wait(0.125, math.inf)
     assert core.submit("old", (0,), 1, 0.0, 0.15, now_s=0.125) == "deadline"
     assert core.submit("new", (1, 2), 30, 0.1, 0.25, now_s=0.125) is None
@@ -144,7 +148,7 @@ def test_admission_counts_from_arrival_and_charges_several_tasks_one_pass():
 
 
 def test_late_start_splits_the_batch_and_expires_only_what_cannot_finish():
-    core = create_server().core
+    core = create_server(is_replaying=False).core
     for index in range(16):
         arrival_s = index * 0.004
         assert core.submit(index, (0,), 1, arrival_s, arrival_s + DEADLINE_S, arrival_s) is None
@@ -157,7 +161,7 @@ def test_late_start_splits_the_batch_and_expires_only_what_cannot_finish():
 
 
 def test_request_is_not_given_up_on_a_prediction():
-    core = create_server().core
+    core = create_server(is_replaying=False).core
     assert core.submit("request", (0,), 10, 0.0, DEADLINE_S, 0.0) is None
     for _ in range(3):
         core.latency.record_batch(10, 0.14, 0.0, DEADLINE_S)
@@ -180,6 +184,7 @@ def test_onset_of_an_overload_is_on_time_although_every_batch_ends_late(warm_up_
         outcomes = simulate_box(
             *draw_onset((90, 90, 80), warm_up_s, (300, 300, 300), seed, clump_size=6),
             get_resume_time=get_resume_time,
+            is_replaying=False,
         )
         assert np.nanmax(outcomes.latencies_s) <= DEADLINE_S
 
@@ -197,16 +202,51 @@ def test_onset_of_an_overload_spares_the_small_tasks():
 @pytest.mark.parametrize(
     ("stop_s", "period_s"), [(0.05, 0.1), (0.075, 0.1), (0.1, 1), (0.04, 0.05)]
 )
-def test_box_that_is_stopped_periodically_is_on_time_after_a_second(rates_per_s, stop_s, period_s):
+@pytest.mark.parametrize("is_replaying", [False, True])
+def test_box_that_is_stopped_periodically_is_on_time_after_a_second(
+    rates_per_s, stop_s, period_s, is_replaying
+):
     outcomes = simulate_box(
         *draw_arrivals(rates_per_s, 80),
         get_resume_time=stop_periodically(stop_s, period_s, start_s=5, end_s=60),
+        is_replaying=is_replaying,
     )
     assert np.all(outcomes.list_late_arrivals() < 6)
     is_short = (outcomes.arrivals_s > 6) & (outcomes.arrivals_s < 60)
     possible_fraction = min(1, (1 - stop_s / period_s) * 300 / sum(rates_per_s))
     assert 1 - outcomes.get_refused_fraction(is_short) > 0.8 * possible_fraction
     assert outcomes.get_refused_fraction(outcomes.arrivals_s > 62) < 0.005
+
+
+def test_replayed_device_works_while_its_server_is_stopped():
+    outcomes = simulate_box(
+        *draw_arrivals((250,), 10), get_resume_time=stop_periodically(0.075, 0.1)
+    )
+    assert outcomes.get_refused_fraction(outcomes.arrivals_s > 1) < 0.2
+
+
+def test_replay_gives_the_same_batches_however_late_the_server_wakes_up():
+    arrivals = draw_arrivals((250,), 10)
+    prompt, late = (
+        simulate_box(*arrivals, batching="greedy", get_resume_time=get_resume_time)
+        for get_resume_time in (None, lambda time_s: time_s + 0.01)
+    )
+    assert prompt.batch_count == late.batch_count
+    np.testing.assert_array_equal(np.isnan(prompt.latencies_s), np.isnan(late.latencies_s))
+
+
+def test_replay_refuses_a_request_that_is_read_after_it_was_due():
+    assert create_server().core.submit("request", (0,), 1, 0.0, 0.04, 0.039) == "deadline"
+
+
+def test_surging_box_with_a_target_wakes_once_per_batch():
+    wake_times_s = []
+    outcomes = simulate_box(
+        *draw_arrivals(SURGE, 10),
+        target_latency_ms=90,
+        get_resume_time=lambda time_s: wake_times_s.append(time_s) or time_s,
+    )
+    assert len(wake_times_s) < 1.05 * outcomes.batch_count < 230
 
 
 @pytest.mark.parametrize("seed", [11, 21, 68])
@@ -226,7 +266,7 @@ def test_only_an_unshared_box_wakes_during_a_batch_in_an_overload(target_latency
 
 
 def test_stop_between_admission_and_start_does_not_expire_a_request_that_can_finish():
-    server = create_server(get_resume_time=stop_periodically(0.075, 0.1))
+    server = create_server(get_resume_time=stop_periodically(0.075, 0.1), is_replaying=False)
     server.run_until(1.99, [(s, (0,), 1, DEADLINE_S) for s in np.arange(0, 1.9, 0.02).tolist()])
     core = server.core
     core.record_wake(1.99)
@@ -249,36 +289,48 @@ def test_target_latency_makes_a_quiet_box_batch():
     assert np.percentile(outcomes.latencies_s, 99) < 0.095
 
 
-def test_box_with_a_target_starts_fewer_batches_while_its_timers_are_late():
-    arrivals = draw_arrivals(SURGE, 30)
-    idle = simulate_box(*arrivals, target_latency_ms=90)
-    loaded = simulate_box(*arrivals, target_latency_ms=90, get_resume_time=lambda s: s + 0.001)
-    assert loaded.batch_count < 0.8 * idle.batch_count
-    assert loaded.get_refused_fraction() < 0.45
-    assert len(loaded.list_late_arrivals()) == 0
+def simulate_crowding(rates_per_s, wait_s, end_s=6, target_latency_ms=90):
+    """From 3 s to `end_s`, each wake-up spends `wait_s` in the run queue."""
+    waits_s = []
+
+    def get_resume_time(time_s):
+        waits_s.append(wait_s if 3 < time_s < end_s else 0.0001)
+        return time_s + waits_s[-1]
+
+    def measure_queue_wait():
+        total_s, waits_s[:] = sum(waits_s), [0.0] * len(waits_s)
+        return total_s
+
+    def set_limit(server, now_s):
+        server.core.host.crowded_wait_s = 0.002
+        server.core.host.measure_queue_wait = measure_queue_wait
+
+    options = {"target_latency_ms": target_latency_ms, "get_resume_time": get_resume_time}
+    outcomes = simulate_box(*draw_arrivals(rates_per_s, 10), on_tick=set_limit, **options)
+    return outcomes, len(waits_s)
 
 
-def test_box_on_a_crowded_host_serves_in_full_two_seconds_after_the_crowding():
-    def set_lateness_floor(server, now_s):
-        server.core.host.lateness_floor_s = 0.0007
+@pytest.mark.parametrize(
+    ("rates_per_s", "wait_s", "target_latency_ms", "refused_fraction"),
+    [(SURGE, 0.01, 90, 1), (SURGE, 0.003, 90, 0), ((20,), 0.003, 90, 1), (SURGE, 0.01, None, 0)],
+)
+def test_crowded_host_sheds_quiet_boxes_first_and_recovers_within_a_second(
+    rates_per_s, wait_s, target_latency_ms, refused_fraction
+):
+    outcomes, _ = simulate_crowding(rates_per_s, wait_s, target_latency_ms=target_latency_ms)
+    is_crowded = abs(outcomes.arrivals_s - 5.2) < 0.8
+    assert outcomes.get_refused_fraction(is_crowded) == pytest.approx(refused_fraction, abs=0.005)
+    assert outcomes.get_refused_fraction(outcomes.arrivals_s > 7) < 0.005
+    assert len(outcomes.list_late_arrivals()) == 0
 
-    outcomes = simulate_box(
-        *draw_arrivals(SURGE, 12),
-        on_tick=set_lateness_floor,
-        target_latency_ms=90,
-        get_resume_time=lambda time_s: time_s + (0.01 if 3 < time_s < 6 else 0.0001),
-    )
-    assert outcomes.get_refused_fraction(abs(outcomes.arrivals_s - 5) < 1) > 0.2
-    assert outcomes.get_refused_fraction(outcomes.arrivals_s > 8) < 0.005
+
+def test_shedding_box_wakes_up_less_often_than_one_that_serves():
+    assert simulate_crowding(SURGE, 0.005)[1] < simulate_crowding(SURGE, 0.0001)[1]
 
 
-@pytest.mark.parametrize(("queued_s", "refusal"), [(0.0, None), (0.03, "overload")])
-def test_contended_box_plans_one_batch_at_a_time(queued_s, refusal):
-    settings = ServingSettings(target_latency_ms=90, batch_rows_max=4)
-    core = ServingCore(settings, DEADLINE_S, LatencyModel(0.002, 0.001), lambda: queued_s)
-    core.plan_wait(0.0, math.inf)
-    assert core.submit("first", (0,), 4, 0.0, DEADLINE_S, 0.03) is None
-    assert core.submit("second", (0,), 1, 0.03, 0.03 + DEADLINE_S, 0.03) == refusal
+def test_one_long_wait_for_a_cpu_sheds_nothing():
+    outcomes, _ = simulate_crowding(SURGE, 0.03, end_s=3.05)
+    assert outcomes.get_refused_fraction() < 0.005
 
 
 @pytest.mark.parametrize("queued_s", [0.0, 0.06])
@@ -287,7 +339,7 @@ def test_stall_in_the_run_queue_makes_a_box_sleep_and_a_stop_makes_it_watch_the_
     core.plan_wait(-0.06, math.inf)
     assert core.submit("request", (0,), 10, -0.06, 0.09 + 0.06, 0.0) is None
     core.start_batch(0.0)
-    assert core.plan_wait(0.0, 0.03) == ((0.03, True) if queued_s else (0.003, False))
+    assert core.plan_wait(0.0, 0.03) == pytest.approx((0.014, True) if queued_s else (0.003, False))
 
 
 @pytest.mark.parametrize(

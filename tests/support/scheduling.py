@@ -31,10 +31,15 @@ class Outcomes:
         return self.arrivals_s[(self.reply_delays_s > DEADLINE_S) | np.isinf(self.latencies_s)]
 
 
-def create_server(budget=BUDGET_UNITS_PER_S, get_resume_time=None, costs=None, **settings):
+def create_server(
+    budget=BUDGET_UNITS_PER_S, get_resume_time=None, costs=None, is_replaying=True, **settings
+):
+    """Without `is_replaying`, a batch starts only while the process runs, as on a CPU."""
     settings = ServingSettings(**settings)
     meter = Meter(budget, costs or ComputeCosts(), settings.serving_share)
-    return VirtualServer(settings, DEADLINE_S, meter, get_resume_time)
+    server = VirtualServer(settings, DEADLINE_S, meter, get_resume_time)
+    server.core.is_replaying = is_replaying
+    return server
 
 
 def stop_periodically(stop_s, period_s, start_s=0.0, end_s=math.inf):

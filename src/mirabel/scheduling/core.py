@@ -7,6 +7,10 @@ the simulator and the tests all run this loop around it:
     finish_batch(duration_s, now_s), if the running batch has completed and been answered
     submit(...), for each request that has arrived
     batch = start_batch(now_s): fail batch.expired, and run the batch if it has rows
+
+A device that works by itself is replayed: it runs in the time of the receive timestamps, so it
+needs no wake-up to start a batch. Before each `submit`, the caller then also finishes and starts
+the batches that were due by that arrival, with `start_batch(now_s, arrival_s)`.
 """
 
 import math
@@ -37,10 +41,9 @@ _BUSY_UTILIZATION = 0.5
 _BATCH_OVERHEADS_MAX = 15
 _OVERHEAD_MIN_S = 0.001
 # A batch that waits leaves this fraction of the deadline free for a burst of arrivals.
-_HEADROOM_FRACTION = 0.1
+_HEADROOM_FRACTION = 0.15
 # A wait costs the rows of its own duration, and as many again through the small batches after it.
 _LEAD_FACTOR = 2.0
-_BATCH_INTERVAL_FACTOR_MAX = 3.0  # of the target latency; without one, the headroom is the limit
 # Input is refused undecoded at the second fraction of the deadline. A saturated loop uses the
 # first, which keeps the backlog in its sockets short.
 SATURATED_FRACTION, _STALE_FRACTION = 0.3, 0.75
@@ -59,6 +62,7 @@ class Batch(NamedTuple, Generic[R]):
     requests: list[R]
     row_count: int
     expired: list[R]  # admitted earlier, and too late even for an idle device at full speed
+    start_s: float  # in the past, if the device is replayed
     is_stable: bool = False  # all of its requests are for `stable_task_indices`
     is_mixed: bool = False  # only some are, and there is no time to run them apart
 
@@ -76,6 +80,7 @@ class ServingCore(Generic[R]):
         self.latency = latency
         self.has_drift = False  # the caller sets this while the box has a drift to learn
         self.is_saturated = False  # the caller sets this while input waits for its loop
+        self.is_replaying = False  # the caller sets this while batches need little CPU time
         self.stable_task_indices: tuple[int, ...] = ()  # the routes that a second model answers
         self.is_lazy = False
         self._target_s = (settings.target_latency_ms or 0.0) / 1000
@@ -88,8 +93,6 @@ class ServingCore(Generic[R]):
         self._may_wait = settings.batching == "lazy"
         self._deadline_s = self._timeout_min_s = deadline_s
         self._batch_rows_max = settings.batch_rows_max
-        headroom_s = _HEADROOM_FRACTION * deadline_s
-        self._interval_max_s = _BATCH_INTERVAL_FACTOR_MAX * self._target_s or headroom_s
         overhead_s = max(latency.calibrated_overhead_s, _OVERHEAD_MIN_S)
         self._full_batch_s = _BATCH_OVERHEADS_MAX * overhead_s
         self._has_overhead = latency.calibrated_overhead_s >= max(overhead_s, latency.row_s)
@@ -100,17 +103,16 @@ class ServingCore(Generic[R]):
         # How far greedy batching could be ahead. Refusals count as extra until it is used up.
         self._lead_s = 0.0
         self._utilization = 0.0  # by the offered work, without the overhead of batches
-        self._is_overloaded = self._needs_probe = False
+        self._is_overloaded = self._needs_probe = self._is_shedding = False
         self._overlapped_at_s = self._updated_at_s = -math.inf
         # The last batch: its start, its predicted or actual end, and the stalls that it has met.
         self._started_at_s = self._free_at_s = -math.inf
         self._stalled_s = 0.0
-        self._waiting_since_s = math.inf  # with a free device and a batch that could start
-        self._resume_at_s = -math.inf  # no batch starts before this, to spare a contended CPU
+        self._offered_at_s = self._planned_at_s = -math.inf  # the last request; the plan's first
         self._reserved_until_s = -math.inf  # heavy routes are refused, so that training runs
         # As planned by the last wait: when the loop runs again, and when it reads input.
         self._wake_at_s = self._read_at_s = math.inf
-        self._is_deferring = False
+        self._is_timed = False  # its lateness shows how crowded a shared host is
 
     def submit(
         self,
@@ -129,42 +131,43 @@ class ServingCore(Generic[R]):
         host, latency, arrivals, plan = self.host, self.latency, self._arrivals, self._plan
         if now_s - self._read_at_s > host.stall_min_s:
             self._record_stall(max(arrival_s, self._read_at_s), now_s)
-        if now_s - self._updated_at_s >= _UPDATE_INTERVAL_S:
-            self._update_estimates(now_s)
+        time_s = self._offered_at_s = (
+            max(arrival_s, self._offered_at_s) if self.is_replaying else now_s
+        )
         arrivals.offered_row_count += row_count
         arrivals.offered_decode_s += decode_s
         work_s, timeout_s = latency.predict_work(row_count, decode_s), deadline_s - arrival_s
         if timeout_s < self._timeout_min_s:
             self._timeout_min_s = timeout_s
-        margin_s = host.compute_margin(deadline_s, now_s)
+        margin_s = self._compute_margin(deadline_s, now_s)
         if self._target_s:
             margin_s = max(margin_s, arrivals.estimate_client_delay(arrival_s))
         due_s = deadline_s - margin_s * timeout_s / self._deadline_s
 
-        finish_s = max(self._free_at_s, self._resume_at_s, now_s) + work_s
+        finish_s = max(self._free_at_s, time_s) + work_s
         last = plan[-1] if plan else None
         if last:
             finish_s += len(plan) * latency.overhead_s
             finish_s += latency.predict_work(self._queued_row_count, self._queued_decode_s)
-        if last or self._running:
-            self._overlapped_at_s = now_s
+        if is_queued := bool(last or self._running) or time_s < self._free_at_s:
+            self._overlapped_at_s = time_s
         if not last or finish_s > last.due_s or self._compute_room(last, row_count) <= 0:
             last, finish_s = None, finish_s + latency.overhead_s
-        if finish_s > due_s or row_count > self._batch_rows_max:
-            return self._refuse_rows("deadline", row_count, work_s, now_s)
+        if finish_s > due_s or now_s > due_s or row_count > self._batch_rows_max:
+            return self._refuse_rows("deadline", row_count, work_s, time_s)
 
         slack_s = 0.0
-        if now_s < self._reserved_until_s or (plan and not last and self._needs_pacing()):
+        if time_s < self._reserved_until_s:
             slack_s = math.inf
-        elif self._resume_at_s > self._free_at_s:  # a paced batch must hold the later arrivals too
-            slack_s = min(1.0, self._utilization) * (max(self._resume_at_s, now_s) - arrival_s)
-        elif plan or self._running:
+        elif is_queued:
             fraction = _OVERLOAD_SLACK_FRACTION if self._is_overloaded else _SLACK_FRACTION
             slack_s = fraction * (finish_s - arrival_s - work_s)
         route = task_indices[0] if len(task_indices) == 1 else ALL_TASKS_ROUTE
         if finish_s + slack_s > due_s and arrivals.is_heavy(route):
-            return self._refuse_rows("overload", row_count, work_s, now_s)
+            return self._refuse_rows("overload", row_count, work_s, time_s)
 
+        if not plan:
+            self._planned_at_s = time_s
         if last is None:
             plan.append(last := PlannedBatch([]))
         entry = Entry(request, task_indices, row_count, decode_s, deadline_s, timeout_s)
@@ -177,76 +180,81 @@ class ServingCore(Generic[R]):
     def check_arrival(self, arrival_s: float, now_s: float) -> Refusal | None:
         """Refuse a request before it is decoded, if it has waited too long to be worth that."""
         fraction = SATURATED_FRACTION if self.is_saturated else _STALE_FRACTION
-        if now_s - arrival_s <= fraction * self._deadline_s:
+        is_stale = now_s - arrival_s > fraction * self._deadline_s
+        if not (is_stale or (self._is_shedding and not self._plan)):
             return None
         self._record_stall(max(arrival_s, self._read_at_s), now_s)
         self._arrivals.offered_row_count += 1
-        return "stale"
+        return "stale" if is_stale else "overload"
 
     def plan_wait(self, now_s: float, completion_s: float, may_defer_input: bool = True) -> Wait:
         """`completion_s` is when the running batch completes, or infinity if that is unknown."""
         host = self.host
         self.record_wake(now_s)  # the loop may have been stalled while it ran
         until_s = completion_s if self._running else self._get_start_time(now_s)
-        if not self._running and self._plan and until_s > now_s + self.latency.overhead_s:
-            self._waiting_since_s = min(self._waiting_since_s, now_s)
-        if until_s == math.inf and not self._running and now_s < self._resume_at_s:
-            until_s = self._resume_at_s
-        is_saving_cpu = self.is_lazy or host.is_contended or self._resume_at_s > self._free_at_s
-        may_defer_input = may_defer_input and is_saving_cpu and not host.is_stopping
-        defers_input = may_defer_input and now_s < until_s < math.inf
-        if defers_input:
+        if self.is_replaying and self._plan and not self._running:
+            until_s += self.latency.predict_duration(self._plan[0].row_count + 1)
+        if self._is_shedding:
+            until_s = min(until_s, now_s + self._target_s)
+        is_saving_cpu = (self.is_lazy or host.is_contended) and not host.is_stopping
+        if defers_input := may_defer_input and is_saving_cpu and now_s < until_s < math.inf:
             until_s = min(until_s, now_s + _READ_INTERVAL_FRACTION * self._timeout_min_s)
-            if self._is_overloaded and completion_s < math.inf and not self._target_s:
+            if not self._target_s:
                 # A stall that fits inside a sleep goes unseen, until one meets a completion.
-                until_s = min(until_s, now_s + host.margin_s / 2)
+                until_s = min(until_s, now_s + host.stall_min_s)
         elif host.is_stopping:
             # Only a pending timer shows when a stall began.
             until_s = min(until_s, now_s + host.guard_s / 2)
-            if now_s - self._updated_at_s >= _UPDATE_INTERVAL_S:
-                self._update_estimates(now_s)
         self._wake_at_s = until_s if until_s > now_s else now_s
         self._read_at_s = until_s if defers_input else now_s
-        self._is_deferring = defers_input
+        self._is_timed = defers_input and self._target_s > 0
         return Wait(until_s, defers_input)
 
     def record_wake(self, now_s: float) -> None:
         planned_s, self._wake_at_s = self._wake_at_s, now_s
-        delay_s, was_deferring, self._is_deferring = now_s - planned_s, self._is_deferring, False
-        if was_deferring and delay_s > 0:
-            self.host.record_lateness(delay_s, now_s)
-        if delay_s > self.host.stall_min_s:
+        if (delay_s := now_s - planned_s) > self.host.stall_min_s:
             self._record_stall(planned_s, now_s)
             self._stalled_s += delay_s
+        if self._is_timed:
+            # A busy box gets more answers from the CPU time of a batch, so it sheds later.
+            crowding = self.host.record_lateness(delay_s, now_s) - min(1.0, self._utilization)
+            self._is_shedding, self._is_timed = crowding > 1, False
+        if now_s - self._updated_at_s >= _UPDATE_INTERVAL_S:
+            self._update_estimates(now_s)
 
-    def start_batch(self, now_s: float) -> Batch[R] | None:
-        """Remove the next batch from the plan if it is due. Finish it only if it has rows."""
+    def start_batch(self, now_s: float, until_s: float = math.inf) -> Batch[R] | None:
+        """Remove the next batch from the plan if it is due. Finish it only if it has rows.
+
+        A replay stops at `until_s`, the arrival of the next request.
+        """
         latency, plan = self.latency, self._plan
-        # Waiting for less than the overhead of a batch is not worth a wake-up.
-        if self._running or self._get_start_time(now_s) > now_s + latency.overhead_s:
+        if self._running:
+            return None
+        start_s = self._get_start_time(now_s)
+        if not self.is_replaying:  # a wait for less than the overhead is not worth a wake-up
+            start_s = max(now_s, start_s - latency.overhead_s)
+        if start_s >= until_s or start_s > now_s:
             return None
         self.record_wake(now_s)  # the loop may have been stalled while it ran
-        if now_s > self._waiting_since_s:
-            self._lead_s = _LEAD_FACTOR * (now_s - self._waiting_since_s)
-        self._waiting_since_s = math.inf
-        expired = self._repair_plan(now_s) if self.get_slack(now_s) < -self.host.guard_s else []
+        wait_s = start_s - max(self._free_at_s, self._planned_at_s)
+        if self.is_lazy and wait_s > latency.overhead_s:
+            self._lead_s = _LEAD_FACTOR * wait_s
+        is_delayed = self.get_slack(start_s) < -self.host.guard_s
+        expired = self._repair_plan(start_s) if is_delayed else []
         if not (plan or self._needs_probe):
-            return Batch([], 0, expired)
+            return Batch([], 0, expired, start_s)
         # With batches in line, the time for input between two of them is part of the service time.
-        self._started_at_s = self._free_at_s if len(plan) > 1 else now_s
-        stable_count = self._separate_stable_entries(now_s) if self.stable_task_indices else 0
+        is_in_line = len(plan) > 1 and not self.is_replaying
+        self._started_at_s = self._free_at_s if is_in_line else start_s
+        stable_count = self._separate_stable_entries(start_s) if self.stable_task_indices else 0
         self._running = batch = plan.popleft() if plan else PlannedBatch([], 1)
         self._queued_row_count = self._queued_row_count - batch.row_count if plan else 0
         self._queued_decode_s = self._queued_decode_s - batch.decode_s if plan else 0.0
         self._needs_probe, self._stalled_s = False, 0.0
-        self._free_at_s = now_s + latency.predict_duration(batch.row_count, batch.decode_s)
-        if not plan:
-            self._resume_at_s = now_s + min(self.host.get_batch_interval(), self._interval_max_s)
+        self._free_at_s = start_s + latency.predict_duration(batch.row_count, batch.decode_s)
         requests = [entry.request for entry in batch.entries]
-        is_mixed = 0 < stable_count < len(requests)
-        return Batch(
-            requests, batch.row_count, expired, stable_count > 0 and not is_mixed, is_mixed
-        )
+        is_stable, is_mixed = 0 < stable_count == len(requests), 0 < stable_count < len(requests)
+        return Batch(requests, batch.row_count, expired, start_s, is_stable, is_mixed)
 
     def finish_batch(self, duration_s: float, now_s: float, decode_s: float = 0.0) -> None:
         """Record that the running batch took `duration_s`, and was answered by `now_s`.
@@ -256,11 +264,13 @@ class ServingCore(Generic[R]):
         batch, self._running, latency = self._running, None, self.latency
         if batch is None:
             raise RuntimeError("finish_batch was called with no running batch")
-        self._record_stall(self._free_at_s, now_s)
-        # A batch on the caller's thread is not a stall.
-        self._wake_at_s = self._read_at_s = self._free_at_s = now_s
+        end_s = self._started_at_s + duration_s if self.is_replaying else now_s
+        self._record_stall(self._free_at_s, end_s)
+        self._free_at_s = end_s
+        if not self.is_replaying:  # a batch on the caller's thread is not a stall
+            self._wake_at_s = self._read_at_s = now_s
         # The usual wake-up latency is part of the service time. Anything longer is a stall.
-        wake_s = now_s - self._started_at_s - duration_s
+        wake_s = end_s - self._started_at_s - duration_s
         wake_s = wake_s if 0 < wake_s < self.host.stall_min_s / 2 else 0.0
         rows_s = duration_s - decode_s
         if self._stalled_s:  # the margin covers a stall, so it must not slow the estimate too
@@ -296,12 +306,10 @@ class ServingCore(Generic[R]):
             self.host.record_stall(start_s, now_s)
             self.host.update_margin(self.latency.predict_duration(1), now_s)
 
-    def _needs_pacing(self) -> bool:
-        """Return whether no batch may follow the plan, since only an empty one can be paced."""
-        last = self._plan[-1]
-        duration_s = self.latency.predict_duration(last.row_count, last.decode_s)
-        interval_s = min(self.host.get_batch_interval(), self._interval_max_s)
-        return self.host.is_contended and interval_s > duration_s
+    def _compute_margin(self, deadline_s: float, now_s: float) -> float:
+        margin_s = self.host.compute_margin(deadline_s, now_s)
+        # A replayed device works through stalls, so only one of them can delay a reply.
+        return min(margin_s, self.host.margin_s) if self.is_replaying else margin_s
 
     def _compute_room(self, batch: PlannedBatch[R], row_count: int) -> float:
         """Return the work that `batch` lacks to be full, or 0 if `row_count` cannot join it."""
@@ -329,9 +337,10 @@ class ServingCore(Generic[R]):
     def _get_start_time(self, now_s: float) -> float:
         """Return when to start the first batch, which the expected arrivals will enlarge."""
         plan, latency = self._plan, self.latency
+        earliest_s = max(self._free_at_s, self._offered_at_s) if self.is_replaying else now_s
         if not plan:
-            return now_s if self._needs_probe else math.inf
-        first, earliest_s = plan[0], max(now_s, self._resume_at_s)
+            return earliest_s if self._needs_probe else math.inf
+        first = plan[0]
         if not self.is_lazy or self.host.is_stopping or len(plan) > 1:
             return earliest_s
         if (room_s := self._compute_room(first, 1)) <= 0:
@@ -341,15 +350,17 @@ class ServingCore(Generic[R]):
             pause_s = self._arrivals.get_hidden_pause() + self.host.guard_s
             early_s = max(self._deadline_s - self._target_s, pause_s)
             finish_s = min(finish_s, first.entries[0].deadline_s - early_s)
-        slack_s = finish_s - now_s - latency.predict_duration(first.row_count, first.decode_s)
-        wait_s = slack_s / (1.0 + self._utilization)
+        latest_s = finish_s - latency.predict_duration(first.row_count, first.decode_s)
+        if self.is_replaying:  # each arrival is seen in time, so only the next one needs room
+            return max(earliest_s, latest_s - latency.row_s)
+        wait_s = (latest_s - now_s) / (1.0 + self._utilization)
         if wait_s * self._utilization > room_s:
             wait_s = room_s / self._utilization
-        return max(earliest_s, now_s + wait_s)
+        return now_s + max(0.0, wait_s)
 
     def _repair_plan(self, now_s: float) -> list[R]:
         """Divide the queue again, and return the requests that cannot finish in any case."""
-        entries, expired, host = [], [], self.host
+        entries, expired = [], []
         for entry in (entry for batch in self._plan for entry in batch.entries):
             if now_s + self.latency.get_shortest_duration(entry.row_count) > entry.deadline_s:
                 expired.append(entry.request)
@@ -357,7 +368,8 @@ class ServingCore(Generic[R]):
                 entries.append(entry)
 
         def compute_margin(entry: Entry[R]) -> float:
-            return host.compute_margin(entry.deadline_s, now_s) * entry.timeout_s / self._deadline_s
+            margin_s = self._compute_margin(entry.deadline_s, now_s)
+            return margin_s * entry.timeout_s / self._deadline_s
 
         self._plan.clear()
         self._plan += divide_entries(
@@ -371,7 +383,7 @@ class ServingCore(Generic[R]):
         budget = self._budget
         if now_s < self._reserved_until_s:
             return "training"
-        if not self._plan and not self._running:
+        if not (self._plan or self._running or now_s < self._free_at_s):
             # Without batches there are no measurements, so a pessimistic estimate would persist.
             self._needs_probe = now_s - self._free_at_s > _PROBE_INTERVAL_S
         elif self._lead_s > 0:

@@ -1,6 +1,6 @@
 """The margin that a box leaves for stalls, from the stalls that it has just had.
 
-The only state is the stalls of the last `_MEMORY_S` and the recent lateness of timers, so nothing
+The only state is the stalls of the last `_MEMORY_S` and the recent wait for a CPU, so nothing
 outlasts its cause for long.
 """
 
@@ -16,10 +16,8 @@ _GUARD_FRACTION = 0.04  # the margin exceeds the longest stall by this much
 _MARGIN_FRACTION_MAX = 0.75
 _LONG_STALL_FRACTION = 0.3
 _QUEUE_TAIL_FACTOR = 1.3  # the next wait in a run queue may well be longer than the last ones
-# The mean lateness of a timer measures the load on the CPU. One stall barely moves it.
-_LATENESS_MAX_S = 0.004
-_LATENESS_TIME_CONSTANT_S = 0.8
-_PACING_FACTOR = 160.0  # from that mean to the interval between batches
+_CROWDING_TIME_CONSTANT_S = 0.5
+_CROWDING_MAX = 5.0  # of one sample, so that one stall refuses nothing
 
 
 class _Stall(NamedTuple):
@@ -46,11 +44,12 @@ class HostModel:
         self.stall_min_s = max(self.guard_s, self.margin_s - self.guard_s)
         # The last stall was spent in the run queue, or else the process was stopped.
         self.is_contended = self.is_stopping = False
-        self.lateness_floor_s = 0.0  # the mean lateness of a timer on a CPU that is not overloaded
-        self._lateness_s, self._woken_at_s = 0.0, -math.inf
+        self.crowded_wait_s = math.inf  # the mean wait for a CPU on a host that is nearly full
+        self._crowding, self._woken_at_s = 0.0, -math.inf
+        self._queue_wait_s = 0.0  # the last reading
         self._deadline_s = deadline_s
         self._is_shared = is_shared
-        self._measure_queue_wait = measure_queue_wait
+        self.measure_queue_wait = measure_queue_wait
         self._stalls = deque[_Stall]()
         self._was_queued = False
         self._period_s = math.inf
@@ -64,26 +63,24 @@ class HostModel:
             stalls[-1] = stalls[-1]._replace(start_s=min(start_s, stalls[-1].start_s))
         else:
             stalls.append(_Stall(start_s, end_s, stalls[-1].end_s if stalls else -math.inf))
-            self._was_queued = self._measure_queue_wait() > (end_s - start_s) / 2
+            self._was_queued = self._read_queue_wait() > (end_s - start_s) / 2
 
-    def record_lateness(self, lateness_s: float, now_s: float) -> None:
-        elapsed_s, self._woken_at_s = now_s - self._woken_at_s, now_s
-        excess_s = min(lateness_s - self.lateness_floor_s, _LATENESS_MAX_S)
-        gain = min(1.0, elapsed_s / _LATENESS_TIME_CONSTANT_S)
-        self._lateness_s += gain * (excess_s - self._lateness_s)
-
-    def get_batch_interval(self) -> float:
-        """Return how far apart batches should start, so that the load on the CPU falls."""
-        if self.is_stopping:
-            return 0.0
-        return max(_PACING_FACTOR * self._lateness_s, self.margin_s * self.is_contended)
+    def record_lateness(self, lateness_s: float, now_s: float) -> float:
+        """Return the recent mean run-queue time of a timer, as a multiple of `crowded_wait_s`."""
+        if lateness_s > self.crowded_wait_s:  # shedding cannot shorten a stop
+            lateness_s = min(lateness_s, self._read_queue_wait())
+        sample = min(max(0.0, lateness_s) / self.crowded_wait_s, _CROWDING_MAX)
+        elapsed_s, self._woken_at_s = min(now_s - self._woken_at_s, self._deadline_s / 2), now_s
+        self._crowding += elapsed_s / _CROWDING_TIME_CONSTANT_S * (sample - self._crowding)
+        return self._crowding
 
     def update_margin(self, row_duration_s: float, now_s: float) -> None:
         """The margin always leaves an idle box the time for one row of `row_duration_s`."""
         self._forget_stalls(now_s)
+        self._read_queue_wait()  # so that older waits are not attributed to the next stall
         stalls, deadline_s = self._stalls, self._deadline_s
         recurred = [stall for stall in stalls if stall.previous_end_s > -math.inf]
-        if not stalls or (self._is_shared and not recurred and not self._was_queued):
+        if not stalls or (self._is_shared and (self._was_queued or not recurred)):
             self.margin_s, self.is_contended, self.is_stopping = self._margin_min_s, False, False
             return
         stall_s = max(stall.end_s - stall.start_s for stall in stalls)
@@ -111,6 +108,11 @@ class HostModel:
         period_count, remainder_s = divmod(exposed_s, self._period_s)
         stalled_s = period_count * self.margin_s + min(remainder_s, self.margin_s)
         return max(stalled_s, self._margin_min_s)
+
+    def _read_queue_wait(self) -> float:
+        """Return the run-queue time since the reading before the last."""
+        previous_s, self._queue_wait_s = self._queue_wait_s, self.measure_queue_wait()
+        return previous_s + self._queue_wait_s
 
     def _forget_stalls(self, now_s: float) -> None:
         while self._stalls and now_s - self._stalls[0].end_s > _MEMORY_S:

@@ -8,7 +8,7 @@ from mirabel.scheduling.settings import ServingSettings
 
 _BASE_FRACTION = 0.0007  # applies while there is nothing to learn
 _RESERVING_FRACTION = 0.1  # with `reserve_training`
-_CREDIT_S = 20.0  # a box may wait until it owes the allowance of this long
+_CREDIT_S = 40.0  # a box may wait until it owes the allowance of this long
 
 
 class RefusalBudget:

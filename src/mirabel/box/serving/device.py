@@ -24,6 +24,8 @@ from mirabel.scheduling.meter import IdleAccount, Meter
 # Longer arithmetic runs in a thread, so that the event loop can refuse requests meanwhile. Each
 # such interruption costs several times what reading the request between two batches does.
 _INLINE_COMPUTE_MAX_S = 0.035
+# A replayed batch is computed after it has ended, so that may take at most this part of its time.
+_REPLAY_COMPUTE_FRACTION_MAX = 0.25
 _NO_IDLE_UNITS = IdleAccount(0.0, 0.0, 0.0)
 
 
@@ -57,6 +59,7 @@ class Device:
             )
             shared_state.publish_device(0.0, self._meter.idle_account)
         self.is_metered = self._meter is not None
+        self.can_replay = False  # judged by the last batch
         # The shortest measured batch, without the time in which other processes had the CPU.
         self.duration_min_s = math.inf
         self._native_busy_s = 0.0
@@ -131,6 +134,7 @@ class Device:
         now_s = time.monotonic()
         if metered_s is not None:
             self._record_compute_time(cpu_s - decode_cpu_s, row_count)
+            self.can_replay = cpu_s <= _REPLAY_COMPUTE_FRACTION_MAX * metered_s
             # A preemption of this process delays the batch, but says nothing of the meter's speed.
             duration_s = max(metered_s, cpu_s)
             decode_s = min(decode_cpu_s, duration_s - metered_s)

@@ -7,10 +7,9 @@ from collections.abc import Sequence
 from typing import Protocol
 
 from mirabel.box.serving.batches import BatchResult, Inference, LoadedModel, create_probe
-from mirabel.box.serving.device import Device
+from mirabel.box.serving.device import Completion, Device
 from mirabel.box.serving.inputs import get_cpu_slowdown
 from mirabel.box.serving.metrics import ServingCounters
-from mirabel.box.serving.priority import get_lateness_floor
 from mirabel.box.shared_state import SharedState
 from mirabel.scheduling.core import SATURATED_FRACTION, ServingCore, Wait
 
@@ -44,13 +43,14 @@ class InferenceEngine:
         self._saturated_s = SATURATED_FRACTION * deadline_s
         self._pinned_count = 0
         self._running: list[Inference] | None = None
+        self._finished: list[tuple[list[Inference], Completion]] = []  # and not yet answered
+        self._expired: list[Inference] = []  # likewise
         self._predicted_s = 0.0
         self._slowed_at_s = -math.inf
-        self._stall_logged_at_s = self._late_logged_at_s = -math.inf
+        self._late_logged_at_s = -math.inf
 
     def start_serving(self, core: ServingCore[Inference]) -> None:
         self.core = core
-        core.host.lateness_floor_s = get_lateness_floor()
         self.swap_model()
         if self.closed_reason == "no_model":
             self.closed_reason = None
@@ -68,7 +68,7 @@ class InferenceEngine:
         """Return whether no admitted request depends on the current version."""
         if self._needs_empty_queue():
             return not self.pending_count
-        return self._running is None and not self._pinned_count
+        return self._running is None and not (self._finished or self._pinned_count)
 
     def swap_model(self) -> None:
         if self.next_loaded and self.core:
@@ -86,7 +86,9 @@ class InferenceEngine:
     def check_arrival(
         self, task_indices: tuple[int, ...], arrival_s: float, now_s: float
     ) -> str | None:
-        """Refuse a request that has waited too long to be worth decoding."""
+        """Refuse a request that is not worth decoding. Call this before each `submit`."""
+        if self.core and self.core.is_replaying and self._running is None:
+            self._run_device(now_s, arrival_s)
         if self.core and (reason := self.core.check_arrival(arrival_s, now_s)):
             return self.count_refusal(reason, task_indices, 1)
         return None
@@ -131,6 +133,7 @@ class InferenceEngine:
             return Wait(math.inf, False)
         core.is_saturated = job_count > 1 or now_s - busy_since_s > self._saturated_s
         core.has_drift = bool(self._shared_state.has_drift[0])
+        core.is_replaying = self._device.can_replay
         may_defer_input = may_defer_input and not job_count
         completion_s = self._device.get_completion_time()
         return core.plan_wait(now_s, completion_s, may_defer_input and not core.is_saturated)
@@ -139,48 +142,62 @@ class InferenceEngine:
         """Call this after each wait, before any input is handled."""
         if self.core:
             self.core.record_wake(now_s)
-            self._finish_batch(now_s)
-
-    def _finish_batch(self, now_s: float) -> None:
-        """Answer the running batch if it has completed."""
-        requests, core = self._running, self.core
-        if requests is None or not core or not (completion := self._device.take_completion(now_s)):
-            return
-        self._running = None
-        if completion.duration_s - completion.decode_s > 1.1 * self._predicted_s:
-            self._slowed_at_s = now_s
-        self.responder.send_answers(requests, completion.result)
-        for request in requests:
-            if request.error is None:
-                self._shared_state.frame_samples.add_frame(
-                    request.task_indices, request.inputs, request.arrival_s
-                )
-        self._remove_requests(requests)
-        now_s = time.monotonic()
-        delay_s = now_s - completion.completed_at_s
-        if delay_s > core.host.margin_s and now_s - self._stall_logged_at_s > _LOG_INTERVAL_S:
-            self._stall_logged_at_s = now_s
-            logger.warning("server_stalled", extra={"lateness_ms": round(1000 * delay_s)})
-        # On the native device, the CPU time of the replies is part of the service time.
-        # A delay beyond the margin is a stall.
-        reply_s = 0.0 if self._device.is_metered else min(delay_s, core.host.margin_s)
-        core.finish_batch(completion.duration_s + reply_s, now_s, completion.decode_s)
+            self._finish_batch(self.core, now_s)
+            self._send_answers()
 
     def start_batch(self, now_s: float) -> None:
-        """Start the next batch if it is due."""
+        """Start the batches that are due, and answer those that have completed."""
+        if self.core:
+            self._run_device(now_s, math.inf)
+            self._send_answers()
+
+    def _run_device(self, now_s: float, until_s: float) -> None:
         core, loaded = self.core, self.loaded
-        if not core or not loaded or not (batch := core.start_batch(now_s)):
+        if not core or not loaded:
             return
-        requests, row_count, expired, is_stable, _ = batch
-        loaded = loaded.stable if is_stable and loaded.stable else loaded
-        if row_count:
-            self._running = requests
-            self._predicted_s = core.latency.predict_duration(row_count)
-            self.counters.batch_count += 1
-            inputs = requests or [create_probe(loaded.model, 1)]
-            self._device.start_batch(loaded, inputs, self._predicted_s, now_s)
-            self._finish_batch(time.monotonic())
-        if expired:
+        if self._running is not None:
+            self._finish_batch(core, now_s)
+        while batch := core.start_batch(now_s, until_s):
+            self._expired += batch.expired
+            if batch.row_count:
+                self._running = batch.requests
+                self._predicted_s = core.latency.predict_duration(batch.row_count)
+                self.counters.batch_count += 1
+                selected = loaded.stable if batch.is_stable and loaded.stable else loaded
+                inputs = batch.requests or [create_probe(loaded.model, 1)]
+                self._device.start_batch(selected, inputs, self._predicted_s, batch.start_s)
+                self._finish_batch(core, time.monotonic())
+            if not core.is_replaying:  # input is read between two batches
+                break
+
+    def _finish_batch(self, core: ServingCore[Inference], now_s: float) -> None:
+        if self._running is None or not (completion := self._device.take_completion(now_s)):
+            return
+        self._finished.append((self._running, completion))
+        self._running, reply_s = None, 0.0
+        if completion.duration_s - completion.decode_s > 1.1 * self._predicted_s:
+            self._slowed_at_s = now_s
+        if not core.is_replaying:  # a replay runs inside a connection's handler, which cannot send
+            self._send_answers()
+            now_s = time.monotonic()
+        # On the native device, the CPU time of the replies is part of the service time.
+        # A delay beyond the margin is a stall.
+        if not self._device.is_metered:
+            reply_s = min(now_s - completion.completed_at_s, core.host.margin_s)
+        core.finish_batch(completion.duration_s + reply_s, now_s, completion.decode_s)
+
+    def _send_answers(self) -> None:
+        while self._finished:
+            requests, completion = self._finished.pop(0)
+            self.responder.send_answers(requests, completion.result)
+            for request in requests:
+                if request.error is None:
+                    self._shared_state.frame_samples.add_frame(
+                        request.task_indices, request.inputs, request.arrival_s
+                    )
+            self._remove_requests(requests)
+        if expired := self._expired:
+            self._expired = []
             self.responder.send_late(expired)
             self._remove_requests(expired)
 

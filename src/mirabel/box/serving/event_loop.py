@@ -57,6 +57,11 @@ class EventLoop:
         """Wait for `wake_at_s`, or for input unless `defers_input`."""
         if not self._events:
             self._poll(-math.inf if self._deferred else wake_at_s, defers_input)
+        # SCHED_RR's own time slice is 100 ms, so a server with a backlog would make the other
+        # servers on its core late.
+        if self._is_real_time and time.monotonic() - self._running_since_s > 2 * _TIME_SLICE_S:
+            os.sched_yield()
+            self._running_since_s = time.monotonic()
 
     def handle_events(self) -> None:
         """Handle one time slice of input."""
@@ -72,11 +77,6 @@ class EventLoop:
                 break
             if self._is_rearmed and not events:  # or each part of a body would wait for a batch
                 self._poll(-math.inf, False)
-        # SCHED_RR's own time slice is 100 ms, so a server with a backlog would make the other
-        # servers on its core late.
-        if self._is_real_time and time.monotonic() - self._running_since_s > _TIME_SLICE_S:
-            os.sched_yield()
-            self._running_since_s = time.monotonic()
 
     def _poll(self, wake_at_s: float, defers_input: bool) -> None:
         before_s, self._is_rearmed = time.monotonic(), False

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import math
 import mmap
 import os
 import platform
@@ -17,7 +18,7 @@ _PRELOADED_BYTES_MAX = 16 << 20
 _SCHED_SETATTR_NUMBERS = {"x86_64": 314, "aarch64": 274}  # glibc has no wrapper before 2.41
 _SCHED_ATTR = struct.Struct("IIQiIQQQ")
 _TIME_SLICE_NS = 100_000
-_REAL_TIME_WAIT_S, _NORMAL_WAIT_S = 0.0007, 0.002
+_CROWDED_WAIT_S = 0.002
 _MCL_CURRENT = 1
 _MCL_ONFAULT = 4
 _libc = ctypes.CDLL(None)
@@ -46,9 +47,13 @@ def shorten_time_slice() -> None:
         _libc.syscall(number, 0, _SCHED_ATTR.pack(_SCHED_ATTR.size, *attributes), 0)
 
 
-def get_lateness_floor() -> float:
-    """Return the mean wait for a CPU that shows no overload: a normal thread waits for a slice."""
-    return _REAL_TIME_WAIT_S if os.sched_getscheduler(0) == os.SCHED_RR else _NORMAL_WAIT_S
+def compute_crowded_wait() -> float:
+    """Return the mean run-queue time per wake-up at which the cores are nearly full.
+
+    Real-time threads share one queue, which is shorter at the same load if it has more cores.
+    """
+    is_real_time = os.sched_getscheduler(0) == os.SCHED_RR
+    return _CROWDED_WAIT_S / math.sqrt(len(os.sched_getaffinity(0)) if is_real_time else 1)
 
 
 class RunQueueMeter:

@@ -15,7 +15,7 @@ from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.serving.arrival import SO_TIMESTAMPNS, ArrivalClock
 from mirabel.box.serving.background import BackgroundLogging, BackgroundWorker
-from mirabel.box.serving.batches import LoadedModel
+from mirabel.box.serving.batches import Inference, LoadedModel
 from mirabel.box.serving.device import Device
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.event_loop import EventLoop
@@ -24,6 +24,7 @@ from mirabel.box.serving.models import ModelLoader
 from mirabel.box.serving.priority import (
     SERVER_REAL_TIME_PRIORITY,
     RunQueueMeter,
+    compute_crowded_wait,
     lock_mapped_memory,
     raise_priority,
     shorten_time_slice,
@@ -182,6 +183,8 @@ class _Server:
             wake_at_s = min(wake_at_s, jobs_at_s, acceptor.resume_at_s, self._check_at_s)
             loop.wait(wake_at_s, defers_input)
             engine.record_wake(time.monotonic())
+            if engine.next_loaded is not None:  # a replay may start the next batch with the input
+                self._try_swap(time.monotonic())
             loop.handle_events()
             if time.monotonic() >= acceptor.resume_at_s:
                 acceptor.accept_connections()
@@ -216,9 +219,11 @@ class _Server:
             self._swap_by_s = math.inf
             gc.freeze()  # the backbone's objects, which a collection would take long to visit
             latency = self._calibration.result()
-            self._engine.start_serving(
-                ServingCore(self._serving, self._deadline_s, latency, self._run_queue.measure_wait)
+            core = ServingCore[Inference](
+                self._serving, self._deadline_s, latency, self._run_queue.measure_wait
             )
+            core.host.crowded_wait_s = compute_crowded_wait()
+            self._engine.start_serving(core)
 
     def _start_calibration(self, loaded: LoadedModel) -> None:
         self._engine.stop_serving()

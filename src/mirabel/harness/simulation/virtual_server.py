@@ -25,6 +25,7 @@ class VirtualServer:
         """`get_resume_time(time_s)` is when a process that is woken at `time_s` gets the CPU."""
         latency = calibrate_latency(meter.get_batch_duration, deadline_s, settings.batch_rows_max)
         self.core = ServingCore[int](settings, deadline_s, latency)
+        self.core.is_replaying = True
         self.meter = meter
         # The outcomes since the caller last cleared these lists, with the time of each reply.
         self.answered: list[tuple[list[int], float]] = []
@@ -56,26 +57,35 @@ class VirtualServer:
                 break
             self._now_s = now_s
             core.record_wake(now_s)
-            if self._completion_s <= now_s:
-                self.answered.append((self._running, now_s))
-                self._completion_s = math.inf
-                core.finish_batch(self._duration_s, now_s)
+            self._run_device(now_s, -math.inf)
             while unread[index][0] <= now_s:
                 arrival_s, task_indices, row_count, timeout_s = unread[index]
                 request = first_request + index
-                if submit(
+                if core.is_replaying and self._completion_s == math.inf:
+                    self._run_device(now_s, arrival_s)
+                if core.check_arrival(arrival_s, now_s) or submit(
                     request, task_indices, row_count, arrival_s, arrival_s + timeout_s, now_s
                 ):
                     self.refused.append(([request], now_s))
                 index += 1
-            if batch := core.start_batch(now_s):
-                if batch.expired:
-                    self.expired.append((batch.expired, now_s))
-                if batch.is_mixed:
-                    self.mixed += batch.requests
-                if batch.row_count:
-                    self._running = batch.requests
-                    self._completion_s = self.meter.start_batch(batch.row_count, now_s)
-                    self._duration_s = self._completion_s - now_s
+            self._run_device(now_s, math.inf)
             self._wait = core.plan_wait(now_s, self._completion_s)
         self._unread, self._read_count = unread[index:-1], first_request + index
+
+    def _run_device(self, now_s: float, until_s: float) -> None:
+        """Answer the batches that end by `now_s`, and start those that are due by `until_s`."""
+        while True:
+            if self._completion_s <= now_s:
+                self.answered.append((self._running, now_s))
+                self._completion_s = math.inf
+                self.core.finish_batch(self._duration_s, now_s)
+            if not (batch := self.core.start_batch(now_s, until_s)):
+                return
+            if batch.expired:
+                self.expired.append((batch.expired, now_s))
+            if batch.is_mixed:
+                self.mixed += batch.requests
+            if batch.row_count:
+                self._running = batch.requests
+                self._completion_s = self.meter.start_batch(batch.row_count, batch.start_s)
+                self._duration_s = self._completion_s - batch.start_s
