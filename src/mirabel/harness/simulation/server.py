@@ -210,7 +210,9 @@ class SimulatedServer:
             answers[is_stable] = self._versions.compute_answers(
                 self._stable_file.digest, rows[is_stable], tasks[is_stable]
             )
-        requests["latency_us"] = np.minimum(np.rint((reply_times_s - times_s) * 1e6), 2**32 - 1)
+        # Rounding the difference could end a request just before the crash that ended it.
+        latencies_us = np.ceil(reply_times_s * 1e6) - requests["scheduled_us"]
+        requests["latency_us"] = np.minimum(latencies_us, 2**32 - 1)
         requests["status"] = statuses
         is_answered = statuses == STATUS_ANSWERED
         requests["version"] = is_answered * version
