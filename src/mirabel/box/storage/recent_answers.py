@@ -49,7 +49,7 @@ def compute_default_bytes(model: Model) -> int:
 class _Generation:
     started_at_s: float
     byte_count: int = 0
-    requests: dict[str, tuple[AnsweredRequest, ...]] = field(default_factory=dict)  # newest first
+    requests: dict[str, list[AnsweredRequest]] = field(default_factory=dict)  # oldest first
 
 
 class _GenerationStore:
@@ -75,8 +75,7 @@ class _GenerationStore:
         ):
             self.evict_expired(now_s)
             generations.appendleft(_Generation(now_s))
-        requests = generations[0].requests
-        requests[request.id] = (request, *requests.get(request.id, ())[:ANSWER_COUNT_MAX_PER_ID])
+        generations[0].requests.setdefault(request.id, []).append(request)
         byte_count = len(request.id) + len(request.inputs) + 8 * len(request.answers)
         generations[0].byte_count += _REQUEST_OVERHEAD_BYTES + byte_count
         self.byte_count += _REQUEST_OVERHEAD_BYTES + byte_count
@@ -92,7 +91,7 @@ class _GenerationStore:
         return [
             request
             for generation in (*self._generations, self._evicted)
-            for request in generation.requests.get(request_id, ())
+            for request in generation.requests.get(request_id, [])[-ANSWER_COUNT_MAX_PER_ID:][::-1]
         ]
 
     def _evict_generation(self) -> None:
