@@ -1,135 +1,150 @@
 """Decode the JPEG and PNG files of a request, at a cost that is predicted and limited.
 
 A request is admitted on its headers, and decoded with its batch. Both steps raise `InputError`.
+Pillow parses metadata in Python, and a small file can hold seconds of it. So it gets only the
+segments that determine the pixels, and the orientation.
 """
 
 import contextlib
 import math
+import re
 import struct
-import sys
-import time
-from collections.abc import Iterator
+from dataclasses import dataclass
 
 import numpy as np
 
 # Pillow would import these during the first request.
-from PIL import Image, JpegImagePlugin, MpoImagePlugin, PngImagePlugin  # noqa: F401
+from PIL import Image, JpegImagePlugin, PngImagePlugin, TiffImagePlugin  # noqa: F401
 
 from mirabel.common.errors import InputError
-from mirabel.learning.datasets.images import decode_image, open_image
+from mirabel.learning.datasets.images import check_pixel_count, decode_image, open_image
 
 PIXEL_COUNT_MAX = 1 << 25  # 8K UHD fits
 
-# Pillow's Python code reads only the header of a JPEG, so a short one needs no limit on its work.
-_SHORT_HEADER_BYTES = 2048
-_HEADER_CPU_MAX_S = 0.02
-# Python calls and returns. A camera's file with EXIF data takes about 1,500 in each phase.
-_EVENT_COUNT_MAX = 10_000
-_BYTES_PER_EVENT = 64  # a PNG's data can be split into chunks of a few kilobytes
-_START_OF_SCAN = 0xDA  # after 0xFF
-_PNG_SIGNATURE_BYTES, _PNG_CHECKSUM_BYTES = 8, 4
+_JPEG_SEGMENT_COUNT_MAX = 256
+_JPEG_PADDING_BYTES_MAX = 512  # before a marker
+_JPEG_TABLE_BYTES_MAX = 8192
+_JPEG_SEGMENT = re.compile(rb"\xff([\xc0-\xcf\xda-\xfe])(..)", re.DOTALL)
+_START_OF_SCAN, _APP0, _APP1, _APP14 = 0xDA, 0xE0, 0xE1, 0xEE
+_START_OF_FRAME = {*range(0xC0, 0xD0), 0xDE} - {0xC4, 0xC8, 0xCC}
+_BASELINE_FRAMES = (0xC0, 0xC1)
+_COLOUR_SEGMENT_BYTES_MAX = 16  # a longer APP0 or APP14 holds a thumbnail
+
+_PNG_CHUNK_COUNT_MAX = 4096
+_PNG_START = b"\x89PNG\r\n\x1a\n\0\0\0\rIHDR"
+_PNG_HEADER = struct.Struct(">16xII9x")
 _PNG_CHUNK_HEADER = struct.Struct(">I4s")
-_COMPRESSED_CHUNK_TYPES = (b"zTXt", b"iTXt", b"iCCP")
-_DEFLATE_RATIO_MAX = 1032
-_EVENTS_PER_CHUNK_MIN = 8
+_PNG_CHECKSUM_BYTES = 4
+
+_METADATA_BYTES_MAX = 1 << 16
+_EXIF_TAG_COUNT_MAX = 256
+_ORIENTATION_TAG, _SHORT_TYPE = 0x0112, 3
+_ORIENTATION_EXIF = b"MM\0*\0\0\0\x08\0\x01\x01\x12\0\x03\0\0\0\x01\0%c\0\0\0\0\0\0"
+_XMP_ORIENTATION = re.compile(rb'tiff:Orientation(?:="|>)([0-9])')
 
 Image.preinit()
 
 
-class _LimitExceeded(BaseException):
-    """Pillow's parsers catch `Exception`."""
+@dataclass(slots=True)
+class _StrippedFile:
+    parts: list[memoryview]
+    width: int = 0
+    height: int = 0
+    decode_ns: float = 0.0  # the coefficients are upper fits, from journal/encoded-images.md
+    exif: bytes = b""
+    xmp: bytes = b""
 
 
 class EncodedImages:
     """The files of one request."""
 
-    def __init__(self, input_shape: tuple[int, ...], cpu_max_s: float) -> None:
+    def __init__(self, input_shape: tuple[int, ...]) -> None:
         self.decode_s = 0.0  # the predicted duration of `decode_rows` on the reference CPU
         self._input_shape = input_shape
-        self._cpu_max_s = cpu_max_s
-        self._files: list[tuple[bytes, bool]] = []  # each with whether its header is short
+        self._files: list[_StrippedFile] = []
 
     def add_file(self, content: bytes) -> None:
-        """Parse the header only."""
-        try:
-            image = open_image(content[:_SHORT_HEADER_BYTES], PIXEL_COUNT_MAX, ("JPEG",))
-            has_short_header = True
-        except InputError:
-            cpu_before_s = time.thread_time()
-            with _limit_work(0, _HEADER_CPU_MAX_S):
-                image, has_short_header = open_image(content, PIXEL_COUNT_MAX), False
-            self.decode_s += time.thread_time() - cpu_before_s  # the decoder parses it again
-        self._files.append((content, has_short_header))
-        self.decode_s += _predict_duration(image, content, self._input_shape)
+        if content.startswith(b"\xff\xd8\xff"):
+            file = _strip_jpeg(memoryview(content))
+        elif content.startswith(_PNG_START) and len(content) >= _PNG_HEADER.size:
+            file = _strip_png(memoryview(content))
+        else:
+            raise InputError("not a JPEG or PNG image")
+        check_pixel_count(file.width, file.height, PIXEL_COUNT_MAX)
+        self._files.append(file)
+        resize_ns = 300_000 + 25 * math.prod(self._input_shape[:2]) + 120 * file.height
+        self.decode_s += 1e-9 * (resize_ns + file.decode_ns)
 
     def decode_rows(self) -> bytes:
-        rows, cpu_end_s = [], time.thread_time() + self._cpu_max_s
-        for content, has_short_header in self._files:
-            limit = _limit_work(len(content), cpu_end_s - time.thread_time())
-            with contextlib.nullcontext() if has_short_header else limit:
-                rows.append(decode_image(content, self._input_shape).tobytes())
+        rows = []
+        for file in self._files:
+            image = open_image(b"".join(file.parts), PIXEL_COUNT_MAX)
+            if 2 <= (orientation := _read_orientation(file)) <= 8:
+                image.info["exif"] = _ORIENTATION_EXIF % orientation
+            rows.append(decode_image(image, self._input_shape).tobytes())
         return b"".join(rows)
 
 
-def _predict_duration(image: Image.Image, content: bytes, input_shape: tuple[int, ...]) -> float:
-    """The coefficients are upper fits; journal/encoded-images.md has the measurements."""
-    pixel_count = image.width * image.height
-    resize_ns = 300_000 + 25 * math.prod(input_shape[:2]) + 120 * image.height
-    if image.format == "PNG":
-        data_ns = 29 * pixel_count + 2 * len(content)
-        return 1e-9 * (resize_ns + data_ns) + _predict_chunk_duration(content)
-    byte_ns = 40 if image.info.get("progressive") else 10
-    # Each scan visits every block. `bytes.count` would take a tenth of the decoding time.
-    data = np.frombuffer(content, np.uint8)
-    scan_count = int(np.count_nonzero((data[:-1] == 0xFF) & (data[1:] == _START_OF_SCAN)))
-    return 1e-9 * (resize_ns + byte_ns * len(content) + 0.5 * pixel_count * (1 + scan_count))
-
-
-def _predict_chunk_duration(content: bytes) -> float:
-    """Return the time for a PNG's chunks from its first data on, which its header does not show."""
-    offset, duration_ns = _PNG_SIGNATURE_BYTES, 0
-    for _ in range(_compute_event_limit(len(content)) // _EVENTS_PER_CHUNK_MIN):
-        if offset + _PNG_CHUNK_HEADER.size > len(content):
+def _strip_jpeg(content: memoryview) -> _StrippedFile:
+    file, end, byte_ns = _StrippedFile([content[:2]]), 2, 0
+    for _ in range(_JPEG_SEGMENT_COUNT_MAX):
+        if not (segment := _JPEG_SEGMENT.search(content, end, end + _JPEG_PADDING_BYTES_MAX)):
+            raise InputError("the JPEG's header is truncated or damaged")
+        marker, end = segment[1][0], segment.start(2) + max(int.from_bytes(segment[2]), 2)
+        start, data = segment.start(), content[segment.end() : end]
+        if marker == _START_OF_SCAN:
             break
-        byte_count, chunk_type = _PNG_CHUNK_HEADER.unpack_from(content, offset)
-        offset += _PNG_CHUNK_HEADER.size + byte_count + _PNG_CHECKSUM_BYTES
-        if duration_ns or chunk_type == b"IDAT":
-            duration_ns += 6000
-            if chunk_type in _COMPRESSED_CHUNK_TYPES:
-                expanded_bytes = min(_DEFLATE_RATIO_MAX * byte_count, PngImagePlugin.MAX_TEXT_CHUNK)
-                duration_ns += 2 * expanded_bytes
-    return 1e-9 * duration_ns
+        if marker < _APP0 or (marker in (_APP0, _APP14) and len(data) <= _COLOUR_SEGMENT_BYTES_MAX):
+            file.parts.append(content[start:end])
+        if marker in _START_OF_FRAME:
+            file.height, file.width = int.from_bytes(data[1:3]), int.from_bytes(data[3:5])
+            byte_ns = 10 if marker in _BASELINE_FRAMES else 40
+        elif marker == _APP1 and bytes(data[:6]) == b"Exif\0\0":
+            file.exif = file.exif or bytes(data)
+        elif marker == _APP1:
+            file.xmp = file.xmp or bytes(data)
+    if marker != _START_OF_SCAN or sum(map(len, file.parts)) > _JPEG_TABLE_BYTES_MAX:
+        raise InputError("the image has too many segments or tables")
+    file.parts.append(content[start:])
+    # Each scan visits every block. `bytes.count` would take a tenth of the decoding time.
+    scans = np.frombuffer(file.parts[-1], np.uint8)
+    scan_count = int(np.count_nonzero((scans[:-1] == 0xFF) & (scans[1:] == _START_OF_SCAN)))
+    file.decode_ns = byte_ns * len(scans) + 0.5 * file.width * file.height * (1 + scan_count)
+    return file
 
 
-def _compute_event_limit(byte_count: int) -> int:
-    return _EVENT_COUNT_MAX + byte_count // _BYTES_PER_EVENT
+def _strip_png(content: memoryview) -> _StrippedFile:
+    (width, height), start = _PNG_HEADER.unpack_from(content), _PNG_HEADER.size
+    file = _StrippedFile([content[:start]], width, height, 29 * width * height + 2 * len(content))
+    for _ in range(_PNG_CHUNK_COUNT_MAX):
+        if (data_start := start + _PNG_CHUNK_HEADER.size) > len(content):
+            return file
+        byte_count, chunk_type = _PNG_CHUNK_HEADER.unpack_from(content, start)
+        end = data_start + byte_count + _PNG_CHECKSUM_BYTES
+        data = content[data_start : data_start + min(byte_count, _METADATA_BYTES_MAX)]
+        if chunk_type in (b"IDAT", b"PLTE", b"tRNS", b"IEND"):
+            file.parts.append(content[start:end])
+            file.decode_ns += 6000
+        elif chunk_type == b"eXIf":
+            file.exif = bytes(data)
+        elif chunk_type == b"iTXt" and bytes(data[:18]) == b"XML:com.adobe.xmp\0":
+            file.xmp = bytes(data)
+        start = len(content) if chunk_type == b"IEND" else end
+    raise InputError(f"the image has too many chunks, the limit is {_PNG_CHUNK_COUNT_MAX}")
 
 
-@contextlib.contextmanager
-def _limit_work(byte_count: int, cpu_max_s: float) -> Iterator[None]:
-    """Interrupt Pillow in this thread after `cpu_max_s`, or after too many Python calls.
-
-    Pillow parses markers, chunks and EXIF tags in Python, holding the GIL, and a small file can
-    hold hundreds of thousands of them. A profile hook bounds every such loop at once.
-    """
-    event_count = _compute_event_limit(byte_count)
-    cpu_end_s = time.thread_time() + cpu_max_s
-
-    def count_event(frame: object, event: str, argument: object) -> None:
-        nonlocal event_count
-        event_count -= 1
-        if event_count < 0 or (not event_count % 8 and time.thread_time() > cpu_end_s):
-            raise _LimitExceeded
-
-    sys.setprofile(count_event)
-    try:
-        yield
-    except _LimitExceeded:
-        cause = "has too many segments or tags" if event_count < 0 else "takes too long to decode"
-        raise InputError(f"the image {cause}") from None
-    except InputError:
-        raise
-    except Exception as error:  # Pillow documents only some of what a damaged file raises
-        raise InputError(f"the image cannot be decoded: {error!r}") from None
-    finally:
-        sys.setprofile(None)
+def _read_orientation(file: _StrippedFile) -> int:
+    """Return the orientation in the EXIF data, or else in the XMP data, as Pillow does."""
+    if tiff := file.exif.removeprefix(b"Exif\0\0"):
+        order = "<" if tiff.startswith(b"II") else ">"
+        with contextlib.suppress(struct.error):
+            (start,) = struct.unpack_from(order + "4xI", tiff)
+            (tag_count,) = struct.unpack_from(order + "H", tiff, start)
+            for index in range(min(tag_count, _EXIF_TAG_COUNT_MAX)):
+                offset = start + 2 + 12 * index
+                tag, kind, value = struct.unpack_from(order + "HH4x4s", tiff, offset)
+                if tag == _ORIENTATION_TAG:
+                    code = "H" if kind == _SHORT_TYPE else "I"
+                    return int(struct.unpack_from(order + code, value)[0])
+    match = _XMP_ORIENTATION.search(file.xmp)
+    return int(match[1]) if match else 1

@@ -1,16 +1,20 @@
 """JPEG and PNG inputs of a real server."""
 
 import base64
+import contextlib
 import io
 import struct
 import zlib
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 import tritonclient.http as triton
-from PIL import Image
+from PIL import Image, PngImagePlugin
 
+from mirabel.box import encoded_images
 from mirabel.box.encoded_images import EncodedImages
+from mirabel.common.errors import InputError
 from mirabel.learning.datasets.images import decode_image
 from mirabel.learning.model.spec import ModelSpec
 from tests.support.serving import INFER_PATH, SPEC, encode_request, run_server_process
@@ -28,6 +32,10 @@ def encode_image(image_format, size=(320, 200), seed=0, **options):
 
 def encode_chunk(kind, data):
     return struct.pack(">I", len(data)) + kind + data + struct.pack(">I", zlib.crc32(kind + data))
+
+
+def encode_segment(marker, data):
+    return struct.pack(">BBH", 0xFF, marker, len(data) + 2) + data
 
 
 def declare_png_size(width, height):
@@ -84,6 +92,7 @@ def test_json_carries_a_file_as_base64(server, shape):
         pytest.param(JPEG[:-900], "truncated", id="truncated"),
         pytest.param(declare_png_size(8000, 5000), "the limit is 33554432", id="pixels"),
         pytest.param(JPEG[:2] + b"\xff\xfe\0\2" * 99_999 + JPEG[2:], "too many", id="markers"),
+        pytest.param(JPEG[:2] + encode_segment(0xDB, bytes(9100)) + JPEG[2:], "too many", id="DQT"),
         pytest.param(PNG[:-12] + encode_chunk(b"abCd", b"") * 99_999, "too many", id="chunks"),
     ],
 )
@@ -110,20 +119,69 @@ def test_file_whose_decoding_cannot_fit_in_the_deadline_is_refused_undecoded(ser
 TEXT_CHUNK = encode_chunk(b"zTXt", b"key\0\0" + zlib.compress(bytes(1_000_000)))
 
 
-@pytest.mark.parametrize(
-    "file",
-    [
-        pytest.param(PNG[:-12] + TEXT_CHUNK * 90 + PNG[-12:], id="text after the pixels"),
-        pytest.param(encode_image("PNG", (1, 1_000_000)), id="one column"),
-    ],
-)
-def test_small_file_that_would_make_its_batch_late_is_refused_undecoded(server, file):
+def test_small_file_that_would_make_its_batch_late_is_refused_undecoded(server):
+    file = encode_image("PNG", (1, 1_000_000))
     request = encode_base64_request([file], parameters={"timeout": 60_000})
     assert "refused: deadline" in server.send_request(request).document.get("error", "")
 
 
-def test_time_to_parse_a_long_header_is_part_of_the_predicted_decoding():
-    plain, commented = EncodedImages(SHAPE, 0.15), EncodedImages(SHAPE, 0.15)
-    plain.add_file(JPEG + bytes(2800))
-    commented.add_file(JPEG[:2] + (b"\xff\xfe\0\14" + bytes(10)) * 200 + JPEG[2:])
-    assert commented.decode_s > 1.2 * plain.decode_s
+def decode_file(file, shape=SHAPE):
+    images = EncodedImages(shape)
+    images.add_file(file)
+    return images.decode_rows()
+
+
+@pytest.mark.parametrize(
+    ("file", "expected"),
+    [
+        pytest.param(PNG[:-12] + TEXT_CHUNK * 90 + PNG[-12:] + bytes(99_999), PNG, id="text"),
+        pytest.param(JPEG[:20] + encode_segment(0xED, bytes(9000)) + JPEG[20:], JPEG, id="APP13"),
+        pytest.param(JPEG[:20] + encode_segment(0xE0, bytes(9000)) + JPEG[20:], JPEG, id="APP0"),
+        pytest.param(JPEG[:20] + b"\0\xff\xff" + JPEG[20:], JPEG, id="padding"),
+    ],
+)
+def test_decoder_gets_no_metadata(monkeypatch, file, expected):
+    monkeypatch.setattr(encoded_images, "open_image", Mock(wraps=encoded_images.open_image))
+    decode_file(file)
+    assert encoded_images.open_image.call_args.args[0] == expected
+
+
+@pytest.mark.filterwarnings("ignore:Corrupt EXIF")
+@pytest.mark.parametrize("image_format", ["JPEG", "PNG"])
+def test_orientation_is_that_of_the_same_file_in_a_dataset(image_format):
+    for orientation, byte_order in zip(range(10), "<>" * 5, strict=True):
+        exif, text = Image.Exif(), PngImagePlugin.PngInfo()
+        exif.endian, exif[0x010F], exif[0x0112] = byte_order, "maker", orientation
+        xmp = b'<x tiff:Orientation="%d"/>' % orientation
+        text.add_itxt("XML:com.adobe.xmp", xmp)
+        content = exif.tobytes()
+        for options in ({"exif": content}, {"exif": content[:20]}, {"xmp": xmp, "pnginfo": text}):
+            file = encode_image(image_format, (40, 30), **options)
+            assert decode_file(file) == decode_image(file, SHAPE).tobytes()
+
+
+@pytest.mark.parametrize(
+    ("image_format", "mode", "options"),
+    [
+        ("JPEG", "CMYK", {}),
+        ("JPEG", "L", {"progressive": True, "icc_profile": bytes(99_999)}),
+        ("JPEG", "RGB", {"keep_rgb": True, "restart_marker_rows": 1}),
+        ("MPO", "RGB", {"save_all": True, "append_images": [Image.new("RGB", (8, 8))]}),
+        ("PNG", "P", {"transparency": 0}),
+        ("PNG", "RGBA", {"save_all": True, "append_images": [Image.new("RGBA", (320, 200))]}),
+    ],
+)
+def test_pixels_are_those_of_the_same_file_in_a_dataset(image_format, mode, options):
+    file = io.BytesIO()
+    Image.open(io.BytesIO(PNG)).convert(mode).save(file, image_format, **options)
+    content, shape = file.getvalue(), (24, 32, 4)
+    assert decode_file(content, shape) == decode_image(content, shape).tobytes()
+
+
+@pytest.mark.parametrize("image_format", ["JPEG", "PNG"])
+def test_damaged_header_raises_only_input_errors(image_format):
+    file = encode_image(image_format, (8, 8))
+    for offset in range(200):
+        for damaged in (file[:offset], file[:offset] + b"\0" + file[offset + 1 :]):
+            with contextlib.suppress(InputError):
+                assert len(decode_file(damaged)) == np.prod(SHAPE)

@@ -209,7 +209,7 @@ class InferenceEndpoint:
         return self._submit(route, connection, decoded, arrival_s, time.monotonic())
 
     def _open_images(self, files: list[bytes]) -> Steps[EncodedImages]:
-        images = EncodedImages(self._model.spec.input_shape, self._deadline_s)
+        images = EncodedImages(self._model.spec.input_shape)
         for index, file in enumerate(files):
             if index:
                 yield 0.0

@@ -37,18 +37,20 @@ def open_image(
     pixel_count_max: int = IMAGE_PIXEL_COUNT_MAX,
     formats: tuple[str, ...] = REQUEST_FORMATS,
 ) -> Image.Image:
-    """Parse the header only, or raise `InputError`. `size` and `format` predict the rest's cost."""
+    """Parse the header only, or raise `InputError`."""
     try:
         image = Image.open(io.BytesIO(content), formats=formats)
     except Image.DecompressionBombError:
         raise InputError(f"the image exceeds the limit of {pixel_count_max} pixels") from None
     except Exception:
         raise InputError(f"not a {', '.join(formats[:-1])} or {formats[-1]} image") from None
-    if image.width * image.height > pixel_count_max:
-        raise InputError(
-            f"the image has {image.width}x{image.height} pixels, the limit is {pixel_count_max}"
-        )
+    check_pixel_count(image.width, image.height, pixel_count_max)
     return image
+
+
+def check_pixel_count(width: int, height: int, pixel_count_max: int) -> None:
+    if width * height > pixel_count_max:
+        raise InputError(f"the image has {width}x{height} pixels, the limit is {pixel_count_max}")
 
 
 def decode_image(content: bytes | memoryview | Image.Image, input_shape: tuple[int, ...]) -> Array:
