@@ -109,7 +109,7 @@ class SimulatedServer:
                 first = np.unique(intervals, return_index=True)[1][-WINDOW_FRAME_COUNT:]
                 inputs = self._context.pools.inputs[rows[routes == route][first]]
                 indices = list_sample_indices(model.spec.input_shape)
-                samples = inputs.reshape(len(inputs), -1)[:, indices]
+                samples = inputs.reshape(len(inputs), -1).take(indices, axis=1)
                 yield route if route < model.task_count else ALL_TASKS_CAMERA, samples
 
     def replace_heads(self, heads: AdaptedHeads, now_s: float) -> None:
@@ -171,16 +171,21 @@ class SimulatedServer:
                 digest, rows, arrivals.task_indices[is_open], tensors
             )
             return answers
+        self._write_answers(answers, file, arrivals, is_open)
+        return answers
+
+    def _write_answers(
+        self, answers: Array, file: ModelFile, arrivals: Arrivals, is_selected: Array
+    ) -> None:
         is_labelled = arrivals.sent_labels != NO_LABEL
         for mask, find_answers in (
-            (is_open & is_labelled, self._versions.compute_answers),
-            (is_open & ~is_labelled, self._versions.look_up_answers),
+            (is_selected & is_labelled, self._versions.compute_answers),
+            (is_selected & ~is_labelled, self._versions.look_up_answers),
         ):
             if mask.any():
                 answers[mask] = find_answers(
-                    digest, arrivals.rows[mask], arrivals.task_indices[mask]
+                    file.digest, arrivals.rows[mask], arrivals.task_indices[mask]
                 )
-        return answers
 
     def _answer_requests(self, stop: int) -> None:
         if (count := stop - self._answered_count) <= 0:
@@ -204,12 +209,11 @@ class SimulatedServer:
             statuses.repeat(answer_counts),
             reply_times_s.repeat(answer_counts),
         )
-        is_stable = np.isin(routes, self._stable_tasks) & ~is_mixed.repeat(answer_counts)
-        if self._stable_file and is_stable.any():
+        if self._stable_file:
+            is_stable = (routes[:, None] == self._stable_tasks).any(axis=1)
+            is_stable &= ~is_mixed.repeat(answer_counts)
             variants[is_stable] = STABLE
-            answers[is_stable] = self._versions.compute_answers(
-                self._stable_file.digest, rows[is_stable], tasks[is_stable]
-            )
+            self._write_answers(answers, self._stable_file, arrivals, is_stable)
         # Rounding the difference could end a request just before the crash that ended it.
         latencies_us = np.ceil(reply_times_s * 1e6) - requests["scheduled_us"]
         requests["latency_us"] = np.minimum(latencies_us, 2**32 - 1)

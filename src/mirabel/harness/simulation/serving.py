@@ -88,11 +88,14 @@ class ServingTrace:
             self._run_tick()
         statuses, self._statuses = self._statuses[:count], self._statuses[count:]
         times_s, self._reply_times_s = self._reply_times_s[:count], self._reply_times_s[count:]
-        mixed = np.array(self._server.mixed, np.intp) - self._taken_count
-        self._server.mixed = (mixed[mixed >= count] + self._taken_count).tolist()
+        is_mixed = np.zeros(count, np.bool_)
+        if self._server.mixed:
+            mixed = np.array(self._server.mixed) - self._taken_count
+            self._server.mixed = (mixed[mixed >= count] + self._taken_count).tolist()
+            is_mixed[mixed[mixed < count]] = True
         self._taken_count += count
         self._apply_outages(arrival_times_s, times_s, statuses)
-        return statuses, times_s, np.isin(np.arange(count), mixed)
+        return statuses, times_s, is_mixed
 
     def run_past(self, time_s: float) -> None:
         """Run through the first tick after `time_s`."""
