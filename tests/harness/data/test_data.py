@@ -179,3 +179,17 @@ def test_fashion_mnist_becomes_three_tasks(tmp_path):
     assert [task.class_count for task in spec.tasks] == [10, 3, 5]
     assert data.inputs.shape == (20, 28, 28)
     assert [labels[9] for labels in data.labels] == [9, 1, 3]  # an ankle boot: winter, shoe
+
+
+def test_shuffled_labels_make_only_their_task_hard():
+    plain = open_source(DataSettings(), 1)
+    hard = open_source(DataSettings(shuffled_label_fraction={"road_hazards": 0.6}), 1)
+    assert hard.cache_key != plain.cache_key
+    for task_index, expected_fraction in ((0, 0), (2, 0.6 * 5 / 6)):
+        labels = [item.draw_examples(Part.VALIDATION, task_index, 600)[1] for item in (plain, hard)]
+        changed_fraction = np.not_equal(*labels).any(axis=1).mean()
+        assert changed_fraction == pytest.approx(expected_fraction, rel=0.15)
+    with pytest.raises(InputError, match="shuffled_label_fraction key = 'road'"):
+        open_source(DataSettings(shuffled_label_fraction={"road": 0.6}), 1)
+    with pytest.raises(InputError, match=r"not valid with data\.mosaic_size"):
+        open_source(DataSettings(shuffled_label_fraction={"road": 0.6}, mosaic_size=96), 1)

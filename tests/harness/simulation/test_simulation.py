@@ -197,6 +197,23 @@ def test_the_oracle_keeps_the_promises(write_scenario, tmp_path):
     assert json.loads((tmp_path / "summary.json").read_text())["rounds_committed"] == 2
 
 
+def test_the_oracle_answers_each_drift_with_its_own_model(write_scenario, tmp_path):
+    # The class is the direction of a gradient, so opposite tilts give one image two labels.
+    classes = np.arange(3000) % 8
+    angles, (y, x) = classes[:, None, None] * np.radians(30), np.indices((12, 12)) - 5.5
+    images = 128 + 20 * (x * np.cos(angles) + y * np.sin(angles)) * (np.hypot(x, y) < 5)
+    images += np.random.default_rng(0).normal(0, 2, images.shape)
+    np.savez(tmp_path / "gradients.npz", images=images.astype(np.uint8), labels_hot=classes)
+    tilts = (
+        DRIFT | {"name": "tilt_left", "boxes": [0, 0.5]},
+        DRIFT | {"name": "tilt_right", "boxes": [0.5, 1]},
+    )
+    path = write_scenario(*tilts, duration_s=30, box_count=4)
+    scenario = load_scenario(path, dataset=tmp_path / "gradients.npz")
+    errors = simulate_scenario(scenario, parse_policy("oracle")).error_rates["drifted"]
+    assert errors[0] > 0.5 and errors[2] < 0.05
+
+
 def test_a_request_to_all_tasks_costs_one_pass_and_scores_each_task(write_scenario, tmp_path):
     traffic = {"task_mix": {"_all": 1}, "label_fraction": 0.3, "label_delay_s": 0.5}
     events = [event | {"task": "_all"} for event in (SURGE, DRIFT)]

@@ -27,6 +27,8 @@ from mirabel.learning.datasets.images import decode_image
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.spec import ModelSpec
 
+UNDRIFTED = 0  # a distribution index
+
 _UNLABELLED_ROW_COUNT = 4096
 # A labelled part has about as many rows as the scenario has labels for it, within these bounds.
 _LABELLED_ROW_COUNT_MIN = 4096
@@ -59,6 +61,12 @@ class ScenePools:
     ) -> range:
         key = PoolKey(route, distribution, labelled, box_index % self.camera_count)
         return self.rows_by_pool[key]
+
+    def compute_distribution_indices(self) -> Array:
+        """Return an index for each row's distribution, which is the same on every route."""
+        indices: dict[Distribution | None, int] = {None: UNDRIFTED}
+        by_pool = [indices.setdefault(key.distribution, len(indices)) for key in self.rows_by_pool]
+        return np.repeat(by_pool, [len(rows) for rows in self.rows_by_pool.values()])
 
 
 def load_pools(scenario: Scenario) -> ScenePools:

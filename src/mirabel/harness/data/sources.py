@@ -10,7 +10,7 @@ import numpy as np
 
 from mirabel.common.errors import InputError
 from mirabel.common.files import compute_digest
-from mirabel.common.structs import Settings
+from mirabel.common.structs import Fraction, Settings
 from mirabel.harness.data.mosaics import (
     CLASS_COUNT_MIN,
     MosaicComposer,
@@ -52,6 +52,8 @@ class DataSettings(Settings, frozen=True):
     precision: Literal["auto", "fp32", "int8"] | None = None  # of `weights`, as in `mirabel init`
     # 0 keeps the factory's weights, such as pretrained ones, and only fits the heads.
     initial_step_count: Annotated[int, msgspec.Meta(ge=0, le=1_000_000)] = INITIAL_STEP_COUNT
+    # By task: the share of its examples whose true labels are shuffled, which makes the task hard.
+    shuffled_label_fraction: dict[str, Fraction] | None = None
 
 
 class Source(Protocol):
@@ -172,7 +174,39 @@ class MosaicSource:
         return inputs, labels
 
 
+class ShuffledLabelSource:
+    """Unlike label noise, this also applies to version 1, the gate's data and the scoring."""
+
+    camera_count = 1
+
+    def __init__(self, source: Source, fractions: dict[str, float], seed: int) -> None:
+        names = source.spec.task_names
+        if unknown_names := fractions.keys() - names:
+            raise InputError(
+                f"data.shuffled_label_fraction key = {min(unknown_names)!r}: "
+                f"expected one of {', '.join(names)}"
+            )
+        self._source, self._seed = source, seed
+        self._fractions = [fractions.get(name, 0.0) for name in names]
+        self.spec, self.cache_key = source.spec, f"{source.cache_key} {self._fractions}"
+
+    def draw_examples(
+        self, part: Part, route: int, count: int, camera_index: int | None = None
+    ) -> tuple[Array, Array]:
+        inputs, labels = self._source.draw_examples(part, route, count, camera_index)
+        generator = np.random.default_rng([self._seed, part, route, 0, 1])
+        for index in list_route_tasks(route, len(self._fractions)):
+            rows = np.flatnonzero(generator.random(len(labels)) < self._fractions[index])
+            labels[rows, index] = labels[generator.permutation(rows), index]
+        return inputs, labels
+
+
 def open_source(settings: DataSettings, seed: int) -> Source:
+    if fractions := settings.shuffled_label_fraction:
+        if settings.mosaic_size is not None:
+            raise InputError("data.shuffled_label_fraction is not valid with data.mosaic_size")
+        source = open_source(DataSettings(settings.source), seed)
+        return ShuffledLabelSource(source, fractions, seed)
     if settings.source == SYNTHETIC_SOURCE:
         if settings.mosaic_size is not None:
             raise InputError("data.mosaic_size needs photographs; pass --dataset")

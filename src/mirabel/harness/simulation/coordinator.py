@@ -13,6 +13,7 @@ from mirabel.coordinator.protocol.archive import NewBlobs
 from mirabel.coordinator.protocol.commits import create_skip_manifest
 from mirabel.coordinator.protocol.records import Head, StoredVersion, VersionDetails
 from mirabel.coordinator.protocol.results import compute_next_duration_s, record_result
+from mirabel.harness.data.pools import UNDRIFTED
 from mirabel.harness.history.events import TaskWeightSample
 from mirabel.harness.simulation.context import SimulationContext
 from mirabel.harness.simulation.faults import FAILOVER_S, find_leader_changes
@@ -65,6 +66,7 @@ class SimulatedCoordinator:
             remaining_s=context.scenario.round_period_s,
         )
         self._weights: dict[str, Weights] = {}  # by digest
+        self._oracle_contents: dict[int, bytes] = {}
         self._unsent_version: CommittedVersion | None = None
         self._commit_version(first, self._closer.create_table(context.read_weights(content)), blobs)
         self._oracle = None if policy.central is None else Oracle(context, policy.central)
@@ -155,11 +157,11 @@ class SimulatedCoordinator:
         self, boxes: list[BoxServing], plan: RoundPlan, sums: list[PartialSum]
     ) -> RoundResult:
         if self._oracle is not None:
-            weights = self._oracle.train_model(self._get_base().weights[STABLE], boxes)
-            if weights is None:
+            self._oracle_contents = self._oracle.train_models(boxes)
+            if not self._oracle_contents:
                 return RoundResult(self._table, "no_examples")
             # A delta of one byte makes the oracle's downloads free.
-            new_model = NewModel(self._context.model.serialize(weights), b"0", STABLE)
+            new_model = NewModel(self._oracle_contents.pop(UNDRIFTED), b"0", STABLE)
             return RoundResult(self._table, models={STABLE: new_model})
         totals: dict[int, FloatArray] = {}
         for partial in sorted(sums, key=lambda partial: partial.shard_index):
@@ -176,7 +178,9 @@ class SimulatedCoordinator:
         digests = [item.model.digest for item in version.models.values()]
         self._weights = {digest: weights[digest] for digest in digests}
         self._head, self._table = replace(self._head, current=version), table
-        self._unsent_version = CommittedVersion(version, table, contents, sizes)
+        self._unsent_version = CommittedVersion(
+            version, table, contents, sizes, self._oracle_contents
+        )
 
     def _get_commit_delay_s(self, end_s: float) -> float:
         close_s = scale_to_period(self._context.scenario.round_period_s, 0.004, 0.05, 0.5)

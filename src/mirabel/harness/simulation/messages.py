@@ -16,6 +16,7 @@ class CommittedVersion(NamedTuple):
     # The blobs that the version adds, by digest.
     model_contents: dict[str, bytes]
     delta_byte_counts: dict[str, int]
+    oracle_contents: dict[int, bytes]  # the oracle's model for each drift, by distribution index
 
 
 class OpenRound(msgspec.Struct, frozen=True):

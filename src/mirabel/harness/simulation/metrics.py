@@ -34,6 +34,7 @@ class RoundMetrics(msgspec.Struct, frozen=True):
     surging_weight_share: float
     surging_request_share: float
     variant_count: int = 0
+    end_s: float = 0.0
 
 
 class Metrics(msgspec.Struct, frozen=True):
@@ -148,6 +149,7 @@ def compute_round_metrics(
         surging_weight / max(variant_offered.total(), 1),
         int(offered[list(surging)].sum()) / max(int(offered.sum()), 1),
         len(manifest.variants),
+        end_s,
     )
 
 

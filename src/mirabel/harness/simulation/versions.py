@@ -34,7 +34,7 @@ class VersionCache:
         self.delta_byte_counts: dict[str, int] = {}  # by the model that the delta rebuilds
 
     def add_version(self, version: CommittedVersion) -> None:
-        stored, table, contents, delta_byte_counts = version
+        stored, table, contents, delta_byte_counts, _ = version
         self._versions[stored.version] = (stored, table)
         for model in stored.models.values():
             if model.delta is not None and model.delta.digest in delta_byte_counts:
@@ -62,9 +62,11 @@ class VersionCache:
         """Return the answer to each pool row for its task, from the runtime that a box uses."""
         if digest not in self._prepared:
             self._prepared[digest] = self._model.prepare(self.weights[digest], thread_count=1)
+        return self._run_model(self._prepared[digest], rows, task_indices)
+
+    def _run_model(self, model: PreparedModel, rows: Array, task_indices: Array) -> Array:
         distinct_rows, indices = np.unique(rows, return_inverse=True)
-        inputs = self._inputs[distinct_rows]
-        probabilities = self._prepared[digest].predict(inputs, task_indices, indices)
+        probabilities = model.predict(self._inputs[distinct_rows], task_indices, indices)
         return self._model.decide_labels(probabilities, task_indices)
 
     def compute_adapted_answers(

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from mirabel.harness.simulation.box import SimulatedBox
 from mirabel.harness.simulation.context import SimulationContext
 from mirabel.harness.simulation.messages import Interval, PartialSum
+from mirabel.harness.simulation.oracle import OracleVersionCache
 from mirabel.harness.simulation.processes import Channel
 from mirabel.harness.simulation.recording import ShardRecorder
 from mirabel.harness.simulation.versions import VersionCache
@@ -14,7 +15,7 @@ from mirabel.learning.aggregation.closing import RoundPlan
 
 def run_worker(context: SimulationContext, shard_indices: Sequence[int], channel: Channel) -> None:
     scenario = context.scenario
-    versions = VersionCache(context)
+    versions = (OracleVersionCache if context.policy.central else VersionCache)(context)
     recorders = {index: ShardRecorder(context.output_directory, index) for index in shard_indices}
     shards: dict[int, list[SimulatedBox]] = {}
     boxes: list[SimulatedBox] = []

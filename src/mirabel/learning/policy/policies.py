@@ -62,7 +62,7 @@ _FEDAVG: dict[str, Any] = {
     "training.epoch_count_max": 20.0,
     "training.step_count_max": 1000,
     "training.use_task_weights": False,
-    "training.replay_fraction": 0.0,
+    "training.replay_fraction": 0.15,
     "variants.enabled": False,
     "aggregation.weighting": "examples",
     "aggregation.server_learning_rate": 1.5,
@@ -88,12 +88,12 @@ _ADAM = {
     "training.learning_rate": 0.0007,
     "training.batch_size": 16,
     "training.average_statistics": True,
-    "training.replay_fraction": 0.15,
 }
 
 _NO_LOCAL_TRAINING = {
     "training.enabled": False,
     "training.parameters": "all",
+    "variants.enabled": False,
     "serving.learning_refusal_fraction": 0.0,
 }
 
