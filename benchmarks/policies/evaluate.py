@@ -1,6 +1,6 @@
-"""Simulate every policy on every scenario, on both data sets, and check the goals for `dpp`.
+"""Simulate every policy on every workload, and check the goals for `dpp`.
 
-    python benchmarks/policies/evaluate.py --output-dir DIR
+    python benchmarks/policies/evaluate.py --data synthetic fashion-mnist.npz --output-dir DIR
 
 The defaults are the published comparison (suite.py), on seeds that nothing was tuned on. To tune,
 pass other seeds, several settings and --rank:
@@ -22,19 +22,14 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 os.environ.setdefault("OMP_NUM_THREADS", "1")
 sys.path.append(str(Path(__file__).parents[2] / "examples" / "fashion_mnist"))
 
-from goals import print_goals, print_ranking
+from report import print_goals, print_ranking
 from suite import MODELS, WORKLOADS
 
 from mirabel.harness.comparison.experiments import Experiment, Result, read_results, run_experiments
-from mirabel.harness.data.cache import get_cached_directory
-from mirabel.harness.data.fashion_mnist import read_fashion_mnist
-from mirabel.harness.scenario import load_scenario
 from mirabel.harness.simulation.processes import count_available_cores
-from mirabel.learning.datasets.datasets import write_dataset
 from mirabel.learning.policy.policies import split_policy
 
 SCENARIOS = tuple(dict.fromkeys(workload.scenario for workload in WORKLOADS))
-DATA_NAMES = ("synthetic", "fashion-mnist")
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -46,9 +41,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--only", nargs="+", help="run only the suite's policies with these names")
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=SCENARIOS)
     parser.add_argument("--models", nargs="+", choices=MODELS, default=tuple(MODELS))
-    parser.add_argument("--data", nargs="+", choices=DATA_NAMES, default=DATA_NAMES)
-    parser.add_argument("--seeds", nargs="+", type=int, default=range(301, 304))
-    parser.add_argument("--boxes", type=int, help="default: each workload's own")
+    parser.add_argument("--data", nargs="+", default=["synthetic"], help="or dataset files")
+    parser.add_argument("--seeds", nargs="+", type=int, default=range(401, 406))
+    parser.add_argument("--boxes", type=int, help="with --rank; default: each workload's own")
+    parser.add_argument(
+        "--previous", type=Path, help="another release's `mirabel compare --policy dpp` results"
+    )
     parser.add_argument("--shard", nargs=2, type=int, default=(0, 1), metavar=("I", "N"))
     parser.add_argument("--report-only", action="store_true")
     parser.add_argument(
@@ -57,24 +55,14 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def prepare_dataset(name: str) -> Path | None:
-    if name == "synthetic":
-        return None
-    directory = get_cached_directory(
-        "dataset", name, lambda path: write_dataset(path / f"{name}.npz", *read_fashion_mnist())
-    )
-    return directory / f"{name}.npz"
-
-
 def list_experiments(arguments: argparse.Namespace) -> list[Experiment]:
     """Return this shard's experiments. Neighbours share version 1 and the pools."""
     experiments = []
     for seed, data, workload in itertools.product(arguments.seeds, arguments.data, WORKLOADS):
         if workload.scenario not in arguments.scenarios or workload.model not in arguments.models:
             continue
-        box_count = arguments.boxes or workload.box_count
-        dataset, factory = prepare_dataset(data), MODELS[workload.model]
-        scenario = load_scenario(workload.scenario, seed, box_count, dataset, factory)
+        dataset = None if data == "synthetic" else Path(data)
+        scenario = workload.create_scenario(seed, dataset, arguments.boxes)
         experiments += [
             Experiment(scenario, policy)
             for policy in arguments.policies or workload.list_policies()
@@ -104,7 +92,7 @@ def main() -> None:
         return
     if arguments.rank:
         print_ranking(results)
-    elif not print_goals(results):
+    elif not print_goals(results, read_results(arguments.previous) if arguments.previous else []):
         sys.exit(1)
 
 

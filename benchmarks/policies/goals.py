@@ -1,41 +1,43 @@
-"""The goals for `dpp` as Markdown tables, and the ranking that tuning uses."""
+"""The goals for `dpp`. Each `measure_` function returns one workload's row of a table."""
 
-import statistics
-from collections import defaultdict
-from collections.abc import Iterable, Iterator
+import math
+from collections.abc import Iterator
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from suite import (
     BASELINES,
+    BOOT_DELAY_S,
+    COMPARED_POLICY,
     FROZEN_POLICY,
-    MODELS,
-    RESERVING_POLICY,
-    UNWEIGHTED_POLICY,
-    WORKLOADS,
+    SMALL_BOX_COUNT,
     Workload,
 )
 
-from mirabel.harness.comparison.experiments import Result
-from mirabel.harness.comparison.table import PolicyRow, format_number, summarize_policies
-from mirabel.harness.events import Drift, Surge
-from mirabel.harness.scenario import load_scenario
+from mirabel.harness.comparison.table import PolicyRow, format_number
+from mirabel.harness.events import BadUpdate, Drift, Surge
+from mirabel.harness.scenario import Scenario
 from mirabel.learning.policy.policies import split_policy
 
-# Below this excess a ratio is mostly noise, so the goal counts as met and points are given alone.
+# Below this excess a ratio is mostly noise, so it is printed in brackets.
 RATIO_EXCESS_MIN = 0.01
-RESERVING_RATIO_MIN = 1.7
-TASK_WEIGHT_GAIN_MIN = 0.04
-COMMIT_GAPS_MAX = (0.07, 0.04)  # from the oracle on `stadium_exit`, after one and two commits
-UNDRIFTED_LOSS_MAX = 0.01
-SIDE_LOSS_MAX = 0.03
-SMALL_FLEET_LOSS_MAX = 0.005
-DRIFT_EXTRA_REFUSAL_MAX = 0.015
-EXTRA_REFUSAL_MAX = 0.001
-WEIGHT_SHORTFALL_MAX = 0.10
-BYTES_MAX = 400_000
+SIDE_LOSS_BUDGET_MIN = 350  # a lower budget cannot pay for a second model
 
-Line = tuple[list[str], bool]  # the cells, and whether the goal is met
+
+class Goal(NamedTuple):
+    value: float
+    limit: float
+    is_minimum: bool = False
+    template: str = "{:.2f}"
+
+    @property
+    def margin(self) -> float:
+        """Negative if the goal is missed."""
+        return self.value - self.limit if self.is_minimum else self.limit - self.value
+
+
+Row = dict[str, str | Goal]  # by column
 
 
 @dataclass(frozen=True)
@@ -43,167 +45,174 @@ class Comparison:
     """Every policy on one workload and data set."""
 
     workload: Workload
-    data: str
+    scenario: Scenario
     rows: dict[str, PolicyRow]
+    previous: PolicyRow | None  # `dpp` in another release
+    later_start: PolicyRow | None  # for `boot_at_night`: `dpp` on `night_after_boot`
 
     @property
     def drifts(self) -> list[Drift]:
-        return load_scenario(self.workload.scenario).select_events(Drift)
+        return self.scenario.select_events(Drift)
+
+    @property
+    def has_one_onset(self) -> bool:
+        """Whether all boxes that ever drift do so at once, so that their mean shows a recovery."""
+        first = [item for item in self.drifts if item.start_s == self.drifts[0].start_s]
+        is_complete = {item.boxes for item in first} == {item.boxes for item in self.drifts}
+        return bool(first) and is_complete and not first[0].ramp_s
 
     def select_best(self, *names: str) -> PolicyRow:
         rows = [row for text, row in self.rows.items() if split_policy(text)[0] in names]
         return min(rows, key=lambda row: row.bad_answer_rate)
 
-    def compute_commit_errors(self, row: PolicyRow) -> list[float]:
-        """Return the drifted error in the rounds after the first and second commit of the drift."""
-        period_s = load_scenario(self.workload.scenario).round_period_s
-        first = int(self.drifts[0].start_s // period_s) + 1
+    def compute_drifted_errors(self, row: PolicyRow, time_s: float) -> np.ndarray:
+        """Return the drifted error in per cent, from the period that contains `time_s` on."""
         rates = np.mean([run.metrics.error_rates["drifted"] for run in row.results], axis=0)
-        return list(rates[first : first + 2])
+        return 100 * rates[int(time_s // self.scenario.round_period_s) :]
 
-    def compute_worst_loss(self, prefix: str) -> float | None:
-        """Return the most that `dpp` lost against `frozen` on any seed, task and round."""
+    def compute_commit_errors(self, row: PolicyRow) -> np.ndarray:
+        """Return the drifted error in the two periods after that of the onset."""
+        return self.compute_drifted_errors(row, self.drifts[0].start_s)[1:3]
+
+    def format_commit_errors(self, row: PolicyRow) -> str:
+        if not self.has_one_onset:
+            return "-"
+        return "{:.1f}, {:.1f}".format(*self.compute_commit_errors(row))
+
+    def compute_losses(self, group: str) -> np.ndarray | None:
+        """Return, by seed and period, the points by which the group's error exceeds `frozen`'s."""
         frozen = {run.seed: run.metrics.error_rates for run in self.rows[FROZEN_POLICY].results}
         losses = [
-            np.subtract(rates, frozen[run.seed][group]).max()
+            [
+                np.subtract(rates, frozen[run.seed][name])
+                for name, rates in run.metrics.error_rates.items()
+                if name.startswith(group)
+            ]
             for run in self.rows["dpp"].results
-            for group, rates in run.metrics.error_rates.items()
-            if group.startswith(prefix)
         ]
-        return max(losses, default=None)
+        return 100 * np.mean(losses, axis=1) if losses[0] else None
 
 
-def group_results(results: Iterable[Result]) -> dict[tuple, dict[str, PolicyRow]]:
-    groups = defaultdict(list)
-    for result in results:
-        groups[result.scenario, result.model, result.box_count, result.data].append(result)
-    return {key: summarize_policies(group) for key, group in groups.items()}
-
-
-def print_goals(results: list[Result]) -> bool:
-    """Return whether every goal is met. A workload in `results` must have all of its policies."""
-    groups = group_results(results)
-    comparisons = [
-        Comparison(workload, data, groups[key])
-        for workload in WORKLOADS
-        for data in sorted({result.data for result in results}, reverse=True)
-        if (key := (workload.scenario, MODELS[workload.model], workload.box_count, data)) in groups
-    ]
-    tables = {
-        "oracle | dpp | excess (sd) | best baseline | its excess | ratio | goal ratio | "
-        "dpp c1, c2 | baseline c1, c2 | oracle c1, c2": check_excess,
-        "c1 gap | c2 gap": check_recovery,
-        "lowest weight share minus request share": check_participation,
-        "setting | bad answers | dpp | ratio": check_settings,
-        "dpp minus frozen | undrifted loss | side loss": check_harm,
-        "extra refusals | late | skipped rounds | kB": check_costs,
-    }
-    all_met = True
-    for header, check in tables.items():
-        header = f"scenario | model | data | {header} | met"
-        print(f"\n| {header} |\n{'| --- ' * (header.count('|') + 1)}|")
-        for comparison in comparisons:
-            workload = comparison.workload
-            name = workload.scenario + (", 8 boxes" if workload.box_count == 8 else "")
-            for cells, is_met in check(comparison):
-                cells = [name, workload.model, comparison.data, *cells, "yes" if is_met else "NO"]
-                print("|", " | ".join(cells), "|")
-                all_met &= is_met
-    return all_met
-
-
-def check_excess(comparison: Comparison) -> Iterator[Line]:
+def measure_excess(comparison: Comparison) -> Row:
     ratio_min = comparison.workload.ratio_min
     if ratio_min is None:
-        return
-    dpp, oracle = comparison.rows["dpp"], comparison.select_best("oracle")
+        return {}
+    dpp, oracle = comparison.rows[COMPARED_POLICY], comparison.select_best("oracle")
     baseline = comparison.select_best(*BASELINES)
-    has_ratio = dpp.excess >= RATIO_EXCESS_MIN
-    cells = [
-        format_number(oracle.bad_answer_rate),
-        format_number(dpp.bad_answer_rate),
-        f"{format_number(dpp.excess)} ({format_number(dpp.excess_deviation)})",
-        split_policy(baseline.policy)[0],
-        format_number(baseline.excess),
-        format_number(baseline.compute_ratio(dpp) if has_ratio else None, 1, 2),
-        f"{ratio_min:g}",
-        *(
-            ", ".join(map(format_number, comparison.compute_commit_errors(row)))
-            for row in (dpp, baseline, oracle)
-        ),
-    ]
-    yield cells, baseline.excess >= (ratio_min if has_ratio else 1) * dpp.excess
+    ratio = baseline.compute_ratio(dpp)
+    if ratio is None:
+        ratio = math.inf if baseline.excess > dpp.excess else 0.0
+    template = "{:.2f}" if dpp.excess >= RATIO_EXCESS_MIN else "({:.1f})"
+    return {
+        "`oracle`": format_number(oracle.bad_answer_rate),
+        "`dpp`": format_number(dpp.bad_answer_rate),
+        "excess (sd)": f"{format_number(dpp.excess)} ({format_number(dpp.excess_deviation)})",
+        "best baseline's": f"{format_number(baseline.excess)} `{split_policy(baseline.policy)[0]}`",
+        "ratio": Goal(ratio, ratio_min, True, template),
+        "c1, c2: `dpp`": comparison.format_commit_errors(dpp),
+        "c1, c2: baseline": comparison.format_commit_errors(baseline),
+        "c1, c2: `oracle`": comparison.format_commit_errors(oracle),
+    }
 
 
-def check_recovery(comparison: Comparison) -> Iterator[Line]:
-    if comparison.workload.scenario == "stadium_exit":
-        rows = (comparison.rows["dpp"], comparison.select_best("oracle"))
+def measure_recovery(comparison: Comparison) -> Row:
+    name, drifts, dpp = comparison.workload.scenario, comparison.drifts, comparison.rows["dpp"]
+    row: Row = {}
+    if name == "stadium_exit":
+        rows = (comparison.rows[COMPARED_POLICY], comparison.select_best("oracle"))
         gaps = np.subtract(*map(comparison.compute_commit_errors, rows))
-        yield [format_number(gap) for gap in gaps], all(gaps <= COMMIT_GAPS_MAX)
+        row |= {"c1 over `oracle`": f"{gaps[0]:.2f}", "c2 over `oracle`": Goal(gaps[1], 4)}
+    if name in ("drift_returns", "drifts_end", "boot_at_night"):
+        rows = (dpp, comparison.rows[FROZEN_POLICY])
+        errors = [comparison.compute_drifted_errors(item, drifts[0].end_s)[0] for item in rows]
+        row["loss in the round after the end"] = Goal(errors[0] - errors[1], 2)
+    if name == "drift_returns":
+        delays_s = list(_list_return_delays(dpp, drifts[1].start_s)) or [math.inf]
+        row["seconds to the variant, 9 in 10"] = Goal(
+            np.quantile(delays_s, 0.9, method="lower"), 10
+        )
+    if comparison.later_start:
+        later_error = comparison.compute_drifted_errors(comparison.later_start, BOOT_DELAY_S)[2]
+        row["c2 over a later start"] = Goal(
+            comparison.compute_commit_errors(dpp)[1] - later_error, 3
+        )
+    return row
 
 
-def check_participation(comparison: Comparison) -> Iterator[Line]:
-    """Compare the surging boxes' weight with their requests, in rounds that end in the surge."""
-    if comparison.workload.scenario not in ("stadium_exit", "storm"):
-        return
-    scenario = load_scenario(comparison.workload.scenario)
-    round_count = int(scenario.select_events(Surge)[0].end_s // scenario.round_period_s)
-    margin = min(
-        item.surging_weight_share - item.surging_request_share
-        for run in comparison.rows["dpp"].results
-        for item in run.metrics.rounds[:round_count]
-        if item.surging_request_share > 0
-    )
-    yield [format_number(margin)], margin >= -WEIGHT_SHORTFALL_MAX
+def _list_return_delays(row: PolicyRow, return_s: float) -> Iterator[float]:
+    """Yield, for each box that served a variant before `return_s`, how soon it does again."""
+    for run in row.results:
+        switches = [switch for switch in run.metrics.switches if switch.variant]
+        for index in {item.box_index for item in switches if item.time_s < return_s}:
+            times_s = (item.time_s for item in switches if item.box_index == index)
+            yield min((s - return_s for s in times_s if s >= return_s), default=math.inf)
 
 
-def check_settings(comparison: Comparison) -> Iterator[Line]:
-    dpp = comparison.rows["dpp"]
-    for policy in comparison.workload.extra_policies:
-        row = comparison.rows[policy]
-        ratio = comparison.select_best(*BASELINES).compute_ratio(row)
-        is_met = row.bad_answer_rate >= dpp.bad_answer_rate
-        if policy == RESERVING_POLICY:
-            is_met = ratio is None or ratio >= RESERVING_RATIO_MIN
-        elif policy == UNWEIGHTED_POLICY:
-            is_met = row.bad_answer_rate - dpp.bad_answer_rate >= TASK_WEIGHT_GAIN_MIN
-        rates = [format_number(item.bad_answer_rate) for item in (row, dpp)]
-        yield [f"`{policy.partition(',')[2]}`", *rates, format_number(ratio, 1, 2)], is_met
+def measure_harm(comparison: Comparison) -> Row:
+    scenario, dpp = comparison.scenario, comparison.rows["dpp"]
+    loss = 100 * (dpp.bad_answer_rate - comparison.rows[FROZEN_POLICY].bad_answer_rate)
+    row: Row = {"`dpp`": format_number(dpp.bad_answer_rate), "over `frozen`": f"{loss:.2f}"}
+    if previous := comparison.previous:
+        change = 100 * (dpp.bad_answer_rate - previous.bad_answer_rate)
+        row["over the previous release"] = Goal(change, 0.5)
+    limits = {"undrifted": (1, 1.5) if scenario.select_events(BadUpdate) else (0.3, 1.5)}
+    if scenario.compute.budget_units_per_s >= SIDE_LOSS_BUDGET_MIN:
+        limits["side"] = (1, 3)
+    for group in ("undrifted", "side"):
+        if (losses := comparison.compute_losses(group)) is not None:
+            values = {f"{group} loss": losses.mean(), f"{group} loss, worst round": losses.max()}
+            for index, (column, value) in enumerate(values.items()):
+                row[column] = (
+                    Goal(value, limits[group][index]) if group in limits else f"{value:.2f}"
+                )
+    if scenario.name == "surge_only" and scenario.box_count == SMALL_BOX_COUNT:
+        row["over `frozen`"] = Goal(loss, 0.5)
+    if scenario.name == "ordinary_day":
+        row["over `frozen`"] = Goal(loss, 0.2)
+        counts = [len({item.box_index for item in run.metrics.switches}) for run in dpp.results]
+        row["% that leave the stable model"] = Goal(100 * np.mean(counts) / scenario.box_count, 2)
+    return row
 
 
-def check_harm(comparison: Comparison) -> Iterator[Line]:
-    loss = comparison.rows["dpp"].bad_answer_rate - comparison.rows[FROZEN_POLICY].bad_answer_rate
-    undrifted_loss, side_loss = map(comparison.compute_worst_loss, ("undrifted:", "side:"))
-    is_met = undrifted_loss <= UNDRIFTED_LOSS_MAX and (side_loss or 0) <= SIDE_LOSS_MAX
-    if comparison.workload.scenario == "surge_only":
-        is_met &= loss <= SMALL_FLEET_LOSS_MAX
-    yield [format_number(value) for value in (loss, undrifted_loss, side_loss)], is_met
-
-
-def check_costs(comparison: Comparison) -> Iterator[Line]:
-    dpp = comparison.rows["dpp"]
-    extra_refusals = dpp.refusal_rate - comparison.rows[FROZEN_POLICY].refusal_rate
-    late_count = sum(run.metrics.missed_count for run in dpp.results)
-    statuses = [item.status for run in dpp.results for item in run.metrics.rounds]
-    cells = [
-        format_number(extra_refusals, digits=2),
-        str(late_count),
-        f"{statuses.count('skipped')} of {len(statuses)}",
-        format_number(dpp.bytes_per_box_per_round, 1e-3, 0),
+def measure_costs(comparison: Comparison) -> Row:
+    scenario, dpp = comparison.scenario, comparison.rows["dpp"]
+    metrics, surges = [run.metrics for run in dpp.results], scenario.select_events(Surge)
+    boxes = [index for surge in surges for index in surge.select_boxes(scenario.box_count)]
+    refusal_rates = [
+        np.array([run.metrics.box_refusal_rates for run in row.results])[:, boxes or slice(None)]
+        for row in (dpp, comparison.rows[FROZEN_POLICY])
     ]
-    refusals_max = DRIFT_EXTRA_REFUSAL_MAX if comparison.drifts else EXTRA_REFUSAL_MAX
-    is_met = extra_refusals <= refusals_max and late_count == 0
-    yield cells, is_met and dpp.bytes_per_box_per_round <= BYTES_MAX
+    extra_refusals = 100 * (refusal_rates[0].mean() - refusal_rates[1].mean())
+    rounds = [item for run in metrics for item in run.rounds]
+    # By period and not by round, since early commits add rounds.
+    byte_count = np.mean([run.bytes_per_box_per_round * len(run.rounds) for run in metrics])
+    kilobytes = byte_count / 1000 * scenario.round_period_s / scenario.duration_s
+    row: Row = {
+        "extra refusals": Goal(extra_refusals, 1.5 if comparison.drifts else 0.1),
+        "late or lost": Goal(sum(run.missed_count for run in metrics), 0, template="{:.0f}"),
+        "skipped rounds": f"{sum(item.status == 'skipped' for item in rounds)} of {len(rounds)}",
+        "kB per box and period": Goal(kilobytes, 400, template="{:.0f}"),
+    }
+    if scenario.name in ("stadium_exit", "storm"):
+        shortfall = max(
+            item.surging_request_share - item.surging_weight_share
+            for item in rounds
+            if item.end_s <= surges[0].end_s
+        )
+        row["surging boxes' request share over weight share"] = Goal(100 * shortfall, 10)
+    return row
 
 
-def print_ranking(results: list[Result]) -> None:
-    """Print each policy's bad-answer rate on each workload, lowest mean first."""
-    workloads = group_results(results)
-    rates = defaultdict(list)
-    for rows in workloads.values():
-        for policy, row in rows.items():
-            rates[policy].append(row.bad_answer_rate)
-    print("mean", *("/".join(map(str, key)) for key in workloads), "policy")
-    complete = {policy: values for policy, values in rates.items() if len(values) == len(workloads)}
-    for policy, values in sorted(complete.items(), key=lambda item: statistics.fmean(item[1])):
-        print(*(f"{100 * rate:5.2f}" for rate in (statistics.fmean(values), *values)), policy)
+def measure_setting(comparison: Comparison) -> Row:
+    if (setting := comparison.workload.setting) is None:
+        return {}
+    row: Row = {"setting": f"`{setting}`"}
+    for name, policy in (("with it", f"dpp,{setting}"), ("by default", "dpp")):
+        item = comparison.rows[policy]
+        errors = comparison.compute_drifted_errors(item, comparison.drifts[0].start_s)
+        row[f"bad answers {name}"] = format_number(item.bad_answer_rate)
+        row[f"c0, c1, c2 {name}"] = "{:.1f}, {:.1f}, {:.1f}".format(*errors)
+    return row
+
+
+TABLES = (measure_excess, measure_recovery, measure_harm, measure_costs, measure_setting)

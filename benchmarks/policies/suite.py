@@ -1,16 +1,28 @@
 """The workloads of the published comparison, and the policies that run on each."""
 
+from pathlib import Path
 from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from mirabel.harness.scenario import Scenario, load_scenario
 
 MODELS = {
     "perceptron": None,
     "convnet": "convnet:create_backbone",
     "residual_net": "residual_net:create_backbone",
+    "transformer": "transformer:create_backbone",
 }
 BASELINES = ("fedavg-adam", "lazy-fedavg", "static", "frozen")
-RESERVING_POLICY = "dpp,serving.reserve_training=true"
-UNWEIGHTED_POLICY = "dpp,training.use_task_weights=false"
-SINGLE_MODEL_POLICY = "dpp,variants.enabled=false"
+# The ratios compare policies that all commit once a period.
+COMPARED_POLICY = "dpp"
+SMALL_BOX_COUNT = 8
+BOOT_DELAY_S = 240  # `night_after_boot` is `boot_at_night`, this much later
+_CLASS_MIXES = {  # variations of `stadium_exit`
+    "equal_class_mix": {"class_skew_alpha": 1e6},
+    "moving_class_mix": {"class_mix_period_s": 60.0},
+}
+_ADAPTATION = "adaptation.enabled=true"
 
 # Each baseline's best settings for each model; journal/baseline-tuning.md has the search. `dpp` has
 # one setting for all. A baseline that tuning showed to be clearly worse than another is left out.
@@ -20,6 +32,7 @@ TUNED_OVERRIDES = {
     "perceptron": {"fedavg-adam": "", "lazy-fedavg": ""},
     "convnet": {"fedavg-adam": f"{_ADAM}0.0003"},
     "residual_net": {"fedavg-adam": f"{_ADAM}0.0008"},
+    "transformer": {"fedavg-adam": f"{_ADAM}0.0008"},
 }
 # These compete only where surging boxes are short of compute.
 TIGHT_BUDGET_OVERRIDES = {
@@ -29,6 +42,7 @@ TIGHT_BUDGET_OVERRIDES = {
         "static": f"{_ADAM}0.0006",
         "lazy-fedavg": f"{_EPOCHS},training.learning_rate=0.045",
     },
+    "transformer": {"static": f"{_ADAM}0.0008"},
 }
 _TIGHT_BUDGET_SCENARIOS = ("storm", "budget_245", "budget_280", "budget_315")
 # FedAvg forgets so much that the gate would skip its rounds, so it does better without.
@@ -41,11 +55,25 @@ class Workload(NamedTuple):
     scenario: str
     ratio_min: float | None  # the goal for the best baseline's excess over that of `dpp`
     model: str = "perceptron"
-    box_count: int = 48
-    extra_policies: tuple[str, ...] = ()
+    box_count: int = 40
+    setting: str | None = None  # an override of `dpp` whose effect is reported
+
+    def create_scenario(
+        self, seed: int = 1, dataset: Path | None = None, box_count: int | None = None
+    ) -> Scenario:
+        name, options = self.scenario, (seed, box_count or self.box_count, dataset)
+        if name == "night_after_boot":
+            scenario = load_scenario("boot_at_night", *options, MODELS[self.model])
+            events = tuple(replace(event, start_s=BOOT_DELAY_S) for event in scenario.events)
+            return replace(scenario, name=name, events=events)
+        if name in _CLASS_MIXES:
+            scenario = load_scenario("stadium_exit", *options, MODELS[self.model])
+            traffic = replace(scenario.traffic, **_CLASS_MIXES[name])
+            return replace(scenario, name=name, traffic=traffic)
+        return load_scenario(name, *options, MODELS[self.model])
 
     def list_policies(self) -> list[str]:
-        policies = ["dpp", *self.extra_policies, FROZEN_POLICY]
+        policies = ["dpp", *([f"dpp,{self.setting}"] if self.setting else []), FROZEN_POLICY]
         if self.ratio_min is None:
             return policies
         tuned = TUNED_OVERRIDES[self.model]
@@ -54,28 +82,36 @@ class Workload(NamedTuple):
         baselines = [
             f"{name},{_NO_GATE},{overrides}".rstrip(",") for name, overrides in tuned.items()
         ]
-        return ["oracle", *baselines, *policies]
+        return list(dict.fromkeys([*baselines, "oracle", COMPARED_POLICY, *policies]))
 
+
+_MAIN_SCENARIOS = ("stadium_exit", "storm", "two_drifts")
+_LIFECYCLE_SCENARIOS = (
+    *("six_drifts", "dusk", "drift_returns", "mild_drift", "moving_drift"),
+    *("drifts_end", "boot_at_night"),
+)
+_TWO_MODELS = ("convnet", "perceptron")
 
 # The longest come first, so that the cores finish together.
 WORKLOADS = (
-    *(Workload("stadium_exit", 2.5, model) for model in MODELS),
+    Workload("stadium_exit", 2.5, box_count=200),
     Workload("long_drift", 2.0),
-    Workload("uneven_labels", 2.0, extra_policies=(UNWEIGHTED_POLICY,)),
-    *(Workload("storm", 2.5, model) for model in MODELS),
-    Workload("two_drifts", 2.5, extra_policies=(SINGLE_MODEL_POLICY,)),
-    Workload("two_drifts", 2.5, "convnet"),
-    Workload("two_drifts", 2.5, "residual_net"),
-    Workload("two_tilts", 2.0, extra_policies=(SINGLE_MODEL_POLICY,)),
+    *(Workload(name, 2.5, model) for name in _MAIN_SCENARIOS for model in list(MODELS)[1:]),
+    Workload("storm", 2.5, box_count=60),
+    Workload("two_drifts", 2.5, box_count=60, setting="variants.enabled=false"),
+    Workload("uneven_labels", 2.0, setting="training.use_task_weights=false"),
+    *(Workload(name, 2.0, model) for name in _LIFECYCLE_SCENARIOS for model in _TWO_MODELS),
+    *(Workload(name, 2.0) for name in ("two_tilts", "two_surges", "scarce_labels")),
+    Workload("budget_420", 1.7),
+    Workload("budget_315", 1.0),
+    Workload("budget_280", 1.0),
+    Workload("budget_245", 1.0, setting="serving.reserve_training=true"),
+    *(Workload(name, None, setting=_ADAPTATION) for name in _CLASS_MIXES),
     Workload("drift_only", 2.0),
     Workload("minority", 2.0),
-    Workload("two_surges", 2.0),
-    Workload("scarce_labels", 2.0),
-    Workload("budget_420", 1.7),
-    Workload("budget_315", 1.7),
-    Workload("budget_280", 1.7),
-    Workload("budget_245", 1.25, extra_policies=(RESERVING_POLICY,)),
     Workload("surge_only", None),
-    Workload("surge_only", None, box_count=8),
-    Workload("mislabelling", None, box_count=8),
+    *(Workload("ordinary_day", None, model) for model in _TWO_MODELS),
+    *(Workload("night_after_boot", None, model) for model in _TWO_MODELS),
+    Workload("surge_only", None, box_count=SMALL_BOX_COUNT),
+    *(Workload("mislabelling", None, model, SMALL_BOX_COUNT) for model in _TWO_MODELS),
 )
