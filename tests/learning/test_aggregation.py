@@ -5,6 +5,7 @@ import pytest
 
 from mirabel.learning.aggregation.closing import BaseVersion, RoundCloser
 from mirabel.learning.aggregation.gate import ValidationGate
+from mirabel.learning.aggregation.weighting import compute_score
 from mirabel.learning.exchange.updates import (
     TrainingRecord,
     UpdateSummary,
@@ -72,6 +73,23 @@ def test_only_a_single_model_weights_by_the_squared_error_rate():
     summaries = [create_summary(wrong=(0, 0, 0)), create_summary(wrong=(40, 0, 0))] * 2
     assert plan_weights(*summaries, policy=SINGLE)[0] == pytest.approx([0.05, 0.45] * 2)
     assert plan_weights(*summaries)[0] == pytest.approx([0.25] * 4)
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [({}, [1, 1, 1]), ({"variant": 1}, [0.4, 1, 1]), ({"drift_scores": (20, 0, 0)}, [0.4, 1, 1])],
+    ids=["stable", "variant", "founding"],
+)
+def test_only_for_a_drift_does_a_box_count_by_the_labels_that_it_trained_on(fields, expected):
+    records = [create_summary(step_count=count, **fields).record for count in (5, 13, 900)]
+    scores = np.array([compute_score(DPP, record) for record in records])
+    assert scores / scores.max() == pytest.approx(expected)
+
+
+def test_fedavg_can_weight_by_steps():
+    policy = get_policy("lazy-fedavg", {"aggregation.weighting": "steps"})
+    summaries = [create_summary(step_count=count) for count in (20, 30)]
+    assert plan_weights(*summaries, policy=policy)[0] == pytest.approx([0.4, 0.6])
 
 
 def test_a_box_is_weighted_by_its_requests_and_not_by_its_labels():

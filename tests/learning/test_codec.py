@@ -29,15 +29,35 @@ from tests.support.learning import SMALL_SPEC, load_small_model
 REFERENCE_SPEC = ModelSpec(SMALL_SPEC.tasks)
 
 
+def measure_errors(model, vector, bits):
+    """Return the relative error of each tensor."""
+    error = dequantize_vector(model, quantize_vector(model, vector, bits)) - vector
+    return {
+        name: np.linalg.norm(error[part]) / np.linalg.norm(vector[part])
+        for name, part in model.parameter_slices.items()
+    }
+
+
 @pytest.mark.parametrize("distribution", ["standard_normal", "laplace", "uniform"])
-def test_the_default_round_fits_in_380_kb(distribution):
+def test_two_default_rounds_fit_in_385_kb(distribution):
     model, codec = load_model(REFERENCE_SPEC), get_policy("dpp").codec
     generator = np.random.default_rng(0)
     vector = getattr(generator, distribution)(size=model.parameter_count).astype(np.float32)
     update = quantize_vector(model, vector, codec.update_bits)
-    assert len(update.levels) + len(encode_delta(model, vector, codec.delta_bits)) < 380_000
-    error = dequantize_vector(model, update) - vector
-    assert np.linalg.norm(error) < 0.5 * np.linalg.norm(vector)
+    assert len(update.levels) + len(encode_delta(model, vector, codec.delta_bits)) < 192_500
+    assert max(measure_errors(model, vector, 2.5).values()) < 0.5
+
+
+def test_small_tensors_keep_their_precision_at_the_fewest_bits():
+    model = load_model(REFERENCE_SPEC)
+    vector = np.random.default_rng(0).standard_normal(model.parameter_count, np.float32)
+    assert measure_errors(model, vector, 1.5)["heads.weight"] < 0.15
+
+
+def test_a_small_model_keeps_its_precision_at_the_fewest_bits():
+    model = load_model(msgspec.structs.replace(SMALL_SPEC, input_shape=(28, 28)))
+    vector = np.random.default_rng(0).standard_normal(model.parameter_count, np.float32)
+    assert max(measure_errors(model, vector, 1.5).values()) < 0.02
 
 
 def test_a_zero_delta_rebuilds_the_same_bytes():

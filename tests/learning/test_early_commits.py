@@ -46,9 +46,23 @@ def test_constant_new_alarms_only_double_the_rate_of_rounds():
     assert len(list_round_ends(lambda index, now_s: now_s % 10 == 5)) == 20
 
 
+@pytest.mark.parametrize(("alarm_count", "expected_end_s"), [(19, 120), (20, 6)])
+def test_a_large_fleet_needs_alarms_on_one_box_in_fifty(alarm_count, expected_end_s):
+    rule = EarlyCommitRule(EarlyCommitSettings(), period_s=120)
+    for index in range(1000):
+        rule.observe_alarm(f"box-{index}", index >= 1000 - alarm_count, 0)
+    assert rule.limit_round_end(120, 0) == expected_end_s
+
+
 @pytest.mark.parametrize(
-    ("enabled", "expected"), [(None, [False, True]), (False, [False, False]), (True, [True, True])]
+    ("enabled", "period_s", "expected"),
+    [
+        (None, 120, [True, True]),
+        (None, 30, [False, True]),
+        (False, 120, [False, False]),
+        (True, 30, [True, True]),
+    ],
 )
-def test_they_are_on_by_default_only_for_scales(enabled, expected):
-    settings = EarlyCommitSettings(enabled=enabled)
-    assert [settings.is_enabled(trains_scales) for trains_scales in (False, True)] == expected
+def test_they_are_on_by_default_for_scales_and_for_long_periods(enabled, period_s, expected):
+    rule = EarlyCommitRule(EarlyCommitSettings(enabled=enabled), period_s)
+    assert [rule.is_enabled(trains_scales) for trains_scales in (False, True)] == expected

@@ -70,9 +70,9 @@ class SimulatedCoordinator:
         self._unsent_version: CommittedVersion | None = None
         self._commit_version(first, self._closer.create_table(context.read_weights(content)), blobs)
         self._oracle = None if policy.central is None else Oracle(context, policy.central)
-        self._has_early_commits = policy.early_commits.is_enabled(model.trains_scales)
         self._leader_changes_s = find_leader_changes(context.scenario)
         self._start_leader((1 / model.task_count,) * model.task_count)
+        self._has_early_commits = self._early_commits.is_enabled(model.trains_scales)
         self._now_s, self._guidance = 0.0, self._controller.advance(0.0)
         self.weight_samples: list[TaskWeightSample] = []
         self.open_round = OpenRound(1, 0.0, context.scenario.round_period_s, 0.0, 1)

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary
+from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.backbone import Array, Weights
 from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import Policy
@@ -42,6 +43,8 @@ def compute_score(policy: Policy, record: TrainingRecord) -> float:
     counts = np.array(record.example_counts, float)
     if policy.aggregation.weighting == "examples":
         return float(counts.sum())
+    if policy.aggregation.weighting == "steps":
+        return float(record.step_count)
     # Labels over their fraction are the requests that the box answered.
     scores = counts * record.task_weights
     if len(record.label_fractions) == len(counts):
@@ -50,6 +53,10 @@ def compute_score(policy: Policy, record: TrainingRecord) -> float:
         # One model for all: favour the boxes that see a drift over those that cannot improve.
         error_rates = np.minimum(record.wrong_counts / np.maximum(counts, 1), 1)
         scores *= error_rates**2 + _LABEL_SCORE_MIN
+    elif record.variant != STABLE or record.is_novel:
+        # A box with few steps has a short update, which would dilute those of the faster boxes
+        # that share its drift. In the stable model, this would favour quiet boxes over busy ones.
+        scores *= min(record.step_count * policy.training.batch_size / max(counts.sum(), 1), 1)
     return float(scores.sum())
 
 

@@ -13,8 +13,12 @@ from mirabel.learning.model.model import Model
 
 _LEVEL_MAX = 127
 _TENSOR_COUNT_MAX = 16_384
-# Tensors this small are a negligible part of a whole model, so they get the finest step.
+# Biases, heads and other small tensors of a whole model get three more bits.
 _SMALL_TENSOR_SIZE = 8192
+_SMALL_TENSOR_STEP_FRACTION = 1 / 8
+# A small whole model may take this many bytes: it has less redundancy, and little to save.
+_SMALL_MODEL_BYTES = 64_000
+_ATTEMPT_COUNT_MAX = 6
 # Quantising a Gaussian with a step of `r` standard deviations takes log2(this / r) bits.
 _GAUSSIAN_WIDTH = math.sqrt(2 * math.pi * math.e)
 _SIZE_TOLERANCE = 1.02
@@ -35,9 +39,12 @@ def quantize_vector(model: Model, vector: FloatArray, bits: float) -> QuantizedV
     proportional to its root mean square."""
     levels = np.empty(model.parameter_count, np.int8)
     compressor = zstandard.ZstdCompressor(compression_params=_COMPRESSION)
+    small_size = 0
+    if not model.trains_scales:
+        small_size = _SMALL_TENSOR_SIZE
+        bits = max(bits, min(8 * _SMALL_MODEL_BYTES / model.parameter_count, 8))
     relative_step = _GAUSSIAN_WIDTH / 2**bits
-    small_size = 0 if model.trains_scales else _SMALL_TENSOR_SIZE
-    for _ in range(4):
+    for _ in range(_ATTEMPT_COUNT_MAX):
         steps = tuple(
             _quantize_tensor(vector[part], relative_step, levels[part], small_size)
             for part in model.parameter_slices.values()
@@ -69,8 +76,9 @@ def _quantize_tensor(
 ) -> float:
     """Write the levels of `values` to `levels` and return the step."""
     step = max(float(values.max(initial=0)), -float(values.min(initial=0))) / _LEVEL_MAX
-    if len(values) > small_size:
-        step = max(step, relative_step * math.sqrt(float(values @ values) / len(values)))
+    if len(values) <= small_size:
+        relative_step *= _SMALL_TENSOR_STEP_FRACTION
+    step = max(step, relative_step * math.sqrt(float(values @ values) / max(len(values), 1)))
     step = float(max(np.float32(step), np.finfo(np.float32).tiny))
     scaled = values / step
     levels[:] = np.rint(scaled, out=scaled)

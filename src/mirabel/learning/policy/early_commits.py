@@ -1,7 +1,7 @@
 """When to shorten rounds, so that the first models after a drift arrive sooner."""
 
 import math
-from collections import deque
+from collections import OrderedDict
 from typing import Annotated
 
 import msgspec
@@ -10,23 +10,22 @@ from mirabel.common.structs import Settings
 
 # Fewer boxes cannot make a model that others may download, unless they are the whole fleet.
 ONSET_BOX_COUNT = 3
+# In a large fleet, false alarms alone reach that count, so an onset needs this share of it.
+_ONSET_BOX_FRACTION = 0.02
 _ONSET_WINDOW_PERIODS = 0.5
 _ROUND_MIN_S = 1.5
+# With a shorter period, the first rounds would end before a whole model is trained and uploaded.
+_WHOLE_MODEL_PERIOD_MIN_S = 60.0
 # A later round lasts this multiple of the time since the onset.
 _ROUND_GROWTH = 2.0
 
 
 class EarlyCommitSettings(Settings, frozen=True):
-    # By default they are on for a model that trains scales, whose extra rounds cost kilobytes. For
-    # another, turn them on where bytes are cheap. See journal/early-commits.md.
-    enabled: bool | None = None
+    enabled: bool | None = None  # by default, as `EarlyCommitRule.is_enabled` decides
     # From the onset to the first commit, in periods. Raise it if an upload takes seconds.
     round_fraction: Annotated[float, msgspec.Meta(ge=0.05, le=1)] = 0.05
     # The least time between two onsets, in periods. It bounds the rate of extra rounds.
     onset_interval_periods: Annotated[float, msgspec.Meta(ge=1, le=10_000)] = 2.0
-
-    def is_enabled(self, trains_scales: bool) -> bool:
-        return trains_scales if self.enabled is None else self.enabled
 
 
 class EarlyCommitRule:
@@ -40,8 +39,13 @@ class EarlyCommitRule:
         self._period_s = period_s
         self._box_ids: set[str] = set()
         self.alarmed_box_ids: set[str] = set()
-        self._new_alarms: deque[tuple[float, str]] = deque(maxlen=ONSET_BOX_COUNT)
+        self._alarm_times_s: OrderedDict[str, float] = OrderedDict()  # by box, oldest first
         self._onset_s = -math.inf
+
+    def is_enabled(self, trains_scales: bool) -> bool:
+        if self._settings.enabled is not None:
+            return self._settings.enabled
+        return trains_scales or self._period_s >= _WHOLE_MODEL_PERIOD_MIN_S
 
     def observe_alarm(self, box_id: str, has_alarm: bool, now_s: float) -> None:
         """Call this for every report."""
@@ -62,9 +66,12 @@ class EarlyCommitRule:
         return min(end_s, now_s + max(shortest_s, _ROUND_GROWTH * (now_s - self._onset_s)))
 
     def _count_alarm(self, box_id: str, now_s: float) -> None:
-        self._new_alarms.append((now_s, box_id))
-        start_s = now_s - _ONSET_WINDOW_PERIODS * self._period_s
-        box_ids = {key for time_s, key in self._new_alarms if time_s >= start_s}
+        times_s, box_count = self._alarm_times_s, len(self._box_ids)
+        times_s[box_id] = now_s
+        times_s.move_to_end(box_id)
+        while next(iter(times_s.values())) < now_s - _ONSET_WINDOW_PERIODS * self._period_s:
+            times_s.popitem(last=False)
+        count_min = max(min(ONSET_BOX_COUNT, box_count), _ONSET_BOX_FRACTION * box_count)
         is_allowed = now_s - self._onset_s >= self._settings.onset_interval_periods * self._period_s
-        if is_allowed and len(box_ids) >= min(ONSET_BOX_COUNT, len(self._box_ids)):
+        if is_allowed and len(times_s) >= count_min:
             self._onset_s = now_s

@@ -67,7 +67,10 @@ _FEDAVG: dict[str, Any] = {
     "aggregation.weighting": "examples",
     "aggregation.server_learning_rate": 1.5,
     "aggregation.half_rate_update_count": 0.0,
-    "codec.delta_bits": 3.4,  # a single model can spend the bytes that variants need
+    # Without variants and early commits, a round can spend more bytes.
+    "early_commits.enabled": False,
+    "codec.update_bits": 2.5,
+    "codec.delta_bits": 3.4,
 }
 
 # The baselines are tuned for the reference model. journal/baseline-tuning.md has the search, and
@@ -95,6 +98,7 @@ _NO_LOCAL_TRAINING = {
     "training.parameters": "all",
     "variants.enabled": False,
     "serving.learning_refusal_fraction": 0.0,
+    "early_commits.enabled": False,
 }
 
 _ORACLE_TRAINING = {

@@ -71,7 +71,7 @@ class TrainingSettings(Settings, frozen=True):
 class AggregationSettings(Settings, frozen=True):
     """How the coordinators combine the updates of a round."""
 
-    weighting: Literal["errors", "examples"] = "errors"
+    weighting: Literal["errors", "examples", "steps"] = "errors"  # the last two are FedAvg's
     server_learning_rate: PositiveFloat = 1.05
     # Averaging few updates leaves noise. With this many, the rate is halved.
     half_rate_update_count: NonNegativeFloat = 1.0
@@ -102,8 +102,9 @@ class AdaptationSettings(Settings, frozen=True):
 class CodecSettings(Settings, frozen=True):
     """The size of transfers in bits per parameter. `FLOAT_BITS` turns quantisation off."""
 
-    update_bits: Bits = 2.5
-    delta_bits: Bits = 2.7  # leaves room for trials of variants: journal/variant-downloads.md
+    # Two rounds of the reference model fit in 400 kB, since early commits can double their rate.
+    update_bits: Bits = 1.5
+    delta_bits: Bits = 1.5
     scale_bits: Bits = 5.0  # replaces both for a model that trains scales
 
     def get_update_bits(self, trains_scales: bool) -> float:
