@@ -1,9 +1,11 @@
 """Loopback ports that stay reserved while the nodes that use them are dead."""
 
-import random
 import socket
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Self
+
+import numpy as np
 
 from mirabel.cluster.plan import LOOPBACK_HOST
 from mirabel.common.errors import OperationError
@@ -12,11 +14,12 @@ _PORTS = range(10_000, 65_536)
 _EPHEMERAL_RANGE_FILE = Path("/proc/sys/net/ipv4/ip_local_port_range")
 
 
-def _list_candidate_ports() -> list[int]:
+def _generate_candidate_ports() -> Iterator[int]:
     """Prefer ports that an outgoing connection cannot take while their node is stopped."""
     first, last = map(int, _EPHEMERAL_RANGE_FILE.read_text().split())
-    shuffled = random.Random().sample(_PORTS, len(_PORTS))
-    return sorted(shuffled, key=lambda port: first <= port <= last)
+    ports = _PORTS.start + np.random.default_rng().permutation(len(_PORTS))
+    is_ephemeral = (first <= ports) & (ports <= last)
+    return map(int, np.concatenate([ports[~is_ephemeral], ports[is_ephemeral]]))
 
 
 class PortReservation:
@@ -27,7 +30,7 @@ class PortReservation:
 
     def __init__(self) -> None:
         self._sockets: list[socket.socket] = []
-        self._candidates = iter(_list_candidate_ports())
+        self._candidates = _generate_candidate_ports()
 
     def reserve_port(self) -> int:
         reservation = socket.socket()
