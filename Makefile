@@ -1,8 +1,11 @@
 PYTHON ?= python3
 BIN := .venv/bin
 export PATH := $(CURDIR)/.tools/bin:$(PATH)
+# The tests start hundreds of interpreters, each of which would compile the source again.
+unexport PYTHONDONTWRITEBYTECODE
 
 TORCH_VERSION := 2.13.0
+PARALLEL := --numprocesses auto --maxprocesses 8
 LOWEST_TESTS := tests/cli/test_operate.py tests/security/test_tls.py \
 	'tests/harness/test_runs.py::test_promises_hold_under_chaos[1]'
 
@@ -11,13 +14,12 @@ LOWEST_TESTS := tests/cli/test_operate.py tests/security/test_tls.py \
 demo: setup
 	@$(BIN)/mirabel demo
 
-# Tests marked `cluster` depend on timing, so they get the machine to themselves.
-# They start hundreds of interpreters, which PYTHONDONTWRITEBYTECODE would make compile the source.
+# Tests marked `cluster` get the machine to themselves, unless they are also `untimed`.
 test: setup .venv/.torch
 	@tools/install-test-programs.sh .tools
-	@$(BIN)/python -m compileall -q src tests/support
-	$(BIN)/pytest -q -m "not cluster" --numprocesses auto --maxprocesses 8 --dist worksteal
-	$(BIN)/pytest -q -m cluster
+	$(BIN)/pytest -q -m "not cluster" $(PARALLEL) --dist worksteal
+	$(BIN)/pytest -q -m untimed $(PARALLEL) --dist loadfile
+	$(BIN)/pytest -q -m "cluster and not untimed"
 
 # The oldest release of each dependency that pyproject.toml allows, under a wheel of this checkout.
 test-lowest: setup

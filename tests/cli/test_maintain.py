@@ -15,7 +15,7 @@ from tests.support.commands import invoke_command
 from tests.support.replicas import copy_directory
 from tests.support.waiting import wait_until
 
-pytestmark = pytest.mark.cluster
+pytestmark = [pytest.mark.cluster, pytest.mark.untimed]
 
 
 def read_model_pointer(cluster, credential):

@@ -11,7 +11,7 @@ from tests.support.clusters import kill_node, run_cluster
 from tests.support.commands import run_command, run_json_command
 from tests.support.waiting import wait_until
 
-pytestmark = pytest.mark.cluster
+pytestmark = [pytest.mark.cluster, pytest.mark.untimed]
 
 
 @pytest.fixture(scope="module")

@@ -16,7 +16,7 @@ from mirabel.learning.datasets.images import decode_image
 from mirabel.learning.model.model_files import decode_description
 from tests.support.commands import start_up_command
 
-pytestmark = pytest.mark.cluster
+pytestmark = [pytest.mark.cluster, pytest.mark.untimed]
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "fashion_mnist"
 FACTORY = "convnet:create_backbone"

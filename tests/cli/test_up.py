@@ -17,7 +17,7 @@ from tests.support.commands import (
 )
 from tests.support.waiting import wait_until
 
-pytestmark = pytest.mark.cluster
+pytestmark = [pytest.mark.cluster, pytest.mark.untimed]
 
 
 @pytest.fixture(scope="module")

@@ -90,7 +90,8 @@ def test_any_split_of_a_pipeline_gives_the_same_requests(requests, piece_bytes):
 
 def test_parsing_leaves_no_reference_cycle():
     """The server never runs a full collection, so a cycle that lives long enough would leak."""
-    gc.collect()
+    while gc.collect():  # the class of an earlier test's mock outlives one collection
+        pass
     read_bodies(encode_chunked(b"complete") + encode_chunked(b"incomplete")[:-3], 1000)
     assert gc.collect() == 0
 

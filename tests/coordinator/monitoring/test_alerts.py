@@ -86,6 +86,7 @@ def list_unmatched_selectors(urls):
 
 
 @pytest.mark.cluster
+@pytest.mark.untimed
 def test_rules_select_metrics_that_real_nodes_export(tmp_path):
     with run_cluster(tmp_path) as cluster:
         nodes = cluster.read_nodes()

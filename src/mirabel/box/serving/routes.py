@@ -2,7 +2,6 @@
 
 import functools
 import hmac
-import importlib.metadata
 import math
 import re
 import reprlib
@@ -12,6 +11,7 @@ from typing import Any
 
 import msgspec
 
+from mirabel import __version__
 from mirabel.box.serving.connection import Connection, Handler
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.http import Body, HttpError, RequestHead, encode_reply
@@ -31,7 +31,7 @@ _BINARY_BYTES_DEFAULT = 8 << 20
 _MODEL_PATH = re.compile(r"/v2/models/([^/]+)(?:/versions/([^/]+))?(/ready|/infer|/config)?")
 _SERVER_METADATA = {
     "name": "mirabel",
-    "version": importlib.metadata.version("mirabel"),
+    "version": __version__,
     "extensions": ["binary_tensor_data", "model_configuration", "schedule_policy"],
 }
 
