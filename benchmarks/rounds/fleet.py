@@ -21,6 +21,7 @@ from mirabel.coordinator.aggregation import ModelAggregator
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.protocol.aggregator import RoundBase
 from mirabel.coordinator.protocol.records import Architecture, VersionDetails
+from mirabel.coordinator.transport.frontend import get_default_worker_count
 from mirabel.harness.data.assets import prepare_assets
 from mirabel.harness.data.sources import DataSettings
 from mirabel.learning.exchange.updates import create_random_update, decode_update
@@ -186,6 +187,9 @@ def summarize_outcomes(outcomes, ends_at):
 @contextlib.contextmanager
 def run_fleet(options, box_count, round_period_s, traffic, replica_count=3, has_record=False):
     assets = prepare_assets(DataSettings(), seed=1)
+    worker_count = options.workers
+    if worker_count is None and options.checkout is None:  # an older checkout has no workers
+        worker_count = get_default_worker_count(len(options.server_cores) // replica_count)
     with contextlib.ExitStack() as stack:
         directory = stack.enter_context(tempfile.TemporaryDirectory(dir=options.directory))
         ports = stack.enter_context(PortReservation())
@@ -203,6 +207,7 @@ def run_fleet(options, box_count, round_period_s, traffic, replica_count=3, has_
             tls=traffic.tls,
             start_frozen=True,
             record_root=LOCAL_RECORD_ROOT if has_record else None,
+            worker_count=worker_count,
         )
         with use_cores(options.server_cores), use_checkout(options.checkout):
             # The launcher of an older checkout has no option for cores.

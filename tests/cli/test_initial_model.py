@@ -8,8 +8,8 @@ from mirabel.cluster.layout import FleetLayout
 from mirabel.common import progress
 from mirabel.common.errors import InputError
 from mirabel.common.toml_files import read_toml
-from mirabel.coordinator.api.listener import Listener
 from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.coordinator.transport.listener import open_sockets
 from mirabel.learning.datasets.datasets import read_dataset
 from mirabel.learning.fitting import initial_model, initial_training
 from mirabel.learning.fitting.initial_training import train_initial_model
@@ -204,7 +204,7 @@ async def test_a_coordinator_with_a_name_listens_on_both_address_families(
     _, config = initialize_fleet(tmp_path, *options, address="c0.example.net")
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = probe.getsockname()[1]
-    with Listener(None, None).listen(config.host, port):
+    with open_sockets(config.host, port):
         for address in ("127.0.0.1", "::1"):
             with socket.create_connection((address, port), timeout=5) as connection:
                 assert connection.getpeername()[0] == address

@@ -1,6 +1,7 @@
 import asyncio
 import gc
 import weakref
+from unittest.mock import AsyncMock
 
 from mirabel.coordinator.memory import release_memory_after_rounds
 from mirabel.coordinator.protocol.head import HeadView
@@ -34,7 +35,10 @@ async def test_each_round_unmaps_unreachable_buffers_and_keeps_those_in_use():
     view.observe_head(create_head(1))
     used_buffer = allocate_buffer(2 << 20)
     used_buffer[:4] = b"data"
-    task = asyncio.create_task(release_memory_after_rounds(view, 0.01, is_busy=lambda: False))
+    release_workers = AsyncMock()
+    task = asyncio.create_task(
+        release_memory_after_rounds(view, 0.01, lambda: False, release_workers)
+    )
     gc.disable()
     try:
         for round_number in (2, 3):
@@ -47,6 +51,7 @@ async def test_each_round_unmaps_unreachable_buffers_and_keeps_those_in_use():
         gc.enable()
         task.cancel()
     assert used_buffer[:4] == b"data"
+    release_workers.assert_awaited()
 
 
 async def test_a_busy_replica_releases_nothing(monkeypatch):
@@ -58,7 +63,7 @@ async def test_a_busy_replica_releases_nothing(monkeypatch):
         events.append("checked")
         return True
 
-    task = asyncio.create_task(release_memory_after_rounds(view, 0.01, is_busy))
+    task = asyncio.create_task(release_memory_after_rounds(view, 0.01, is_busy, AsyncMock()))
     await wait_until_async(lambda: events)
     task.cancel()
     assert events == ["checked"]

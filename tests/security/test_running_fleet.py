@@ -98,7 +98,7 @@ async def list_routes(cluster, tmp_path):
         for route in _create_application(node).router.routes()
     ]
     await node.membership.stop()
-    await node.peers.close()
+    await node.frontend.transfers.close()
     return routes
 
 

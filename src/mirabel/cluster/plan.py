@@ -61,3 +61,4 @@ class FleetPlan:
     # configuration file; the default is `data` in the fleet's directory.
     data_root: Path = Path("../../data")
     record_root: Path | None = None  # likewise holds each node's second record
+    worker_count: int | None = None  # of each coordinator

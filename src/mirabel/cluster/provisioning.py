@@ -109,6 +109,7 @@ class _Provisioner:
             initial_model_file=_MODEL_FILE,
             validation_file=_VALIDATION_FILE if plan.validation_file else None,
             start_frozen=plan.start_frozen,
+            worker_count=plan.worker_count,
             replicas=self._list_replicas(),
             etcd=etcd if len(plan.coordinators) > 1 else None,
             tls=_TLS if plan.tls else None,

@@ -64,6 +64,9 @@ class CoordinatorConfig(Settings, frozen=True, kw_only=True):
     # Off by default, since buses reach this port over a public network. Turn it on behind a proxy
     # that controls access. See journal/dashboard.md.
     public_monitoring: bool = False
+    # Processes for TLS and transfers; with 0 the replica's own does that work. By default there is
+    # one for each core, up to 4, and none if `host` is loopback. See journal/worker-processes.md.
+    worker_count: Annotated[int, msgspec.Meta(ge=0, le=64)] | None = None
     log_level: Literal["debug", "info", "warning", "error"] = "info"
     replicas: tuple[ReplicaAddress, ...]  # every replica, including this one
     etcd: EtcdSettings | None = None  # required with more than one replica

@@ -3,24 +3,20 @@
 import asyncio
 import contextlib
 import functools
-import gc
 import logging
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
-from typing import cast
 
 import uvloop
-from aiohttp import hdrs, web
+from aiohttp import web
 
 from mirabel.common.allocator import use_single_arena
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import open_data_directory
 from mirabel.common.processes import raise_open_file_limit
 from mirabel.coordinator.api.box_routes import BoxRoutes
-from mirabel.coordinator.api.connection import READ_BYTES
 from mirabel.coordinator.api.inventory_routes import InventoryRoutes
-from mirabel.coordinator.api.listener import Listener
 from mirabel.coordinator.api.maintenance_routes import MaintenanceRoutes
 from mirabel.coordinator.api.operator_routes import OperatorRoutes
 from mirabel.coordinator.api.peer_routes import PeerRoutes
@@ -29,21 +25,17 @@ from mirabel.coordinator.api.replies import convert_errors
 from mirabel.coordinator.backup import seed_from_backup
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.deadline import keep_deadline
-from mirabel.coordinator.event_loop import EventLoop
-from mirabel.coordinator.memory import release_memory_after_rounds
+from mirabel.coordinator.memory import reduce_garbage_collection, release_memory_after_rounds
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.monitoring.last_reports import keep_last_reports
 from mirabel.coordinator.monitoring.routes import create_monitoring_routes
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.records import Architecture
 from mirabel.coordinator.round_timer import RoundTimer
-from mirabel.security.tls import create_server_context
 
 logger = logging.getLogger(__name__)
 
 DATA_FORMAT = ("mirabel-coordinator", 1)
-KEEPALIVE_TIMEOUT_S = 330.0  # longer than a box keeps an idle connection
-SHUTDOWN_TIMEOUT_S = 0.5
 THREAD_COUNT = 8  # for disk I/O, hashing and sums
 
 
@@ -52,13 +44,14 @@ def run_coordinator(config: CoordinatorConfig) -> None:
     raise_open_file_limit()
     use_single_arena()
     lock_descriptor = open_data_directory(config.data_dir, *DATA_FORMAT)
-    # Collections would otherwise keep traversing every module and thousands of connections.
-    gc.freeze()
-    gc.set_threshold(20_000, 20, 20)
+    reduce_garbage_collection()
     try:
-        uvloop.run(_run_until_signal(config), loop_factory=EventLoop)
+        uvloop.run(_run_until_signal(config))
     except* (InputError, OperationError, OSError) as group:
-        raise group.exceptions[0] from None
+        error: Exception = group
+        while isinstance(error, ExceptionGroup):
+            error = error.exceptions[0]
+        raise error from None
     finally:
         os.close(lock_descriptor)
 
@@ -78,25 +71,10 @@ async def serve_replica(config: CoordinatorConfig) -> None:
     """Run one replica until cancelled. The caller has locked the data directory."""
     async with contextlib.AsyncExitStack() as stack:
         node = Node(config)
-        stack.callback(node.ingest.spool.close)
-        stack.push_async_callback(node.peers.close)
+        stack.push_async_callback(node.frontend.transfers.close)
         stack.push_async_callback(node.membership.stop)
-        runner = web.AppRunner(
-            _create_application(node),
-            access_log=None,
-            keepalive_timeout=KEEPALIVE_TIMEOUT_S,
-            shutdown_timeout=SHUTDOWN_TIMEOUT_S,
-            auto_decompress=False,
-            read_bufsize=READ_BYTES // 4,  # aiohttp stops reading at twice this
-        )
-        tls = config.tls
-        context = create_server_context(tls.certificate_file, tls.key_file) if tls else None
-        await runner.setup()
-        listener = Listener(cast(web.Server, runner.server), context)
-        stack.push_async_callback(listener.abort_connections)
-        stack.push_async_callback(runner.cleanup)
         # Peers need this replica's answers to recover, so it listens before it has joined.
-        stack.enter_context(listener.listen(config.host, config.port))
+        await stack.enter_async_context(node.frontend.serve(_create_application(node)))
         await _run_tasks(node)
 
 
@@ -136,7 +114,10 @@ async def _run_tasks(node: Node) -> None:
         period_s = node.config.fleet.round_period_s
         tasks.create_task(
             release_memory_after_rounds(
-                replica.view, period_s, lambda: node.ingest.has_uploads_in_flight
+                replica.view,
+                period_s,
+                lambda: node.ingest.has_uploads_in_flight,
+                node.frontend.release_worker_memory,
             )
         )
 
@@ -160,13 +141,4 @@ def _create_application(node: Node) -> web.Application:
         application.add_routes(routes.list_routes())
     application.add_routes(node.membership.routes)
     application.add_routes(create_monitoring_routes(node.monitor, node.authorize_monitoring))
-    application.on_response_prepare.append(_remove_optional_headers)
     return application
-
-
-async def _remove_optional_headers(request: web.Request, response: web.StreamResponse) -> None:
-    """Every box gets a directive every few seconds, over a metered link."""
-    response.headers.pop(hdrs.SERVER, None)
-    if request.path == "/v1/reports":
-        response.headers.pop(hdrs.DATE, None)
-        response.headers.pop(hdrs.CONTENT_TYPE, None)

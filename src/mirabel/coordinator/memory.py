@@ -5,7 +5,7 @@ See journal/coordinator-memory.md.
 
 import asyncio
 import gc
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from mirabel.common.allocator import release_free_memory
 from mirabel.coordinator.protocol.head import HeadView
@@ -15,8 +15,17 @@ from mirabel.coordinator.storage.buffers import release_idle_buffers
 RELEASE_PERIOD_FRACTION = 0.25
 
 
+def reduce_garbage_collection() -> None:
+    """Collections would otherwise keep traversing every module and thousands of connections."""
+    gc.freeze()
+    gc.set_threshold(20_000, 20, 20)
+
+
 async def release_memory_after_rounds(
-    view: HeadView, round_period_s: float, is_busy: Callable[[], bool]
+    view: HeadView,
+    round_period_s: float,
+    is_busy: Callable[[], bool],
+    release_worker_memory: Callable[[], Awaitable[None]],
 ) -> None:
     """Release once at the start and once after each decided round, unless `is_busy`, forever.
 
@@ -30,5 +39,6 @@ async def release_memory_after_rounds(
             gc.collect()
             release_idle_buffers()
             await asyncio.to_thread(release_free_memory)
+            await release_worker_memory()
         while view.get_head().round == round_number:
             await view.wait_for_change(view.head, round_period_s)

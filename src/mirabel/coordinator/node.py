@@ -26,8 +26,8 @@ from mirabel.coordinator.registry import BoxRegistry
 from mirabel.coordinator.storage.disk import DirectoryDisk
 from mirabel.coordinator.storage.monitored_disk import MonitoredDisk
 from mirabel.coordinator.storage.spool import UploadSpool
+from mirabel.coordinator.transport.frontend import Frontend
 from mirabel.coordinator.witness import WitnessCheck
-from mirabel.learning.exchange.updates import get_update_bytes_max
 from mirabel.security.credentials import Identity, Role, read_secret
 from mirabel.security.tls import is_loopback
 from mirabel.wire.operator import FleetState, ReplicaStatus
@@ -52,7 +52,8 @@ class Node:
             )
             for name in ("uploads", "blobs")
         }
-        self.peers = PeerClient(config, self.secret, self.get_disk_fault)
+        self.frontend = Frontend(config)
+        self.peers = PeerClient(config, self.secret, self.frontend, self.get_disk_fault)
         self.monitor = FleetMonitor(config.id, config.fleet, self.registry.entries)
         self.replica = self._create_replica()
         self.witnesses = WitnessCheck(
@@ -62,10 +63,8 @@ class Node:
             self.replica.head_store,
             self.replica.view,
         )
-        spool = UploadSpool(
-            config.data_dir / "spool", get_update_bytes_max(self.aggregator.get_model(None))
-        )
-        self.ingest = Ingest(self.replica, self.aggregator, spool)
+        spool = UploadSpool(config.data_dir / "spool")
+        self.ingest = Ingest(self.replica, self.aggregator, spool, self.frontend)
         self.guidance = GuidanceService(
             config.fleet,
             self.aggregator.policy,

@@ -5,8 +5,10 @@ from tests.support.coordinators import run_embedded_replica
 
 
 @pytest.fixture
-async def replica(tmp_path):
-    async with run_embedded_replica(tmp_path) as replica:
+async def replica(request, tmp_path):
+    async with run_embedded_replica(
+        tmp_path, worker_count=getattr(request, "param", None)
+    ) as replica:
         yield replica
 
 

@@ -7,15 +7,17 @@ import threading
 import tracemalloc
 from collections import Counter
 from random import Random
+from unittest.mock import Mock
 
 import msgspec
 import numpy as np
 import pytest
 import zstandard
 
-from mirabel.coordinator.api import ingest, listener
+from mirabel.coordinator.api import ingest
 from mirabel.coordinator.protocol.archive import Archive
-from mirabel.coordinator.storage import disk, spool
+from mirabel.coordinator.storage import disk
+from mirabel.coordinator.transport import listener, transfers
 from mirabel.learning.exchange.updates import (
     InvalidUpdateError,
     TrainingRecord,
@@ -129,9 +131,9 @@ async def test_a_box_uploads_only_as_itself_and_only_until_it_is_revoked(replica
     assert (await client.upload_update(upload)).digest == upload.digest
 
 
-@pytest.mark.parametrize("tls", [False, True])
-async def test_a_cut_upload_resumes_where_it_stopped(tmp_path, tls):
-    async with run_embedded_replica(tmp_path, tls=tls) as replica:
+@pytest.mark.parametrize(("tls", "worker_count"), [(False, 0), (True, 0), (True, 2)])
+async def test_a_cut_upload_resumes_where_it_stopped(tmp_path, tls, worker_count):
+    async with run_embedded_replica(tmp_path, tls=tls, worker_count=worker_count) as replica:
         upload = replica.create_upload("box-a")
         _, writer = await start_upload(replica, upload, 30_001)
         await asyncio.sleep(0.2)
@@ -143,8 +145,8 @@ async def test_a_cut_upload_resumes_where_it_stopped(tmp_path, tls):
             await client.put_update(replica.urls[0], upload, offset=30_002)
         await client.put_update(replica.urls[0], upload, offset=30_001)
         assert [item.digest for item in (await replica.decide_round(1)).updates] == [upload.digest]
-        spool_file = replica.config.data_dir / "spool" / "slots"
-        await wait_until_async(lambda: spool_file.stat().st_size == 0)
+        spool_directory = replica.config.data_dir / "spool"
+        await wait_until_async(lambda: not any(spool_directory.iterdir()))
 
 
 async def test_a_corrupt_prefix_makes_the_box_start_again(replica):
@@ -159,11 +161,9 @@ async def test_a_corrupt_prefix_makes_the_box_start_again(replica):
     assert (await replica.send_upload(upload)).digest == upload.digest
 
 
-@pytest.mark.parametrize("chunk_bytes", [4096, 8192], ids=["after_a_chunk", "before_a_chunk"])
-async def test_stalled_uploads_do_not_hold_the_memory_of_others(tmp_path, monkeypatch, chunk_bytes):
-    monkeypatch.setattr(ingest, "CHUNK_BYTES", chunk_bytes)
+async def test_stalled_uploads_do_not_hold_up_others(tmp_path, monkeypatch):
     monkeypatch.setattr(ingest, "MEMORY_BYTES_MAX", 1)
-    monkeypatch.setattr(ingest, "MEMORY_TIMEOUT_S", 0.05)
+    monkeypatch.setattr(transfers, "UPLOAD_BACKLOG_MAX", 1)
     async with run_embedded_replica(tmp_path) as replica:
         uploads = [replica.create_upload(f"slow-{index}") for index in range(3)]
         connections = [await start_upload(replica, upload, 5000) for upload in uploads]
@@ -175,52 +175,55 @@ async def test_stalled_uploads_do_not_hold_the_memory_of_others(tmp_path, monkey
         assert len((await replica.decide_round(1)).updates) == 4
 
 
-@pytest.mark.parametrize("tls", [False, True])
-async def test_slow_uploads_reach_the_spool_while_all_memory_is_in_use(tmp_path, monkeypatch, tls):
-    monkeypatch.setattr(ingest, "CHUNK_BYTES", 8192)
-    monkeypatch.setattr(ingest, "SPOOL_INTERVAL_S", 0.05)
+async def test_complete_uploads_wait_in_the_spool_while_all_memory_is_in_use(replica, monkeypatch):
+    is_released, write_blocks, read_spooled = (
+        threading.Event(),
+        os.pwritev,
+        Mock(wraps=ingest.read_spooled),
+    )
     monkeypatch.setattr(ingest, "MEMORY_BYTES_MAX", 1)
-    monkeypatch.setattr(ingest, "MEMORY_TIMEOUT_S", 1000.0)
-    async with run_embedded_replica(tmp_path, tls=tls) as replica:
-        uploads = [replica.create_upload(f"box-{index}", seed=index) for index in range(4)]
-        sent_counts = [len(uploads[0].payload) - 1, 100, 200, 300]
-        connections = []
-        for upload, sent_bytes in zip(uploads, sent_counts, strict=True):
-            connections.append(await start_upload(replica, upload, sent_bytes))
-            if len(connections) > 1:
-                await wait_for_partial(replica, upload, sent_bytes)
-        for upload, sent_bytes, (reader, writer) in zip(
-            uploads, sent_counts, connections, strict=True
-        ):
-            writer.write(upload.payload[sent_bytes:])
-            assert upload.digest.encode() in await reader.readuntil(b"}")
-            writer.close()
+    monkeypatch.setattr(ingest, "read_spooled", read_spooled)
+    monkeypatch.setattr(os, "pwritev", lambda *items: is_released.wait(30) and write_blocks(*items))
+    uploads = [replica.create_upload(f"box-{index}") for index in range(4)]
+    receipts = asyncio.gather(*map(replica.send_upload, uploads))
+    for upload in uploads:
+        await wait_for_partial(replica, upload, len(upload.payload))
+    await asyncio.sleep(0.1)
+    read_count = read_spooled.call_count
+    is_released.set()
+    assert (read_count, len(await receipts)) == (1, 4)
 
 
-async def test_a_hung_spool_bounds_the_memory_of_stalled_uploads(tmp_path, monkeypatch):
-    is_released, buffer_sizes, allocate_buffer = threading.Event(), [], ingest.allocate_buffer
-
-    def record_allocation(size):
-        buffer_sizes.append(size)
-        return allocate_buffer(size)
-
-    monkeypatch.setattr(ingest, "allocate_buffer", record_allocation)
-    monkeypatch.setattr(ingest, "CHUNK_BYTES", 4096)
-    monkeypatch.setattr(ingest, "MEMORY_BYTES_MAX", 1)
-    monkeypatch.setattr(ingest, "MEMORY_TIMEOUT_S", 0.01)
-    monkeypatch.setattr(spool, "QUEUED_WRITE_COUNT_MAX", 2)
-    monkeypatch.setattr(spool, "check_free_space", lambda _: is_released.wait(30))
+async def test_a_hung_spool_stops_the_reading_of_uploads_and_nothing_else(tmp_path, monkeypatch):
+    is_released, read_chunk = threading.Event(), Mock(wraps=transfers._read_chunk)
+    monkeypatch.setattr(transfers, "UPLOAD_BACKLOG_MAX", 2)
+    monkeypatch.setattr(transfers, "CHUNKS_PER_ITERATION", 1)
+    monkeypatch.setattr(transfers, "_read_chunk", read_chunk)
+    monkeypatch.setattr(transfers, "check_free_space", lambda _: is_released.wait(30))
     async with run_embedded_replica(tmp_path) as replica:
         uploads = [replica.create_upload(f"box-{index}") for index in range(8)]
         connections = [await start_upload(replica, upload, 5000) for upload in uploads]
-        await asyncio.sleep(0.5)
-        buffer_count = len(buffer_sizes)
+        await asyncio.sleep(0.3)
+        assert (await replica.send_request("GET", "/v1/health"))[0] == 200
+        read_count = read_chunk.call_count
         is_released.set()
         for upload, (reader, writer) in zip(uploads, connections, strict=True):
             writer.write(upload.payload[5000:])
             assert upload.digest.encode() in await reader.readuntil(b"}")
             writer.close()
-    assert buffer_count <= 3  # two in the spool's queue, and one in the memory budget
+    assert read_count <= 2
+
+
+async def test_an_upload_that_outlasts_its_round_is_refused_before_its_end(replica):
+    upload = replica.create_upload("box-a")
+    reader, writer = await start_upload(replica, upload, 100)
+    await wait_for_partial(replica, upload, 100)
+    await replica.decide_round(1)
+    await wait_until_async(lambda: not any((replica.config.data_dir / "spool").iterdir()))
+    writer.write(upload.payload[100:-1])
+    async with asyncio.timeout(10):
+        assert b"round_closed" in await reader.readuntil(b"}")
+    writer.close()
 
 
 async def test_uploads_that_a_close_cuts_off_share_one_read_of_the_manifest(replica, monkeypatch):
@@ -282,10 +285,10 @@ async def test_a_nearly_full_disk_keeps_room_for_the_close(replica, monkeypatch)
     assert [item.box_id for item in (await replica.decide_round(1)).updates] == ["before"]
 
 
-@pytest.mark.parametrize("tls", [False, True])
-async def test_pipelined_uploads_in_arbitrary_pieces_are_all_stored(tmp_path, tls):
+@pytest.mark.parametrize(("tls", "worker_count"), [(False, 1), (True, 0)])
+async def test_pipelined_uploads_in_arbitrary_pieces_are_all_stored(tmp_path, tls, worker_count):
     random = Random(1)
-    async with run_embedded_replica(tmp_path, tls=tls) as replica:
+    async with run_embedded_replica(tmp_path, tls=tls, worker_count=worker_count) as replica:
         uploads = [replica.create_upload(f"box-{index}", seed=index) for index in range(8)]
         stream = b"".join(encode_head(replica, upload) + upload.payload for upload in uploads)
         reader, writer = await open_connection(replica)
@@ -332,6 +335,7 @@ async def test_a_body_cannot_expand_into_more_memory_than_the_model(replica):
     assert (await replica.send_request("POST", "/v1/reports", "box-a", "box", data=body))[0] == 400
 
 
+@pytest.mark.parametrize("replica", [0, 1], indirect=True, ids=["direct", "worker"])
 async def test_malformed_requests_get_a_client_error(replica):
     """Every parameter, header and body that the routes parse, with random and hostile values."""
     random = Random(1)

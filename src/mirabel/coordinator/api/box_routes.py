@@ -1,26 +1,18 @@
 """The endpoints of `mirabel.wire.boxes`."""
 
 import asyncio
-import contextlib
 from collections.abc import AsyncIterator, Callable
 
 import msgspec
 from aiohttp import web
 
 from mirabel.common.structs import Digest, Identifier, NonNegativeInt, PositiveInt
-from mirabel.coordinator.api.bodies import (
-    discard_body,
-    get_content_length,
-    limit_receive_buffer,
-    read_small_body,
-    send_content,
-)
+from mirabel.coordinator.api.bodies import get_content_length, read_small_body
 from mirabel.coordinator.api.ingest import UploadClaim
 from mirabel.coordinator.api.replies import (
     EXPECTED_ERRORS,
     RequestError,
     classify_error,
-    create_error_reply,
     create_json_reply,
     parse_parameter,
 )
@@ -56,6 +48,7 @@ class BoxRoutes:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._replica = node.replica
+        self._transfers = node.frontend.transfers
         self._tags_read_for_version = 0
 
     def list_routes(self) -> list[web.RouteDef]:
@@ -161,7 +154,8 @@ class BoxRoutes:
                     offered = (await self._create_pointer(version, identity)).variants
                     if all(item.variant != variant for item in offered):
                         continue
-                return await send_content(request, await self._replica.archive.open_blob(key))
+                content = await self._replica.archive.open_blob(key)
+                return await self._transfers.send_content(request, key.digest, content)
         raise UnknownVersionError(f"{request.path} is not stored, or is not for {identity.name}")
 
     async def _iterate_versions(self) -> AsyncIterator[StoredVersion]:
@@ -176,7 +170,6 @@ class BoxRoutes:
 
     async def _put_update(self, request: web.Request) -> web.Response:
         node = self._node
-        limit_receive_buffer(request)
         try:
             identity = await self._node.authenticate(request, "box")
             claim = _parse_claim(request, await node.ingest.read_update_bytes_max())
@@ -187,17 +180,9 @@ class BoxRoutes:
                 await node.ingest.receive_upload(request, claim)
         except EXPECTED_ERRORS as error:
             node.monitor.observe_upload(classify_error(error)[1], 0)
-            response = create_error_reply(error)
-        else:
-            node.monitor.observe_upload("stored", claim.size)
-            response = create_json_reply(Receipt(claim.round, claim.box_id, claim.digest))
-        if request.content_length and not request.content.is_eof():
-            # The reply goes first, so that the box can stop sending.
-            with contextlib.suppress(ConnectionError):
-                await response.prepare(request)
-                await response.write_eof()
-                await discard_body(request, DISCARD_TIMEOUT_S)
-        return response
+            raise
+        node.monitor.observe_upload("stored", claim.size)
+        return create_json_reply(Receipt(claim.round, claim.box_id, claim.digest))
 
     async def _get_upload_status(self, request: web.Request) -> web.Response:
         identity = await self._node.authenticate(request, "box", "operator")
@@ -206,9 +191,9 @@ class BoxRoutes:
             _check_owner(identity, box_id)
         self._node.check_ready()
         status = await self._replica.get_upload_status(round_number, box_id)
-        partial = self._node.ingest.spool.get_partial(round_number, box_id)
-        if status.state == "unknown" and partial is not None:
-            status = UploadStatus("partial", partial.digest, partial.received_bytes)
+        spool = self._node.ingest.spool
+        if status.state == "unknown" and (file := spool.get_resumable(round_number, box_id)):
+            status = UploadStatus("partial", file.digest, await spool.count_received_bytes(file))
         return create_json_reply(status)
 
     async def _confirm_identity(self, identity: Identity) -> None:

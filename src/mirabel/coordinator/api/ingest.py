@@ -1,45 +1,37 @@
 """An upload's path from a box's connection to its receipt.
 
-An upload that arrives quickly goes from the socket into memory, and from there to the log and to
-one peer. One that is slow, or is cut, moves to the spool, where it holds no memory and can resume.
+Every upload is received into a spool file, where it holds no memory and can resume. Complete ones
+are read, verified and stored on a majority in the order of their completion.
 """
 
 import asyncio
 import contextlib
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import NamedTuple
 
-import numpy as np
 from aiohttp import web
 
 from mirabel.common.files import compute_digest
 from mirabel.coordinator.aggregation import ModelAggregator
-from mirabel.coordinator.api.bodies import STALL_TIMEOUT_S, BodyReader, open_body
-from mirabel.coordinator.api.memory_budget import MemoryBudget
+from mirabel.coordinator.api.peer_client import forward_from_file
 from mirabel.coordinator.api.replies import RequestError
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.quorum import NoQuorumError
 from mirabel.coordinator.protocol.records import Architecture
 from mirabel.coordinator.protocol.replica import Replica
-from mirabel.coordinator.storage.buffers import allocate_buffer
 from mirabel.coordinator.storage.segments import UploadEntry
-from mirabel.coordinator.storage.spool import PartialRemovedError, PartialUpload, UploadSpool
+from mirabel.coordinator.storage.spool import UploadSpool, read_spooled
 from mirabel.coordinator.storage.upload_log import RoundFencedError
+from mirabel.coordinator.transport.frontend import Frontend
 from mirabel.learning.exchange.updates import get_update_bytes_max
 
-# An upload holds its memory until it is on two disks, so this bounds the rate of a flood. See
-# journal/upload-data-path.md.
-MEMORY_BYTES_MAX = 64 << 20
-# The kernel collects this much of an upload before the event loop wakes for it.
-CHUNK_BYTES = 256 << 10
-# An upload gets memory if its first chunk arrives within the first time, and keeps it if the rest
-# arrives within the second. Any longer, and slow links would limit how many uploads a second pass.
-FIRST_CHUNK_TIMEOUT_S = 0.02
-MEMORY_TIMEOUT_S = 0.1
-# A smaller chunk is spooled after this long, which bounds what a box resends after a silent cut.
-SPOOL_INTERVAL_S = 2.0
+# An upload holds its memory until it is on a majority of the disks.
+MEMORY_BYTES_MAX = 128 << 20
+VERIFICATION_THREAD_COUNT = 3  # apart from the default threads, which the log and the peers need
 REQUESTS_PER_BOX_MAX = 16
 # A box retries a failed attempt within this time, so the attempt counts as in flight until then.
 RETRY_WINDOW_S = 1.0
@@ -57,11 +49,18 @@ class UploadClaim(NamedTuple):
 
 
 class Ingest:
-    def __init__(self, replica: Replica, aggregator: ModelAggregator, spool: UploadSpool) -> None:
+    def __init__(
+        self, replica: Replica, aggregator: ModelAggregator, spool: UploadSpool, frontend: Frontend
+    ) -> None:
         self._replica = replica
         self._aggregator = aggregator
         self.spool = spool
-        self._budget = MemoryBudget(MEMORY_BYTES_MAX)
+        self._frontend = frontend
+        self._executor = ThreadPoolExecutor(VERIFICATION_THREAD_COUNT, "verify")
+        self._update_bytes_max = get_update_bytes_max(aggregator.get_model(None))
+        self._reserved_bytes = 0
+        self._memory_queue = asyncio.Lock()
+        self._has_released_memory = asyncio.Event()
         self._request_counts: Counter[str] = Counter()
         self._retries_expected_until = 0.0
 
@@ -88,10 +87,11 @@ class Ingest:
                 del self._request_counts[box_id]
 
     async def read_update_bytes_max(self) -> int:
-        """Return the largest update size of any model so far, and make room for it."""
+        """Return the largest update size of any model so far."""
         details = await self._replica.versions.read_details(self._replica.view.get_head().current)
         model = self._aggregator.get_model(*details.architecture)
-        return self.spool.enlarge_slots(get_update_bytes_max(model))
+        self._update_bytes_max = max(self._update_bytes_max, get_update_bytes_max(model))
+        return self._update_bytes_max
 
     async def receive_upload(self, request: web.Request, claim: UploadClaim) -> None:
         """Return once a receipt is due."""
@@ -99,8 +99,7 @@ class Ingest:
             return
         head = self._replica.view.get_head()
         try:
-            with open_body(request) as body:
-                await self._receive_body(body, claim)
+            await self._receive_body(request, claim)
             await self._replica.register_receipt(claim.round, claim.box_id, claim.digest)
             return
         except NoQuorumError as error:
@@ -108,9 +107,9 @@ class Ingest:
                 raise
         except RoundFencedError:
             pass
-        except PartialRemovedError:
-            # The spool drops an upload when its round is decided, or when a duplicate completes.
-            raise UnavailableError("the partial upload is no longer stored") from None
+        except FileNotFoundError:
+            if self._replica.view.get_head().round == claim.round:  # the spool was not pruned
+                raise
         # Waiting outside the handlers releases the traceback, and with it the upload's buffer.
         await self._replica.view.wait_for_change(head, DECISION_TIMEOUT_S)
         if await self._check_claim(claim):
@@ -126,92 +125,52 @@ class Ingest:
         if claim.round <= self._replica.uploads.fenced_round:
             raise RoundFencedError
 
-    async def _receive_body(self, body: BodyReader, claim: UploadClaim) -> None:
-        # The kernel can collect all of a compressed update, however slowly it arrives.
-        timeout_s = SPOOL_INTERVAL_S if claim.size <= CHUNK_BYTES else FIRST_CHUNK_TIMEOUT_S
-        partial: PartialUpload | None
-        if claim.offset:
-            partial = self._find_partial(claim)
-        elif await body.wait_for_bytes(CHUNK_BYTES, timeout_s):
-            async with self._budget.reserve_bytes(claim.size, body.started_at):
-                partial = await self._receive_into_memory(body, claim)
-        else:
-            partial = self.spool.open_partial(claim.round, claim.box_id, claim.digest)
-        if partial is None:
-            return
-        await self._receive_into_spool(body, claim, partial)
-        async with self._budget.reserve_bytes(claim.size, body.started_at):
-            self._check_fence(claim)
-            payload = await self.spool.read_partial(partial, claim.size)
-            try:
-                await self._store_payload(claim, payload)
-            finally:
-                self.spool.remove_partial(partial)
-
-    def _find_partial(self, claim: UploadClaim) -> PartialUpload:
-        partial = self.spool.get_partial(claim.round, claim.box_id)
-        available_bytes = (
-            partial.received_bytes if partial and partial.digest == claim.digest else 0
-        )
-        if partial is None or claim.offset > available_bytes:
-            raise RequestError(
-                416,
-                "wrong_offset",
-                f"the offset is {claim.offset}, but this replica has {available_bytes} bytes",
-            )
-        return partial
-
-    async def _receive_into_memory(
-        self, body: BodyReader, claim: UploadClaim
-    ) -> PartialUpload | None:
-        """Store the upload if it arrives in time. Otherwise spool its prefix, and return that."""
+    async def _receive_body(self, request: web.Request, claim: UploadClaim) -> None:
         self._check_fence(claim)
-        buffer = allocate_buffer(claim.size)
-        # A lost connection is reported by the next read, once the prefix is in the spool.
-        received_bytes = await body.receive_into(buffer, MEMORY_TIMEOUT_S)
-        if received_bytes == claim.size:
-            await self._store_payload(claim, buffer)
-            return None
-        await self.spool.wait_for_capacity()  # the queued write keeps `buffer` outside the budget
-        partial = self.spool.open_partial(claim.round, claim.box_id, claim.digest)
-        self.spool.write_partial(partial, 0, buffer[:received_bytes])
-        return partial
+        spool, offset = self.spool, claim.offset
+        with spool.open_file(claim.round, claim.box_id, claim.digest, offset > 0) as file:
+            if offset and offset > (byte_count := await spool.count_received_bytes(file)):
+                message = f"the offset is {offset}, but this replica has {byte_count} bytes"
+                raise RequestError(416, "wrong_offset", message)
+            if offset < claim.size:
+                await self._frontend.save_body(request, file.path, offset, is_from_box=True)
+            try:
+                async with self._reserve_memory(claim.size):
+                    await self._store_file(claim, file.path)
+            finally:
+                spool.discard_file(file)
 
-    async def _receive_into_spool(
-        self, body: BodyReader, claim: UploadClaim, partial: PartialUpload
-    ) -> None:
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + STALL_TIMEOUT_S
-        while remaining_bytes := body.remaining_bytes:
-            await body.wait_for_bytes(CHUNK_BYTES, SPOOL_INTERVAL_S)
-            # Under overload, reading more would take the time that complete uploads need.
-            await self._budget.wait_for_older_requests(body.started_at)
-            await body.wait_for_turn()
-            await self.spool.wait_for_capacity()
-            self._check_fence(claim)
-            if self._spool_available(body, claim.size - remaining_bytes, partial):
-                deadline = loop.time() + STALL_TIMEOUT_S
-            elif loop.time() > deadline:
-                raise TimeoutError(f"the body stopped {remaining_bytes} bytes before its end")
+    @contextlib.asynccontextmanager
+    async def _reserve_memory(self, size: int) -> AsyncIterator[None]:
+        async with self._memory_queue:
+            while self._reserved_bytes and self._reserved_bytes + size > MEMORY_BYTES_MAX:
+                self._has_released_memory.clear()
+                await self._has_released_memory.wait()
+            self._reserved_bytes += size
+        try:
+            yield
+        finally:
+            self._reserved_bytes -= size
+            self._has_released_memory.set()
 
-    def _spool_available(self, body: BodyReader, offset: int, partial: PartialUpload) -> int:
-        buffer = np.empty(min(body.remaining_bytes, 2 * CHUNK_BYTES), np.uint8).data
-        if received_bytes := body.read_available(buffer):
-            self.spool.write_partial(partial, offset, buffer[:received_bytes])
-        return received_bytes
-
-    async def _store_payload(self, claim: UploadClaim, payload: memoryview) -> None:
+    async def _store_file(self, claim: UploadClaim, path: Path) -> None:
+        self._check_fence(claim)
         head = self._replica.view.get_head()
         if head.round != claim.round:  # the base, which defines the update's shape, has changed
             raise RoundFencedError
         architecture = (await self._replica.versions.read_details(head.current)).architecture
-        summary = await asyncio.to_thread(self._inspect_payload, architecture, claim, payload)
+        payload, summary = await asyncio.get_running_loop().run_in_executor(
+            self._executor, self._read_verified, architecture, claim, path
+        )
         entry = UploadEntry(claim.round, claim.box_id, claim.digest, claim.size, summary)
-        await self._replica.store_upload(architecture, entry, payload)
+        with forward_from_file(path):
+            await self._replica.store_upload(architecture, entry, payload)
 
-    def _inspect_payload(
-        self, architecture: Architecture, claim: UploadClaim, payload: memoryview
-    ) -> bytes:
+    def _read_verified(
+        self, architecture: Architecture, claim: UploadClaim, path: Path
+    ) -> tuple[memoryview, bytes]:
+        """Return the payload and its summary. A later write to `path` changes neither."""
+        payload = read_spooled(path, 0, claim.size)
         if (digest := compute_digest(payload)) != claim.digest:
             # The spooled prefix may be at fault, and 416 makes the box start again.
             raise RequestError(
@@ -219,4 +178,4 @@ class Ingest:
                 "wrong_digest",
                 f"the body's digest is {digest}, expected {claim.digest}",
             )
-        return self._aggregator.summarize_update(architecture, payload)
+        return payload, self._aggregator.summarize_update(architecture, payload)

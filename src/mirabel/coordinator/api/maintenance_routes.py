@@ -12,7 +12,6 @@ import msgspec
 from aiohttp import web
 
 from mirabel.coordinator.access import GENERATIONS_PREFIX
-from mirabel.coordinator.api.bodies import send_content
 from mirabel.coordinator.api.replies import create_json_reply, parse_precondition
 from mirabel.coordinator.backup import BackupIndex
 from mirabel.coordinator.node import Node
@@ -55,7 +54,8 @@ class MaintenanceRoutes:
         await self._authenticate(request, "operator")
         fields = [request.match_info[name] for name in ("round", "digest", "kind")]
         key = msgspec.convert(fields, BlobKey, strict=False)
-        return await send_content(request, await self._node.replica.archive.read_uncached_blob(key))
+        content = await self._node.replica.archive.read_uncached_blob(key)
+        return await self._node.frontend.transfers.send_content(request, key.digest, content)
 
     async def _get_operator_revision(self, request: web.Request) -> web.Response:
         await self._authenticate(request, "replica")

@@ -6,25 +6,20 @@ MessagePack, and the payload.
 
 import asyncio
 import contextlib
-import functools
+import io
 import math
 import struct
 from collections.abc import AsyncIterator, Callable, Iterator
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from http import HTTPStatus
-from http.client import HTTPException
-from typing import Any
+from pathlib import Path
+from typing import Any, BinaryIO
 
-import aiohttp
 import msgspec
 
 from mirabel.common.files import Bytes
-from mirabel.coordinator.api.append_batches import (
-    BATCHES_IN_FLIGHT_MAX,
-    AppendBatcher,
-    AppendResult,
-)
-from mirabel.coordinator.api.blocking_client import BlockingClient
+from mirabel.common.structs import Message
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.monitoring.last_reports import LAST_REPORTS_PATH, AgedReports
@@ -35,8 +30,8 @@ from mirabel.coordinator.protocol.messages import (
     Request,
     UnavailableError,
 )
+from mirabel.coordinator.transport.frontend import Frontend
 from mirabel.security.credentials import Identity, issue_credential
-from mirabel.security.tls import create_replica_context
 from mirabel.wire.boxes import ErrorReply
 
 CALL_PATH = "/v1/replica/calls"
@@ -53,6 +48,22 @@ REQUIRED_PEER_TIMEOUT_S = 6.0
 CALL_TIMEOUT_S = 60.0
 
 _LENGTH = struct.Struct("<I")
+_forwarded_file = ContextVar[Path]("forwarded_file")
+
+
+class AppendResult(Message, frozen=True, array_like=True):
+    reply: Reply | None
+    refusal: ErrorReply | None = None
+
+
+@contextlib.contextmanager
+def forward_from_file(path: Path) -> Iterator[None]:
+    """Send an `Append` inside this block. `path` has its payload, which a worker reads there."""
+    token = _forwarded_file.set(path)
+    try:
+        yield
+    finally:
+        _forwarded_file.reset(token)
 
 
 def encode_frame_header(message: object) -> bytes:
@@ -60,21 +71,18 @@ def encode_frame_header(message: object) -> bytes:
     return _LENGTH.pack(len(encoded)) + encoded
 
 
-async def read_frame_header(
-    stream: aiohttp.StreamReader, size: int, message_type: Any
-) -> tuple[Any, int]:
-    """Return the message of a frame of `size` bytes, and the size of the payload that follows."""
-    if not _LENGTH.size <= size <= FRAME_BYTES_MAX:
-        raise msgspec.DecodeError(f"the frame has {size} bytes, expected 4 to {FRAME_BYTES_MAX}")
-    try:
-        (message_size,) = _LENGTH.unpack(await stream.readexactly(_LENGTH.size))
-        payload_size = size - _LENGTH.size - message_size
-        if payload_size < 0:
-            raise msgspec.DecodeError(f"a message of {message_size} bytes exceeds its frame")
-        encoded = await stream.readexactly(message_size)
-    except asyncio.IncompleteReadError:
-        raise ConnectionResetError("the frame ended early") from None
-    return msgspec.msgpack.decode(encoded, type=message_type), payload_size
+def decode_frame_header(file: BinaryIO, message_type: Any) -> Any:
+    """Return a frame's message, and leave `file` at its payload."""
+    size = int.from_bytes(file.read(_LENGTH.size), "little")
+    if size > FRAME_BYTES_MAX or len(encoded := file.read(size)) < size:
+        raise msgspec.DecodeError(f"a message of {size} bytes exceeds its frame")
+    return msgspec.msgpack.decode(encoded, type=message_type)
+
+
+def decode_frame(frame: bytes, message_type: Any) -> tuple[Any, bytes]:
+    """Return the message and the payload."""
+    file = io.BytesIO(frame)
+    return decode_frame_header(file, message_type), file.read()
 
 
 @dataclass(slots=True)
@@ -87,36 +95,18 @@ class PeerState:
 
 class PeerClient:
     def __init__(
-        self, config: CoordinatorConfig, secret: bytes, get_disk_fault: Callable[[], str | None]
+        self,
+        config: CoordinatorConfig,
+        secret: bytes,
+        frontend: Frontend,
+        get_disk_fault: Callable[[], str | None],
     ) -> None:
         self._own_id = config.id
         self._get_disk_fault = get_disk_fault
         self.states = {peer.id: PeerState(peer.url.rstrip("/")) for peer in config.peers}
-        self._batchers = {
-            peer_id: AppendBatcher(functools.partial(self._send_appends, peer_id))
-            for peer_id in self.states
-        }
+        self._frontend = frontend
         credential = issue_credential(secret, Identity("replica", config.id))
-        context = create_replica_context(config.tls.ca_file) if config.tls else None
-        headers = {"Authorization": f"Bearer {credential}"}
-        self._append_clients = {
-            peer_id: BlockingClient(
-                state.url, headers, context, BATCHES_IN_FLIGHT_MAX, HEARTBEAT_TIMEOUT_S
-            )
-            for peer_id, state in self.states.items()
-        }
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=context or True, limit=0, keepalive_timeout=240),
-            headers=headers,
-            cookie_jar=aiohttp.DummyCookieJar(),
-            timeout=aiohttp.ClientTimeout(),
-            auto_decompress=False,
-        )
-
-    async def close(self) -> None:
-        for client in self._append_clients.values():
-            client.close()
-        await self._session.close()
+        self._headers = {"Authorization": f"Bearer {credential}"}
 
     def is_responsive(self, replica_id: str) -> bool:
         if replica_id == self._own_id:
@@ -127,9 +117,9 @@ class PeerClient:
     async def call(
         self, replica_id: str, request: Request, payload: Bytes = b""
     ) -> tuple[Reply, Bytes]:
-        if isinstance(request, Append):
-            return await self._batchers[replica_id].send_append(request, payload), b""
         async with self._bound_call(replica_id):
+            if isinstance(request, Append):
+                return await self._send_append(replica_id, request), b""
             return await self._post_frame(replica_id, CALL_PATH, request, payload, Reply)
 
     async def fetch_last_reports(self, replica_id: str) -> AgedReports:
@@ -158,19 +148,17 @@ class PeerClient:
                     timeout.reschedule(loop.time())
         return state.heartbeat
 
-    async def _send_appends(
-        self, replica_id: str, requests: list[Append], payloads: list[Bytes]
-    ) -> list[AppendResult]:
-        client = self._append_clients[replica_id]
-        async with self._bound_call(replica_id):
-            with _convert_errors(replica_id):
-                status, body = await client.post(
-                    APPEND_PATH, [encode_frame_header(requests), *payloads]
-                )
-                if status != HTTPStatus.OK:
-                    raise _decode_refusal(body)
-                # This frame has no payload, so its message is all that follows the length.
-                return msgspec.msgpack.decode(body[_LENGTH.size :], type=list[AppendResult])
+    async def _send_append(self, replica_id: str, request: Append) -> Reply:
+        url, prefix = self.states[replica_id].url + APPEND_PATH, encode_frame_header([request])
+        with _convert_errors(replica_id):
+            response = await self._frontend.post_file(
+                url, self._headers, prefix, _forwarded_file.get()
+            )
+            result: AppendResult = _decode_response(*response, tuple[AppendResult])[0][0]
+        if result.reply is None:
+            refusal = result.refusal or ErrorReply("unavailable", "the peer gave no reason")
+            raise RefusalError(refusal.code, refusal.error)
+        return result.reply
 
     @contextlib.asynccontextmanager
     async def _bound_call(self, replica_id: str) -> AsyncIterator[None]:
@@ -188,34 +176,24 @@ class PeerClient:
     async def _post_frame(
         self, replica_id: str, path: str, message: object, payload: Bytes, reply_type: Any
     ) -> tuple[Any, Bytes]:
-        header = encode_frame_header(message)
-
-        async def generate_body() -> AsyncIterator[Bytes]:
-            yield header
-            yield payload
-
+        url, prefix = self.states[replica_id].url + path, encode_frame_header(message)
         with _convert_errors(replica_id):
-            async with self._session.post(
-                self.states[replica_id].url + path,
-                data=generate_body() if payload else header,
-                headers={"Content-Length": str(len(header) + len(payload))},
-                allow_redirects=False,
-            ) as response:
-                if response.status != HTTPStatus.OK:
-                    raise _decode_refusal(await response.read())
-                size = response.content_length or 0
-                message, _ = await read_frame_header(response.content, size, reply_type)
-                return message, await response.content.read()
+            response = await self._frontend.transfers.post_content(
+                url, self._headers, prefix, payload
+            )
+            return _decode_response(*response, reply_type)
 
 
-def _decode_refusal(body: bytes) -> RefusalError:
-    reply = msgspec.json.decode(body, type=ErrorReply)
-    return RefusalError(reply.code, reply.error)
+def _decode_response(status: int, body: bytes, reply_type: Any) -> tuple[Any, bytes]:
+    if status != HTTPStatus.OK:
+        reply = msgspec.json.decode(body, type=ErrorReply)
+        raise RefusalError(reply.code, reply.error)
+    return decode_frame(body, reply_type)
 
 
 @contextlib.contextmanager
 def _convert_errors(replica_id: str) -> Iterator[None]:
     try:
         yield
-    except (aiohttp.ClientError, HTTPException, OSError, msgspec.DecodeError) as error:
+    except (OSError, msgspec.DecodeError) as error:
         raise UnavailableError(f"{replica_id} is unreachable: {error}") from None

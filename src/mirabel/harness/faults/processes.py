@@ -17,6 +17,7 @@ from mirabel.cluster.layout import BoxNode, Node
 from mirabel.cluster.local import LocalCluster
 from mirabel.common.errors import OperationError
 from mirabel.common.processes import list_child_pids
+from mirabel.coordinator.transport import worker
 from mirabel.harness.faults import periodic_stop
 
 # "trainer" is a box's training side: its agent and its trainer. "member" is a replica's etcd.
@@ -174,7 +175,14 @@ def _list_pids(node: Node, scope: Scope) -> list[int]:
         children = list_child_pids(node.pids[0])
     if scope == "trainer" and isinstance(node, BoxNode):
         return [pid for pid in children if pid != node.server_pid]
-    return children if scope == "member" else [node.pids[0], *children]
+    return list(filter(_is_member, children)) if scope == "member" else [node.pids[0], *children]
+
+
+def _is_member(pid: int) -> bool:
+    """A replica's other children are its workers."""
+    with contextlib.suppress(psutil.Error):
+        return worker.__name__ not in psutil.Process(pid).cmdline()
+    return False
 
 
 def _has_all_pids(node: Node) -> bool:

@@ -1,4 +1,4 @@
-"""The replicas' server transport and blocking client, with bodies that fill socket buffers."""
+"""The replicas' listener and transfers, with bodies that fill socket buffers."""
 
 import asyncio
 import contextlib
@@ -9,15 +9,15 @@ import struct
 import time
 from random import Random
 
+import aiofastnet
 import pytest
 from aiohttp import web
 
 from mirabel.cluster.ports import PortReservation
 from mirabel.common.files import compute_digest
-from mirabel.coordinator.api import connection
-from mirabel.coordinator.api.blocking_client import BlockingClient
-from mirabel.coordinator.api.bodies import BodyReader, open_body, send_content
-from mirabel.coordinator.api.listener import Listener
+from mirabel.coordinator.api.replies import convert_errors
+from mirabel.coordinator.transport import listener, transfers
+from mirabel.coordinator.transport.transfers import Transfers
 from mirabel.security.certificates import create_authority, issue_certificate
 from mirabel.security.tls import (
     create_client_context,
@@ -35,8 +35,8 @@ class Server:
         self.port = port
         self.url = f"{'https' if tls else 'http'}://127.0.0.1:{port}"
         self.server_context = self.client_context = None
-        self.received_parts = []
-        self.hung_request_count = 0
+        self.body_file = directory / "body"
+        self.finished_requests = []
         if tls:
             authority = create_authority("test")
             pair = issue_certificate(authority, "server", ["127.0.0.1"])
@@ -48,22 +48,28 @@ class Server:
 
     @contextlib.asynccontextmanager
     async def serve(self):
-        application = web.Application()
-        application.router.add_post("/halves", self._post_halves)
-        application.router.add_post("/hung", self._post_hung)
+        application = web.Application(middlewares=[convert_errors])
+        application.router.add_post("/body", self._post_body)
         application.router.add_get("/content", self._get_content)
-        self.runner = web.AppRunner(application, shutdown_timeout=0.01, read_bufsize=4096)
-        await self.runner.setup()
-        listener = Listener(self.runner.server, self.server_context)
-        try:
-            with listener.listen("127.0.0.1", self.port):
+        with listener.open_sockets("127.0.0.1", self.port) as sockets:
+            async with (
+                self.create_transfers() as self._transfers,
+                listener.serve_sockets(application, sockets, self.server_context),
+            ):
                 yield
-        finally:
-            await self.runner.cleanup()
-            await listener.abort_connections()
 
-    def create_client(self):
-        return contextlib.closing(BlockingClient(self.url, {}, self.client_context, 1, 10.0))
+    @contextlib.asynccontextmanager
+    async def create_transfers(self):
+        client = Transfers(self.client_context)
+        try:
+            yield client
+        finally:
+            await client.close()
+
+    async def check_post(self, client, content):
+        async with asyncio.timeout(20):
+            reply = await client.post_content(f"{self.url}/body", {}, content[:7], content[7:])
+        assert reply == (200, compute_digest(content).encode())
 
     async def open_connection(self, request):
         reader, writer = await asyncio.open_connection(
@@ -72,22 +78,18 @@ class Server:
         writer.write(request)
         return reader, writer
 
-    async def _post_halves(self, request):
-        content = memoryview(bytearray(request.content_length))
-        with open_body(request) as body:
-            for half in (content[: len(content) // 2], content[len(content) // 2 :]):
-                received_bytes = await body.receive_into(half, 30.0)
-                self.received_parts.append(half[:received_bytes])
-                if received_bytes < len(half):
-                    break
-        return web.Response(text=compute_digest(content))
-
-    async def _post_hung(self, request):
-        self.hung_request_count += 1
-        await asyncio.Event().wait()
+    async def _post_body(self, request):
+        try:
+            await self._transfers.save_body(request, self.body_file, 0, is_from_box=True)
+        finally:
+            self.finished_requests.append(request)
+        return web.Response(text=compute_digest(self.body_file.read_bytes()))
 
     async def _get_content(self, request):
-        return await send_content(request, CONTENT)
+        try:
+            return await self._transfers.send_content(request, "digest", CONTENT)
+        finally:
+            self.finished_requests.append(request)
 
 
 @pytest.fixture(params=[False, True], ids=["plaintext", "tls"])
@@ -96,64 +98,48 @@ def server(request, tmp_path):
         yield Server(tmp_path, request.param, ports.reserve_port())
 
 
-async def check_post(client, content):
-    reply = await client.post("/halves", [content[:7], memoryview(content)[7:]])
-    assert reply == (200, compute_digest(content).encode())
-
-
-async def test_bodies_of_any_size_arrive_intact_on_one_connection(server):
-    async with server.serve():
-        with server.create_client() as client:
-            for size in (len(CONTENT), 9, 16 << 10, 32 << 10, 300_001):
-                await check_post(client, CONTENT[:size])
-            assert len(server.runner.server.connections) == 1
+async def test_bodies_of_any_size_arrive_intact_on_one_connection(server, monkeypatch):
+    monkeypatch.setattr(transfers, "COLLECTION_TIMEOUT_S", 100.0)  # no size may wait for it
+    async with server.serve(), server.create_transfers() as client:
+        for size in (len(CONTENT), 9, 16 << 10, 32 << 10, *range(33_000, 700_000, 16_500)):
+            await server.check_post(client, CONTENT[:size])
+        assert len({request.protocol for request in server.finished_requests}) == 1
 
 
 async def test_server_needs_no_constant_that_conda_forges_python_lacks(server, monkeypatch):
     monkeypatch.delattr(socket, "TCP_NOTSENT_LOWAT", raising=False)
-    async with server.serve(), asyncio.timeout(5):
-        with server.create_client() as client:
-            await check_post(client, CONTENT[:1000])
+    async with server.serve(), asyncio.timeout(5), server.create_transfers() as client:
+        await server.check_post(client, CONTENT[:1000])
 
 
 async def test_the_client_reconnects_to_a_restarted_server(server):
-    with server.create_client() as client:
+    async with server.create_transfers() as client:
         for _ in range(2):
             async with server.serve():
-                await check_post(client, CONTENT[:1000])
-        with pytest.raises(ConnectionRefusedError):
-            await check_post(client, CONTENT[:1000])
-
-
-@pytest.mark.parametrize("size", [10, len(CONTENT)], ids=["awaiting_reply", "sending"])
-async def test_cancelling_a_request_to_a_hung_server_frees_its_thread(server, size):
-    async with server.serve():
-        with server.create_client() as client:
-            request = asyncio.create_task(client.post("/hung", [CONTENT[:size]]))
-            await wait_until_async(lambda: server.hung_request_count)
-            request.cancel()
-            async with asyncio.timeout(10):
-                await check_post(client, CONTENT[:1000])
+                await server.check_post(client, CONTENT[:1000])
+        with pytest.raises(ConnectionError, match="Cannot connect"):
+            await server.check_post(client, CONTENT[:1000])
 
 
 async def test_a_cut_body_is_reported_up_to_its_last_byte(server):
-    head = b"POST /halves HTTP/1.1\r\nHost: test\r\nContent-Length: 4000000\r\n\r\n"
+    head = b"POST /body HTTP/1.1\r\nHost: test\r\nContent-Length: 4000000\r\n\r\n"
     async with server.serve():
         _, writer = await server.open_connection(head + CONTENT[:1_000_001])
+        await asyncio.sleep(0.2)  # a cut during a write to the file would lose the next chunk
         writer.close()
-        await wait_until_async(lambda: server.received_parts)
-    assert server.received_parts == [CONTENT[:1_000_001]]
+        await wait_until_async(lambda: server.finished_requests)
+    assert compute_digest(server.body_file.read_bytes()) == compute_digest(CONTENT[:1_000_001])
 
 
-async def test_a_trickling_body_is_read_in_few_calls(server, monkeypatch):
-    read_counts, read_available = [], BodyReader.read_available
+async def test_a_trickling_body_is_written_in_few_chunks(server, monkeypatch):
+    offsets, write_chunk = [], transfers._write_chunk
 
-    def record_read(reader, buffer):
-        read_counts.append(read_available(reader, buffer))
-        return read_counts[-1]
+    def record_write(path, offset, chunk):
+        offsets.append(offset)
+        write_chunk(path, offset, chunk)
 
-    monkeypatch.setattr(BodyReader, "read_available", record_read)
-    head = b"POST /halves HTTP/1.1\r\nHost: test\r\nContent-Length: 200000\r\n\r\n"
+    monkeypatch.setattr(transfers, "_write_chunk", record_write)
+    head = b"POST /body HTTP/1.1\r\nHost: test\r\nContent-Length: 200000\r\n\r\n"
     async with server.serve():
         reader, writer = await server.open_connection(head)
         for offset in range(0, 200_000, 2000):
@@ -161,17 +147,17 @@ async def test_a_trickling_body_is_read_in_few_calls(server, monkeypatch):
             writer.write(CONTENT[offset : offset + 2000])
         await reader.readuntil(compute_digest(CONTENT[:200_000]).encode())
         writer.close()
-    # With TLS, the last 18 kB of each half are read as they come.
-    assert len(read_counts) <= (25 if server.client_context else 4)
+    # The end is read as it comes.
+    assert sum(offset < 200_000 - transfers.UNDELIVERED_BYTES_MAX for offset in offsets) <= 4
 
 
 async def test_a_replicas_handshake_overtakes_those_of_boxes(tmp_path, monkeypatch):
     served_ports = []
-    do_handshake = ssl.SSLSocket.do_handshake
+    connect_socket = aiofastnet.connect_accepted_socket
 
-    def record_handshake(tls_socket):
-        served_ports.append(tls_socket.getpeername()[1])
-        do_handshake(tls_socket)
+    def record_handshake(loop, create_protocol, peer_socket, **options):
+        served_ports.append(peer_socket.getpeername()[1])
+        return connect_socket(loop, create_protocol, peer_socket, **options)
 
     def send_client_hello(context):
         hello = ssl.MemoryBIO()
@@ -184,7 +170,7 @@ async def test_a_replicas_handshake_overtakes_those_of_boxes(tmp_path, monkeypat
     async def are_all_served():
         return len(set(served_ports)) == 41
 
-    monkeypatch.setattr(ssl.SSLSocket, "do_handshake", record_handshake)
+    monkeypatch.setattr(aiofastnet, "connect_accepted_socket", record_handshake)
     with PortReservation() as ports, contextlib.ExitStack() as stack:
         server = Server(tmp_path, True, ports.reserve_port())
         contexts = [server.client_context] * 41
@@ -192,7 +178,7 @@ async def test_a_replicas_handshake_overtakes_those_of_boxes(tmp_path, monkeypat
         async with server.serve():
             replica_port = [send_client_hello(context) for context in contexts][20]
             await wait_until_async(are_all_served)
-    assert replica_port in served_ports[:2]  # the first connection finds a free turn
+    assert replica_port == served_ports[0]
 
 
 async def test_a_client_that_has_left_costs_no_handshake(tmp_path):
@@ -228,12 +214,12 @@ async def test_a_request_that_arrives_with_its_close_logs_no_error(server, caplo
     async with server.serve():
         client, session, _, outgoing = await asyncio.to_thread(connect_with_tls, server)
         with client:
-            await wait_until_async(lambda: server.runner.server.connections)
             session.write(b"GET /content HTTP/1.1\r\nHost: test\r\n\r\n")
             with contextlib.suppress(ssl.SSLWantReadError):
                 session.unwrap()
             client.sendall(outgoing.read())
-            await wait_until_async(lambda: not server.runner.server.connections)
+            while await asyncio.to_thread(client.recv, 1 << 20):
+                pass
     gc.collect()  # a failed task is logged when it is destroyed
     assert not caplog.records
 
@@ -253,11 +239,10 @@ async def test_an_alert_during_one_shutdown_does_not_cut_another_connection(serv
             while client.recv(1 << 16):
                 pass
 
-    async with server.serve():
-        with server.create_client() as client:
-            await check_post(client, CONTENT[:1000])
-            await asyncio.to_thread(answer_close_with_alert)
-            await check_post(client, CONTENT[:1000])
+    async with server.serve(), server.create_transfers() as client:
+        await server.check_post(client, CONTENT[:1000])
+        await asyncio.to_thread(answer_close_with_alert)
+        await server.check_post(client, CONTENT[:1000])
 
 
 async def test_a_blocked_download_continues_and_ends_before_the_close(server):
@@ -277,14 +262,26 @@ async def test_a_reset_during_a_download_releases_the_connection(server):
         linger = struct.pack("ii", 1, 0)
         writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
         writer.transport.abort()
-        await wait_until_async(lambda: not server.runner.server.connections)
+        await wait_until_async(lambda: server.finished_requests)
 
 
 async def test_a_handshake_that_never_starts_is_cut(tmp_path, monkeypatch):
-    monkeypatch.setattr(connection, "TLS_EXCHANGE_TIMEOUT_S", 0.05)
+    monkeypatch.setattr(listener, "HANDSHAKE_TIMEOUT_S", 0.05)
     with PortReservation() as ports:
         server = Server(tmp_path, True, ports.reserve_port())
         async with server.serve(), asyncio.timeout(10):
             reader, writer = await asyncio.open_connection("127.0.0.1", server.port)
             assert await reader.read() == b""
             writer.close()
+
+
+@pytest.mark.parametrize("server", [True], indirect=True)
+@pytest.mark.parametrize("content", [b"\x16\x03\x01", b"GET / HTTP/1.1\r\n\r\n"])
+async def test_a_failed_handshake_logs_no_error(server, content, caplog):
+    async with server.serve():
+        _, writer = await asyncio.open_connection("127.0.0.1", server.port)
+        writer.write(content)
+        await asyncio.sleep(0.05)
+        writer.close()
+        await asyncio.sleep(0.05)
+    assert not caplog.records

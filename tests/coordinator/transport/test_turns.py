@@ -1,6 +1,6 @@
 import asyncio
 
-from mirabel.coordinator.api.turns import TurnQueue
+from mirabel.coordinator.transport.turns import TurnQueue
 
 
 async def test_each_iteration_admits_the_lowest_ranks_up_to_the_limit():
@@ -14,7 +14,7 @@ async def test_each_iteration_admits_the_lowest_ranks_up_to_the_limit():
     while not all(task.done() for task in tasks):
         await asyncio.sleep(0)
         batches.append([])
-    assert [batch for batch in batches if batch] == [[9, 8], [1, 2], [3, 4], [5]]
+    assert [batch for batch in batches if batch] == [[1, 2], [3, 4], [5, 8], [9]]
 
 
 async def test_cancelled_waiters_do_not_use_up_turns():

@@ -1,0 +1,203 @@
+"""Accepts connections for an aiohttp application, within a limit, and orders their handshakes."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import resource
+import select
+import socket
+import ssl
+import weakref
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from typing import Any, cast
+
+import aiofastnet
+from aiohttp import hdrs, web
+
+from mirabel.coordinator.transport.turns import TurnQueue
+from mirabel.security.tls import REPLICA_PROTOCOL_NAME
+
+logger = logging.getLogger(__name__)
+
+CONNECTIONS_MAX = 50_000
+LISTEN_BACKLOG = 8192
+ACCEPTS_PER_ITERATION_MAX = 64
+ACCEPT_RETRY_INTERVAL_S = 0.1
+HANDSHAKE_TIMEOUT_S = 60.0
+KEEPALIVE_TIMEOUT_S = 330.0  # longer than a client keeps an idle connection
+SHUTDOWN_TIMEOUT_S = 0.5
+CLIENT_HELLO_BYTES_MAX = 16 << 10
+# aiohttp stops reading a body that nobody has asked for at twice this. The rest stays in the kernel
+# and at the sender.
+UNCONSUMED_BYTES = 1 << 10
+# Each TLS connection keeps two buffers of this size; the default would take 3 GB for 6,000 boxes.
+# Keep it under 240 kB: aiofastnet 1.2 can stall if a pause leaves input in its buffer.
+TLS_BUFFER_BYTES = 33 << 10
+# Without this limit the kernel keeps a copy of the model for each download in progress.
+KERNEL_UNSENT_BYTES_MAX = 256 << 10
+TCP_NOTSENT_LOWAT = 25  # from linux/tcp.h; conda-forge's `socket` module lacks the constant
+_WILDCARD_HOSTS = ("", "0.0.0.0", "::")
+
+
+@contextlib.contextmanager
+def open_sockets(host: str, port: int, reuse_port: bool = False) -> Iterator[list[socket.socket]]:
+    """Listen on every address of `host`.
+
+    A wildcard means IPv4 and IPv6, as it does to etcd: a replica's name may resolve to either.
+    """
+    name = None if host in _WILDCARD_HOSTS else host
+    family = socket.AF_UNSPEC if name or socket.has_dualstack_ipv6() else socket.AF_INET
+    results = socket.getaddrinfo(name, port, family, socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
+    with contextlib.ExitStack() as stack:
+        yield [
+            stack.enter_context(
+                socket.create_server(
+                    address, family=family, backlog=LISTEN_BACKLOG, reuse_port=reuse_port
+                )
+            )
+            for family, _, _, _, address in set(results)
+        ]
+
+
+@contextlib.asynccontextmanager
+async def run_application(
+    application: web.Application, **options: Any
+) -> AsyncIterator[web.Server]:
+    """Yield the factory of the application's protocols."""
+    application.on_response_prepare.append(_remove_optional_headers)
+    runner = web.AppRunner(
+        application,
+        access_log=None,
+        keepalive_timeout=KEEPALIVE_TIMEOUT_S,
+        shutdown_timeout=SHUTDOWN_TIMEOUT_S,
+        auto_decompress=False,
+        **options,
+    )
+    await runner.setup()
+    try:
+        yield cast(web.Server, runner.server)
+    finally:
+        await runner.cleanup()
+
+
+@contextlib.asynccontextmanager
+async def serve_sockets(
+    application: web.Application, sockets: Sequence[socket.socket], context: ssl.SSLContext | None
+) -> AsyncIterator[None]:
+    listener = _Listener(context)
+    asyncio.get_running_loop().set_exception_handler(_ignore_connection_errors)
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(listener.abort_connections)
+        server = await stack.enter_async_context(
+            run_application(application, read_bufsize=UNCONSUMED_BYTES)
+        )
+        for listening_socket in sockets:
+            listening_socket.setblocking(False)
+            listener.watch_socket(listening_socket, server)
+            stack.callback(asyncio.get_running_loop().remove_reader, listening_socket.fileno())
+        yield
+
+
+class _Listener:
+    def __init__(self, context: ssl.SSLContext | None) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._context = context
+        # Connections beyond the limit are closed at once, so that the process can still open files.
+        descriptor_count, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self._count_max = min(CONNECTIONS_MAX, descriptor_count * 7 // 8)
+        self._starts: set[asyncio.Task[None]] = set()
+        self._transports = weakref.WeakSet[asyncio.Transport]()
+        self._handshake_turns = TurnQueue(1)
+
+    def watch_socket(self, listening_socket: socket.socket, server: web.Server) -> None:
+        if (descriptor := listening_socket.fileno()) >= 0:
+            self._loop.add_reader(descriptor, self._accept_connections, listening_socket, server)
+
+    async def abort_connections(self) -> None:
+        for task in self._starts:
+            task.cancel()
+        for transport in list(self._transports):
+            transport.abort()
+        await asyncio.gather(asyncio.sleep(0), *self._starts, return_exceptions=True)
+
+    def _accept_connections(self, listening_socket: socket.socket, server: web.Server) -> None:
+        count_max = self._count_max - len(server.connections)
+        for _ in range(ACCEPTS_PER_ITERATION_MAX):
+            try:
+                peer_socket, _ = listening_socket.accept()
+            except (BlockingIOError, ConnectionError):
+                return
+            except OSError as error:
+                # Without descriptors or memory the socket stays readable, and the loop would spin.
+                logger.warning("accept_failed", extra={"error": str(error)})
+                self._loop.remove_reader(listening_socket.fileno())
+                self._loop.call_later(
+                    ACCEPT_RETRY_INTERVAL_S, self.watch_socket, listening_socket, server
+                )
+                return
+            if len(self._starts) < count_max:
+                task = self._loop.create_task(self._start_connection(peer_socket, server))
+                self._starts.add(task)
+                task.add_done_callback(self._starts.remove)
+            else:
+                peer_socket.close()
+
+    async def _start_connection(
+        self, peer_socket: socket.socket, create_protocol: Callable[[], asyncio.Protocol]
+    ) -> None:
+        # Any client can cause these errors at will, so they are not logged.
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            stack.enter_context(peer_socket)
+            peer_socket.setblocking(False)
+            peer_socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES_MAX)
+            tls_options: dict[str, Any] = {}
+            if self._context is not None:
+                await self._wait_for_handshake_turn(peer_socket)
+                tls_options = {
+                    "ssl": self._context,
+                    "ssl_handshake_timeout": HANDSHAKE_TIMEOUT_S,
+                    "ssl_incoming_bio_size": TLS_BUFFER_BYTES,
+                    "ssl_outgoing_bio_size": TLS_BUFFER_BYTES,
+                }
+            stack.pop_all()  # the transport closes the socket
+            transport, _ = await aiofastnet.connect_accepted_socket(
+                self._loop, create_protocol, peer_socket, **tls_options
+            )
+            self._transports.add(transport)
+
+    async def _wait_for_handshake_turn(self, peer_socket: socket.socket) -> None:
+        """Under overload replicas go first, and then the client furthest from its timeout."""
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+            is_readable = asyncio.Event()
+            self._loop.add_reader(peer_socket.fileno(), is_readable.set)
+            try:
+                await is_readable.wait()
+            finally:
+                self._loop.remove_reader(peer_socket.fileno())
+            client_hello = peer_socket.recv(CLIENT_HELLO_BYTES_MAX, socket.MSG_PEEK)
+            is_replica = REPLICA_PROTOCOL_NAME.encode() in client_hello
+            await self._handshake_turns.wait_for_turn(
+                -math.inf if is_replica else -self._loop.time()
+            )
+        poller = select.poll()
+        poller.register(peer_socket, select.POLLRDHUP)
+        if poller.poll(0):
+            raise ConnectionResetError("the client closed the connection before the handshake")
+
+
+def _ignore_connection_errors(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """Any client can fail a handshake. For an early close, aiofastnet passes the error's class."""
+    error = context.get("exception")
+    if not (
+        "transport" in context and (isinstance(error, OSError) or error is ConnectionResetError)
+    ):
+        loop.default_exception_handler(context)
+
+
+async def _remove_optional_headers(request: web.Request, response: web.StreamResponse) -> None:
+    """Every box gets a directive every few seconds, over a metered link."""
+    response.headers.pop(hdrs.SERVER, None)
+    if request.path == "/v1/reports":
+        response.headers.pop(hdrs.DATE, None)
+        response.headers.pop(hdrs.CONTENT_TYPE, None)

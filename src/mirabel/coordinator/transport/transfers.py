@@ -1,0 +1,202 @@
+"""Moves large bodies on this process's connections: into files, from files and from memory.
+
+A box's transfer takes a turn for each chunk, oldest first, so that under overload some finish
+instead of all being late. A transfer between replicas takes none.
+"""
+
+import asyncio
+import contextlib
+import socket
+import ssl
+import time
+from collections.abc import AsyncIterator, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import aiohttp
+from aiohttp import hdrs, web
+
+from mirabel.common.files import Bytes
+from mirabel.coordinator.api.bodies import READ_CHUNK_BYTES, STALL_TIMEOUT_S
+from mirabel.coordinator.api.replies import RequestError
+from mirabel.coordinator.storage.disk import check_free_space
+from mirabel.coordinator.transport.turns import TurnQueue
+
+CHUNKS_PER_ITERATION = 4  # a handshake takes about as long
+# While this many uploads wait for the disk or the replica, the others stay at their senders.
+UPLOAD_BACKLOG_MAX = 48
+# The kernel collects this much of a body before the event loop wakes for it.
+COLLECTED_BYTES = 256 << 10
+# Less is read after this long, which bounds what a box resends after a silent cut.
+COLLECTION_TIMEOUT_S = 2.0
+# The TLS and HTTP layers may have taken this much of a body from the kernel without delivering it.
+UNDELIVERED_BYTES_MAX = 64 << 10
+# Linux doubles this. The result bounds what an upload moves per round trip.
+RECEIVE_BUFFER_BYTES = 256 << 10
+WRITE_CHUNK_BYTES = 512 << 10
+# A download is cut if one chunk takes this long. The box resumes it.
+WRITE_TIMEOUT_S = 120.0
+CLIENT_KEEPALIVE_S = 240.0
+
+
+def create_session(connector: aiohttp.BaseConnector) -> aiohttp.ClientSession:
+    """Create a session that has no timeout, and changes neither headers nor bodies."""
+    return aiohttp.ClientSession(
+        connector=connector,
+        cookie_jar=aiohttp.DummyCookieJar(),
+        timeout=aiohttp.ClientTimeout(),
+        skip_auto_headers=(hdrs.ACCEPT, hdrs.ACCEPT_ENCODING, hdrs.CONTENT_TYPE, hdrs.USER_AGENT),
+        auto_decompress=False,
+    )
+
+
+class Transfers:
+    def __init__(self, peer_context: ssl.SSLContext | None) -> None:
+        self._peer_session = create_session(
+            aiohttp.TCPConnector(
+                ssl=peer_context or True, limit=0, keepalive_timeout=CLIENT_KEEPALIVE_S
+            )
+        )
+        self.upload_turns = TurnQueue(CHUNKS_PER_ITERATION, UPLOAD_BACKLOG_MAX)
+        self._download_turns = TurnQueue(CHUNKS_PER_ITERATION)
+        # A hung disk must not block the event loop, and a peer's file must not wait for a box's.
+        self._box_executor = ThreadPoolExecutor(1, "box-files")
+        self._peer_executor = ThreadPoolExecutor(1, "peer-files")
+
+    async def close(self) -> None:
+        self._box_executor.shutdown(wait=False)
+        self._peer_executor.shutdown(wait=False)
+        await self._peer_session.close()
+
+    async def save_body(
+        self, request: web.Request, path: Path, offset: int, is_from_box: bool
+    ) -> None:
+        """Write the body into `path` from `offset`. After an error, the file has a prefix of it.
+
+        The first byte creates the file. Removing the file stops the transfer.
+        """
+        loop, started_s = asyncio.get_running_loop(), time.monotonic()
+        end_offset = offset + (request.content_length or 0)
+        if is_from_box:
+            _limit_receive_buffer(request)
+        request.content.set_read_chunk_size(READ_CHUNK_BYTES)
+        try:
+            while offset < end_offset:
+                if is_from_box:
+                    await self.upload_turns.wait_for_turn(started_s)
+                chunk = await _read_chunk(request, end_offset - offset)
+                executor = self._box_executor if is_from_box else self._peer_executor
+                with self.upload_turns.track_backlog():
+                    await loop.run_in_executor(executor, _write_chunk, path, offset, chunk)
+                offset += len(chunk)
+                del chunk  # thousands of uploads may be waiting for their next one
+        finally:
+            _set_socket_option(request, socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+
+    async def post_file(
+        self, url: str, headers: Mapping[str, str], prefix: bytes, path: Path
+    ) -> tuple[int, bytes]:
+        loop = asyncio.get_running_loop()
+        content = await loop.run_in_executor(self._peer_executor, path.read_bytes)
+        return await self.post_content(url, headers, prefix, content)
+
+    async def post_content(
+        self, url: str, headers: Mapping[str, str], prefix: bytes, content: Bytes
+    ) -> tuple[int, bytes]:
+        """Send `prefix` and `content` to a peer. Return the status and body, or raise `OSError`."""
+
+        async def generate_body() -> AsyncIterator[Bytes]:
+            yield prefix
+            yield content
+
+        try:
+            async with self._peer_session.post(
+                url,
+                data=generate_body() if content else prefix,
+                headers={**headers, hdrs.CONTENT_LENGTH: str(len(prefix) + len(content))},
+                allow_redirects=False,
+            ) as response:
+                return response.status, await response.read()
+        except aiohttp.ClientError as error:
+            raise ConnectionError(str(error)) from None
+
+    async def send_content(
+        self, request: web.Request, digest: str, content: Bytes
+    ) -> web.StreamResponse:
+        """Send immutable `content`, or the part of it that a `Range` header selects."""
+        view = memoryview(content)
+        response = web.StreamResponse(headers={hdrs.ACCEPT_RANGES: "bytes"})
+        response.etag = digest
+        if any(tag.value in ("*", digest) for tag in request.if_none_match or ()):
+            response.set_status(304)
+            return response
+        if hdrs.RANGE in request.headers:
+            try:
+                start, stop, _ = request.http_range.indices(len(view))
+            except ValueError:
+                start = stop = 0
+            if start >= stop:
+                message = f"Range selects none of the {len(view)} bytes"
+                raise RequestError(416, "invalid_range", message)
+            response.set_status(206)
+            response.headers[hdrs.CONTENT_RANGE] = f"bytes {start}-{stop - 1}/{len(view)}"
+            view = view[start:stop]
+        response.content_length = len(view)
+        started_s = time.monotonic()
+        with abort_on_error(request):
+            await response.prepare(
+                request
+            )  # the head shows a waiting box that the replica is alive
+            for offset in range(0, len(view), WRITE_CHUNK_BYTES):
+                await self._download_turns.wait_for_turn(started_s)
+                async with asyncio.timeout(WRITE_TIMEOUT_S):
+                    await response.write(view[offset : offset + WRITE_CHUNK_BYTES])
+        return response
+
+
+@contextlib.contextmanager
+def abort_on_error(request: web.Request) -> Iterator[None]:
+    """Once the status has been sent, closing the connection is the only way to report a failure."""
+    try:
+        yield
+    except (OSError, aiohttp.ClientError):
+        if request.transport is not None:
+            request.transport.abort()
+
+
+async def _read_chunk(request: web.Request, remaining_bytes: int) -> bytes:
+    low_water_bytes = max(1, min(COLLECTED_BYTES, remaining_bytes - UNDELIVERED_BYTES_MAX))
+    for byte_count, timeout_s in ((low_water_bytes, COLLECTION_TIMEOUT_S), (1, STALL_TIMEOUT_S)):
+        _set_socket_option(request, socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
+        try:
+            async with asyncio.timeout(timeout_s):
+                return await request.content.readany()
+        except TimeoutError:
+            pass
+        except OSError as error:  # such as a TLS error, which must not be taken for the disk's
+            raise ConnectionResetError(f"the connection was lost: {error}") from None
+    raise TimeoutError(f"the body stopped {remaining_bytes} bytes before its end")
+
+
+def _write_chunk(path: Path, offset: int, chunk: bytes) -> None:
+    check_free_space(path.parent)
+    with path.open("r+b" if offset else "wb") as file:
+        file.seek(offset)
+        file.write(chunk)
+
+
+def _limit_receive_buffer(request: web.Request) -> None:
+    """Keep the bodies that wait on this connection at their sender.
+
+    The kernel would grow the buffer during one upload until it holds all of the next. Thousands of
+    those exceed `tcp_mem`, and the kernel then drops packets on every connection.
+    """
+    _set_socket_option(request, socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+    # With a fixed buffer, the kernel no longer raises the window from its initial 64 kB.
+    window_bytes = 2 * RECEIVE_BUFFER_BYTES
+    _set_socket_option(request, socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, window_bytes)
+
+
+def _set_socket_option(request: web.Request, level: int, option: int, value: int) -> None:
+    if request.transport is not None and not request.transport.is_closing():
+        request.get_extra_info("socket").setsockopt(level, option, value)

@@ -1,0 +1,53 @@
+"""Keeps the event loop's iterations short, however much work is waiting."""
+
+import asyncio
+import contextlib
+import heapq
+import itertools
+import math
+from collections.abc import Iterator
+
+
+class TurnQueue:
+    """Resumes `count_per_iteration` callers in each iteration of the event loop, by lowest rank.
+
+    Work that takes no turn, such as a heartbeat or a report, then waits for one short iteration.
+    """
+
+    def __init__(self, count_per_iteration: int, backlog_max: float = math.inf) -> None:
+        self._count_per_iteration = count_per_iteration
+        self._backlog_max = backlog_max
+        self._backlog_count = 0
+        self._waiters: list[tuple[float, int, asyncio.Future[None]]] = []  # a heap
+        self._sequence = itertools.count()
+        self._is_scheduled = False
+
+    async def wait_for_turn(self, rank: float) -> None:
+        waiter = asyncio.get_running_loop().create_future()
+        heapq.heappush(self._waiters, (rank, next(self._sequence), waiter))
+        self._schedule_turns()
+        await waiter
+
+    @contextlib.contextmanager
+    def track_backlog(self) -> Iterator[None]:
+        """No turn is granted while `backlog_max` callers are inside this block."""
+        self._backlog_count += 1
+        try:
+            yield
+        finally:
+            self._backlog_count -= 1
+            self._schedule_turns()
+
+    def _schedule_turns(self) -> None:
+        if self._waiters and not self._is_scheduled:
+            self._is_scheduled = True
+            asyncio.get_running_loop().call_soon(self._grant_turns)
+
+    def _grant_turns(self) -> None:
+        self._is_scheduled = False
+        if self._backlog_count >= self._backlog_max:
+            return
+        for _ in range(min(self._count_per_iteration, len(self._waiters))):
+            if not (waiter := heapq.heappop(self._waiters)[2]).cancelled():
+                waiter.set_result(None)
+        self._schedule_turns()

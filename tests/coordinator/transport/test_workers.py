@@ -1,0 +1,131 @@
+"""Replicas behind real worker processes."""
+
+import asyncio
+import os
+import threading
+from unittest.mock import Mock
+
+import psutil
+import pytest
+
+from mirabel.common.files import compute_digest
+from mirabel.coordinator.api.bodies import DEFERRED_BODY_HEADER
+from mirabel.coordinator.api.ingest import Ingest
+from mirabel.coordinator.transport import frontend, worker
+from mirabel.coordinator.transport.transfers import (
+    CHUNKS_PER_ITERATION,
+    UPLOAD_BACKLOG_MAX,
+    Transfers,
+)
+from tests.support.clusters import run_cluster
+from tests.support.coordinators import run_embedded_replica, run_embedded_replicas
+from tests.support.replicas import is_alive
+from tests.support.waiting import wait_until, wait_until_async
+
+
+def list_workers(parent_pid=None):
+    children = psutil.Process(parent_pid).children()
+    return [child for child in children if is_alive(child) and worker.__name__ in child.cmdline()]
+
+
+@pytest.mark.parametrize(
+    ("host", "core_count", "configured", "expected"),
+    [("127.0.0.1", 8, None, 0), ("::", 1, None, 0), ("::", 32, None, 4), ("::", 8, 0, 0)],
+)
+def test_the_default_worker_count(monkeypatch, host, core_count, configured, expected):
+    monkeypatch.setattr(frontend, "count_available_cores", lambda: core_count)
+    assert frontend.choose_worker_count(Mock(host=host, worker_count=configured)) == expected
+
+
+async def test_a_worker_caches_content_but_the_replica_decides_every_request(tmp_path, monkeypatch):
+    statuses, send_content = [], Transfers.send_content
+
+    async def record_status(*arguments):
+        statuses.append((response := await send_content(*arguments)).status)
+        return response
+
+    monkeypatch.setattr(Transfers, "send_content", record_status)
+    async with run_embedded_replica(tmp_path, tls=True, worker_count=1) as replica:
+        digest = (await replica.create_client("box-a").read_current_model()).digest
+
+        async def download(**headers):
+            path = f"/v1/models/{digest}"
+            return await replica.send_request("GET", path, "box-a", "box", headers=headers)
+
+        ((status, content),) = set(await asyncio.gather(*(download() for _ in range(10))))
+        assert (status, compute_digest(content)) == (200, digest)
+        assert await download(Range="bytes=100-") == (206, content[100:])
+        assert (await download(Range=f"bytes={len(content)}-"))[0] == 416
+        assert statuses.count(200) == 1
+
+        headers = replica.create_upload_headers(replica.create_upload("box-a"))
+        headers[DEFERRED_BODY_HEADER] = "100 0 token"
+        _, body = await replica.send_request("PUT", "/v1/rounds/1/updates/box-a", headers=headers)
+        assert b"the update has 0 bytes" in body
+
+        await asyncio.to_thread(replica.operator.revoke_box, "box-a")
+        assert (await download())[0] == 401
+
+
+async def test_reports_and_health_overtake_uploads_that_wait_for_the_disk(tmp_path, monkeypatch):
+    is_released, write_blocks = threading.Event(), os.pwritev
+    claims, receive_upload = [], Ingest.receive_upload
+
+    def record_claim(ingest, request, claim):
+        claims.append(claim)
+        return receive_upload(ingest, request, claim)
+
+    monkeypatch.setattr(Ingest, "receive_upload", record_claim)
+    monkeypatch.setattr("mirabel.coordinator.storage.monitored_disk.OPERATION_DURATION_MAX_S", 60)
+    async with run_embedded_replica(tmp_path, worker_count=1) as replica:
+
+        def start_uploads(box_ids):
+            return asyncio.gather(*map(replica.send_upload, map(replica.create_upload, box_ids)))
+
+        monkeypatch.setattr(os, "pwritev", lambda *a: is_released.wait(30) and write_blocks(*a))
+        first = start_uploads(f"first-{index}" for index in range(UPLOAD_BACKLOG_MAX))
+        await wait_until_async(lambda: len(claims) == UPLOAD_BACKLOG_MAX)
+        await asyncio.sleep(0.5)
+        second = start_uploads(f"second-{index}" for index in range(30))
+        await asyncio.sleep(0.2)
+        assert (await replica.send_request("GET", "/v1/health"))[0] == 200
+        claim_count = len(claims)
+        is_released.set()
+        await asyncio.gather(first, second)
+    assert claim_count <= UPLOAD_BACKLOG_MAX + 2 * CHUNKS_PER_ITERATION
+
+
+@pytest.mark.cluster
+async def test_every_update_counts_although_workers_die_during_the_uploads(tmp_path, caplog):
+    async with run_embedded_replicas(tmp_path, 3, tls=True, worker_count=1) as replicas:
+        fleet = replicas[0]
+        uploads = [fleet.create_upload(f"box-{index:02}", seed=index) for index in range(40)]
+        tasks = [asyncio.create_task(fleet.send_upload(upload)) for upload in uploads]
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        for process in list_workers():
+            process.kill()
+        await asyncio.gather(*tasks)
+        manifest = await fleet.decide_round(1)
+    assert [item.digest for item in manifest.updates] == [upload.digest for upload in uploads]
+    assert caplog.messages.count("worker_failed") == 3
+    assert not list_workers()
+
+
+async def test_a_hung_worker_is_replaced(tmp_path, monkeypatch):
+    monkeypatch.setattr(frontend, "PING_INTERVAL_S", 0.05)
+    monkeypatch.setattr(frontend, "START_INTERVAL_COUNT_MAX", 1000)
+    async with run_embedded_replica(tmp_path, worker_count=1) as replica:
+        (process,) = list_workers()
+        process.suspend()
+        await replica.send_upload(replica.create_upload("box-a"))
+        assert not is_alive(process)
+
+
+@pytest.mark.cluster
+def test_a_killed_replica_leaves_no_worker_even_if_that_is_paused(tmp_path):
+    with run_cluster(tmp_path, box_count=0, worker_count=1) as cluster:
+        replica_pid = cluster.read_nodes().coordinators[0].pids[0]
+        (process,) = list_workers(replica_pid)
+        process.suspend()
+        psutil.Process(replica_pid).kill()
+        wait_until(lambda: not is_alive(process))
