@@ -1,14 +1,17 @@
 """Fit a task's head on a fixed backbone's features, which takes one pass over the inputs."""
 
 import math
+from collections.abc import Container
 
 import numpy as np
 
-from mirabel.common.progress import report_progress
+from mirabel.common.errors import InputError
+from mirabel.common.progress import report_progress, track_progress
 from mirabel.learning.model.backbone import Array, FloatArray
+from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.heads import HEAD_BIAS, HEAD_WEIGHT, TaskHeads
 from mirabel.learning.model.model import PreparedModel
-from mirabel.learning.model.spec import TaskSpec
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
 
 # Weight decay, relative to the features' mean variance. Held-out rows choose one.
 _PENALTIES = (1.0, 0.1, 0.01, 0.001)
@@ -22,6 +25,8 @@ _BATCH_ROW_COUNT_MAX = 4096
 _COVARIANCE_ROW_COUNT_MAX = 20_000
 _FEATURE_BATCH_BYTES = 1 << 20
 
+Head = dict[str, FloatArray]
+
 
 def compute_all_features(prepared: PreparedModel, inputs: Array) -> FloatArray:
     features = np.empty((len(inputs), prepared.model.feature_count), np.float32)
@@ -34,9 +39,29 @@ def compute_all_features(prepared: PreparedModel, inputs: Array) -> FloatArray:
     return features
 
 
-def fit_head(
-    task: TaskSpec, features: FloatArray, labels: Array, seed: int
-) -> dict[str, FloatArray]:
+def fit_missing_heads(
+    prepared: PreparedModel, data: LabelledData, seed: int, kept_names: Container[str] = ()
+) -> dict[str, Head]:
+    """Return a head for each task that is not in `kept_names`, by name."""
+    spec = prepared.model.spec
+    features = compute_all_features(prepared, data.inputs)
+    if not np.isfinite(features).all():
+        raise InputError(f"model {spec.factory!r} gives NaN or infinity with these weights")
+    indices = [index for index, name in enumerate(spec.task_names) if name not in kept_names]
+    return {
+        spec.task_names[index]: fit_head(spec.tasks[index], features, data.labels[index], seed)
+        for index in track_progress("Fitting heads", indices)
+    }
+
+
+def concatenate_heads(spec: ModelSpec, heads: dict[str, Head]) -> Head:
+    return {
+        name: np.concatenate([heads[task_name][name] for task_name in spec.task_names], axis=-1)
+        for name in (HEAD_WEIGHT, HEAD_BIAS)
+    }
+
+
+def fit_head(task: TaskSpec, features: FloatArray, labels: Array, seed: int) -> Head:
     """Return the head's tensors, for this task alone. Negative labels are ignored."""
     heads, generator = TaskHeads((task,)), np.random.default_rng(seed)
     rows = generator.permutation(np.flatnonzero(labels >= 0))
@@ -56,7 +81,7 @@ def fit_head(
 
 def _minimize_loss(
     heads: TaskHeads, features: FloatArray, labels: Array, rows: Array, penalty: float
-) -> dict[str, FloatArray]:
+) -> Head:
     """Nesterov's method, preconditioned by the features' covariance.
 
     No loss curves more than that covariance, so a step of 1 is stable at any scale of features.

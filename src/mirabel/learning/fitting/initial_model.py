@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from mirabel.common.errors import InputError
-from mirabel.common.progress import print_step, report_progress
+from mirabel.common.progress import print_step
 from mirabel.learning.datasets.datasets import (
     DatasetOptions,
     align_labels,
@@ -22,7 +22,7 @@ from mirabel.learning.fitting.checkpoints import (
     import_backbone,
     read_checkpoint,
 )
-from mirabel.learning.fitting.head_fitting import compute_all_features, fit_head
+from mirabel.learning.fitting.head_fitting import Head, concatenate_heads, fit_missing_heads
 from mirabel.learning.fitting.initial_training import INITIAL_STEP_COUNT, train_initial_model
 from mirabel.learning.fitting.precision import Precision, choose_precision
 from mirabel.learning.model.backbone import INT8_RANGES, Array, QuantizableBackbone, Weights
@@ -43,9 +43,6 @@ _TASK_LABEL_COUNT_MIN = 10
 # By default a large model gets fewer steps, so that the largest reference model takes minutes.
 _TRAINING_PARAMETER_UPDATES_MAX = 6_000_000_000
 _TRAINING_STEP_COUNT_MIN = 500
-_CALIBRATION_ROW_COUNT = 128
-
-_Head = dict[str, Array]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -76,7 +73,7 @@ class ModelInputs:
     validation: LabelledData | None
     # The rest is empty without a weights file.
     backbone_weights: Weights | None
-    heads_by_task: dict[str, _Head]  # those that are kept
+    heads_by_task: dict[str, Head]  # those that are kept
     previous: tuple[Model, Weights] | None  # the weights file's, if it is a model file
     unused_tensor_names: list[str]
     int8_ranges: Array | None
@@ -151,11 +148,10 @@ def create_weights(
     else:
         heads = dict(inputs.heads_by_task)
         if training is not None and len(heads) < model.task_count:
-            heads |= _fit_missing_heads(inputs, training, seed)
-        weights = dict(inputs.backbone_weights)
-        for name in (HEAD_WEIGHT, HEAD_BIAS):
-            columns = [heads[task_name][name] for task_name in model.spec.task_names]
-            weights[name] = np.concatenate(columns, axis=-1)
+            heads |= fit_missing_heads(
+                model.prepare(inputs.backbone_weights), training, seed, heads
+            )
+        weights = {**inputs.backbone_weights, **concatenate_heads(model.spec, heads)}
     for name in model.parameter_shapes:
         if not np.isfinite(weights[name]).all():
             raise InputError(f"tensor {name!r} holds NaN or infinity")
@@ -223,7 +219,7 @@ def _import_previous(
     return model.replace_tasks(tasks), {**backbone_weights, **heads, **ranges}
 
 
-def _select_kept_heads(model: Model, previous: Model, weights: Weights) -> dict[str, _Head]:
+def _select_kept_heads(model: Model, previous: Model, weights: Weights) -> dict[str, Head]:
     """Return the head of each task whose classes are unchanged."""
     return {
         task.name: {name: weights[name][..., columns] for name in (HEAD_WEIGHT, HEAD_BIAS)}
@@ -233,7 +229,7 @@ def _select_kept_heads(model: Model, previous: Model, weights: Weights) -> dict[
 
 
 def _select_gate_rows(
-    spec: ModelSpec, data: LabelledData, heads_by_task: dict[str, _Head], seed: int
+    spec: ModelSpec, data: LabelledData, heads_by_task: dict[str, Head], seed: int
 ) -> Array:
     """Tasks share the order of rows, so they share most of their held-out rows."""
     share = 1 if len(heads_by_task) == len(spec.tasks) else _GATE_SHARE
@@ -243,21 +239,3 @@ def _select_gate_rows(
         rows = order[labels[order] >= 0]
         is_held_out[rows[: min(int(share * len(rows)), _GATE_ROWS_PER_TASK_MAX)]] = True
     return is_held_out
-
-
-def _fit_missing_heads(inputs: ModelInputs, data: LabelledData, seed: int) -> dict[str, _Head]:
-    model = inputs.model
-    missing = {
-        task: labels
-        for task, labels in zip(model.spec.tasks, data.labels, strict=True)
-        if task.name not in inputs.heads_by_task
-    }
-    features = compute_all_features(model.prepare(inputs.backbone_weights or {}), data.inputs)
-    if not np.isfinite(features).all():
-        raise InputError(f"model {model.spec.factory!r} gives NaN or infinity with these weights")
-    heads: dict[str, _Head] = {}
-    with report_progress("Fitting heads", len(missing)) as advance:
-        for task, labels in missing.items():
-            heads[task.name] = fit_head(task, features, labels, seed)
-            advance(1)
-    return heads

@@ -4,10 +4,9 @@ import msgspec
 import numpy as np
 
 from mirabel.common.progress import print_step, report_progress
-from mirabel.learning.fitting.head_fitting import compute_all_features, fit_head
+from mirabel.learning.fitting.head_fitting import concatenate_heads, fit_missing_heads
 from mirabel.learning.model.backbone import Weights
 from mirabel.learning.model.examples import LabelledData
-from mirabel.learning.model.heads import HEAD_BIAS, HEAD_WEIGHT
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.quality import assess_model
 from mirabel.learning.policy.settings import CentralSettings
@@ -31,7 +30,9 @@ def train_initial_model(
     If a task stays near chance on its own training rows, training restarts at a lower rate.
     """
     if step_count_max == 0:
-        return _fit_heads(model, data, seed)
+        weights = model.initialize_weights(seed)
+        heads = fit_missing_heads(model.prepare(weights), data, seed)
+        return {**weights, **concatenate_heads(model.spec, heads)}
     label_count = sum(int(np.count_nonzero(labels >= 0)) for labels in data.labels)
     step_count = 100 + _EPOCH_COUNT_MAX * label_count // INITIAL_TRAINING.batch_size
     step_count = min(step_count, step_count_max)
@@ -59,13 +60,3 @@ def train_initial_model(
         if not assessment.defects:
             break
     return max(candidates, key=lambda candidate: candidate[0])[1]
-
-
-def _fit_heads(model: Model, data: LabelledData, seed: int) -> Weights:
-    weights = dict(model.initialize_weights(seed))
-    features = compute_all_features(model.prepare(weights), data.inputs)
-    tasks = zip(model.spec.tasks, data.labels, strict=True)
-    heads = [fit_head(task, features, labels, seed) for task, labels in tasks]
-    for name in (HEAD_WEIGHT, HEAD_BIAS):
-        weights[name] = np.concatenate([head[name] for head in heads], axis=-1)
-    return weights
