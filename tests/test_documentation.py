@@ -6,13 +6,13 @@ ROOT = TESTS_DIRECTORY.parent
 
 
 def test_promises_page_names_only_tests_that_exist():
-    page = (ROOT / "docs" / "promises.md").read_text()
+    page = (TESTS_DIRECTORY / "README.md").read_text()
     references = [
         (path, name)
         for path, names in re.findall(r"\| `(\S+\.py)` \| (.*) \|", page)
         for name in re.findall(r"test_\w+", names)
     ]
-    assert len(references) == len(re.findall(r"`test_\w+`", page))
+    assert len(references) == len(re.findall(r"`test_\w+`", page)) > 0
     missing = [
         (path, name)
         for path, name in references
@@ -27,7 +27,14 @@ def list_anchors(page):
 
 
 def test_relative_links_of_the_manual_resolve():
-    patterns = ("*.md", "docs/*.md", "src/**/*.md", "tools/**/*.md", "journal/README.md")
+    patterns = (
+        "*.md",
+        "docs/*.md",
+        "src/**/*.md",
+        "tests/*.md",
+        "tools/**/*.md",
+        "journal/README.md",
+    )
     broken = []
     for page in (page for pattern in patterns for page in ROOT.glob(pattern)):
         for path, anchor in re.findall(r"\]\(([\w./-]*)#?([\w-]*)\)", page.read_text()):
