@@ -6,7 +6,7 @@ Each run has its own cores. Odd seeds use TLS, every other pair of seeds has the
 every fifth seed has five coordinators. With `--damage`, a run lasts 60 s and three of one
 coordinator's files are damaged, each while a peer lags.
 A round must be decided within 15 s of the end of a fault.
-Each result has the CPU time that a hypervisor stole, which exempts nothing but explains lateness.
+Each result has the CPU time that a hypervisor stole, and the measured causes of its late requests.
 Only the directories of failed runs are kept. `runs.jsonl` has one line per seed; to combine several
 machines, concatenate those files and pass the result to `--report`.
 """
@@ -14,24 +14,28 @@ machines, concatenate those files and pass the result to `--report`.
 import argparse
 import itertools
 import json
+import multiprocessing
 import os
-import queue
 import shutil
-import subprocess
 import sys
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor, as_completed
+from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 from typing import get_args
 
 import msgspec
+import numpy as np
 import psutil
+from serving.stalls import DEADLINE_MS, count_causes, play_run
 
 from mirabel.common.toml_files import encode_toml
+from mirabel.harness.checks.exemptions import NO_CAUSE, Exemptions
 from mirabel.harness.checks.progress import RESUME_TIMEOUT_S, measure_resume_delays
 from mirabel.harness.events import Drift, FileKind
 from mirabel.harness.faults.chaos import add_damage
 from mirabel.harness.history.events import Injection, read_events
+from mirabel.harness.history.requests import Outcome, classify_outcomes, list_request_files
+from mirabel.harness.history.run import read_run_info
 from mirabel.harness.scenario import DEFAULT_TASK_MIX, load_scenario
 
 DRIFT_DURATION_S = 20
@@ -82,6 +86,15 @@ def count_damage(directory):
     return counts
 
 
+def count_late_requests(directory, injections):
+    """Count the late requests that no fault exempts, by cause."""
+    files = list_request_files(directory)
+    requests = np.concatenate([block for file in files for block in file.read_blocks()])
+    late = requests[classify_outcomes(requests, DEADLINE_MS) == Outcome.LATE]
+    exemptions = Exemptions(read_run_info(directory), injections)
+    return count_causes(directory, late[exemptions.find_causes(late) == NO_CAUSE])
+
+
 def read_result(directory):
     """A traceback in a node's log fails the run even if every promise held."""
     problems = [
@@ -105,7 +118,8 @@ def read_result(directory):
         "problems": problems,
         "resume_s": round(resume_s, 2),
         "faults": Counter(map(name_fault, events.get_events(Injection))) + count_damage(directory),
-        "totals": {key: summary[key] for key in ("offered", "rounds_committed", "rounds_skipped")},
+        "totals": {key: summary[key] for key in ("offered", "rounds_committed", "rounds_skipped")}
+        | count_late_requests(directory, events.get_events(Injection)),
     }
 
 
@@ -115,20 +129,19 @@ def read_stolen_s(cores):
     return sum(times[core].steal for core in cores) / len(cores)
 
 
-def run_seed(seed, arguments, free_core_sets):
+def take_cores(core_sets):
+    os.sched_setaffinity(0, core_sets.get())
+
+
+def run_seed(seed, arguments):
     directory = arguments.output_dir / f"seed-{seed}"
     directory.mkdir(parents=True, exist_ok=True)
     (directory / "summary.json").unlink(missing_ok=True)
     command = build_command(seed, directory, arguments)
-    cores = free_core_sets.get()
-    try:
-        os.sched_setaffinity(0, cores)  # applies to this thread, and the child inherits it
-        stolen_before_s = read_stolen_s(cores)
-        with (directory / "output.log").open("wb") as log:
-            subprocess.run(command, stdout=log, stderr=subprocess.STDOUT, check=False)
-        stolen_s = round(read_stolen_s(cores) - stolen_before_s, 1)
-    finally:
-        free_core_sets.put(cores)
+    cores = os.sched_getaffinity(0)
+    stolen_before_s = read_stolen_s(cores)
+    play_run(command, directory)
+    stolen_s = round(read_stolen_s(cores) - stolen_before_s, 1)
     result = {"seed": seed, "stolen_s": stolen_s} | read_result(directory)
     if not result["problems"]:
         shutil.rmtree(directory)
@@ -138,15 +151,15 @@ def run_seed(seed, arguments, free_core_sets):
 def run_seeds(arguments):
     cores, step = sorted(os.sched_getaffinity(0)), arguments.cores_per_run
     job_count = max(len(cores) // step, 1)
-    free_core_sets = queue.SimpleQueue()
+    core_sets = multiprocessing.SimpleQueue()
     for index in range(job_count):
-        free_core_sets.put(cores[index * step : (index + 1) * step])
+        core_sets.put(cores[index * step : (index + 1) * step])
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
     arguments.output_dir.mkdir(parents=True, exist_ok=True)
     result_file = arguments.output_dir / "runs.jsonl"
-    executor = ThreadPoolExecutor(job_count)
+    executor = ProcessPoolExecutor(job_count, initializer=take_cores, initargs=(core_sets,))
     try:
-        futures = [executor.submit(run_seed, seed, arguments, free_core_sets) for seed in seeds]
+        futures = [executor.submit(run_seed, seed, arguments) for seed in seeds]
         with result_file.open("w") as file:
             for future in as_completed(futures):
                 result = future.result()

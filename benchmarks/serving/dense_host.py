@@ -5,8 +5,7 @@
     python benchmarks/serving/dense_host.py --scenario rate_steps --interval-s 20
 
 Without a scenario, three boxes in ten surge from the fifth second on. Further options go to
-`mirabel run`. Run it as root: a process of the highest priority on each core records the stalls of
-that core, which come from the hypervisor or from the kernel's limit on real-time threads.
+`mirabel run`. Run it as root.
 """
 
 import argparse
@@ -15,8 +14,6 @@ import itertools
 import json
 import math
 import os
-import signal
-import subprocess
 import sys
 import tempfile
 import time
@@ -25,16 +22,13 @@ from pathlib import Path
 
 import numpy as np
 import psutil
+from stalls import DEADLINE_MS, count_causes, play_run, read_stalls
 
 from mirabel.box.serving.priority import raise_priority
-from mirabel.common.processes import fork_process
-from mirabel.harness.clock import RunClock
 from mirabel.harness.history.events import ManifestObservation, ResourceSample, read_events
 from mirabel.harness.history.requests import Outcome, classify_outcomes, list_request_files
 
-DEADLINE_MS = 150
-MONITOR_PRIORITY, HOG_PRIORITY, SAMPLER_PRIORITY = 50, 40, 2
-MONITOR_INTERVAL_S = 0.01
+HOG_PRIORITY, SAMPLER_PRIORITY = 40, 2
 HOG_DURATION_S = 2
 ROLES = ("server", "agent", "trainer")
 SURGE_SCENARIO = """
@@ -55,19 +49,7 @@ def sleep_until(clock, time_s):
     time.sleep(max(0.0, time_s - clock.get_time_s()))
 
 
-def record_stalls(core, clock, path):
-    """Append the start and end of each interval in which `core` may not have run."""
-    os.sched_setaffinity(0, {core})
-    raise_priority(0, MONITOR_PRIORITY)
-    with path.open("a", buffering=1) as file:
-        while True:
-            start_s = clock.get_time_s()
-            time.sleep(MONITOR_INTERVAL_S)
-            if (end_s := clock.get_time_s()) - start_s > 2 * MONITOR_INTERVAL_S:
-                print(start_s, end_s, file=file)
-
-
-def occupy_core(core, clock, start_s):
+def occupy_core(core, start_s, clock):
     os.sched_setaffinity(0, {core})
     raise_priority(0, HOG_PRIORITY)
     sleep_until(clock, start_s)
@@ -83,37 +65,16 @@ def read_cpu_time(pid):
         return math.nan
 
 
-def record_cpu_times(directory, clock, interval_s, path):
+def record_cpu_times(directory, interval_s, clock):
     """Append the totals of each role, and the cores' stolen and idle time, at each interval."""
     raise_priority(0, SAMPLER_PRIORITY)
     boxes = json.loads((directory / "cluster" / "cluster.json").read_text())["boxes"]
-    with path.open("a", buffering=1) as file:
+    with (directory / "cpu_times").open("w", buffering=1) as file:
         for index in itertools.count():
             sleep_until(clock, index * interval_s)
             totals_s = [sum(read_cpu_time(box[f"{role}_pid"]) for box in boxes) for role in ROLES]
             times_s = np.array([(core.steal, core.idle) for core in psutil.cpu_times(percpu=True)])
             print(*totals_s, *times_s[list(os.sched_getaffinity(0))].sum(axis=0), file=file)
-
-
-def play_run(command, directory, arguments):
-    """Return the output of `command`, and leave the monitors' files in `directory`."""
-    clock_file, cores = directory / "cluster" / "clock", sorted(os.sched_getaffinity(0))
-    with (directory / "output.log").open("w") as log:
-        process = subprocess.Popen(command, stdout=log, stderr=subprocess.STDOUT)
-    while process.poll() is None and not (clock_file.exists() and any(clock_file.read_bytes())):
-        time.sleep(0.05)
-    if process.poll() is None:
-        clock, cpu_file = RunClock(clock_file), directory / "cpu_times"
-        calls = [(record_cpu_times, directory, clock, arguments.interval_s, cpu_file)]
-        calls += [(record_stalls, core, clock, directory / "stalls") for core in cores]
-        if arguments.hog_at_s:
-            calls += [(occupy_core, core, clock, arguments.hog_at_s) for core in cores[::2]]
-        pids = [fork_process(functools.partial(*call)) for call in calls]
-        process.wait()
-        for pid in pids:
-            os.kill(pid, signal.SIGKILL)
-            os.waitpid(pid, 0)
-    return (directory / "output.log").read_text()
 
 
 def read_outcomes(directory):
@@ -152,25 +113,15 @@ def print_intervals(directory, counts, events, interval_s):
 
 
 def print_late_requests(directory, late, offered_count):
-    """A request counts as explained if the stalls that overlap it cover its excess latency."""
-    stalls_s = np.array((directory / "stalls").read_text().split(), float).reshape(-1, 2)
-    starts_ms = late["scheduled_us"] // 1000
-    ends_ms = starts_ms + late["latency_us"] // 1000
-    is_stalled = np.zeros(ends_ms.max(initial=0) + 1, bool)  # by millisecond, on any core
-    for start_ms, end_ms in (1000 * stalls_s).astype(int):
-        is_stalled[start_ms + round(1000 * MONITOR_INTERVAL_S) : end_ms] = True
-    stalled_ms = np.cumsum(is_stalled)
-    excess_ms = late["latency_us"] / 1000 - DEADLINE_MS
-    is_explained = stalled_ms[ends_ms] - stalled_ms[starts_ms] > np.maximum(excess_ms, 0)
-    is_lagged = (late["send_lag_us"] / 1000 >= excess_ms) & (late["status"] != 504)
+    durations_ms = 1000 * np.diff(read_stalls(directory))
     print(
-        f"late: {len(late)} of {offered_count} ({len(late) / offered_count:.4%}): "
-        f"{is_explained.sum()} in a stall of a core, {(is_lagged & ~is_explained).sum()} more by "
-        f"send lag, {(~is_lagged & ~is_explained).sum()} others; "
-        f"statuses {dict(Counter(late['status'].tolist()))}; "
-        f"worst seconds {dict(Counter((starts_ms // 1000).tolist()).most_common(6))}\n"
-        f"stalls: {len(stalls_s)}, the longest {1000 * np.diff(stalls_s).max(initial=0):.0f} ms"
+        f"late: {len(late)} of {offered_count} ({len(late) / offered_count:.4%}); "
+        f"stalls over 20 ms: {(durations_ms > 20).sum()}, the longest "
+        f"{durations_ms.max(initial=0):.0f} ms"
     )
+    if len(late):
+        seconds = Counter((late["scheduled_us"] // 1_000_000).tolist())
+        print(count_causes(directory, late), "worst seconds:", dict(seconds.most_common(6)))
 
 
 def print_rounds(events):
@@ -201,7 +152,11 @@ def main():
         directory = arguments.output_dir or Path(name, "results")
         directory.mkdir(parents=True)
         command = [arguments.python, "-m", "mirabel", "run", arguments.scenario or scenario]
-        output = play_run([*command, "--output-dir", directory, *run_options], directory, arguments)
+        tasks = [functools.partial(record_cpu_times, directory, arguments.interval_s)]
+        for core in sorted(os.sched_getaffinity(0))[::2] if arguments.hog_at_s else ():
+            tasks.append(functools.partial(occupy_core, core, arguments.hog_at_s))
+        play_run([*command, "--output-dir", directory, *run_options], directory, tasks)
+        output = (directory / "output.log").read_text()
         if not (directory / "summary.json").exists():
             sys.exit(output[-2000:])
         for line, details in itertools.pairwise(output.splitlines()):
