@@ -15,12 +15,26 @@ from tests.support.scheduling import (
     DEADLINE_S,
     create_server,
     draw_arrivals,
+    list_requests,
     simulate_box,
     stop_periodically,
 )
 
 SURGE = (250, 8, 4)
 WINDOW_S = 0.13 + 1e-9
+
+
+def start_batch(core, now_s):
+    batch = core.start_batch(now_s)
+    return list_requests(batch), batch.row_count, core.expired
+
+
+def test_backlog_counts_a_request_for_each_of_its_tasks_until_its_reply():
+    server = create_server()
+    server.run_until(0.01, [(0.0, (1, 2), 30, DEADLINE_S)])
+    assert server.count_backlog(3) == [0, 30, 30]
+    server.run_until(1)
+    assert server.count_backlog(3) == [0, 0, 0]
 
 
 def test_quiet_box_answers_at_once():
@@ -143,8 +157,7 @@ def test_admission_counts_from_arrival_and_charges_several_tasks_one_pass():
     core.plan_wait(0.125, math.inf)
     assert core.submit("old", (0,), 1, 0.0, 0.15, now_s=0.125) == "deadline"
     assert core.submit("new", (1, 2), 30, 0.1, 0.25, now_s=0.125) is None
-    assert core.count_backlog(3) == [0, 30, 30]
-    assert core.start_batch(0.125)[:3] == (["new"], 30, [])
+    assert start_batch(core, 0.125) == (["new"], 30, [])
 
 
 def test_late_start_splits_the_batch_and_expires_only_what_cannot_finish():
@@ -153,11 +166,11 @@ def test_late_start_splits_the_batch_and_expires_only_what_cannot_finish():
         arrival_s = index * 0.004
         assert core.submit(index, (0,), 1, arrival_s, arrival_s + DEADLINE_S, arrival_s) is None
     first = core.start_batch(0.11)  # all 16 rows would finish at 0.161
-    assert not first.expired
+    assert not core.expired
     assert 0.11 + (2 + first.row_count) / 350 < DEADLINE_S
     core.finish_batch((2 + first.row_count) / 350, 0.3)
-    assert first.requests + core.start_batch(0.3).expired == list(range(16))
     assert core.start_batch(0.3) is None
+    assert list_requests(first) + core.expired == list(range(16))
 
 
 def test_request_is_not_given_up_on_a_prediction():
@@ -165,7 +178,7 @@ def test_request_is_not_given_up_on_a_prediction():
     assert core.submit("request", (0,), 10, 0.0, DEADLINE_S, 0.0) is None
     for _ in range(3):
         core.latency.record_batch(10, 0.14, 0.0, DEADLINE_S)
-    assert core.start_batch(0.05)[:3] == (["request"], 10, [])  # 34 ms at full speed
+    assert start_batch(core, 0.05) == (["request"], 10, [])  # 34 ms at full speed
 
 
 def draw_onset(warm_up_rates_per_s, warm_up_s, overload_rates_per_s, seed, clump_size=1):
@@ -262,7 +275,7 @@ def test_overloaded_box_notices_stops_that_fall_within_its_batches(seed):
 def test_only_an_unshared_box_wakes_during_a_batch_in_an_overload(target_latency_ms, wakes_early):
     server = create_server(target_latency_ms=target_latency_ms)
     server.run_until(2, [(s, (0,), 1, DEADLINE_S) for s in np.arange(0, 2, 0.002).tolist()])
-    assert (server.core.plan_wait(2, 2.06).until_s < 2.05) == wakes_early
+    assert (server.core.plan_wait(2, 2.06)[0] < 2.05) == wakes_early
 
 
 def test_stop_between_admission_and_start_does_not_expire_a_request_that_can_finish():
@@ -271,7 +284,7 @@ def test_stop_between_admission_and_start_does_not_expire_a_request_that_can_fin
     core = server.core
     core.record_wake(1.99)
     assert core.submit("request", (0,), 1, 1.99, 1.99 + DEADLINE_S, 1.99) is None
-    assert core.start_batch(2.075)[:3] == (["request"], 1, [])
+    assert start_batch(core, 2.075) == (["request"], 1, [])
 
 
 def test_single_stall_costs_refusals_for_under_two_seconds():
@@ -328,6 +341,26 @@ def test_shedding_box_wakes_up_less_often_than_one_that_serves():
     assert simulate_crowding(SURGE, 0.005)[1] < simulate_crowding(SURGE, 0.0001)[1]
 
 
+def test_shedding_ends_although_input_is_never_deferred():
+    settings = ServingSettings(target_latency_ms=90)
+    core = ServingCore(settings, DEADLINE_S, LatencyModel(0.002, 0.001), lambda: 0.01)
+    core.host.crowded_wait_s = 0.002
+    core.submit("request", (0,), 1, 0.0, DEADLINE_S, 0.0)
+    core.start_batch(0.0)
+    for now_s in np.arange(0, 1, 0.1):
+        core.record_wake(core.plan_wait(now_s, now_s + 0.09)[0] + 0.01)
+    assert core.check_arrival(1.0, 1.0) == "overload"
+    for now_s in np.arange(1, 2, 0.01):
+        core.plan_wait(now_s, math.inf, may_defer_input=False)
+    assert core.check_arrival(2.0, 2.0) is None
+
+
+def test_short_timeout_keeps_half_of_the_margin_at_a_quarter_of_the_deadline():
+    core = ServingCore(ServingSettings(), DEADLINE_S, LatencyModel(0.0, 0.001))
+    assert core.submit("long", (0,), 28, 0.0, 0.0375, 0.0) == "deadline"
+    assert core.submit("short", (0,), 27, 0.0, 0.0375, 0.0) is None
+
+
 def test_one_long_wait_for_a_cpu_sheds_nothing():
     outcomes, _ = simulate_crowding(SURGE, 0.03, end_s=3.05)
     assert outcomes.get_refused_fraction() < 0.005
@@ -375,7 +408,7 @@ def test_slack_is_the_time_until_an_admitted_request_enters_its_margin():
 def test_contended_box_admits_again_after_a_pause_during_a_native_batch():
     core = ServingCore(ServingSettings(), DEADLINE_S, LatencyModel(1e-4, 2e-5), lambda: 0.9)
     assert core.submit("paused", (0,), 1, 0.0, DEADLINE_S, 0.0) is None
-    assert core.start_batch(0.0).requests == ["paused"]
+    assert list_requests(core.start_batch(0.0)) == ["paused"]
     core.finish_batch(0.9, 0.9)  # on the native device, the pause counts as the batch's duration
     answered_times_s = []
     for now_s in np.arange(0.91, 10.0, 0.005):
@@ -383,7 +416,7 @@ def test_contended_box_admits_again_after_a_pause_during_a_native_batch():
             core.submit(now_s, (0,), 1, now_s, now_s + DEADLINE_S, now_s)
         if (batch := core.start_batch(now_s)) and batch.row_count:
             core.finish_batch(1.2e-4, now_s + 1.2e-4)
-            answered_times_s += batch.requests
+            answered_times_s += list_requests(batch)
     assert min(answered_times_s, default=np.inf) < 1.9
     assert sum(8.0 <= time_s < 9.0 for time_s in answered_times_s) == 200
 
@@ -410,4 +443,8 @@ def test_a_batch_that_was_divided_between_two_models_takes_no_more_requests():
     for now_s in (0.008, 0.016):
         core.finish_batch(0.008, now_s)
         batches.append(core.start_batch(now_s))
-    assert [(item.requests, item.is_stable) for item in batches] == [([1], 1), ([0], 0), ([2], 1)]
+    assert [(list_requests(item), item.is_stable) for item in batches] == [
+        ([1], 1),
+        ([0], 0),
+        ([2], 1),
+    ]

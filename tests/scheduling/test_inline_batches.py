@@ -7,6 +7,7 @@ import pytest
 from mirabel.scheduling.core import ServingCore
 from mirabel.scheduling.latency import LatencyModel
 from mirabel.scheduling.settings import ServingSettings
+from tests.support.scheduling import list_requests
 
 
 def test_batches_on_the_callers_thread_are_not_taken_for_stalls():
@@ -39,16 +40,18 @@ def count_answered_images(rate_per_s, decode_slowdown):
     core = ServingCore(ServingSettings(), 0.15, LatencyModel(0.00008, 0.00002))
     arrivals_s, now_s, latencies_s = deque(np.arange(0, 5, 1 / rate_per_s).tolist()), 0.0, []
     while arrivals_s:
-        now_s = max(now_s, min(arrivals_s[0], core.plan_wait(now_s, math.inf).until_s))
+        now_s = max(now_s, min(arrivals_s[0], core.plan_wait(now_s, math.inf)[0]))
         core.record_wake(now_s)
         while arrivals_s and arrivals_s[0] <= now_s:
             arrival_s = arrivals_s.popleft()
             core.submit(arrival_s, (0,), 1, arrival_s, arrival_s + 0.15, now_s, decode_s=0.006)
         if batch := core.start_batch(now_s):
-            decode_s = 0.006 * decode_slowdown * len(batch.requests)
+            decode_s = 0.006 * decode_slowdown * len(batch.entries)
             now_s += 0.001 + decode_s
             core.finish_batch(0.001 + decode_s, now_s, decode_s)
-            latencies_s += [now_s - arrival_s for arrival_s in batch.requests if arrival_s > 1]
+            latencies_s += [
+                now_s - arrival_s for arrival_s in list_requests(batch) if arrival_s > 1
+            ]
     assert max(latencies_s) < 0.15
     return len(latencies_s) / 4
 

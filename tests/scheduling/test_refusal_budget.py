@@ -91,7 +91,7 @@ def test_reservation_that_an_expensive_image_starts_stays_within_the_allowance()
             decode_s = 0.0 if index % 2 else 0.2
             core.submit(index, (0,), 1, now_s, now_s + DEADLINE_S, now_s, decode_s)
             if batch := core.start_batch(now_s):
-                answer_count += len(batch.requests)
+                answer_count += len(batch.entries)
                 duration_s = 0.0002 + 0.002 * batch.row_count
                 finish_s = now_s + duration_s
         return answer_count

@@ -42,6 +42,10 @@ def create_server(
     return server
 
 
+def list_requests(batch):
+    return [entry.request for entry in batch.entries]
+
+
 def stop_periodically(stop_s, period_s, start_s=0.0, end_s=math.inf):
     """Return a `get_resume_time` for a process that is stopped at the start of each period."""
 

@@ -3,10 +3,10 @@
 The core has no socket, clock or device: time is passed in, and effects are returned. The server,
 the simulator and the tests all run this loop around it:
 
-    wait = plan_wait(now_s, ...), sleep as it says, and record_wake(now_s)
+    plan_wait(now_s, ...), sleep as it says, and record_wake(now_s)
     finish_batch(duration_s, now_s), if the running batch has completed and been answered
     submit(...), for each request that has arrived
-    batch = start_batch(now_s): fail batch.expired, and run the batch if it has rows
+    start_batch(now_s), run the batch that it returns, and fail the requests in `expired`
 
 A device that works by itself is replayed: it runs in the time of the receive timestamps, so it
 needs no wake-up to start a batch. Before each `submit`, the caller then also finishes and starts
@@ -14,14 +14,13 @@ the batches that were due by that arrival, with `start_batch(now_s, arrival_s)`.
 """
 
 import math
-from collections import deque
 from collections.abc import Callable
-from typing import Generic, Literal, NamedTuple
+from typing import Generic, Literal
 
 from mirabel.scheduling.arrivals import ALL_TASKS_ROUTE, Arrivals
 from mirabel.scheduling.host import HostModel
 from mirabel.scheduling.latency import LatencyModel
-from mirabel.scheduling.plan import Entry, PlannedBatch, R, divide_entries
+from mirabel.scheduling.plan import OVERHEAD_MIN_S, Batch, Entry, Plan, R
 from mirabel.scheduling.refusal_budget import RefusalBudget
 from mirabel.scheduling.settings import ServingSettings
 
@@ -37,9 +36,6 @@ _OVERLOAD_UTILIZATION = 0.9
 _TWO_MODEL_UTILIZATION_MAX = 0.82
 # A box is busy once batches of one row would occupy this fraction of the device.
 _BUSY_UTILIZATION = 0.5
-# A batch is full once its rows take so many times its overhead, or the time of waking up for it.
-_BATCH_OVERHEADS_MAX = 15
-_OVERHEAD_MIN_S = 0.001
 # A batch that waits leaves this fraction of the deadline free for a burst of arrivals.
 _HEADROOM_FRACTION = 0.15
 # A wait costs the rows of its own duration, and as many again through the small batches after it.
@@ -49,22 +45,6 @@ _LEAD_FACTOR = 2.0
 SATURATED_FRACTION, _STALE_FRACTION = 0.3, 0.75
 _READ_INTERVAL_FRACTION = 0.6  # of the shortest recent timeout
 _TIMEOUT_GAIN = 0.2  # with which each update forgets that timeout
-
-
-class Wait(NamedTuple):
-    until_s: float
-    defers_input: bool  # arrivals do not end the wait, and are read after it
-
-
-class Batch(NamedTuple, Generic[R]):
-    """The rows to run now. A batch with rows and no requests is a probe of the device's speed."""
-
-    requests: list[R]
-    row_count: int
-    expired: list[R]  # admitted earlier, and too late even for an idle device at full speed
-    start_s: float  # in the past, if the device is replayed
-    is_stable: bool = False  # all of its requests are for `stable_task_indices`
-    is_mixed: bool = False  # only some are, and there is no time to run them apart
 
 
 class ServingCore(Generic[R]):
@@ -83,6 +63,8 @@ class ServingCore(Generic[R]):
         self.is_replaying = False  # the caller sets this while batches need little CPU time
         self.stable_task_indices: tuple[int, ...] = ()  # the routes that a second model answers
         self.is_lazy = False
+        # Admitted, and too late even for an idle device at full speed. The caller removes them.
+        self.expired: list[R] = []
         self._target_s = (settings.target_latency_ms or 0.0) / 1000
         # Half of the time after the target is margin, so a lower target shortens the tail too.
         margin_s = (deadline_s - self._target_s) / 2 if self._target_s else 0.0
@@ -92,14 +74,10 @@ class ServingCore(Generic[R]):
         self._budget = RefusalBudget(settings)
         self._may_wait = settings.batching == "lazy"
         self._deadline_s = self._timeout_min_s = deadline_s
-        self._batch_rows_max = settings.batch_rows_max
-        overhead_s = max(latency.calibrated_overhead_s, _OVERHEAD_MIN_S)
-        self._full_batch_s = _BATCH_OVERHEADS_MAX * overhead_s
-        self._has_overhead = latency.calibrated_overhead_s >= max(overhead_s, latency.row_s)
+        self._has_overhead = latency.calibrated_overhead_s >= max(OVERHEAD_MIN_S, latency.row_s)
 
-        self._plan: deque[PlannedBatch[R]] = deque()
-        self._running: PlannedBatch[R] | None = None
-        self._queued_row_count, self._queued_decode_s = 0, 0.0
+        self._plan = Plan[R](latency, settings.batch_rows_max)
+        self._running: Batch[R] | None = None
         # How far greedy batching could be ahead. Refusals count as extra until it is used up.
         self._lead_s = 0.0
         self._utilization = 0.0  # by the offered work, without the overhead of batches
@@ -131,29 +109,24 @@ class ServingCore(Generic[R]):
         host, latency, arrivals, plan = self.host, self.latency, self._arrivals, self._plan
         if now_s - self._read_at_s > host.stall_min_s:
             self._record_stall(max(arrival_s, self._read_at_s), now_s)
-        time_s = self._offered_at_s = (
-            max(arrival_s, self._offered_at_s) if self.is_replaying else now_s
-        )
+        time_s = max(arrival_s, self._offered_at_s) if self.is_replaying else now_s
+        self._offered_at_s = time_s
         arrivals.offered_row_count += row_count
         arrivals.offered_decode_s += decode_s
         work_s, timeout_s = latency.predict_work(row_count, decode_s), deadline_s - arrival_s
         if timeout_s < self._timeout_min_s:
             self._timeout_min_s = timeout_s
-        margin_s = self._compute_margin(deadline_s, now_s)
+        margin_s = host.compute_margin(deadline_s, now_s, self.is_replaying)
         if self._target_s:
             margin_s = max(margin_s, arrivals.estimate_client_delay(arrival_s))
-        due_s = deadline_s - margin_s * timeout_s / self._deadline_s
+        # A short timeout cannot afford the whole margin, but meets the same stalls.
+        margin_factor = math.sqrt(timeout_s / self._deadline_s)
+        due_s = deadline_s - margin_factor * margin_s
 
-        finish_s = max(self._free_at_s, time_s) + work_s
-        last = plan[-1] if plan else None
-        if last:
-            finish_s += len(plan) * latency.overhead_s
-            finish_s += latency.predict_work(self._queued_row_count, self._queued_decode_s)
-        if is_queued := bool(last or self._running) or time_s < self._free_at_s:
+        if is_queued := bool(plan.batches or self._running) or time_s < self._free_at_s:
             self._overlapped_at_s = time_s
-        if not last or finish_s > last.due_s or self._compute_room(last, row_count) <= 0:
-            last, finish_s = None, finish_s + latency.overhead_s
-        if finish_s > due_s or now_s > due_s or row_count > self._batch_rows_max:
+        batch, finish_s = plan.find_batch(row_count, max(self._free_at_s, time_s) + work_s)
+        if finish_s > due_s or now_s > due_s or row_count > plan.batch_rows_max:
             return self._refuse_rows("deadline", row_count, work_s, time_s)
 
         slack_s = 0.0
@@ -166,14 +139,10 @@ class ServingCore(Generic[R]):
         if finish_s + slack_s > due_s and arrivals.is_heavy(route):
             return self._refuse_rows("overload", row_count, work_s, time_s)
 
-        if not plan:
+        if not plan.batches:
             self._planned_at_s = time_s
-        if last is None:
-            plan.append(last := PlannedBatch([]))
-        entry = Entry(request, task_indices, row_count, decode_s, deadline_s, timeout_s)
-        last.add_entry(entry, due_s)
-        self._queued_row_count += row_count
-        self._queued_decode_s += decode_s
+        entry = Entry(request, route, row_count, decode_s, deadline_s, margin_factor)
+        plan.add_entry(entry, batch, due_s)
         arrivals.record_admission(route, row_count, work_s)
         return None
 
@@ -181,19 +150,24 @@ class ServingCore(Generic[R]):
         """Refuse a request before it is decoded, if it has waited too long to be worth that."""
         fraction = SATURATED_FRACTION if self.is_saturated else _STALE_FRACTION
         is_stale = now_s - arrival_s > fraction * self._deadline_s
-        if not (is_stale or (self._is_shedding and not self._plan)):
+        if not (is_stale or (self._is_shedding and not self._plan.batches)):
             return None
         self._record_stall(max(arrival_s, self._read_at_s), now_s)
         self._arrivals.offered_row_count += 1
         return "stale" if is_stale else "overload"
 
-    def plan_wait(self, now_s: float, completion_s: float, may_defer_input: bool = True) -> Wait:
-        """`completion_s` is when the running batch completes, or infinity if that is unknown."""
+    def plan_wait(
+        self, now_s: float, completion_s: float, may_defer_input: bool = True
+    ) -> tuple[float, bool]:
+        """Return when to wake up, and whether to leave input unread until then.
+
+        `completion_s` is when the running batch completes, or infinity if that is unknown.
+        """
         host = self.host
         self.record_wake(now_s)  # the loop may have been stalled while it ran
         until_s = completion_s if self._running else self._get_start_time(now_s)
-        if self.is_replaying and self._plan and not self._running:
-            until_s += self.latency.predict_duration(self._plan[0].row_count + 1)
+        if self.is_replaying and self._plan.batches and not self._running:
+            until_s += self.latency.predict_duration(self._plan.batches[0].row_count + 1)
         if self._is_shedding:
             until_s = min(until_s, now_s + self._target_s)
         is_saving_cpu = (self.is_lazy or host.is_contended) and not host.is_stopping
@@ -207,8 +181,8 @@ class ServingCore(Generic[R]):
             until_s = min(until_s, now_s + host.guard_s / 2)
         self._wake_at_s = until_s if until_s > now_s else now_s
         self._read_at_s = until_s if defers_input else now_s
-        self._is_timed = defers_input and self._target_s > 0
-        return Wait(until_s, defers_input)
+        self._is_timed = self._is_shedding or (defers_input and self._target_s > 0)
+        return until_s, defers_input
 
     def record_wake(self, now_s: float) -> None:
         planned_s, self._wake_at_s = self._wake_at_s, now_s
@@ -223,11 +197,8 @@ class ServingCore(Generic[R]):
             self._update_estimates(now_s)
 
     def start_batch(self, now_s: float, until_s: float = math.inf) -> Batch[R] | None:
-        """Remove the next batch from the plan if it is due. Finish it only if it has rows.
-
-        A replay stops at `until_s`, the arrival of the next request.
-        """
-        latency, plan = self.latency, self._plan
+        """Remove the next batch from the plan if it is due, and starts before `until_s`."""
+        latency, plan, host = self.latency, self._plan, self.host
         if self._running:
             return None
         start_s = self._get_start_time(now_s)
@@ -239,22 +210,21 @@ class ServingCore(Generic[R]):
         wait_s = start_s - max(self._free_at_s, self._planned_at_s)
         if self.is_lazy and wait_s > latency.overhead_s:
             self._lead_s = _LEAD_FACTOR * wait_s
-        is_delayed = self.get_slack(start_s) < -self.host.guard_s
-        expired = self._repair_plan(start_s) if is_delayed else []
-        if not (plan or self._needs_probe):
-            return Batch([], 0, expired, start_s)
+        if plan.compute_slack(start_s) < -host.guard_s:
+            self.expired += plan.repair(lambda end_s: host.compute_margin(end_s, now_s), start_s)
+        if not (plan.batches or self._needs_probe):
+            return None
         # With batches in line, the time for input between two of them is part of the service time.
-        is_in_line = len(plan) > 1 and not self.is_replaying
+        is_in_line = len(plan.batches) > 1 and not self.is_replaying
         self._started_at_s = self._free_at_s if is_in_line else start_s
-        stable_count = self._separate_stable_entries(start_s) if self.stable_task_indices else 0
-        self._running = batch = plan.popleft() if plan else PlannedBatch([], 1)
-        self._queued_row_count = self._queued_row_count - batch.row_count if plan else 0
-        self._queued_decode_s = self._queued_decode_s - batch.decode_s if plan else 0.0
+        if self.stable_task_indices and plan.batches:
+            is_affordable = self._utilization <= _TWO_MODEL_UTILIZATION_MAX
+            plan.separate_routes(self.stable_task_indices, is_affordable, start_s)
+        self._running = batch = plan.batches.pop(0) if plan.batches else Batch([], 1)
         self._needs_probe, self._stalled_s = False, 0.0
         self._free_at_s = start_s + latency.predict_duration(batch.row_count, batch.decode_s)
-        requests = [entry.request for entry in batch.entries]
-        is_stable, is_mixed = 0 < stable_count == len(requests), 0 < stable_count < len(requests)
-        return Batch(requests, batch.row_count, expired, start_s, is_stable, is_mixed)
+        batch.start_s = start_s
+        return batch
 
     def finish_batch(self, duration_s: float, now_s: float, decode_s: float = 0.0) -> None:
         """Record that the running batch took `duration_s`, and was answered by `now_s`.
@@ -282,68 +252,21 @@ class ServingCore(Generic[R]):
     def get_slack(self, now_s: float) -> float:
         """Return how long the caller may block before an admitted request enters its margin."""
         slack_s = self._running.due_s - now_s if self._running else math.inf
-        finish_s = now_s
-        for batch in self._plan:
-            finish_s += self.latency.predict_duration(batch.row_count, batch.decode_s)
-            slack_s = min(slack_s, batch.due_s - finish_s)
-        return slack_s
-
-    def count_backlog(self, task_count: int) -> list[int]:
-        """Return the rows per task that are admitted and not yet finished."""
-        counts = [0] * task_count
-        for batch in filter(None, (self._running, *self._plan)):
-            for entry in batch.entries:
-                for index in entry.task_indices:
-                    counts[index] += entry.row_count
-        return counts
-
-    def stop_waiting(self) -> None:
-        """Start every remaining batch as early as possible, for a shutdown."""
-        self._may_wait = self.is_lazy = False
+        return min(slack_s, self._plan.compute_slack(now_s))
 
     def _record_stall(self, start_s: float, now_s: float) -> None:
         if now_s - start_s > self.host.stall_min_s:
             self.host.record_stall(start_s, now_s)
             self.host.update_margin(self.latency.predict_duration(1), now_s)
 
-    def _compute_margin(self, deadline_s: float, now_s: float) -> float:
-        margin_s = self.host.compute_margin(deadline_s, now_s)
-        # A replayed device works through stalls, so only one of them can delay a reply.
-        return min(margin_s, self.host.margin_s) if self.is_replaying else margin_s
-
-    def _compute_room(self, batch: PlannedBatch[R], row_count: int) -> float:
-        """Return the work that `batch` lacks to be full, or 0 if `row_count` cannot join it."""
-        if batch.is_closed or batch.row_count + row_count > self._batch_rows_max:
-            return 0.0
-        return self._full_batch_s - batch.row_count * self.latency.calibrated_row_s - batch.decode_s
-
-    def _separate_stable_entries(self, now_s: float) -> int:
-        """Count the next batch's requests for the second model. If time allows, they run first."""
-        if not self._plan:
-            return 0
-        first, latency = self._plan[0], self.latency
-        stable, others = PlannedBatch[R]([]), PlannedBatch[R]([], is_closed=True)
-        for entry in first.entries:
-            tasks = entry.task_indices
-            is_stable = len(tasks) == 1 and tasks[0] in self.stable_task_indices
-            (stable if is_stable else others).add_entry(entry, first.due_s)
-        is_affordable = self._utilization <= _TWO_MODEL_UTILIZATION_MAX
-        has_slack = self.get_slack(now_s) >= latency.overhead_s
-        if stable.entries and others.entries and is_affordable and has_slack:
-            self._plan[0] = others
-            self._plan.appendleft(stable)
-        return len(stable.entries)
-
     def _get_start_time(self, now_s: float) -> float:
         """Return when to start the first batch, which the expected arrivals will enlarge."""
-        plan, latency = self._plan, self.latency
+        plan, latency = self._plan.batches, self.latency
         earliest_s = max(self._free_at_s, self._offered_at_s) if self.is_replaying else now_s
         if not plan:
             return earliest_s if self._needs_probe else math.inf
-        first = plan[0]
-        if not self.is_lazy or self.host.is_stopping or len(plan) > 1:
-            return earliest_s
-        if (room_s := self._compute_room(first, 1)) <= 0:
+        first, room_s = plan[0], self._plan.compute_room(plan[0], 1)
+        if not self.is_lazy or self.host.is_stopping or len(plan) > 1 or room_s <= 0:
             return earliest_s
         finish_s = first.due_s - _HEADROOM_FRACTION * self._deadline_s
         if self._target_s:
@@ -358,32 +281,11 @@ class ServingCore(Generic[R]):
             wait_s = room_s / self._utilization
         return now_s + max(0.0, wait_s)
 
-    def _repair_plan(self, now_s: float) -> list[R]:
-        """Divide the queue again, and return the requests that cannot finish in any case."""
-        entries, expired = [], []
-        for entry in (entry for batch in self._plan for entry in batch.entries):
-            if now_s + self.latency.get_shortest_duration(entry.row_count) > entry.deadline_s:
-                expired.append(entry.request)
-            else:
-                entries.append(entry)
-
-        def compute_margin(entry: Entry[R]) -> float:
-            margin_s = self._compute_margin(entry.deadline_s, now_s)
-            return margin_s * entry.timeout_s / self._deadline_s
-
-        self._plan.clear()
-        self._plan += divide_entries(
-            entries, compute_margin, self.latency, self._batch_rows_max, now_s
-        )
-        self._queued_row_count = sum(entry.row_count for entry in entries)
-        self._queued_decode_s = sum(entry.decode_s for entry in entries)
-        return expired
-
     def _refuse_rows(self, reason: Refusal, row_count: int, work_s: float, now_s: float) -> Refusal:
         budget = self._budget
         if now_s < self._reserved_until_s:
             return "training"
-        if not (self._plan or self._running or now_s < self._free_at_s):
+        if not (self._plan.batches or self._running or now_s < self._free_at_s):
             # Without batches there are no measurements, so a pessimistic estimate would persist.
             self._needs_probe = now_s - self._free_at_s > _PROBE_INTERVAL_S
         elif self._lead_s > 0:
@@ -391,8 +293,8 @@ class ServingCore(Generic[R]):
             self._lead_s -= work_s
         elif self._is_overloaded and self._may_wait and budget.may_reserve:
             # Waiting has not used the allowance, so the queue drains and the device then idles.
-            queued_s = self.latency.predict_work(self._queued_row_count, self._queued_decode_s)
-            self._reserved_until_s = max(self._free_at_s, now_s) + queued_s + self._deadline_s
+            _, drained_s = self._plan.find_batch(0, max(self._free_at_s, now_s))
+            self._reserved_until_s = drained_s + self._deadline_s
             budget.debt_row_count = self._deadline_s * self._arrivals.compute_service_rate()
         return reason
 

@@ -99,7 +99,7 @@ class HostModel:
         is_severe = not self._is_shared or margin_s > _LONG_STALL_FRACTION * deadline_s
         self.is_contended, self.is_stopping = self._was_queued, is_severe and not self._was_queued
 
-    def compute_margin(self, deadline_s: float, now_s: float) -> float:
+    def compute_margin(self, deadline_s: float, now_s: float, is_replaying: bool = False) -> float:
         """Return how much of the time from `now_s` to `deadline_s` stalls may take."""
         if not self.is_stopping:
             return self.margin_s
@@ -107,7 +107,8 @@ class HostModel:
         exposed_s = max(0.0, deadline_s - max(now_s, self._running_until_s))
         period_count, remainder_s = divmod(exposed_s, self._period_s)
         stalled_s = period_count * self.margin_s + min(remainder_s, self.margin_s)
-        return max(stalled_s, self._margin_min_s)
+        # A replayed device works through stalls, so only one of them can delay a reply.
+        return max(min(stalled_s, self.margin_s) if is_replaying else stalled_s, self._margin_min_s)
 
     def _read_queue_wait(self) -> float:
         """Return the run-queue time since the reading before the last."""

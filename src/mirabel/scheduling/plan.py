@@ -1,7 +1,6 @@
 """The queue of admitted requests, already divided into batches."""
 
 import math
-from collections import deque
 from collections.abc import Callable
 from typing import Generic, TypeVar
 
@@ -11,68 +10,108 @@ from mirabel.scheduling.latency import LatencyModel
 
 R = TypeVar("R")
 
+# A batch is full once its rows take so many times its overhead, or the time of waking up for it.
+_BATCH_OVERHEADS_MAX = 15
+OVERHEAD_MIN_S = 0.001
 # A delayed plan is divided again with the first of these fractions of the margin that suffices.
 _MARGIN_FRACTIONS = (1.0, 0.5, 0.1)
 
 
 class Entry(msgspec.Struct, Generic[R], gc=False):
     request: R
-    task_indices: tuple[int, ...]
+    route: int
     row_count: int
     decode_s: float
     deadline_s: float
-    timeout_s: float
+    margin_factor: float
 
 
-class PlannedBatch(msgspec.Struct, Generic[R], gc=False):
-    entries: list[Entry[R]]
+class Batch(msgspec.Struct, Generic[R], gc=False):
+    entries: list[Entry[R]]  # none, in a probe of the device's speed
     row_count: int = 0
     decode_s: float = 0.0
     due_s: float = math.inf  # the earliest deadline less its margin
     is_closed: bool = False  # no request joins it
-
-    def add_entry(self, entry: Entry[R], due_s: float) -> None:
-        self.entries.append(entry)
-        self.row_count += entry.row_count
-        self.decode_s += entry.decode_s
-        if due_s < self.due_s:
-            self.due_s = due_s
+    start_s: float = math.inf  # once it has started; in the past, if the device is replayed
+    is_stable: bool = False  # all of its requests are for the second model
+    is_mixed: bool = False  # only some are, and there is no time to run them apart
 
 
-def divide_entries(
-    entries: list[Entry[R]],
-    compute_margin: Callable[[Entry[R]], float],
-    latency: LatencyModel,
-    batch_rows_max: int,
-    now_s: float,
-) -> deque[PlannedBatch[R]]:
-    """Plan `entries` again after a stall or a slowdown.
+class Plan(Generic[R]):
+    def __init__(self, latency: LatencyModel, batch_rows_max: int) -> None:
+        self.batches: list[Batch[R]] = []
+        self.batch_rows_max = batch_rows_max
+        self._latency = latency
+        self._full_s = _BATCH_OVERHEADS_MAX * max(latency.calibrated_overhead_s, OVERHEAD_MIN_S)
 
-    A late start is usually absorbed: the oldest requests run in a smaller batch, and the newer
-    ones move to the next. Requests that are predicted to miss go last, where they delay no other.
-    """
-    for margin_fraction in _MARGIN_FRACTIONS:
-        plan, missing = deque[PlannedBatch[R]](), []
-        finish_s, batch_limit_s = now_s, -math.inf
-        for entry in entries:
-            margin_s = compute_margin(entry)
-            rows_s = latency.predict_work(entry.row_count, entry.decode_s)
-            limit_s = entry.deadline_s - margin_fraction * margin_s
-            if (
-                finish_s + rows_s > min(batch_limit_s, limit_s)
-                or plan[-1].row_count + entry.row_count > batch_rows_max
-            ):
-                if finish_s + latency.overhead_s + rows_s > limit_s:
+    def find_batch(self, row_count: int, finish_s: float) -> tuple[Batch[R], float]:
+        """Return the last batch or else a new one, and `finish_s` delayed by the plan up to it."""
+        for batch in self.batches:
+            finish_s += self._latency.predict_duration(batch.row_count, batch.decode_s)
+        if self.batches and finish_s <= batch.due_s and self.compute_room(batch, row_count) > 0:
+            return batch, finish_s
+        return Batch([]), finish_s + self._latency.overhead_s
+
+    def add_entry(self, entry: Entry[R], batch: Batch[R], due_s: float) -> None:
+        if not batch.entries:
+            self.batches.append(batch)
+        batch.entries.append(entry)
+        batch.row_count += entry.row_count
+        batch.decode_s += entry.decode_s
+        if due_s < batch.due_s:
+            batch.due_s = due_s
+
+    def compute_room(self, batch: Batch[R], row_count: int) -> float:
+        """Return the work that `batch` lacks to be full, or 0 if `row_count` cannot join it."""
+        if batch.is_closed or batch.row_count + row_count > self.batch_rows_max:
+            return 0.0
+        return self._full_s - batch.row_count * self._latency.calibrated_row_s - batch.decode_s
+
+    def compute_slack(self, start_s: float) -> float:
+        """Return how much later the first batch could start, with none ending after it is due."""
+        slack_s = math.inf
+        for batch in self.batches:
+            start_s += self._latency.predict_duration(batch.row_count, batch.decode_s)
+            slack_s = min(slack_s, batch.due_s - start_s)
+        return slack_s
+
+    def separate_routes(self, routes: tuple[int, ...], may_divide: bool, start_s: float) -> None:
+        """Run the first batch's requests for a second model's `routes` first, if time allows."""
+        first, *later = self.batches
+        count = sum([entry.route in routes for entry in first.entries])
+        first.is_stable = count == len(first.entries)
+        first.is_mixed = 0 < count < len(first.entries)
+        if may_divide and first.is_mixed and self.compute_slack(start_s) > self._latency.overhead_s:
+            stable, others = Batch[R]([], is_stable=True), Batch[R]([], is_closed=True)
+            for entry in first.entries:
+                self.add_entry(entry, stable if entry.route in routes else others, first.due_s)
+            self.batches[:] = stable, others, *later
+
+    def repair(self, compute_margin: Callable[[float], float], start_s: float) -> list[R]:
+        """Divide the queue again after a delay, and return the requests that cannot finish.
+
+        The oldest requests run in a smaller batch, and the newer ones move to the next.
+        """
+        entries, expired = [entry for batch in self.batches for entry in batch.entries], []
+        for fraction in _MARGIN_FRACTIONS:
+            self.batches[:], missing = [], []
+            for entry in entries:
+                margin_s = fraction * entry.margin_factor * compute_margin(entry.deadline_s)
+                work_s = self._latency.predict_work(entry.row_count, entry.decode_s)
+                batch, finish_s = self.find_batch(entry.row_count, start_s + work_s)
+                if finish_s <= entry.deadline_s - margin_s:
+                    self.add_entry(entry, batch, entry.deadline_s - margin_s)
+                else:
                     missing.append(entry)
-                    continue
-                plan.append(PlannedBatch([]))
-                finish_s, batch_limit_s = finish_s + latency.overhead_s, limit_s
-            finish_s, batch_limit_s = finish_s + rows_s, min(batch_limit_s, limit_s)
-            plan[-1].add_entry(entry, entry.deadline_s - margin_s)
-        if not missing:
-            break
-    for index, entry in enumerate(missing):
-        if not index or plan[-1].row_count + entry.row_count > batch_rows_max:
-            plan.append(PlannedBatch([]))
-        plan[-1].add_entry(entry, -math.inf)
-    return plan
+            if not missing:
+                break
+        if self.batches and fraction < 1:  # a later request must not use up the smaller margin
+            self.batches[-1].is_closed = True
+        batch = Batch([])
+        for entry in missing:  # these go last, where they delay no other
+            if start_s + self._latency.get_shortest_duration(entry.row_count) > entry.deadline_s:
+                expired.append(entry.request)
+            else:
+                batch = batch if self.compute_room(batch, entry.row_count) > 0 else Batch([])
+                self.add_entry(entry, batch, -math.inf)
+        return expired

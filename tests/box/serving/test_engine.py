@@ -25,7 +25,7 @@ def run_request(engine, device, reply_delay_s=0.0, error=None):
     request = Inference((0,), 1, now_s, now_s + 0.15, b"", False, None, error, True)
     assert engine.submit(request, now_s) is None
     device.take_completion.return_value = Completion(Mock(), 0.003, now_s - reply_delay_s, 0.0)
-    engine.start_batch(now_s)
+    engine.run_batches(now_s, float("inf"))
 
 
 def test_pause_during_the_replies_of_a_native_batch_does_not_slow_the_estimate():

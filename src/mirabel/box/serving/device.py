@@ -63,7 +63,6 @@ class Device:
         # The shortest measured batch, without the time in which other processes had the CPU.
         self.duration_min_s = math.inf
         self._native_busy_s = 0.0
-        self._compute_row_s = math.inf
         self._future: Future[Completion] | None = None
         self._completion: Completion | None = None
 
@@ -85,8 +84,8 @@ class Device:
         row_count = sum([request.row_count for request in requests])
         metered_s = self._start_meter(row_count, now_s)
         decode_s = sum([request.images.decode_s for request in requests if request.images])
-        compute_s = self._compute_row_s * row_count if metered_s else predicted_s
-        if compute_s + decode_s <= _INLINE_COMPUTE_MAX_S:
+        fraction = _REPLAY_COMPUTE_FRACTION_MAX if self.can_replay else 1.0
+        if fraction * predicted_s + decode_s <= _INLINE_COMPUTE_MAX_S:
             self._completion = self._compute_batch(loaded, requests, now_s, metered_s)
         else:
             compute = functools.partial(self._compute_batch, loaded, requests, now_s, metered_s)
@@ -129,11 +128,9 @@ class Device:
             decode_s = time.monotonic() - started_at_s
             decode_cpu_s = time.thread_time() - cpu_before_s
         result = compute_batch(loaded, requests)
-        row_count = len(result.inputs) if result else len(requests)
         cpu_s = time.thread_time() - cpu_before_s
         now_s = time.monotonic()
         if metered_s is not None:
-            self._record_compute_time(cpu_s - decode_cpu_s, row_count)
             self.can_replay = cpu_s <= _REPLAY_COMPUTE_FRACTION_MAX * metered_s
             # A preemption of this process delays the batch, but says nothing of the meter's speed.
             duration_s = max(metered_s, cpu_s)
@@ -144,7 +141,3 @@ class Device:
         self._shared_state.publish_device(self._native_busy_s, _NO_IDLE_UNITS)
         duration_s = compute_s / (self._serving_share or 1.0)
         return Completion(result, duration_s, started_at_s + duration_s, decode_s)
-
-    def _record_compute_time(self, compute_s: float, row_count: int) -> None:
-        """Track the lower envelope of the time per row, which small batches overstate."""
-        self._compute_row_s = min(compute_s / row_count, 1.01 * self._compute_row_s)

@@ -11,7 +11,7 @@ from mirabel.box.serving.device import Completion, Device
 from mirabel.box.serving.inputs import get_cpu_slowdown
 from mirabel.box.serving.metrics import ServingCounters
 from mirabel.box.shared_state import SharedState
-from mirabel.scheduling.core import SATURATED_FRACTION, ServingCore, Wait
+from mirabel.scheduling.core import SATURATED_FRACTION, ServingCore
 
 logger = logging.getLogger(__name__)
 
@@ -44,10 +44,8 @@ class InferenceEngine:
         self._pinned_count = 0
         self._running: list[Inference] | None = None
         self._finished: list[tuple[list[Inference], Completion]] = []  # and not yet answered
-        self._expired: list[Inference] = []  # likewise
         self._predicted_s = 0.0
-        self._slowed_at_s = -math.inf
-        self._late_logged_at_s = -math.inf
+        self._slowed_at_s = self._late_logged_at_s = -math.inf
 
     def start_serving(self, core: ServingCore[Inference]) -> None:
         self.core = core
@@ -58,11 +56,6 @@ class InferenceEngine:
     def stop_serving(self) -> None:
         """Refuse every request until `start_serving`. None may be pending."""
         self.core, self.closed_reason = None, self.closed_reason or "no_model"
-
-    def start_draining(self) -> None:
-        self.closed_reason = "draining"
-        if self.core:
-            self.core.stop_waiting()
 
     def can_swap_model(self) -> bool:
         """Return whether no admitted request depends on the current version."""
@@ -127,10 +120,10 @@ class InferenceEngine:
 
     def plan_wait(
         self, may_defer_input: bool, job_count: int, busy_since_s: float, now_s: float
-    ) -> Wait:
+    ) -> tuple[float, bool]:
         """`busy_since_s` is when the event loop last slept."""
         if not (core := self.core):
-            return Wait(math.inf, False)
+            return math.inf, False
         core.is_saturated = job_count > 1 or now_s - busy_since_s > self._saturated_s
         core.has_drift = bool(self._shared_state.has_drift[0])
         core.is_replaying = self._device.can_replay
@@ -138,18 +131,16 @@ class InferenceEngine:
         completion_s = self._device.get_completion_time()
         return core.plan_wait(now_s, completion_s, may_defer_input and not core.is_saturated)
 
-    def record_wake(self, now_s: float) -> None:
-        """Call this after each wait, before any input is handled."""
+    def run_batches(self, now_s: float, until_s: float) -> None:
+        """Answer the batches that have completed, and start those that are due before `until_s`."""
         if self.core:
             self.core.record_wake(now_s)
-            self._finish_batch(self.core, now_s)
+            self._run_device(now_s, until_s)
             self._send_answers()
-
-    def start_batch(self, now_s: float) -> None:
-        """Start the batches that are due, and answer those that have completed."""
-        if self.core:
-            self._run_device(now_s, math.inf)
-            self._send_answers()
+            if expired := self.core.expired:
+                self.core.expired = []
+                self.responder.send_late(expired)
+                self._remove_requests(expired)
 
     def _run_device(self, now_s: float, until_s: float) -> None:
         core, loaded = self.core, self.loaded
@@ -158,15 +149,13 @@ class InferenceEngine:
         if self._running is not None:
             self._finish_batch(core, now_s)
         while batch := core.start_batch(now_s, until_s):
-            self._expired += batch.expired
-            if batch.row_count:
-                self._running = batch.requests
-                self._predicted_s = core.latency.predict_duration(batch.row_count)
-                self.counters.batch_count += 1
-                selected = loaded.stable if batch.is_stable and loaded.stable else loaded
-                inputs = batch.requests or [create_probe(loaded.model, 1)]
-                self._device.start_batch(selected, inputs, self._predicted_s, batch.start_s)
-                self._finish_batch(core, time.monotonic())
+            self._running = [entry.request for entry in batch.entries]
+            self._predicted_s = core.latency.predict_duration(batch.row_count)
+            self.counters.batch_count += 1
+            selected = loaded.stable if batch.is_stable and loaded.stable else loaded
+            inputs = self._running or [create_probe(loaded.model, 1)]
+            self._device.start_batch(selected, inputs, self._predicted_s, batch.start_s)
+            self._finish_batch(core, time.monotonic())
             if not core.is_replaying:  # input is read between two batches
                 break
 
@@ -196,10 +185,6 @@ class InferenceEngine:
                         request.task_indices, request.inputs, request.arrival_s
                     )
             self._remove_requests(requests)
-        if expired := self._expired:
-            self._expired = []
-            self.responder.send_late(expired)
-            self._remove_requests(expired)
 
     def record_late_request(self, now_s: float) -> str:
         """Count a request that missed its deadline, and return the cause."""

@@ -27,7 +27,6 @@ from mirabel.box.serving.priority import (
     compute_crowded_wait,
     lock_mapped_memory,
     raise_priority,
-    shorten_time_slice,
 )
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.shared_state import SharedState
@@ -97,10 +96,6 @@ def run_server(
     raise_open_file_limit()
     serving = get_policy(config.fleet.policy, config.fleet.policy_overrides).serving
     is_shared, is_metered = serving.target_latency_ms is not None, config.device.kind == "metered"
-    # A device that works by itself idles until the server wakes up. On the native device, and among
-    # many boxes, preempting at every wake-up only uses up the server's share of the CPU.
-    if is_metered and not is_shared:
-        shorten_time_slice()
     # The native device of a bus can fill a core, and at real-time priority would starve the agent.
     raise_priority(_NICENESS, SERVER_REAL_TIME_PRIORITY if is_shared or is_metered else None)
     server = _Server(config, serving, model, shared_state, hooks, listener)
@@ -182,17 +177,15 @@ class _Server:
             )
             wake_at_s = min(wake_at_s, jobs_at_s, acceptor.resume_at_s, self._check_at_s)
             loop.wait(wake_at_s, defers_input)
-            engine.record_wake(time.monotonic())
+            engine.run_batches(time.monotonic(), -math.inf)  # none starts before the input is read
             if engine.next_loaded is not None:  # a replay may start the next batch with the input
                 self._try_swap(time.monotonic())
             loop.handle_events()
             if time.monotonic() >= acceptor.resume_at_s:
                 acceptor.accept_connections()
-            now_s = time.monotonic()
             if engine.next_loaded is not None:
-                self._try_swap(now_s)
-                now_s = time.monotonic()
-            engine.start_batch(now_s)
+                self._try_swap(time.monotonic())
+            engine.run_batches(now_s := time.monotonic(), math.inf)
             if now_s >= self._check_at_s and not self._enforce_timeouts(now_s):
                 break
         for connection in list(pool.connections):
@@ -207,7 +200,7 @@ class _Server:
         now_s = time.monotonic()
         if self._is_terminating and self._drain_started_at_s == math.inf:
             self._drain_started_at_s = self._check_at_s = now_s
-            self._engine.start_draining()
+            self._engine.closed_reason = "draining"
             self._frontend.acceptor.stop_listening()
         if loaded := self._loader.poll_model():
             self._engine.next_loaded = loaded

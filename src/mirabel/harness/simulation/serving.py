@@ -138,7 +138,7 @@ class ServingTrace:
         self._run_server(tick_s)
         self.idle_units.append(server.meter.get_idle_units(tick_s))
         self.busy_s.append(server.meter.busy_s)
-        self.backlogs.append(server.core.count_backlog(self._context.model.task_count))
+        self.backlogs.append(server.count_backlog(self._context.model.task_count))
 
     def _run_server(self, end_s: float) -> None:
         server, count = self._server, self._times_s.searchsorted(end_s)

@@ -36,6 +36,7 @@ class VirtualServer:
         self._unread: list[VirtualRequest] = []
         self._read_count = 0
         self._running: list[int] = []
+        self._pending: dict[int, VirtualRequest] = {}  # admitted, and not yet replied to
         self._duration_s, self._completion_s = 0.0, math.inf
         self._wait = self.core.plan_wait(0.0, math.inf)
         self._now_s = 0.0
@@ -67,25 +68,43 @@ class VirtualServer:
                     request, task_indices, row_count, arrival_s, arrival_s + timeout_s, now_s
                 ):
                     self.refused.append(([request], now_s))
+                else:
+                    self._pending[request] = unread[index]
                 index += 1
             self._run_device(now_s, math.inf)
             self._wait = core.plan_wait(now_s, self._completion_s)
         self._unread, self._read_count = unread[index:-1], first_request + index
 
+    def count_backlog(self, task_count: int) -> list[int]:
+        """Return the rows per task that are admitted and not yet finished."""
+        counts = [0] * task_count
+        for _, task_indices, row_count, _ in self._pending.values():
+            for index in task_indices:
+                counts[index] += row_count
+        return counts
+
+    def _record_replies(
+        self, replies: list[tuple[list[int], float]], requests: list[int], now_s: float
+    ) -> None:
+        replies.append((requests, now_s))
+        for request in requests:
+            del self._pending[request]
+
     def _run_device(self, now_s: float, until_s: float) -> None:
         """Answer the batches that end by `now_s`, and start those that are due by `until_s`."""
         while True:
             if self._completion_s <= now_s:
-                self.answered.append((self._running, now_s))
+                self._record_replies(self.answered, self._running, now_s)
                 self._completion_s = math.inf
                 self.core.finish_batch(self._duration_s, now_s)
-            if not (batch := self.core.start_batch(now_s, until_s)):
+            batch = self.core.start_batch(now_s, until_s)
+            if self.core.expired:
+                self._record_replies(self.expired, self.core.expired, now_s)
+                self.core.expired = []
+            if batch is None:
                 return
-            if batch.expired:
-                self.expired.append((batch.expired, now_s))
+            self._running = [entry.request for entry in batch.entries]
             if batch.is_mixed:
-                self.mixed += batch.requests
-            if batch.row_count:
-                self._running = batch.requests
-                self._completion_s = self.meter.start_batch(batch.row_count, batch.start_s)
-                self._duration_s = self._completion_s - batch.start_s
+                self.mixed += self._running
+            self._completion_s = self.meter.start_batch(batch.row_count, batch.start_s)
+            self._duration_s = self._completion_s - batch.start_s
