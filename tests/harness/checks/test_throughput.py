@@ -34,6 +34,23 @@ def test_box_keeps_most_of_its_peak_and_recovers_in_time(tmp_path, phases, fault
     assert count_violations(tmp_path, phases, fault) == expected
 
 
+@pytest.mark.parametrize(
+    ("fault", "expected"),
+    [
+        ({"kind": "offline", "box_indices": (1,)}, {"collapse": 1, "slow_recovery": 1}),
+        ({"kind": "offline"}, {}),
+        ({"kind": "partition", "box_indices": (), "target": "coordinator"}, {}),
+    ],
+)
+def test_restarted_box_may_refuse_only_until_it_can_reach_a_coordinator(tmp_path, fault, expected):
+    history = HistoryBuilder(tmp_path, has_dedicated_devices=True)
+    history.add_requests(np.arange(0, 5, 0.05))
+    history.add_requests(np.arange(5, 30, 0.05), status=503)
+    history.add_injection("crash", 4, 5)
+    history.add_injection(time_s=6, end_s=20, **fault)
+    assert history.count_violations("P1") == expected
+
+
 def test_requests_for_all_tasks_do_not_raise_the_peak_of_one_task(tmp_path):
     assert count_violations(tmp_path, [(170, 0), (170, 200)], task_indices=(0, 1)) == {}
 

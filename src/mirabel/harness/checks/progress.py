@@ -8,7 +8,7 @@ from mirabel.harness.history.events import EventLog, Injection, ReplicaObservati
 from mirabel.harness.history.run import RunInfo
 
 RESUME_TIMEOUT_S = 15.0
-_BLOCKING_KINDS = ("crash", "pause", "partition", "disk_hang")
+BLOCKING_KINDS = ("crash", "pause", "partition", "disk_hang")
 
 
 def measure_resume_delays(events: EventLog) -> Iterator[tuple[float, float]]:
@@ -19,7 +19,7 @@ def measure_resume_delays(events: EventLog) -> Iterator[tuple[float, float]]:
     faults = [
         event
         for event in events.get_events(Injection)
-        if event.target == "coordinator" and event.kind in _BLOCKING_KINDS
+        if event.target == "coordinator" and event.kind in BLOCKING_KINDS
     ]
     polls = events.get_events(ReplicaObservation)
     states = [(poll, poll.status.fleet) for poll in polls if poll.status and poll.status.fleet]

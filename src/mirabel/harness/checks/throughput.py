@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from mirabel.harness.checks.exemptions import CAUSES
 from mirabel.harness.checks.findings import Case
+from mirabel.harness.checks.progress import BLOCKING_KINDS, RESUME_TIMEOUT_S
 from mirabel.harness.history.events import Injection
 from mirabel.harness.history.requests import Outcome
 from mirabel.harness.history.run import RunInfo
@@ -37,6 +38,7 @@ def check_throughput(
                 # The second in which it crashed may hold answers from before the crash.
                 end_s = max(end_s, int(fault.time_s) + 1)
                 end_s += np.append(served[int(end_s) :].any(axis=1), True).argmax()
+                end_s = min(end_s, _compute_boot_deadline(injections, box_index, fault.end_s))
             is_disturbed[select_seconds_touching(fault.time_s, end_s + RECOVERY_S)] = True
         # A surge that begins or ends in a window exceeds the capacity for only a part of it.
         rates = sliding_window_view(np.pad(offered.sum(axis=1), 1, "edge"), _WINDOW_S + 2)
@@ -59,6 +61,21 @@ def check_throughput(
                     f"{box_id} at {second} s: {served_rates[second]:.0f} answers/s on time of "
                     f"{offered_rates[second]:.0f} offered, with a peak of {served_rates.max():.0f}",
                 )
+
+
+def _compute_boot_deadline(
+    injections: Sequence[Injection], box_index: int, restart_s: float
+) -> float:
+    """Return when a restarted box has been able to reach the coordinators for long enough."""
+    deadline_s = restart_s + RESUME_TIMEOUT_S
+    for item in sorted(injections, key=lambda item: item.time_s):
+        blocks_fleet = item.target == "coordinator" and item.kind in BLOCKING_KINDS
+        blocks_box = (
+            item.kind in (*CAUSES, "offline", "slow_link") and box_index in item.box_indices
+        )
+        if (blocks_fleet or blocks_box) and item.time_s < deadline_s:
+            deadline_s = max(deadline_s, item.end_s + RESUME_TIMEOUT_S)
+    return deadline_s
 
 
 def _sum_windows(values: NDArray[np.generic]) -> NDArray[np.int64]:
