@@ -1,12 +1,29 @@
-"""Memory locks of a real server."""
+"""Thread priorities and memory locks."""
 
+import os
 import re
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
 import pytest
 
+from mirabel.box.serving.background import BackgroundWorker
+from mirabel.box.serving.priority import SERVER_REAL_TIME_PRIORITY, raise_priority
 from tests.support.serving import run_server_process
+
+
+def test_niced_worker_has_a_lower_priority_under_either_scheduling_policy():
+    def get_priority():
+        return os.sched_getparam(0).sched_priority or -os.nice(0)
+
+    def compare_priorities():
+        raise_priority(0, SERVER_REAL_TIME_PRIORITY)
+        worker = BackgroundWorker(os.eventfd(0), niceness=1)
+        return get_priority() - worker.submit(get_priority).result()
+
+    with ThreadPoolExecutor(1) as executor:
+        assert executor.submit(compare_priorities).result() == 1
 
 
 def test_library_code_is_resident_before_the_first_request(tmp_path):

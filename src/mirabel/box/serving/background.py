@@ -8,6 +8,8 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
+from mirabel.box.serving.priority import lower_priority
+
 T = TypeVar("T")
 
 
@@ -17,7 +19,7 @@ class BackgroundWorker:
     def __init__(self, wake_descriptor: int, niceness: int = 0) -> None:
         """`niceness` is added to that of the calling thread."""
         self._wake_descriptor = wake_descriptor
-        self._executor = ThreadPoolExecutor(1, initializer=os.nice, initargs=(niceness,))
+        self._executor = ThreadPoolExecutor(1, initializer=lower_priority, initargs=(niceness,))
 
     def submit(self, function: Callable[[], T]) -> Future[T]:
         future = self._executor.submit(function)

@@ -32,6 +32,13 @@ def raise_priority(niceness: int, real_time_priority: int | None) -> None:
             os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(real_time_priority))
 
 
+def lower_priority(niceness: int) -> None:
+    """Add to the calling thread's niceness. A real-time thread ignores that, and loses a level."""
+    os.nice(niceness)
+    if niceness and os.sched_getscheduler(0) == os.SCHED_RR:
+        os.sched_setparam(0, os.sched_param(SERVER_REAL_TIME_PRIORITY - 1))
+
+
 def compute_crowded_wait() -> float:
     """Return the mean run-queue time per wake-up at which the cores are nearly full.
 
