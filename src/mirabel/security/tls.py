@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 from mirabel.common.errors import InputError
 
 # Replicas offer this ALPN name, which the server never selects. It moves their handshakes ahead of
-# the boxes' and grants nothing else.
+# the boxes' and enlarges their buffers, and grants no access.
 REPLICA_PROTOCOL_NAME = "mirabel-replica"
 
 

@@ -32,8 +32,9 @@ CLIENT_HELLO_BYTES_MAX = 16 << 10
 # and at the sender.
 UNCONSUMED_BYTES = 1 << 10
 # Each TLS connection keeps two buffers of this size; the default would take 3 GB for 6,000 boxes.
-# Keep it under 240 kB: aiofastnet 1.2 can stall if a pause leaves input in its buffer.
 TLS_BUFFER_BYTES = 33 << 10
+# Keep it under 240 kB: aiofastnet 1.2 can stall if a pause leaves input in its buffer.
+REPLICA_TLS_BUFFER_BYTES = 192 << 10
 # Without this limit the kernel keeps a copy of the model for each download in progress.
 KERNEL_UNSENT_BYTES_MAX = 256 << 10
 TCP_NOTSENT_LOWAT = 25  # from linux/tcp.h; conda-forge's `socket` module lacks the constant
@@ -153,12 +154,13 @@ class _Listener:
             peer_socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES_MAX)
             tls_options: dict[str, Any] = {}
             if self._context is not None:
-                await self._wait_for_handshake_turn(peer_socket)
+                is_replica = await self._wait_for_handshake_turn(peer_socket)
+                buffer_bytes = REPLICA_TLS_BUFFER_BYTES if is_replica else TLS_BUFFER_BYTES
                 tls_options = {
                     "ssl": self._context,
                     "ssl_handshake_timeout": HANDSHAKE_TIMEOUT_S,
-                    "ssl_incoming_bio_size": TLS_BUFFER_BYTES,
-                    "ssl_outgoing_bio_size": TLS_BUFFER_BYTES,
+                    "ssl_incoming_bio_size": buffer_bytes,
+                    "ssl_outgoing_bio_size": buffer_bytes,
                 }
             stack.pop_all()  # the transport closes the socket
             transport, _ = await aiofastnet.connect_accepted_socket(
@@ -166,8 +168,11 @@ class _Listener:
             )
             self._transports.add(transport)
 
-    async def _wait_for_handshake_turn(self, peer_socket: socket.socket) -> None:
-        """Under overload replicas go first, and then the client furthest from its timeout."""
+    async def _wait_for_handshake_turn(self, peer_socket: socket.socket) -> bool:
+        """Return whether the client claims to be a replica.
+
+        Under overload those go first, and then the client that is furthest from its timeout.
+        """
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
             is_readable = asyncio.Event()
             self._loop.add_reader(peer_socket.fileno(), is_readable.set)
@@ -184,6 +189,7 @@ class _Listener:
         poller.register(peer_socket, select.POLLRDHUP)
         if poller.poll(0):
             raise ConnectionResetError("the client closed the connection before the handshake")
+        return is_replica
 
 
 def _ignore_connection_errors(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:

@@ -166,15 +166,17 @@ def abort_on_error(request: web.Request) -> Iterator[None]:
 
 async def _read_chunk(request: web.Request, remaining_bytes: int) -> bytes:
     low_water_bytes = max(1, min(COLLECTED_BYTES, remaining_bytes - UNDELIVERED_BYTES_MAX))
-    for byte_count, timeout_s in ((low_water_bytes, COLLECTION_TIMEOUT_S), (1, STALL_TIMEOUT_S)):
-        _set_socket_option(request, socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
-        try:
-            async with asyncio.timeout(timeout_s):
-                return await request.content.readany()
-        except TimeoutError:
-            pass
-        except OSError as error:  # such as a TLS error, which must not be taken for the disk's
-            raise ConnectionResetError(f"the connection was lost: {error}") from None
+    waits = ((low_water_bytes, COLLECTION_TIMEOUT_S), (1, STALL_TIMEOUT_S))
+    try:
+        if chunk := request.content.read_nowait():
+            return chunk
+        for byte_count, timeout_s in waits:
+            _set_socket_option(request, socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(timeout_s):
+                    return await request.content.readany()
+    except OSError as error:  # such as a TLS error, which must not be taken for the disk's
+        raise ConnectionResetError(f"the connection was lost: {error}") from None
     raise TimeoutError(f"the body stopped {remaining_bytes} bytes before its end")
 
 
