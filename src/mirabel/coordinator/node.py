@@ -101,9 +101,16 @@ class Node:
     async def authenticate(self, request: web.Request, *roles: Role) -> Identity:
         return await self.access.authenticate(request.headers.get(hdrs.AUTHORIZATION), *roles)
 
+    async def admit_request(
+        self, request: web.Request, *roles: Role, allows_halt: bool = False
+    ) -> Identity:
+        """Authenticate a request that only a ready replica may answer."""
+        identity = await self.authenticate(request, *roles)
+        self.check_ready(allows_halt=allows_halt)
+        return identity
+
     async def authorize_change(self, request: web.Request) -> None:
-        identity = await self.authenticate(request, "operator")
-        self.check_ready()
+        identity = await self.admit_request(request, "operator")
         await self.access.confirm(identity)
         logger.info("operator_request", extra={"operator": identity.name, "path": request.path})
 

@@ -15,8 +15,11 @@ import pytest
 import zstandard
 
 from mirabel.coordinator.api import ingest
+from mirabel.coordinator.api.peer_client import APPEND_PATH, encode_frame_header
 from mirabel.coordinator.protocol.archive import Archive
+from mirabel.coordinator.protocol.messages import Append
 from mirabel.coordinator.storage import disk
+from mirabel.coordinator.storage.segments import UploadEntry
 from mirabel.coordinator.transport import listener, transfers
 from mirabel.learning.exchange.updates import (
     InvalidUpdateError,
@@ -301,6 +304,20 @@ async def test_pipelined_uploads_in_arbitrary_pieces_are_all_stored(tmp_path, tl
             assert upload.digest.encode() in await reader.readuntil(b"}")
         writer.close()
         assert len((await replica.decide_round(1)).updates) == len(uploads)
+
+
+async def test_a_peer_may_forward_several_uploads_in_one_frame(replica):
+    uploads = [replica.create_upload(f"box-{index}", seed=index) for index in range(3)]
+    appends = [
+        Append(UploadEntry(1, item.box_id, item.digest, len(item.payload), b"")) for item in uploads
+    ]
+    frame = encode_frame_header(appends) + b"".join(item.payload for item in uploads)
+    for body, expected in [(frame[:-4] + bytes(4), (400, "unknown")), (frame, (200, "stored"))]:
+        status, _ = await replica.send_request("POST", APPEND_PATH, "peer", "replica", data=body)
+        for upload in uploads:
+            stored = await replica.create_client(upload.box_id).read_upload_status(upload)
+            assert (status, stored.state) == expected
+    await wait_until_async(lambda: not any((replica.config.data_dir / "spool").iterdir()))
 
 
 async def test_connections_beyond_the_limit_are_closed_at_once(tmp_path, monkeypatch):

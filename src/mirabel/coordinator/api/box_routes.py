@@ -97,8 +97,7 @@ class BoxRoutes:
         return web.Response(body=msgspec.msgpack.encode(directive))
 
     async def _get_current_model(self, request: web.Request) -> web.Response:
-        identity = await self._node.authenticate(request, "box", "operator")
-        self._node.check_ready()
+        identity = await self._node.admit_request(request, "box", "operator")
         head, _ = await self._replica.head_store.read_existing_head()
         return create_json_reply(await self._create_pointer(head.current, identity))
 

@@ -47,8 +47,7 @@ class InventoryRoutes:
         return web.Response(status=204)
 
     async def _get_boxes(self, request: web.Request) -> web.Response:
-        await self._node.authenticate(request, "operator")
-        self._node.check_ready()
+        await self._node.admit_request(request, "operator")
         query, monitor, registry = request.query, self._monitor, self._node.registry
         tags = _parse_tags(request).items()
         states = {parse_parameter("state", text, BoxState) for text in query.getall("state", [])}

@@ -3,6 +3,8 @@
 GET  /v1/backup                               BackupIndex
 GET  /v1/backup/{round}/{digest}/{kind}       one blob of its catalog
 POST /v1/replica/operator-credential          the operator's new credential, as text
+
+A halted replica answers them, since the fleet continues from its own backup.
 """
 
 import logging
@@ -16,7 +18,7 @@ from mirabel.coordinator.api.replies import create_json_reply, parse_preconditio
 from mirabel.coordinator.backup import BackupIndex
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.storage.blobs import BlobKey
-from mirabel.security.credentials import OPERATOR_NAME, Identity, Role
+from mirabel.security.credentials import OPERATOR_NAME
 
 logger = logging.getLogger(__name__)
 
@@ -35,7 +37,9 @@ class MaintenanceRoutes:
 
     async def _get_index(self, request: web.Request) -> web.Response:
         node = self._node
-        await node.access.confirm(await self._authenticate(request, "operator"))
+        await node.access.confirm(
+            await self._node.admit_request(request, "operator", allows_halt=True)
+        )
         head, _ = await node.replica.head_store.read_existing_head()
         entries = await node.membership.store.read_prefix(GENERATIONS_PREFIX)
         await node.registry.refresh_cache()
@@ -51,25 +55,20 @@ class MaintenanceRoutes:
         return create_json_reply(index)
 
     async def _get_blob(self, request: web.Request) -> web.StreamResponse:
-        await self._authenticate(request, "operator")
+        await self._node.admit_request(request, "operator", allows_halt=True)
         fields = [request.match_info[name] for name in ("round", "digest", "kind")]
         key = msgspec.convert(fields, BlobKey, strict=False)
         content = await self._node.replica.archive.read_uncached_blob(key)
         return await self._node.frontend.transfers.send_content(request, key.digest, content)
 
     async def _get_operator_revision(self, request: web.Request) -> web.Response:
-        await self._authenticate(request, "replica")
+        await self._node.admit_request(request, "replica", allows_halt=True)
         return create_json_reply(await self._node.access.read_revision(OPERATOR_NAME, "operator"))
 
     async def _post_operator_credential(self, request: web.Request) -> web.Response:
         """This takes a replica's credential, so that a lost reply cannot lock the operator out."""
-        await self._authenticate(request, "replica")
+        await self._node.admit_request(request, "replica", allows_halt=True)
         precondition = parse_precondition(request)
         credential = await self._node.access.enroll(OPERATOR_NAME, "operator", precondition)
         logger.warning("operator_credential_replaced")
         return web.Response(text=credential)
-
-    async def _authenticate(self, request: web.Request, role: Role) -> Identity:
-        identity = await self._node.authenticate(request, role)
-        self._node.check_ready(allows_halt=True)  # a halted fleet continues from its own backup
-        return identity

@@ -58,6 +58,7 @@ class Frontend:
 
     def __init__(self, config: CoordinatorConfig) -> None:
         self._config = config
+        self._worker_count = choose_worker_count(config)
         self.transfers = Transfers(
             create_replica_context(config.tls.ca_file) if config.tls else None
         )
@@ -68,10 +69,9 @@ class Frontend:
     async def serve(self, application: web.Application) -> AsyncIterator[None]:
         config, tls = self._config, self._config.tls
         context = create_server_context(tls.certificate_file, tls.key_file) if tls else None
-        worker_count = choose_worker_count(config)
         # Without SO_REUSEPORT this fails if another replica has the port.
         with open_sockets(config.host, config.port) as sockets:
-            if not worker_count:
+            if not self._worker_count:
                 async with serve_sockets(application, sockets, context):
                     yield
                 return
@@ -89,7 +89,7 @@ class Frontend:
             # These outlive a worker, so its new connections wait for its successor.
             socket_groups = [
                 stack.enter_context(open_sockets(config.host, config.port, reuse_port=True))
-                for _ in range(worker_count)
+                for _ in range(self._worker_count)
             ]
             tasks = await stack.enter_async_context(asyncio.TaskGroup())
             for index, sockets in enumerate(socket_groups):
@@ -149,6 +149,7 @@ class Frontend:
         tls_files = (tls.ca_file, tls.certificate_file, tls.key_file) if tls else ()
         settings = worker.WorkerSettings(
             index=index,
+            worker_count=self._worker_count,
             replica_id=self._config.id,
             log_level=self._config.log_level,
             replica_address=address,

@@ -84,9 +84,15 @@ async def run_application(
 
 @contextlib.asynccontextmanager
 async def serve_sockets(
-    application: web.Application, sockets: Sequence[socket.socket], context: ssl.SSLContext | None
+    application: web.Application,
+    sockets: Sequence[socket.socket],
+    context: ssl.SSLContext | None,
+    process_count: int = 1,
 ) -> AsyncIterator[None]:
-    listener = _Listener(context)
+    """Each of `process_count` processes on the port takes an equal share of the connections."""
+    # Connections beyond the limit are closed at once, so that the stores can still open files.
+    descriptor_count, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    listener = _Listener(context, min(CONNECTIONS_MAX, descriptor_count * 7 // 8) // process_count)
     asyncio.get_running_loop().set_exception_handler(_ignore_connection_errors)
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(listener.abort_connections)
@@ -101,12 +107,10 @@ async def serve_sockets(
 
 
 class _Listener:
-    def __init__(self, context: ssl.SSLContext | None) -> None:
+    def __init__(self, context: ssl.SSLContext | None, count_max: int) -> None:
         self._loop = asyncio.get_running_loop()
         self._context = context
-        # Connections beyond the limit are closed at once, so that the process can still open files.
-        descriptor_count, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
-        self._count_max = min(CONNECTIONS_MAX, descriptor_count * 7 // 8)
+        self._count_max = count_max
         self._starts: set[asyncio.Task[None]] = set()
         self._transports = weakref.WeakSet[asyncio.Transport]()
         self._handshake_turns = TurnQueue(1)

@@ -54,6 +54,7 @@ _CONNECTION_HEADERS = (hdrs.CONNECTION, hdrs.TRANSFER_ENCODING, hdrs.EXPECT, hdr
 
 class WorkerSettings(Message, frozen=True, kw_only=True):
     index: int
+    worker_count: int
     replica_id: str
     log_level: str
     replica_address: str  # of a Unix socket
@@ -215,7 +216,9 @@ async def _serve_until_replica_exits(settings: WorkerSettings) -> None:
         stack.push_async_callback(transfers.close)
         session = await stack.enter_async_context(create_session(connector))
         worker = Worker(settings.index, session, transfers)
-        async with serve_sockets(worker.create_application(), sockets, server_context):
+        async with serve_sockets(
+            worker.create_application(), sockets, server_context, settings.worker_count
+        ):
             await channel.serve_calls(worker)
 
 
