@@ -113,7 +113,7 @@ def print_intervals(directory, counts, events, interval_s):
 
 
 def print_late_requests(directory, late, offered_count):
-    durations_ms = 1000 * np.diff(read_stalls(directory))
+    durations_ms = 1000 * np.diff(read_stalls(directory)[:, 1:])
     print(
         f"late: {len(late)} of {offered_count} ({len(late) / offered_count:.4%}); "
         f"stalls over 20 ms: {(durations_ms > 20).sum()}, the longest "

@@ -16,7 +16,7 @@ from mirabel.box.serving.priority import raise_priority
 from mirabel.common.processes import fork_process
 from mirabel.harness.clock import RunClock
 
-DEADLINE_MS = 150
+DEADLINE_MS, MARGIN_MS = 150, 20
 MONITOR_PRIORITY = 50
 MONITOR_INTERVAL_S = 0.005
 
@@ -30,7 +30,7 @@ def record_stalls(core, path, clock):
             due_s = clock.get_time_s() + MONITOR_INTERVAL_S
             time.sleep(MONITOR_INTERVAL_S)
             if (end_s := clock.get_time_s()) - due_s > MONITOR_INTERVAL_S / 2:
-                print(due_s, end_s, file=file)
+                print(core, due_s, end_s, file=file)
 
 
 def play_run(command, directory, tasks=()):
@@ -56,21 +56,22 @@ def play_run(command, directory, tasks=()):
 
 
 def read_stalls(directory):
-    """Return the start and end of each stall, in seconds."""
-    return np.array((directory / "stalls").read_text().split(), float).reshape(-1, 2)
+    """Return the core of each stall, and its start and end in seconds."""
+    return np.array((directory / "stalls").read_text().split(), float).reshape(-1, 3)
 
 
 def count_causes(directory, late):
-    """Count `late` by the first of two delays that is at least as long as the excess latency."""
-    starts_ms = late["scheduled_us"] // 1000
+    """Count `late` by cause. One core's stalls must cover both the excess and the least margin."""
+    starts_ms, stalls = late["scheduled_us"] // 1000, read_stalls(directory)
     ends_ms = starts_ms + late["latency_us"] // 1000
-    is_stalled = np.zeros(ends_ms.max(initial=0) + 1, bool)  # by millisecond, on any core
-    for start_ms, end_ms in (1000 * read_stalls(directory)).astype(int).clip(0):
-        is_stalled[start_ms:end_ms] = True
-    stalled_ms = np.cumsum(is_stalled)
-    excess_ms = late["latency_us"] / 1000 - DEADLINE_MS
-    is_in_stall = stalled_ms[ends_ms] - stalled_ms[starts_ms] > np.maximum(excess_ms, 0)
-    is_lagged = (late["send_lag_us"] / 1000 >= excess_ms) & (late["status"] != 504)
+    excess_ms, is_in_stall = late["latency_us"] / 1000 - DEADLINE_MS, np.zeros(len(late), bool)
+    for core in np.unique(stalls[:, 0]):
+        is_stalled = np.zeros(ends_ms.max(initial=0) + 1, bool)  # by millisecond
+        for start_ms, end_ms in (1000 * stalls[stalls[:, 0] == core, 1:]).astype(int).clip(0):
+            is_stalled[start_ms:end_ms] = True
+        totals_ms = np.cumsum(is_stalled)
+        is_in_stall |= totals_ms[ends_ms] - totals_ms[starts_ms] >= np.maximum(excess_ms, MARGIN_MS)
+    is_lagged = (late["send_lag_us"] / 1000 >= excess_ms.clip(MARGIN_MS)) & (late["status"] != 504)
     return {
         "late in a stall of a core": int(is_in_stall.sum()),
         "late by the generator's lag": int((is_lagged & ~is_in_stall).sum()),
