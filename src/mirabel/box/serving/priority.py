@@ -5,6 +5,8 @@ import ctypes
 import math
 import mmap
 import os
+import platform
+import struct
 from pathlib import Path
 
 import numpy as np
@@ -13,6 +15,9 @@ SERVER_REAL_TIME_PRIORITY = 2
 
 # Larger mappings are numerical kernels, mostly for other CPUs. Calibration runs the ones in use.
 _PRELOADED_BYTES_MAX = 16 << 20
+_SCHED_SETATTR_NUMBERS = {"x86_64": 314, "aarch64": 274}  # glibc has no wrapper before 2.41
+_SCHED_ATTR = struct.Struct("IIQiIQQQ")
+_TIME_SLICE_NS = 100_000
 _CROWDED_WAIT_S = 0.002
 _MCL_CURRENT = 1
 _MCL_ONFAULT = 4
@@ -37,6 +42,16 @@ def lower_priority(niceness: int) -> None:
     os.nice(niceness)
     if niceness and os.sched_getscheduler(0) == os.SCHED_RR:
         os.sched_setparam(0, os.sched_param(SERVER_REAL_TIME_PRIORITY - 1))
+
+
+def shorten_time_slice() -> None:
+    """From Linux 6.12 on, a thread with a short slice preempts others when it wakes up.
+
+    That needs no privilege, and leaves the thread's share of the CPU as it is.
+    """
+    if number := _SCHED_SETATTR_NUMBERS.get(platform.machine()):
+        attributes = (os.SCHED_OTHER, 0, os.nice(0), 0, _TIME_SLICE_NS, 0, 0)
+        _libc.syscall(number, 0, _SCHED_ATTR.pack(_SCHED_ATTR.size, *attributes), 0)
 
 
 def compute_crowded_wait() -> float:

@@ -27,6 +27,7 @@ from mirabel.box.serving.priority import (
     compute_crowded_wait,
     lock_mapped_memory,
     raise_priority,
+    shorten_time_slice,
 )
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.shared_state import SharedState
@@ -96,6 +97,8 @@ def run_server(
     raise_open_file_limit()
     serving = get_policy(config.fleet.policy, config.fleet.policy_overrides).serving
     is_shared, is_metered = serving.target_latency_ms is not None, config.device.kind == "metered"
+    if is_metered and not is_shared:  # other servers would only use up their share of the CPU
+        shorten_time_slice()
     # The native device of a bus can fill a core, and at real-time priority would starve the agent.
     raise_priority(_NICENESS, SERVER_REAL_TIME_PRIORITY if is_shared or is_metered else None)
     server = _Server(config, serving, model, shared_state, hooks, listener)
