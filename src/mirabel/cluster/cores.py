@@ -5,6 +5,9 @@ from typing import NamedTuple
 
 from mirabel.common.errors import InputError
 
+DENSE_BOXES_PER_CORE = 10
+_CORES_PER_RESERVED_CORE = 10
+
 
 class CoreAssignment(NamedTuple):
     shared_cores: list[int]  # for the coordinators and the load generator
@@ -17,12 +20,16 @@ def assign_cores(
     """Give each box `cores_per_box` of `cores` to itself. With 0, all nodes share all cores.
 
     None selects the largest count that leaves the other processes as many cores as a box has.
+    The boxes of a dense fleet leave a tenth of the cores to the coordinators, which the servers'
+    real-time threads would otherwise starve during a flood of uploads.
     """
     ordered_cores = sorted(cores)
     if cores_per_box is None:
         cores_per_box = len(cores) // (box_count + 1)
     if not cores_per_box:
-        return CoreAssignment(ordered_cores, [ordered_cores] * box_count)
+        is_dense = box_count > DENSE_BOXES_PER_CORE * len(cores)
+        reserved_count = len(cores) // _CORES_PER_RESERVED_CORE if is_dense else 0
+        return CoreAssignment(ordered_cores, [ordered_cores[reserved_count:]] * box_count)
     shared_count = len(cores) - box_count * cores_per_box
     if shared_count < 1:
         raise InputError(

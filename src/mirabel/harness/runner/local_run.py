@@ -138,7 +138,8 @@ def _record_run(
     shard_count = count_shards(workload, range(scenario.box_count))
     run = playback.describe_run(workload, options.policy, shard_count)
     cores = assign_cores(os.sched_getaffinity(0), scenario.box_count, options.cores_per_box)
-    is_dedicated = cores.box_cores[0] != cores.shared_cores
+    is_dedicated = cores.box_cores[0][0] not in cores.shared_cores
+    shard_cores = cores.shared_cores if is_dedicated else cores.box_cores[0]
     if options.device == "metered":
         is_dedicated = not policy[1].get(TARGET_LATENCY_KEY)
     run = msgspec.structs.replace(run, device=options.device, has_dedicated_devices=is_dedicated)
@@ -168,6 +169,8 @@ def _record_run(
             )
             box_urls = {index: box.url for index, box in enumerate(nodes.boxes)}
             start_shards(shards, workload, box_urls, shard_count)
+            for pid in shards.list_pids():  # they are real-time threads too
+                os.sched_setaffinity(pid, shard_cores)
             playback.run_until_complete(
                 _play_scenario(workload, cluster, partitions, shards, proxies, options, console)
             )

@@ -10,6 +10,7 @@ import psutil
 
 from mirabel.box.config import DeviceSettings
 from mirabel.box.serving.settings import ServerSettings
+from mirabel.cluster.cores import DENSE_BOXES_PER_CORE
 from mirabel.cluster.local import plan_local_coordinator
 from mirabel.cluster.plan import BoxPlan, CoordinatorPlan, FleetPlan
 from mirabel.cluster.ports import PortReservation
@@ -26,7 +27,6 @@ from mirabel.wire.fleet import FleetSettings
 
 TARGET_LATENCY_KEY = "serving.target_latency_ms"
 DENSE_TARGET_LATENCY_MS = 90.0
-_DENSE_BOXES_PER_CORE = 10
 _BOX_MEMORY_BYTES_MIN = 25 << 20
 _BOXES_PER_PROXY = 250
 # Boxes keep requests for as long as labels take, and the size limit does not cut that short.
@@ -41,7 +41,7 @@ def count_boxes_in_memory() -> int:
 def resolve_policy(text: str, box_count: int) -> tuple[str, dict[str, object]]:
     """Return the name and overrides in `text`. A dense fleet batches on quiet boxes too."""
     name, overrides = split_deployable_policy(text)
-    if box_count > _DENSE_BOXES_PER_CORE * len(os.sched_getaffinity(0)):
+    if box_count > DENSE_BOXES_PER_CORE * len(os.sched_getaffinity(0)):
         overrides = {TARGET_LATENCY_KEY: DENSE_TARGET_LATENCY_MS} | overrides
     return name, overrides
 
