@@ -80,6 +80,7 @@ class ServingCore(Generic[R]):
         self._running: Batch[R] | None = None
         # How far greedy batching could be ahead. Refusals count as extra until it is used up.
         self._lead_s = 0.0
+        self._early_s = 0.0  # with a target: how long before its deadline a batch should end
         self._utilization = 0.0  # by the offered work, without the overhead of batches
         self._is_overloaded = self._needs_probe = self._is_shedding = False
         self._overlapped_at_s = self._updated_at_s = -math.inf
@@ -109,7 +110,8 @@ class ServingCore(Generic[R]):
         host, latency, arrivals, plan = self.host, self.latency, self._arrivals, self._plan
         if now_s - self._read_at_s > host.stall_min_s:
             self._record_stall(max(arrival_s, self._read_at_s), now_s)
-        time_s = max(arrival_s, self._offered_at_s) if self.is_replaying else now_s
+        if (time_s := arrival_s if self.is_replaying else now_s) < self._offered_at_s:
+            time_s = self._offered_at_s
         self._offered_at_s = time_s
         arrivals.offered_row_count += row_count
         arrivals.offered_decode_s += decode_s
@@ -117,8 +119,8 @@ class ServingCore(Generic[R]):
         if timeout_s < self._timeout_min_s:
             self._timeout_min_s = timeout_s
         margin_s = host.compute_margin(deadline_s, now_s, self.is_replaying)
-        if self._target_s:
-            margin_s = max(margin_s, arrivals.estimate_client_delay(arrival_s))
+        if self._target_s and (delay_s := arrivals.estimate_client_delay(arrival_s)) > margin_s:
+            margin_s = delay_s
         # A short timeout cannot afford the whole margin, but meets the same stalls.
         margin_factor = math.sqrt(timeout_s / self._deadline_s)
         due_s = deadline_s - margin_factor * margin_s
@@ -270,9 +272,7 @@ class ServingCore(Generic[R]):
             return earliest_s
         finish_s = first.due_s - _HEADROOM_FRACTION * self._deadline_s
         if self._target_s:
-            pause_s = self._arrivals.get_hidden_pause() + self.host.guard_s
-            early_s = max(self._deadline_s - self._target_s, pause_s)
-            finish_s = min(finish_s, first.entries[0].deadline_s - early_s)
+            finish_s = min(finish_s, first.entries[0].deadline_s - self._early_s)
         latest_s = finish_s - latency.predict_duration(first.row_count, first.decode_s)
         if self.is_replaying:  # each arrival is seen in time, so only the next one needs room
             return max(earliest_s, latest_s - latency.row_s)
@@ -306,6 +306,7 @@ class ServingCore(Generic[R]):
         self.host.update_margin(latency.predict_duration(1), now_s)
         self._utilization = latency.predict_work(arrivals.rows_per_s, arrivals.decode_fraction)
         self._is_overloaded = self._utilization > _OVERLOAD_UTILIZATION
+        self._early_s = max(self._deadline_s - self._target_s, arrivals.get_hidden_pause())
         self._timeout_min_s += _TIMEOUT_GAIN * (self._deadline_s - self._timeout_min_s)
         # A client that waits for each reply never overlaps requests, and gains nothing by a delay.
         is_busy = (

@@ -67,11 +67,12 @@ class HostModel:
 
     def record_lateness(self, lateness_s: float, now_s: float) -> float:
         """Return the recent mean run-queue time of a timer, as a multiple of `crowded_wait_s`."""
-        if lateness_s > self.crowded_wait_s:  # shedding cannot shorten a stop
-            lateness_s = min(lateness_s, self._read_queue_wait())
-        sample = min(max(0.0, lateness_s) / self.crowded_wait_s, _CROWDING_MAX)
+        sample = 0.0
+        if lateness_s > self.crowded_wait_s:  # only the part in the run queue is due to the load
+            sample = min(lateness_s, self._read_queue_wait()) / self.crowded_wait_s
         elapsed_s, self._woken_at_s = min(now_s - self._woken_at_s, self._deadline_s / 2), now_s
-        self._crowding += elapsed_s / _CROWDING_TIME_CONSTANT_S * (sample - self._crowding)
+        gain = elapsed_s / _CROWDING_TIME_CONSTANT_S
+        self._crowding += gain * (min(sample, _CROWDING_MAX) - self._crowding)
         return self._crowding
 
     def update_margin(self, row_duration_s: float, now_s: float) -> None:
