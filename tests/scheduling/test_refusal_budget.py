@@ -64,7 +64,9 @@ def test_overloaded_box_that_gains_nothing_by_waiting_reserves_the_allowance(fra
     # As on a CPU with a large model, rows cost much more than a batch's overhead.
     options = {"costs": ComputeCosts(batch_overhead_units=0.1), "on_tick": set_drift}
     arrivals = draw_arrivals((700,), 60)
-    outcomes = simulate_box(*arrivals, learning_refusal_fraction=fraction, **options)
+    outcomes = simulate_box(
+        *arrivals, learning_refusal_fraction=fraction, is_replaying=False, **options
+    )
     assert outcomes.leftover_units_per_s == pytest.approx(700 * fraction, rel=0.25, abs=0.1)
     assert len(outcomes.list_late_arrivals()) == 0
 
@@ -111,9 +113,11 @@ def test_box_that_refuses_only_in_bursts_reserves_nothing():
     assert drifting.get_refused_fraction() == pytest.approx(steady.get_refused_fraction(), abs=1e-3)
 
 
-def test_waiting_batch_starts_when_the_expected_arrivals_have_filled_it():
+@pytest.mark.parametrize("is_replaying", [False, True])
+def test_waiting_batch_starts_when_the_expected_arrivals_have_filled_it(is_replaying):
     costs = ComputeCosts(batch_overhead_units=0.3)
-    outcomes = simulate_box(*draw_arrivals((200,), 10), on_tick=set_drift, costs=costs)
+    options = {"on_tick": set_drift, "costs": costs, "is_replaying": is_replaying}
+    outcomes = simulate_box(*draw_arrivals((200,), 10), **options)
     assert np.nanmedian(outcomes.latencies_s) < 0.04
 
 

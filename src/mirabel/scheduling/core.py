@@ -76,7 +76,7 @@ class ServingCore(Generic[R]):
         self._deadline_s = self._timeout_min_s = deadline_s
         self._has_overhead = latency.calibrated_overhead_s >= max(OVERHEAD_MIN_S, latency.row_s)
 
-        self._plan = Plan[R](latency, settings.batch_rows_max)
+        self._plan = Plan[R](latency, settings.batch_rows_max, deadline_s)
         self._running: Batch[R] | None = None
         # How far greedy batching could be ahead. Refusals count as extra until it is used up.
         self._lead_s = 0.0
@@ -262,20 +262,22 @@ class ServingCore(Generic[R]):
             self.host.update_margin(self.latency.predict_duration(1), now_s)
 
     def _get_start_time(self, now_s: float) -> float:
-        """Return when to start the first batch, which the expected arrivals will enlarge."""
-        plan, latency = self._plan.batches, self.latency
-        earliest_s = max(self._free_at_s, self._offered_at_s) if self.is_replaying else now_s
+        """Return when to start the first batch. A replay asks for each request, so avoid calls."""
+        plan, earliest_s = self._plan.batches, now_s
+        if self.is_replaying and (earliest_s := self._offered_at_s) < self._free_at_s:
+            earliest_s = self._free_at_s
         if not plan:
             return earliest_s if self._needs_probe else math.inf
         first, room_s = plan[0], self._plan.compute_room(plan[0], 1)
         if not self.is_lazy or self.host.is_stopping or len(plan) > 1 or room_s <= 0:
             return earliest_s
-        finish_s = first.due_s - _HEADROOM_FRACTION * self._deadline_s
-        if self._target_s:
-            finish_s = min(finish_s, first.entries[0].deadline_s - self._early_s)
-        latest_s = finish_s - latency.predict_duration(first.row_count, first.decode_s)
-        if self.is_replaying:  # each arrival is seen in time, so only the next one needs room
-            return max(earliest_s, latest_s - latency.row_s)
+        latest_s = first.due_s - _HEADROOM_FRACTION * self._deadline_s
+        if self._target_s and first.entries[0].deadline_s - self._early_s < latest_s:
+            latest_s = first.entries[0].deadline_s - self._early_s
+        # A replay sees each arrival in time, and so needs room only for the next one.
+        latest_s -= self.latency.predict_duration(first.row_count + 1, first.decode_s)
+        if self.is_replaying:
+            return latest_s if latest_s > earliest_s else earliest_s
         wait_s = (latest_s - now_s) / (1.0 + self._utilization)
         if wait_s * self._utilization > room_s:
             wait_s = room_s / self._utilization
