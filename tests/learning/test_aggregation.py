@@ -86,12 +86,6 @@ def test_only_for_a_drift_does_a_box_count_by_the_labels_that_it_trained_on(fiel
     assert scores / scores.max() == pytest.approx(expected)
 
 
-def test_fedavg_can_weight_by_steps():
-    policy = get_policy("lazy-fedavg", {"aggregation.weighting": "steps"})
-    summaries = [create_summary(step_count=count) for count in (20, 30)]
-    assert plan_weights(*summaries, policy=policy)[0] == pytest.approx([0.4, 0.6])
-
-
 def test_a_box_is_weighted_by_its_requests_and_not_by_its_labels():
     fields = {"label_fractions": (0.02, 1.0, 0.05), "step_count": 1000}
     surging = create_summary((100, 0, 0), **fields)  # 5,000 requests with the task weight 0.6

@@ -1,3 +1,4 @@
+import copy
 from dataclasses import replace
 
 import numpy as np
@@ -67,6 +68,30 @@ def test_whitening_removes_the_dominant_directions(is_centered):
     rows = create_offset_rows(generator, 5000) - moment.mean
     eigenvalues = np.linalg.eigvals(rows.T @ moment.whiten_rows(rows)).real
     assert eigenvalues.max() < 3 * np.median(eigenvalues)
+
+
+def test_the_moment_follows_weaker_inputs_at_once():
+    generator = np.random.default_rng(0)
+    moment = InputMoment(100, True, WhiteningSettings(), OperationCounter())
+    moment.add_rows(create_offset_rows(generator, 130))
+    moment.add_rows(create_offset_rows(generator, 32) / 3)
+    assert moment.mean[1:].mean() == pytest.approx(1, abs=0.4)
+
+
+@pytest.mark.parametrize("is_transposed", [False, True])
+def test_an_update_is_lengthened_only_along_weak_inputs_and_keeps_its_mean_output(is_transposed):
+    rows = create_offset_rows(np.random.default_rng(0), 500)
+    optimizer = WhitenedOptimizer(WhiteningSettings(rank=1), counter := OperationCounter(), 0)
+    matrix = np.ones((100, 2), np.float32)
+    delta = {HEAD_WEIGHT: matrix.T if is_transposed else matrix, HEAD_BIAS: np.zeros(2, np.float32)}
+    gradient = FactoredGradient(rows, np.ones((500, 2), np.float32), HEAD_BIAS, is_transposed)
+    optimizer.apply_step(copy.deepcopy(delta), {HEAD_WEIGHT: gradient}, 0.5)
+    optimizer.finish_update(delta)
+    assert [matrix[0, 0], matrix[1:].mean()] == pytest.approx([1, 1.8], abs=0.05)
+    assert (rows @ matrix + delta[HEAD_BIAS]).mean() == pytest.approx(rows.sum(1).mean(), rel=1e-3)
+    counter.total = 0
+    optimizer.start_round()
+    assert counter.total > 3 * matrix.size
 
 
 def create_optimizer(policy_name):

@@ -43,8 +43,6 @@ def compute_score(policy: Policy, record: TrainingRecord) -> float:
     counts = np.array(record.example_counts, float)
     if policy.aggregation.weighting == "examples":
         return float(counts.sum())
-    if policy.aggregation.weighting == "steps":
-        return float(record.step_count)
     # Labels over their fraction are the requests that the box answered.
     scores = counts * record.task_weights
     if len(record.label_fractions) == len(counts):

@@ -18,9 +18,11 @@ class WhiteningSettings(Settings, frozen=True):
 
     enabled: bool = True  # false: `training.optimizer`
     rank: Annotated[int, msgspec.Meta(ge=1, le=256)] = 20
-    learning_rate: PositiveFloat = 28.0  # scales every step; one value suits all models
+    learning_rate: PositiveFloat = 34.0  # scales every step; one value suits all models
     damping: PositiveFloat = 1.5  # the top eigenvalues shrink to this multiple of the others' mean
     memory_rows: PositiveInt = 130  # the inputs' covariance covers about this many rows
+    # An update is lengthened by this fraction along a dense layer's weak input directions.
+    amplification: NonNegativeFloat = 0.8
 
 
 class ScaleSettings(Settings, frozen=True):
@@ -50,7 +52,7 @@ class TrainingSettings(Settings, frozen=True):
     # by default. See journal/scales.md.
     average_statistics: bool = False
     # The update overshoots the last iterate by this multiple of its distance from the mean iterate.
-    extrapolation: NonNegativeFloat = 1.0
+    extrapolation: NonNegativeFloat = 0.5
     step_count_max: PositiveInt = 2000  # per round
     epoch_count_max: PositiveFloat = 1.6  # samples trained on per label received
     # Further epochs for a task that has drifted on this box, if it has few labels and idle compute.
@@ -71,7 +73,7 @@ class TrainingSettings(Settings, frozen=True):
 class AggregationSettings(Settings, frozen=True):
     """How the coordinators combine the updates of a round."""
 
-    weighting: Literal["errors", "examples", "steps"] = "errors"  # the last two are FedAvg's
+    weighting: Literal["errors", "examples"] = "errors"
     server_learning_rate: PositiveFloat = 1.05
     # Averaging few updates leaves noise. With this many, the rate is halved.
     half_rate_update_count: NonNegativeFloat = 1.0

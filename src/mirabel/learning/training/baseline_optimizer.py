@@ -20,6 +20,9 @@ class BaselineOptimizer:
     def start_round(self) -> None:
         self._adam_states.clear()
 
+    def finish_update(self, delta: Weights) -> None:
+        pass
+
     def apply_step(self, weights: Weights, gradients: Gradients, error: float) -> None:
         settings = self._settings
         norm = math.sqrt(max(sum(map(_compute_squared_norm, gradients.values())), 0))

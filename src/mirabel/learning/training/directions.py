@@ -27,7 +27,7 @@ from mirabel.learning.training.whitening import TINY, InputMoment
 
 # A row's leverage is its product with its whitened self, over the residual variance: about 1.
 # Every row pulls the bias the same way, so its curvature is large and it gets far less.
-_BIAS_LEVERAGE = 0.002
+_BIAS_LEVERAGE = 0.03
 _LEVERAGE_OFFSET = 0.5
 _NOVEL_LEVERAGE_RATIO = 2.0
 _LEVERAGE_SMOOTHING = 0.2
@@ -123,6 +123,23 @@ class DenseDirection:
             bias += (inputs @ moment.mean - _BIAS_LEVERAGE * moment.residual_variance) @ outputs
         factors = (outputs, inputs) if self._is_transposed else (inputs, outputs)
         subtract_product(weights[self._name], *factors)
+
+    def amplify_update(self, delta: Weights, gain: float) -> None:
+        """Lengthen the change along the weak input directions, by `1 + gain`.
+
+        Every box fits the top directions, but only those weak ones that its own rows span. The
+        fleet's average would therefore shorten the latter.
+        """
+        matrix = delta[self._name] if self._is_transposed else delta[self._name].T
+        change = gain * self._moment.shrink_rows(matrix)
+        matrix += change
+        if self.bias_name:
+            bias = delta[self.bias_name]
+            bias -= change @ self._moment.mean
+
+    def charge_amplification(self) -> None:
+        size = self.output_count * len(self._moment.mean)
+        self._counter.add_operations((2 * self._moment.rank + 1) * size, 4 * size, 8)
 
     def _refresh_moment(self) -> None:
         self._moment.add_rows(np.concatenate(self._batches))

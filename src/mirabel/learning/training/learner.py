@@ -11,6 +11,7 @@ from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import Policy
 from mirabel.learning.policy.settings import FLOAT_BITS
+from mirabel.learning.training import recentering
 from mirabel.learning.training.gradients import Batch, BatchGradient, compute_gradients
 from mirabel.learning.training.operations import OperationCounter, compute_step_units
 from mirabel.learning.training.optimizer import create_optimizer
@@ -42,6 +43,7 @@ class _Round:
     counts: Array  # by task: examples in row 0, wrong answers in row 1
     task_weight_sums: Array
     scale_gradients: ScaleGradients | None = None  # created by the first step
+    has_measured_drift: bool = False
 
 
 class LocalLearner:
@@ -63,6 +65,7 @@ class LocalLearner:
         self._sample_credit = 0.0  # new labels earn it and steps spend it
         # An example counts toward the round of the first step after its arrival.
         self._pending_counts = np.zeros((2, model.task_count), np.int64)
+        self.new_drift_task_index: int | None = None  # whose drift the base model has not learned
 
     def add_examples(self, examples: Examples, now_s: float, *, is_counted: bool = True) -> None:
         """Without `is_counted`, the examples are trained on but add no weight to an update."""
@@ -128,7 +131,8 @@ class LocalLearner:
         batch = self._draw_batch(self._round.trajectory.weights, slots, now_s)
         if batch is None:
             return None
-        units = compute_step_units(
+        units = self._recenter_model(self._round, slots)
+        units += compute_step_units(
             self._model, costs, len(batch.inputs), self._uncharged_operations
         )
         self._uncharged_operations.total = 0.0
@@ -167,6 +171,22 @@ class LocalLearner:
         bits = update_bits if update_bits < FLOAT_BITS else None
         return encode_update(self._model, record, self._compute_delta(self._round), bits)
 
+    def _recenter_model(self, state: _Round, slots: Array) -> float:
+        """If a new drift has moved the inputs, start again for them. Return the units spent."""
+        model, task_index = self._model, self.new_drift_task_index
+        if task_index is None or state.has_measured_drift or model.anchoring is not None:
+            return 0.0
+        change = self._store.measure_change(slots, task_index)
+        state.has_measured_drift = change is not None
+        if change is None or not change.has_shift:
+            return 0.0
+        base_weights = state.trajectory.base_weights
+        with np.errstate(all="ignore"):
+            state.trajectory.restart(recentering.compute_bias_shifts(model, base_weights, change))
+        return recentering.PASS_COUNT * compute_step_units(
+            model, self._costs, 1, OperationCounter()
+        )
+
     def _draw_batch(self, weights: Weights, slots: Array, now_s: float) -> Batch | None:
         if self._model.anchoring is None:
             priorities = self._task_priorities * self._drift_priorities
@@ -204,4 +224,6 @@ class LocalLearner:
         # few bytes, and not nothing: its weight keeps a few other boxes from moving the model far.
         if self._policy.aggregation.weighting == "errors" and not state.counts[1].any():
             return np.zeros(self._model.parameter_count, np.float32)
-        return state.trajectory.compute_delta()
+        delta = state.trajectory.compute_delta()
+        self._optimizer.finish_update(self._model.view_parameters(delta))
+        return delta

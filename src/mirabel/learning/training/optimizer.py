@@ -21,6 +21,9 @@ class Optimizer(Protocol):
         `gradients` and `error` are those of a `BatchGradient`.
         """
 
+    def finish_update(self, delta: Weights) -> None:
+        """Change the round's progress in place, into the update that the fleet should average."""
+
 
 def create_optimizer(
     model: Model, settings: TrainingSettings, counter: OperationCounter, seed: int

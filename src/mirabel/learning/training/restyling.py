@@ -24,15 +24,16 @@ class Restyler:
             old_mean, old_variance = old.mean(axis=0), old.var(axis=0, ddof=1).sum()
             new_mean, new_variance = new.mean(axis=0), new.var(axis=0, ddof=1).sum()
             scale = math.sqrt(new_variance / old_variance)
-            self._scale = scale if 0 < scale < math.inf else 1.0
-            self._offsets = new_mean - self._scale * old_mean
+            self.scale = scale if 0 < scale < math.inf else 1.0
+            self._offsets = new_mean - self.scale * old_mean
+            self.old_mean, self.new_mean = old_mean, new_mean
             noise = old_variance / len(old) + new_variance / len(new)
             # If the error rose while the inputs stayed the same, the labels' meaning has changed,
             # and the old examples would teach the old meaning.
             self.has_shift = bool(np.square(new_mean - old_mean).sum() > _SHIFT_RATIO_MIN * noise)
 
     def restyle_inputs(self, inputs: Array) -> Array:
-        values: Array = inputs.astype(np.float32) * self._scale + self._offsets
+        values: Array = inputs.astype(np.float32) * self.scale + self._offsets
         if inputs.dtype == np.uint8:
             values = values.round().clip(0, 255)
         return values.astype(inputs.dtype)

@@ -27,6 +27,9 @@ class ScaleOptimizer:
         self._states.clear()
         self._step_count = 0
 
+    def finish_update(self, delta: Weights) -> None:
+        pass
+
     def apply_step(self, weights: Weights, gradients: Gradients, error: float) -> None:
         values = {name: expand_gradient(gradient) for name, gradient in gradients.items()}
         if not math.isfinite(sum(float(np.vdot(tensor, tensor)) for tensor in values.values())):

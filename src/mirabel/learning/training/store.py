@@ -5,6 +5,7 @@ import math
 
 import numpy as np
 
+from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.model import Model
@@ -64,6 +65,7 @@ class ExampleStore:
         self._use_counts = np.zeros(capacity, np.float32)
         self._times_s = np.full(capacity, -np.inf)
         self._is_outdated = np.zeros(capacity, np.bool)
+        self._is_stable = np.zeros(capacity, np.bool)  # whether the stable model answered
         self._onsets_s = np.full(model.task_count, -np.inf)  # by task: when it last drifted
         self._restylers: dict[int, Restyler] = {}  # by task, until it gets new examples
         self._magnitudes = np.zeros(capacity)  # of float inputs
@@ -121,6 +123,17 @@ class ExampleStore:
         is_kept &= ~self._is_outdated[start:]
         is_kept &= (self._times_s[start:] <= start_s) & (self._times_s[start:] > -np.inf)
         return np.concatenate([slots, start + np.flatnonzero(is_kept)])
+
+    def measure_change(self, recent_slots: Array, task_index: int) -> Restyler | None:
+        """Compare a task's inputs with the last that the stable model answered before its drift."""
+        is_task = self._task_indices == task_index
+        old = np.flatnonzero(is_task & self._is_outdated & self._is_stable)
+        old, new = old[self._times_s[old] > -np.inf], recent_slots[is_task[recent_slots]]
+        if min(len(old), len(new)) < _RESTYLING_ROW_COUNT_MIN:
+            return None
+        return self._create_restyler(
+            *(slots[(-self._times_s[slots]).argsort()] for slots in (old, new))
+        )
 
     def draw_batch(self, recent_slots: Array, task_priorities: Array, now_s: float) -> Batch:
         replay_slots = self._draw_replay_slots(self._settings.batch_size, now_s)
@@ -199,13 +212,16 @@ class ExampleStore:
         if count == 0 or min(len(slots), len(new_slots)) < _RESTYLING_ROW_COUNT_MIN:
             return np.zeros(0, np.intp)
         if task_index not in self._restylers:
-            old, new = (
-                self._read_inputs(generator.permutation(candidates)[:_RESTYLING_ROW_COUNT_MAX])
-                for candidates in (slots, new_slots)
-            )
-            self._restylers[task_index] = Restyler(old, new)
-            self._counter.add_operations(0, 5 * (old.size + new.size), 30)
+            old, new = generator.permutation(slots), generator.permutation(new_slots)
+            self._restylers[task_index] = self._create_restyler(old, new)
         return generator.choice(slots, count if self._restylers[task_index].has_shift else 0)
+
+    def _create_restyler(self, old_slots: Array, new_slots: Array) -> Restyler:
+        old, new = (
+            self._read_inputs(slots[:_RESTYLING_ROW_COUNT_MAX]) for slots in (old_slots, new_slots)
+        )
+        self._counter.add_operations(0, 5 * (old.size + new.size), 30)
+        return Restyler(old, new)
 
     def _drop_rows(self, mask: Array) -> None:
         slots = np.flatnonzero(mask & (self._times_s[: len(mask)] > -np.inf))
@@ -265,4 +281,5 @@ class ExampleStore:
             magnitudes = np.abs(rows).reshape(len(rows), -1).max(axis=1)
             self._magnitudes[slots] = np.where(np.isnan(magnitudes), np.inf, magnitudes)
         self._is_outdated[slots] = False
+        self._is_stable[slots] = examples.variants == STABLE
         self._times_s[slots] = now_s

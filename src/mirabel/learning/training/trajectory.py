@@ -23,6 +23,13 @@ class Trajectory:
         self.weights = model.replace_parameters(base_weights, self._vector)
         self.step_count = 0
 
+    def restart(self, shifts: Weights) -> None:
+        """Discard the steps so far, and continue from the base plus `shifts`, by tensor."""
+        for name, tensor in self._model.view_parameters(self._vector).items():
+            tensor[...] = self.base_weights[name] + shifts.get(name, 0)
+        self._mean[:] = self._vector
+        self.step_count = 0
+
     def record_step(self) -> int:
         """Call this after each change to `weights`. Return the elements that it computed."""
         self.step_count += 1

@@ -58,7 +58,12 @@ class WhitenedOptimizer:
         self._step_count = 0
 
     def start_round(self) -> None:
-        pass
+        for direction in self._dense:  # `finish_update` has no side effect, so it is charged here
+            direction.charge_amplification()
+
+    def finish_update(self, delta: Weights) -> None:
+        for direction in self._dense:
+            direction.amplify_update(delta, self._settings.amplification)
 
     def apply_step(self, weights: Weights, gradients: Gradients, error: float) -> None:
         if not self._directions:

@@ -17,11 +17,8 @@ TINY = 1e-30
 # inputs have a lower rank than the estimate.
 _RESIDUAL_FLOOR = 0.02
 _RELATIVE_VARIANCE_MIN = 1e-6  # of the mean square; below it, the variance is rounding error
-# The old estimate keeps at most this multiple of the new rows' mean square. Otherwise inputs that
-# were far larger than today's would shorten every step for hours.
-_ENERGY_RATIO_MAX = 16.0
 # In a narrow layer, more directions would include those that tell the classes apart.
-_RANK_FRACTION_MAX = 0.125
+_RANK_FRACTION_MAX = 0.25
 _EIGH_MULTIPLY_ADDS = 80  # times the cube of the side
 
 
@@ -37,7 +34,7 @@ class InputMoment:
         self._is_centered = is_centered
         self._settings = settings
         self._counter = counter
-        self._rank = min(settings.rank, math.ceil(_RANK_FRACTION_MAX * width))
+        self.rank = min(settings.rank, math.ceil(_RANK_FRACTION_MAX * width))
         self._variance = 0.0  # summed over the inputs
         # Orthogonal rows, such that `basis.T @ basis` approximates the covariance.
         self._basis = np.zeros((0, width), np.float32)
@@ -47,8 +44,12 @@ class InputMoment:
         self.residual_variance = 1.0  # what `whiten_rows` leaves of a typical centred row
 
     def whiten_rows(self, rows: FloatArray) -> FloatArray:
-        """Shrink the top directions toward the level of the others."""
+        """Return `shrink_rows`, and count its operations."""
         self._counter.add_operations(2 * rows.size * len(self._basis), 2 * rows.size, 3)
+        return self.shrink_rows(rows)
+
+    def shrink_rows(self, rows: FloatArray) -> FloatArray:
+        """Shrink the top directions toward the level of the others."""
         whitened: FloatArray = (rows @ self._shrinkage) @ self._basis
         return np.subtract(rows, whitened, out=whitened)
 
@@ -60,7 +61,8 @@ class InputMoment:
             return
         old_count = min(self.row_count, settings.memory_rows)
         old_energy = self._variance + float(self.mean @ self.mean) + TINY
-        decay = min(old_count / (old_count + row_count), _ENERGY_RATIO_MAX * energy / old_energy)
+        # Larger inputs of the past would otherwise hide the directions of today's.
+        decay = min(old_count / (old_count + row_count), energy / old_energy)
         row_mean = rows.mean(axis=0) if self._is_centered else self.mean
         shift = row_mean - self.mean
         new_rows = np.concatenate([rows - row_mean, shift[None] * math.sqrt(decay * row_count)])
@@ -77,7 +79,7 @@ class InputMoment:
 
     def _find_top_directions(self, rows: FloatArray) -> tuple[FloatArray, FloatArray]:
         """Return the top eigenvalues of `rows.T @ rows`, and its eigenvectors times their roots."""
-        rank, side = self._rank, min(rows.shape)
+        rank, side = self.rank, min(rows.shape)
         count = (side + rank) * rows.size + _EIGH_MULTIPLY_ADDS * side**3
         self._counter.add_operations(count, 4 * rows.size, 25)
         is_wide = side == len(rows)

@@ -88,6 +88,9 @@ class VariantLearner:
                 self._learner.discard_examples(task, math.inf)
             elif onset_s > -math.inf:
                 self._learner.discard_examples(task, onset_s - _CLOCK_ERROR_S)
+        # A variant may already have learned the drift that its alarm reports.
+        is_new = focus.is_alarmed and self._variant == STABLE
+        self._learner.new_drift_task_index = int(np.argmax(focus.drift_scores)) if is_new else None
 
     def set_guidance(self, guidance: TaskGuidance) -> None:
         self._learner.set_guidance(guidance)

@@ -1,0 +1,107 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from torch import nn
+
+from mirabel.learning.exchange.updates import decode_update
+from mirabel.learning.model.model import load_model
+from mirabel.learning.model.spec import ModelSpec
+from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.runtime.torch_adapter import TorchBackbone
+from mirabel.learning.training.recentering import compute_bias_shifts
+from mirabel.learning.training.restyling import Restyler
+from mirabel.learning.variants.selection import TrainingFocus
+from mirabel.learning.variants.variant_learner import VariantLearner
+from mirabel.scheduling.costs import ComputeCosts
+from tests.support.learning import SMALL_SPEC, create_data, load_small_model, serve_examples
+
+MODEL = load_small_model()
+WEIGHTS = MODEL.initialize_weights(0)
+OFFSETS = np.random.default_rng(0).integers(120, size=SMALL_SPEC.input_shape, dtype=np.uint8)
+
+
+def apply_drift(inputs):
+    return inputs // 2 + OFFSETS
+
+
+def create_dense(spec):
+    return TorchBackbone(lambda: nn.Sequential(nn.Flatten(), nn.Linear(48, 8)), spec)
+
+
+def create_convolution(spec):
+    pooling = (nn.AdaptiveAvgPool1d(1), nn.Flatten())
+    return TorchBackbone(lambda: nn.Sequential(nn.Conv1d(6, 8, 3), *pooling), spec)
+
+
+def create_unbiased(spec):
+    return TorchBackbone(
+        lambda: nn.Sequential(nn.Flatten(), nn.Linear(48, 8, bias=False), nn.Linear(8, 8)), spec
+    )
+
+
+def create_nonlinear(spec):
+    return TorchBackbone(
+        lambda: nn.Sequential(nn.Flatten(), nn.Threshold(0.5, 0), nn.Linear(48, 8)), spec
+    )
+
+
+def load_torch_model(factory):
+    spec = ModelSpec(SMALL_SPEC.tasks, f"{__name__}:{factory.__name__}", input_shape=(6, 8))
+    model = load_model(spec)
+    return model, model.initialize_weights(0)
+
+
+@pytest.mark.parametrize("factory", [None, create_dense, create_convolution])
+def test_the_shift_restores_the_features_up_to_their_scale(factory):
+    model, weights = load_torch_model(factory) if factory else (MODEL, WEIGHTS)
+    old = create_data(64, 0).inputs
+    new = apply_drift(old)
+    shifts = compute_bias_shifts(model, weights, Restyler(old, new))
+    shifted = weights | {name: weights[name] + shift for name, shift in shifts.items()}
+    before, after = (
+        np.abs(model.compute_features(item, new) - model.compute_features(weights, old) / 2).mean()
+        for item in (weights, shifted)
+    )
+    assert after < 0.1 * before
+
+
+@pytest.mark.parametrize("factory", [create_unbiased, create_nonlinear])
+def test_a_first_layer_without_a_bias_or_after_a_nonlinearity_is_not_shifted(factory):
+    old = create_data(64, 0).inputs
+    assert compute_bias_shifts(*load_torch_model(factory), Restyler(old, apply_drift(old))) == {}
+
+
+def train_after_onset(variant=0, score=20, old_variant=0, drift=apply_drift):
+    """Return the norm of the first bias's update, which steps hardly change, and their units."""
+    policy = get_policy("dpp", {"training.whitening.learning_rate": 1e-6})
+    learner = VariantLearner(MODEL, policy, ComputeCosts(), 0)
+    learner.start_round(WEIGHTS, 1, variant)
+    old = serve_examples(MODEL, WEIGHTS, create_data(16, 0), 1, variant=old_variant)
+    learner.add_examples(old, 0.0)
+    learner.add_examples(replace(old, inputs=drift(old.inputs)), 2.0)
+    learner.set_focus(TrainingFocus((0, score, 0), (-np.inf, 1.0, -np.inf)))
+    units = []
+    for _ in range(3):
+        learner.run_step(step := learner.plan_step(3.0))
+        units.append(step.units)
+    record, delta = decode_update(MODEL, learner.build_update())
+    assert record.step_count == 3
+    return np.linalg.norm(MODEL.view_parameters(delta)["layers.0.bias"]), sum(units)
+
+
+def test_an_alarm_on_the_stable_model_shifts_the_bias_once_and_is_charged():
+    old = create_data(16, 0).inputs
+    (shift,) = compute_bias_shifts(MODEL, WEIGHTS, Restyler(old, apply_drift(old))).values()
+    norm, units = train_after_onset()
+    assert norm == pytest.approx(np.linalg.norm(shift), rel=0.02)
+    assert units > train_after_onset(score=0)[1] + 15
+
+
+@pytest.mark.parametrize(
+    "case",
+    [{"variant": 1}, {"score": 0}, {"old_variant": 1}, {"drift": lambda inputs: inputs + 3}],
+    ids=["on_a_variant", "no_alarm", "old_rows_of_a_variant", "within_sampling_noise"],
+)
+def test_the_bias_is_not_shifted_otherwise(case):
+    assert train_after_onset(**case)[0] < 1e-3
