@@ -3,8 +3,9 @@ from unittest.mock import MagicMock, Mock
 
 import pytest
 
+from mirabel.box.config import DeviceSettings
 from mirabel.box.serving.batches import Inference
-from mirabel.box.serving.device import Completion
+from mirabel.box.serving.device import Completion, Device
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.scheduling.core import ServingCore
 from mirabel.scheduling.latency import LatencyModel
@@ -62,3 +63,31 @@ def test_request_is_stale_sooner_while_bodies_wait_for_their_parsing(job_count, 
     engine, _, _ = create_engine()
     engine.plan_wait(True, job_count, 0.06, 0.06)
     assert engine.check_arrival((0,), 0.0, 0.06) == refusal
+
+
+def test_replayed_batch_is_answered_outside_the_handler_and_before_any_sleep_or_swap():
+    engine, device, _ = create_engine(is_metered=True)
+    engine.plan_wait(True, 0, 0.0, 0.0)
+    assert engine.submit(Inference((0,), 1, 0.0, 0.15, b"", False, None, None, True), 0.01) is None
+    device.take_completion.return_value = Completion(Mock(), 0.003, 0.003, 0.0)
+    assert engine.check_arrival((0,), 0.005, 0.01) is None
+    assert device.start_batch.call_args.args[-1] == 0.0
+    assert not engine.responder.send_answers.called
+    assert not engine.can_swap_model()
+    assert engine.plan_wait(True, 0, 0.01, 0.01)[0] <= 0.01
+    engine.run_batches(0.01, -float("inf"))
+    assert engine.responder.send_answers.called
+
+
+@pytest.mark.parametrize(
+    ("kind", "cpu_s", "can_replay"),
+    [("metered", 0.001, True), ("metered", 0.004, False), ("native", 0.0, False)],
+)
+def test_only_a_device_that_needs_little_cpu_time_is_replayed(kind, cpu_s, can_replay, monkeypatch):
+    monkeypatch.setattr("mirabel.box.serving.device.compute_batch", Mock())
+    monkeypatch.setattr(time, "thread_time", Mock(side_effect=[0.0, cpu_s]))
+    device = Device(DeviceSettings(kind), None, lambda: 1.0, Mock())
+    device.start_batch(
+        Mock(), [Inference((0,), 1, 0.0, 0.15, b"", False, None, None, True)], 0.009, 0.0
+    )
+    assert device.can_replay == can_replay

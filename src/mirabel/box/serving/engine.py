@@ -81,7 +81,7 @@ class InferenceEngine:
     ) -> str | None:
         """Refuse a request that is not worth decoding. Call this before each `submit`."""
         if self.core and self.core.is_replaying and self._running is None:
-            self._run_device(now_s, arrival_s)
+            self._run_device(self.core, now_s, arrival_s)
         if self.core and (reason := self.core.check_arrival(arrival_s, now_s)):
             return self.count_refusal(reason, task_indices, 1)
         return None
@@ -124,6 +124,8 @@ class InferenceEngine:
         """`busy_since_s` is when the event loop last slept."""
         if not (core := self.core):
             return math.inf, False
+        if self._finished or core.expired:  # a job has advanced the replay
+            return now_s, False
         core.is_saturated = job_count > 1 or now_s - busy_since_s > self._saturated_s
         core.has_drift = bool(self._shared_state.has_drift[0])
         core.is_replaying = self._device.can_replay
@@ -133,22 +135,18 @@ class InferenceEngine:
 
     def run_batches(self, now_s: float, until_s: float) -> None:
         """Answer the batches that have completed, and start those that are due before `until_s`."""
-        if self.core:
-            self.core.record_wake(now_s)
-            self._run_device(now_s, until_s)
+        if core := self.core:
+            core.record_wake(now_s)
+            self._finish_batch(core, now_s)
+            self._run_device(core, now_s, until_s)
             self._send_answers()
-            if expired := self.core.expired:
-                self.core.expired = []
+            if expired := core.expired:
+                core.expired = []
                 self.responder.send_late(expired)
                 self._remove_requests(expired)
 
-    def _run_device(self, now_s: float, until_s: float) -> None:
-        core, loaded = self.core, self.loaded
-        if not core or not loaded:
-            return
-        if self._running is not None:
-            self._finish_batch(core, now_s)
-        while batch := core.start_batch(now_s, until_s):
+    def _run_device(self, core: ServingCore[Inference], now_s: float, until_s: float) -> None:
+        while (loaded := self.loaded) and (batch := core.start_batch(now_s, until_s)):
             self._running = [entry.request for entry in batch.entries]
             self._predicted_s = core.latency.predict_duration(batch.row_count)
             self.counters.batch_count += 1

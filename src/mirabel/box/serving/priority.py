@@ -2,11 +2,13 @@
 
 import contextlib
 import ctypes
+import itertools
 import math
 import mmap
 import os
 import platform
 import struct
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
@@ -63,22 +65,14 @@ def compute_crowded_wait() -> float:
     return _CROWDED_WAIT_S / math.sqrt(len(os.sched_getaffinity(0)) if is_real_time else 1)
 
 
-class RunQueueMeter:
-    """Reads the kernel's account of how long the calling thread has waited for a CPU."""
-
-    def __init__(self) -> None:
-        self._descriptor: int | None = None
-        with contextlib.suppress(OSError):  # a kernel without CONFIG_SCHED_INFO
-            self._descriptor = os.open("/proc/thread-self/schedstat", os.O_RDONLY)
-        self._wait_ns = 0
-
-    def measure_wait(self) -> float:
-        """Return the total wait since the last call."""
-        if self._descriptor is None:
-            return 0.0
-        wait_ns = int(os.pread(self._descriptor, 80, 0).split()[1])
-        wait_s, self._wait_ns = (wait_ns - self._wait_ns) / 1e9, wait_ns
-        return wait_s
+def generate_queue_waits() -> Iterator[float]:
+    """Yield how long the calling thread has waited for a CPU since the previous value."""
+    total_ns = 0
+    with contextlib.suppress(OSError), Path("/proc/thread-self/schedstat").open("rb") as file:
+        while True:
+            previous_ns, total_ns = total_ns, int(os.pread(file.fileno(), 80, 0).split()[1])
+            yield (total_ns - previous_ns) / 1e9
+    yield from itertools.repeat(0.0)  # a kernel without CONFIG_SCHED_INFO
 
 
 def lock_mapped_memory() -> None:

@@ -23,8 +23,8 @@ from mirabel.box.serving.frontend import HttpFrontend
 from mirabel.box.serving.models import ModelLoader
 from mirabel.box.serving.priority import (
     SERVER_REAL_TIME_PRIORITY,
-    RunQueueMeter,
     compute_crowded_wait,
+    generate_queue_waits,
     lock_mapped_memory,
     raise_priority,
     shorten_time_slice,
@@ -157,7 +157,6 @@ class _Server:
         )
         self._pool, self._jobs = self._frontend.pool, self._frontend.jobs
 
-        self._run_queue = RunQueueMeter()
         self._calibration: Future[LatencyModel] | None = None
         self._check_interval_s = min(settings.transfer_timeout_s, settings.idle_timeout_s) / 2
         self._check_at_s = 0.0
@@ -215,9 +214,8 @@ class _Server:
             self._swap_by_s = math.inf
             gc.freeze()  # the backbone's objects, which a collection would take long to visit
             latency = self._calibration.result()
-            core = ServingCore[Inference](
-                self._serving, self._deadline_s, latency, self._run_queue.measure_wait
-            )
+            measure_wait = functools.partial(next, generate_queue_waits())
+            core = ServingCore[Inference](self._serving, self._deadline_s, latency, measure_wait)
             core.host.crowded_wait_s = compute_crowded_wait()
             self._engine.start_serving(core)
 
