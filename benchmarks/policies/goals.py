@@ -12,6 +12,8 @@ from suite import (
     COMPARED_POLICY,
     FROZEN_POLICY,
     SMALL_BOX_COUNT,
+    USUAL_BUDGET,
+    WHITENED_FEDAVG_POLICY,
     Workload,
 )
 
@@ -22,7 +24,7 @@ from mirabel.learning.policy.policies import split_policy
 
 # Below this excess a ratio is mostly noise, so it is printed in brackets.
 RATIO_EXCESS_MIN = 0.01
-SIDE_LOSS_BUDGET_MIN = 350  # a lower budget cannot pay for a second model
+SECOND_COMMIT_GAPS_MAX = {"stadium_exit": 4, "drift_only": 14}  # the latter is half of 0.1.0's
 
 
 class Goal(NamedTuple):
@@ -62,7 +64,8 @@ class Comparison:
         return bool(first) and is_complete and not first[0].ramp_s
 
     def select_best(self, *names: str) -> PolicyRow:
-        rows = [row for text, row in self.rows.items() if split_policy(text)[0] in names]
+        policies = self.rows.keys() - {WHITENED_FEDAVG_POLICY}
+        rows = [self.rows[text] for text in policies if split_policy(text)[0] in names]
         return min(rows, key=lambda row: row.bad_answer_rate)
 
     def compute_drifted_errors(self, row: PolicyRow, time_s: float) -> np.ndarray:
@@ -112,16 +115,29 @@ def measure_excess(comparison: Comparison) -> Row:
         "c1, c2: `dpp`": comparison.format_commit_errors(dpp),
         "c1, c2: baseline": comparison.format_commit_errors(baseline),
         "c1, c2: `oracle`": comparison.format_commit_errors(oracle),
+        "with early commits": format_number(comparison.rows["dpp"].bad_answer_rate),
+        "their c1, c2": comparison.format_commit_errors(comparison.rows["dpp"]),
+    }
+
+
+def measure_ablation(comparison: Comparison) -> Row:
+    if (whitened := comparison.rows.get(WHITENED_FEDAVG_POLICY)) is None:
+        return {}
+    return {
+        "excess: best baseline": format_number(comparison.select_best(*BASELINES).excess),
+        "FedAvg with our optimiser": format_number(whitened.excess),
+        "`dpp`": format_number(comparison.rows[COMPARED_POLICY].excess),
     }
 
 
 def measure_recovery(comparison: Comparison) -> Row:
     name, drifts, dpp = comparison.workload.scenario, comparison.drifts, comparison.rows["dpp"]
     row: Row = {}
-    if name == "stadium_exit":
+    if name in SECOND_COMMIT_GAPS_MAX:
         rows = (comparison.rows[COMPARED_POLICY], comparison.select_best("oracle"))
         gaps = np.subtract(*map(comparison.compute_commit_errors, rows))
-        row |= {"c1 over `oracle`": f"{gaps[0]:.2f}", "c2 over `oracle`": Goal(gaps[1], 4)}
+        row["c1 over `oracle`"] = f"{gaps[0]:.2f}"
+        row["c2 over `oracle`"] = Goal(gaps[1], SECOND_COMMIT_GAPS_MAX[name])
     if name in ("drift_returns", "drifts_end", "boot_at_night"):
         rows = (dpp, comparison.rows[FROZEN_POLICY])
         errors = [comparison.compute_drifted_errors(item, drifts[0].end_s)[0] for item in rows]
@@ -156,7 +172,7 @@ def measure_harm(comparison: Comparison) -> Row:
         change = 100 * (dpp.bad_answer_rate - previous.bad_answer_rate)
         row["over the previous release"] = Goal(change, 0.5)
     limits = {"undrifted": (1, 1.5) if scenario.select_events(BadUpdate) else (0.3, 1.5)}
-    if scenario.compute.budget_units_per_s >= SIDE_LOSS_BUDGET_MIN:
+    if scenario.compute.budget_units_per_s >= USUAL_BUDGET:  # less cannot pay for a second model
         limits["side"] = (1, 3)
     for group in ("undrifted", "side"):
         if (losses := comparison.compute_losses(group)) is not None:
@@ -215,4 +231,11 @@ def measure_setting(comparison: Comparison) -> Row:
     return row
 
 
-TABLES = (measure_excess, measure_recovery, measure_harm, measure_costs, measure_setting)
+TABLES = (
+    measure_excess,
+    measure_ablation,
+    measure_recovery,
+    measure_harm,
+    measure_costs,
+    measure_setting,
+)

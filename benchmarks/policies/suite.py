@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from mirabel.harness.events import Surge
 from mirabel.harness.scenario import Scenario, load_scenario
 
 MODELS = {
@@ -15,7 +16,8 @@ MODELS = {
 }
 BASELINES = ("fedavg-adam", "lazy-fedavg", "static", "frozen")
 # The ratios compare policies that all commit once a period.
-COMPARED_POLICY = "dpp"
+COMPARED_POLICY = "dpp,early_commits.enabled=false"
+USUAL_BUDGET = 350
 SMALL_BOX_COUNT = 8
 BOOT_DELAY_S = 240  # `night_after_boot` is `boot_at_night`, this much later
 _CLASS_MIXES = {  # variations of `stadium_exit`
@@ -24,29 +26,33 @@ _CLASS_MIXES = {  # variations of `stadium_exit`
 }
 _ADAPTATION = "adaptation.enabled=true"
 
-# Each baseline's best settings for each model; journal/baseline-tuning.md has the search. `dpp` has
-# one setting for all. A baseline that tuning showed to be clearly worse than another is left out.
-_EPOCHS = "training.epoch_count_max=3"
-_ADAM = f"{_EPOCHS},training.optimizer=adam,training.batch_size=8,training.learning_rate="
-TUNED_OVERRIDES = {
-    "perceptron": {"fedavg-adam": "", "lazy-fedavg": ""},
-    "convnet": {"fedavg-adam": f"{_ADAM}0.0003"},
-    "residual_net": {"fedavg-adam": f"{_ADAM}0.0008"},
-    "transformer": {"fedavg-adam": f"{_ADAM}0.0008"},
-}
-# These compete only where surging boxes are short of compute.
-TIGHT_BUDGET_OVERRIDES = {
-    "perceptron": {"static": ""},
-    "convnet": {"static": f"{_ADAM}0.0004"},
-    "residual_net": {
-        "static": f"{_ADAM}0.0006",
-        "lazy-fedavg": f"{_EPOCHS},training.learning_rate=0.045",
-    },
-    "transformer": {"static": f"{_ADAM}0.0008"},
-}
-_TIGHT_BUDGET_SCENARIOS = ("storm", "budget_245", "budget_280", "budget_315")
 # FedAvg forgets so much that the gate would skip its rounds, so it does better without.
 _NO_GATE = "aggregation.gate_tolerance=1"
+_SGD, _ADAM, _STATIC = (f"{name},{_NO_GATE}" for name in ("lazy-fedavg", "fedavg-adam", "static"))
+_RATE = "training.epoch_count_max=3,training.learning_rate"
+_PLAIN_ADAM = f"{_ADAM},training.average_statistics=false,training.batch_size=8"
+# Each baseline's best settings by model, and by whether boxes surge and then have compute to spare.
+# journal/baseline-tuning.md has the search. A baseline that was clearly worse is left out.
+TUNED_BASELINES = {
+    ("perceptron", "no surge"): (_ADAM, _SGD),
+    ("perceptron", "surge"): (_ADAM, _SGD),
+    ("perceptron", "tight budget"): (_SGD, _STATIC),
+    ("convnet", "no surge"): (f"{_ADAM},training.epoch_count_max=10,training.learning_rate=0.001",),
+    ("convnet", "surge"): (f"{_PLAIN_ADAM},{_RATE}=0.0003", f"{_ADAM},{_RATE}=0.001"),
+    ("convnet", "tight budget"): (
+        f"{_PLAIN_ADAM},{_RATE}=0.0004",
+        f"{_STATIC},training.optimizer=adam,{_RATE}=0.0004",
+    ),
+    ("residual_net", "surge"): (f"{_PLAIN_ADAM},{_RATE}=0.0016",),
+    ("residual_net", "tight budget"): (f"{_SGD},{_RATE}=0.045",),
+    ("transformer", "surge"): (f"{_PLAIN_ADAM},{_RATE}=0.0005",),
+    ("transformer", "tight budget"): (f"{_SGD},{_RATE}=0.025",),
+}
+# An ablation and no baseline: FedAvg with the optimiser of `dpp`.
+WHITENED_FEDAVG_POLICY = (
+    f"{_SGD},training.whitening.enabled=true,training.extrapolation=1,"
+    "training.epoch_count_max=2,aggregation.server_learning_rate=1.05"
+)
 # With greedy batching it refuses the least, so it is also the reference for extra refusals.
 FROZEN_POLICY = "frozen,serving.batching=greedy"
 
@@ -55,7 +61,7 @@ class Workload(NamedTuple):
     scenario: str
     ratio_min: float | None  # the goal for the best baseline's excess over that of `dpp`
     model: str = "perceptron"
-    box_count: int = 40
+    box_count: int = 20
     setting: str | None = None  # an override of `dpp` whose effect is reported
 
     def create_scenario(
@@ -76,13 +82,13 @@ class Workload(NamedTuple):
         policies = ["dpp", *([f"dpp,{self.setting}"] if self.setting else []), FROZEN_POLICY]
         if self.ratio_min is None:
             return policies
-        tuned = TUNED_OVERRIDES[self.model]
-        if self.scenario in _TIGHT_BUDGET_SCENARIOS:
-            tuned = tuned | TIGHT_BUDGET_OVERRIDES[self.model]
-        baselines = [
-            f"{name},{_NO_GATE},{overrides}".rstrip(",") for name, overrides in tuned.items()
-        ]
-        return list(dict.fromkeys([*baselines, "oracle", COMPARED_POLICY, *policies]))
+        scenario = self.create_scenario()
+        load = "surge" if scenario.select_events(Surge) else "no surge"
+        if scenario.compute.budget_units_per_s < USUAL_BUDGET:
+            load = "tight budget"
+        if self.scenario == "stadium_exit" or self.box_count >= 60:
+            policies.append(WHITENED_FEDAVG_POLICY)
+        return ["oracle", *TUNED_BASELINES[self.model, load], COMPARED_POLICY, *policies]
 
 
 _MAIN_SCENARIOS = ("stadium_exit", "storm", "two_drifts")
@@ -96,7 +102,7 @@ _TWO_MODELS = ("convnet", "perceptron")
 WORKLOADS = (
     Workload("stadium_exit", 2.5, box_count=200),
     Workload("long_drift", 2.0),
-    *(Workload(name, 2.5, model) for name in _MAIN_SCENARIOS for model in list(MODELS)[1:]),
+    *(Workload(name, 2.5, model, 30) for name in _MAIN_SCENARIOS for model in list(MODELS)[1:]),
     Workload("storm", 2.5, box_count=60),
     Workload("two_drifts", 2.5, box_count=60, setting="variants.enabled=false"),
     Workload("uneven_labels", 2.0, setting="training.use_task_weights=false"),
@@ -108,9 +114,9 @@ WORKLOADS = (
     Workload("budget_245", 1.0, setting="serving.reserve_training=true"),
     *(Workload(name, None, setting=_ADAPTATION) for name in _CLASS_MIXES),
     Workload("drift_only", 2.0),
-    Workload("minority", 2.0),
+    Workload("minority", 2.0, box_count=40),
     Workload("surge_only", None),
-    *(Workload("ordinary_day", None, model) for model in _TWO_MODELS),
+    *(Workload("ordinary_day", None, model, 30) for model in _TWO_MODELS),
     *(Workload("night_after_boot", None, model) for model in _TWO_MODELS),
     Workload("surge_only", None, box_count=SMALL_BOX_COUNT),
     *(Workload("mislabelling", None, model, SMALL_BOX_COUNT) for model in _TWO_MODELS),

@@ -197,21 +197,13 @@ def test_the_oracle_keeps_the_promises(write_scenario, tmp_path):
     assert json.loads((tmp_path / "summary.json").read_text())["rounds_committed"] == 2
 
 
-def test_the_oracle_answers_each_drift_with_its_own_model(write_scenario, tmp_path):
-    # The class is the direction of a gradient, so opposite tilts give one image two labels.
-    classes = np.arange(3000) % 8
-    angles, (y, x) = classes[:, None, None] * np.radians(30), np.indices((12, 12)) - 5.5
-    images = 128 + 20 * (x * np.cos(angles) + y * np.sin(angles)) * (np.hypot(x, y) < 5)
-    images += np.random.default_rng(0).normal(0, 2, images.shape)
-    np.savez(tmp_path / "gradients.npz", images=images.astype(np.uint8), labels_hot=classes)
-    tilts = (
-        DRIFT | {"name": "tilt_left", "boxes": [0, 0.5]},
-        DRIFT | {"name": "tilt_right", "boxes": [0.5, 1]},
-    )
-    path = write_scenario(*tilts, duration_s=30, box_count=4)
-    scenario = load_scenario(path, dataset=tmp_path / "gradients.npz")
-    errors = simulate_scenario(scenario, parse_policy("oracle")).error_rates["drifted"]
-    assert errors[0] > 0.5 and errors[2] < 0.05
+def test_the_oracle_answers_a_drift_with_its_own_model(write_scenario):
+    # The drift changes no input, and all other boxes teach the shared model wrong labels.
+    drift = DRIFT | {"name": "tilt_left", "severity": 0}
+    mislabelling = {"kind": "bad_update", "mode": "mislabel", "boxes": [0.25, 1]}
+    traffic = {"rate_per_s": 100, "label_fraction": 1, "box_rate_sigma": 0, "class_skew_alpha": 1e6}
+    path = write_scenario(drift, mislabelling, duration_s=20, traffic=traffic)
+    assert simulate(path, "oracle,central.step_count=1500").error_rates["drifted"][1] < 0.3
 
 
 def test_a_request_to_all_tasks_costs_one_pass_and_scores_each_task(write_scenario, tmp_path):

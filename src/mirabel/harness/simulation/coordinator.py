@@ -157,7 +157,8 @@ class SimulatedCoordinator:
         self, boxes: list[BoxServing], plan: RoundPlan, sums: list[PartialSum]
     ) -> RoundResult:
         if self._oracle is not None:
-            self._oracle_contents = self._oracle.train_models(boxes)
+            is_last_round = self.open_round.end_s >= self._context.scenario.duration_s
+            self._oracle_contents = self._oracle.train_models(boxes, is_last_round)
             if not self._oracle_contents:
                 return RoundResult(self._table, "no_examples")
             # A delta of one byte makes the oracle's downloads free.

@@ -1,7 +1,7 @@
 """The `oracle` policy: central training at no cost, with one model for each input distribution.
 
-It knows the distribution of every request, and answers with that distribution's model. A drift
-that has no model yet is answered by the undrifted one. journal/measure.md has the tuning.
+It knows the distribution of every request, and answers with that distribution's model. A shared
+model answers undrifted requests, and drifts without a model yet. journal/measure.md has the tuning.
 """
 
 import math
@@ -22,12 +22,12 @@ from mirabel.learning.model.model import PreparedModel
 from mirabel.learning.policy.settings import CentralSettings
 from mirabel.learning.training.central import train_centrally
 
-# Of a model's sample: its own distribution's labels. The rest is version 1's data and all labels.
-_OWN_FRACTION = 0.5
-# A distribution with few labels gets a smaller fraction, so that they are not overfitted.
-_OWN_EPOCH_COUNT_MAX = 40
-# A model's steps in a round are this multiple of the square root of its new labels.
-_STEP_FACTOR = 10
+# Of a sample: the round's labels, or a drift's. The rest is drawn from all, to prevent forgetting.
+_TARGET_FRACTION = 0.5
+# Few labels get a smaller fraction, so that they are not overfitted.
+_TARGET_EPOCH_COUNT_MAX = 40
+# A drift's model is fine-tuned from the shared one, with these fractions of its steps and its rate.
+_DRIFT_STEP_FRACTION, _DRIFT_RATE_FRACTION = 0.1, 0.3
 
 
 class Oracle:
@@ -46,41 +46,47 @@ class Oracle:
             [len(pools.inputs) + rows, task_indices, labels[task_indices, rows]]
         )
         self._labels = self._initial_labels[:0]
-        self._weights = {UNDRIFTED: context.read_weights(context.first_model.content)}
+        self._contents: dict[int, bytes] = {}
+        self._weights = context.read_weights(context.first_model.content)
 
-    def train_models(self, boxes: Iterable[BoxServing]) -> dict[int, bytes]:
-        """Return every model's file by distribution index, or none if the round had no label."""
+    def train_models(self, boxes: Iterable[BoxServing], is_last_round: bool) -> dict[int, bytes]:
+        """Return each model's file by distribution index, or none if the round had no label."""
         recent = np.array([label for box in boxes for label in box.labels], np.int64)
         if len(recent) == 0:
             return {}
         self._labels = np.concatenate([self._labels, recent])
-        counts = np.bincount(self._row_distributions[recent[:, 0]])
-        counts[UNDRIFTED] += 1  # its digest identifies the version, so it always has to change
-        for index in np.flatnonzero(counts).tolist():
-            self._weights[index] = self._train_model(index, counts[index])
-        return {index: self._model.serialize(item) for index, item in self._weights.items()}
+        # The last round's models answer no request.
+        settings = replace(self._settings, step_count=1) if is_last_round else self._settings
+        self._weights = self._train_model(recent, settings)
+        models = {UNDRIFTED: self._weights}
+        settings = replace(
+            settings,
+            step_count=math.ceil(_DRIFT_STEP_FRACTION * settings.step_count),
+            learning_rate=_DRIFT_RATE_FRACTION * settings.learning_rate,
+        )
+        distributions = self._row_distributions[self._labels[:, 0]]
+        for index in sorted(set(distributions[-len(recent) :].tolist()) - {UNDRIFTED}):
+            models[index] = self._train_model(self._labels[distributions == index], settings)
+        self._contents |= {index: self._model.serialize(item) for index, item in models.items()}
+        return dict(self._contents)
 
-    def _train_model(self, distribution_index: int, new_label_count: int) -> Weights:
-        step_count = round(_STEP_FACTOR * math.sqrt(new_label_count))
-        settings = replace(self._settings, step_count=min(step_count, self._settings.step_count))
-        is_own = self._row_distributions[self._labels[:, 0]] == distribution_index
-        data = self._draw_sample(self._labels[is_own], settings.step_count * settings.batch_size)
-        weights = self._weights.get(distribution_index, self._weights[UNDRIFTED])
-        seed = int(self._generator.integers(2**32))
-        return train_centrally(self._model, weights, data, settings, seed)
-
-    def _draw_sample(self, own_labels: Array, count: int) -> LabelledData:
-        own_count = min(round(_OWN_FRACTION * count), _OWN_EPOCH_COUNT_MAX * len(own_labels))
+    def _train_model(self, target_labels: Array, settings: CentralSettings) -> Weights:
+        count = settings.step_count * settings.batch_size
+        target_count = min(
+            round(_TARGET_FRACTION * count), _TARGET_EPOCH_COUNT_MAX * len(target_labels)
+        )
         all_labels = np.concatenate([self._initial_labels, self._labels])
         sample = [
-            self._generator.choice(own_labels, own_count),
-            self._generator.choice(all_labels, count - own_count),
+            self._generator.choice(target_labels, target_count),
+            self._generator.choice(all_labels, count - target_count),
         ]
         rows, task_indices, labels = np.concatenate(sample).T
         tasks = range(self._model.task_count)
-        return LabelledData(
+        data = LabelledData(
             self._inputs[rows], tuple(np.where(task_indices == task, labels, -1) for task in tasks)
         )
+        seed = int(self._generator.integers(2**32))
+        return train_centrally(self._model, self._weights, data, settings, seed)
 
 
 class OracleVersionCache(VersionCache):

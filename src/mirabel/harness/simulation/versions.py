@@ -34,12 +34,12 @@ class VersionCache:
         self.delta_byte_counts: dict[str, int] = {}  # by the model that the delta rebuilds
 
     def add_version(self, version: CommittedVersion) -> None:
-        stored, table, contents, delta_byte_counts, _ = version
-        self._versions[stored.version] = (stored, table)
+        stored, delta_byte_counts = version.stored, version.delta_byte_counts
+        self._versions[stored.version] = (stored, version.table)
         for model in stored.models.values():
             if model.delta is not None and model.delta.digest in delta_byte_counts:
                 self.delta_byte_counts[model.model.digest] = delta_byte_counts[model.delta.digest]
-        for digest, content in contents.items():
+        for digest, content in version.model_contents.items():
             self.weights[digest] = self._read_weights(content)
             self._predictions[digest] = np.full(
                 (len(self._inputs), self._model.task_count), _UNKNOWN
