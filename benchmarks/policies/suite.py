@@ -50,7 +50,7 @@ TUNED_BASELINES = {
 }
 # An ablation and no baseline: FedAvg with the optimiser of `dpp`.
 WHITENED_FEDAVG_POLICY = (
-    f"{_SGD},training.whitening.enabled=true,training.extrapolation=1,"
+    f"{_SGD},training.whitening.enabled=true,training.extrapolation=0.5,"
     "training.epoch_count_max=2,aggregation.server_learning_rate=1.05"
 )
 # With greedy batching it refuses the least, so it is also the reference for extra refusals.
@@ -106,7 +106,8 @@ WORKLOADS = (
     Workload("storm", 2.5, box_count=60),
     Workload("two_drifts", 2.5, box_count=60, setting="variants.enabled=false"),
     Workload("uneven_labels", 2.0, setting="training.use_task_weights=false"),
-    *(Workload(name, 2.0, model) for name in _LIFECYCLE_SCENARIOS for model in _TWO_MODELS),
+    *(Workload(name, 2.0) for name in _LIFECYCLE_SCENARIOS),
+    *(Workload(name, None, "convnet") for name in _LIFECYCLE_SCENARIOS),
     *(Workload(name, 2.0) for name in ("two_tilts", "two_surges", "scarce_labels")),
     Workload("budget_420", 1.7),
     Workload("budget_315", 1.0),
