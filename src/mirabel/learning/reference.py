@@ -96,7 +96,8 @@ def _multiply_matrices(values: FloatArray, matrix: FloatArray) -> FloatArray:
                 panels = matrix.reshape(len(matrix), -1, width).swapaxes(0, 1)
                 np.matmul(values, panels, products.swapaxes(0, 1))
                 return products.reshape(-1, column_count)
-    return values @ matrix
+    product: FloatArray = values.dot(matrix)  # `@` would also create an iterator
+    return product
 
 
 def create_backbone(spec: ModelSpec) -> Perceptron:

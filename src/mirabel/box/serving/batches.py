@@ -111,7 +111,7 @@ def _find_classes(
     prepared: PreparedModel, inputs: Array, tasks: list[int], rows: list[int]
 ) -> list[int]:
     """With cold caches, this loop is cheaper than the dozen NumPy functions of a softmax."""
-    all_logits = prepared.compute_features(inputs) @ prepared.weights[HEAD_WEIGHT]
+    all_logits = prepared.compute_features(inputs).dot(prepared.weights[HEAD_WEIGHT])
     all_logits += prepared.weights[HEAD_BIAS]
     logits_by_row, columns, labels = all_logits.tolist(), prepared.model.head_slices, []
     for task_index, row in zip(tasks, rows, strict=True):
