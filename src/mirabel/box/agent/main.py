@@ -87,7 +87,7 @@ class Agent:
                     self._flush_state()
                 else:
                     self._review_choice(time.monotonic())
-                    self._record_swaps()
+                self._record_swaps()
                 self._reporter.sample_demand()
                 await self._save_usage()
                 await asyncio.sleep(interval_s)
@@ -95,10 +95,11 @@ class Agent:
             loop.remove_reader(self._channel.agent_socket)
             self._uploader.cancel_timer()
             self._flush_state()
+            self._record_swaps()
             await self._save_usage()
 
     def _flush_state(self) -> None:
-        """Save new labels, wake the trainer with its job, and record swaps and traffic.
+        """Save new labels, wake the trainer with its job, and count the traffic.
 
         A wake-up with cold caches costs more than this work, so it mostly follows a directive or a
         checkpoint, for which the agent is awake already.
@@ -108,7 +109,6 @@ class Agent:
         self._labels.save_labels(self._machine.get_label_round(now_s), observe_labels)
         self._review_choice(now_s)
         self._channel.send_job(self._machine.get_job())
-        self._record_swaps()
         self._count_traffic()
 
     def _observe_frames(self) -> None:
