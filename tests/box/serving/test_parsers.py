@@ -68,7 +68,7 @@ def read_bodies(stream, piece_bytes):
         if match := reader.match_request(piece):
             requests.append(match)
             continue
-        reader.feed_bytes(piece)
+        reader.buffer += piece
         while (request := reader.read_request()) or reader.has_unparsed_chunks:
             requests += [request[1:]] if request else []
     return [run_steps(decompress_body(*request)) for request in requests], reader.is_incomplete

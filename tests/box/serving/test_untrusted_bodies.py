@@ -18,7 +18,6 @@ from mirabel.box.serving import inference, labels
 from mirabel.box.serving.http import HeadCache, HttpError, RequestReader
 from mirabel.box.serving.inputs import JSON_STEP_BYTES, predict_scan_duration
 from mirabel.box.serving.jobs import Job, JobRunner
-from mirabel.box.serving.protocol import RequestDecoder
 from mirabel.box.storage.recent_answers import AnsweredRequest, RecentAnswers
 from mirabel.learning.model.model import load_model
 from mirabel.learning.model.spec import ModelSpec
@@ -72,14 +71,14 @@ def list_steps(request):
     """Frame and decode `request`, yielding before each step as the server's jobs do."""
     reader, parsed = RequestReader(HeadCache(route_head, 16 << 10)), None
     for start in range(0, len(request), READ_BYTES):
-        reader.feed_bytes(request[start : start + READ_BYTES])
+        reader.buffer += request[start : start + READ_BYTES]
         while not (parsed := reader.read_request()) and reader.has_unparsed_chunks:
             yield 0.0
         yield 0.0
     head, _, body = parsed
     model, answers = load_model(SPEC), RecentAnswers(1 << 20, 60)
     if head.path == LABELS_PATH:
-        answers.add_request(AnsweredRequest("answered", (0,), b"rows", [0, 0], 1, 0), 0.0)
+        answers.add_requests([AnsweredRequest("answered", (0,), b"rows", [0, 0], 1, 0)], 0.0)
         endpoint = labels.LabelEndpoint(lambda: dict(enumerate(SPEC.tasks)), answers, None, Mock())
         job = endpoint.handle_request(head, None, body, 0, 0)
     else:
@@ -174,12 +173,12 @@ def test_long_step_waits_for_slack_and_a_job_with_a_deadline_does_not_wait_for_i
 
 @pytest.mark.parametrize("row_count", [1, 100])
 def test_exception_in_a_handler_fails_only_its_request(tmp_path, monkeypatch, row_count):
-    def get_binary_inputs(decoder, request, binary):
+    def check_inputs(binary, shape, dtype):
         if binary[0] == 255:
             raise MemoryError
         return binary
 
-    monkeypatch.setattr(RequestDecoder, "get_binary_inputs", get_binary_inputs)
+    monkeypatch.setattr("mirabel.box.serving.protocol.check_inputs", check_inputs)
     images = np.zeros((row_count, 28, 28), np.uint8)
     with run_server_process(tmp_path) as server:
         client = server.connect()

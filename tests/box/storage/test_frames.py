@@ -186,11 +186,11 @@ def test_store_opens_once_a_full_disk_has_space(tmp_path):
 
     open_store(tmp_path).add_requests([create_request(0)])
     queue = frame_queue.FrameQueue(create_store, lambda: None)
-    queue.add_request(create_request(0))  # lost, so its label must not reach the earlier frame
+    queue.add_requests([create_request(0)])  # lost, so its label must not reach the earlier frame
     assert queue.submit(lambda store: True).result() is None
     has_space.set()
     assert queue.submit(lambda store: list_kept_numbers(store, 1)).result() == []
-    queue.add_request(create_request(0))
+    queue.add_requests([create_request(0)])
     assert queue.submit(lambda store: list_kept_numbers(store, 1)).result() == [0]
 
 
@@ -219,8 +219,7 @@ def test_torn_and_damaged_files_lose_only_their_frames(tmp_path):
 def test_store_is_emptied_after_an_id_could_not_be_recorded(tmp_path, monkeypatch):
     monkeypatch.setattr(frame_queue, "_QUEUED_COUNT_MAX", 1)
     queue = frame_queue.FrameQueue(lambda: open_store(tmp_path), lambda: None)
-    queue.add_request(create_request(0))
+    queue.add_requests([create_request(0)])
     assert queue.submit(lambda store: list_kept_numbers(store, 3)).result() == [0]
-    queue.add_request(create_request(1))
-    queue.add_request(create_request(1))
+    queue.add_requests([create_request(1)] * 2)
     assert queue.submit(lambda store: list_kept_numbers(store, 3)).result() == []

@@ -7,7 +7,7 @@ def test_the_default_size_keeps_a_surge_of_colour_frames_for_labels_that_are_20_
     model = Model(ModelSpec((TaskSpec("task", 2),), input_shape=(96, 96, 3)))
     answers, frame = RecentAnswers(compute_default_bytes(model), 120), bytes(96 * 96 * 3)
     for index in range(250 * 60):
-        answers.add_request(AnsweredRequest(str(index), (0,), frame, [0], 1, 0), index / 250)
+        answers.add_requests([AnsweredRequest(str(index), (0,), frame, [0], 1, 0)], index / 250)
         if index >= 250 * 20:
             assert answers.find_requests(str(index - 250 * 20))[0].inputs
 
@@ -15,7 +15,7 @@ def test_the_default_size_keeps_a_surge_of_colour_frames_for_labels_that_are_20_
 def test_a_sample_of_the_labels_matches_when_they_come_later_than_the_memory_lasts():
     answers, frame, kept_count = RecentAnswers(1000 * 10_000, 120), bytes(10_000), 0
     for index in range(12_000):
-        answers.add_request(AnsweredRequest(str(index), (0,), frame, [0], 1, 0), index / 250)
+        answers.add_requests([AnsweredRequest(str(index), (0,), frame, [0], 1, 0)], index / 250)
         kept_count += any(request.inputs for request in answers.find_requests(str(index - 2000)))
         assert answers.byte_count <= 1000 * 10_000
     assert 300 < kept_count < 500

@@ -37,27 +37,6 @@ Handler = Callable[["Connection", Body, float, float], Reply | Job]
 
 
 class Connection:
-    __slots__ = (
-        "_accepted_at_s",
-        "_arrivals_s",
-        "_buffered_bytes",
-        "_has_input_ended",
-        "_is_closed",
-        "_is_closing",
-        "_is_paused",
-        "_is_shut_down",
-        "_keeps_alive",
-        "_output",
-        "_pool",
-        "_read_at_s",
-        "_reader",
-        "_replies",
-        "_socket",
-        "_tls",
-        "_transfer_started_at_s",
-        "_unread_since_s",
-    )
-
     def __init__(self, pool: "ConnectionPool", client: socket.socket) -> None:
         self._pool = pool
         self._socket = client
@@ -126,7 +105,7 @@ class Connection:
         oldest_arrival_s = self._unread_since_s or max(previous_read_s, pool.loop.unread_since_s)
         self._unread_since_s = None if is_drained else arrival_s
         self._arrivals_s = (min(oldest_arrival_s, arrival_s), arrival_s)
-        self._reader.feed_bytes(data)
+        self._reader.buffer += data
         self._handle_requests(now_s)
 
     def send_reply(self, reply: PendingReply, content: bytes) -> bool:
@@ -236,7 +215,7 @@ class Connection:
             while not self._is_closing:
                 if request := reader.read_request():
                     head, handler, body = request
-                    is_last = not reader.unparsed_bytes
+                    is_last = not reader.buffer
                     self._transfer_started_at_s, self._keeps_alive = math.inf, head.keep_alive
                     reply = self._call_handler(handler, body, self._arrivals_s[is_last], now_s)
                     if reply is None:
@@ -259,7 +238,7 @@ class Connection:
             self._is_closing = True
         if self._is_closing or (replies and isinstance(replies[0], bytes)):
             self.flush()
-        if self._reader.unparsed_bytes != self._buffered_bytes:
+        if len(self._reader.buffer) != self._buffered_bytes:
             self._account_input()
             self._pool.limit_buffered_bytes()
 
@@ -278,7 +257,7 @@ class Connection:
             self._handle_requests(time.monotonic())
 
     def _account_input(self) -> None:
-        pool, byte_count = self._pool, self._reader.unparsed_bytes
+        pool, byte_count = self._pool, len(self._reader.buffer)
         pool.buffered_bytes += byte_count - self._buffered_bytes
         if byte_count <= self._buffered_bytes:
             pool.receiving_connections.pop(self, None)

@@ -35,18 +35,21 @@ class HttpError(Exception):
         self.headers = headers
 
     def encode_reply(self) -> bytes:
-        return encode_reply(
-            self.status, msgspec.json.encode({"error": str(self)}), extra_headers=self.headers
-        )
+        return encode_reply({"error": str(self)}, self.status, self.headers)
 
 
-def encode_reply(
-    status: int, body: bytes, content_type: str = "application/json", extra_headers: str = ""
+def encode_reply(value: object, status: int = 200, headers: str = "") -> bytes:
+    body = msgspec.json.encode(value)
+    return encode_head(status, len(body), headers=headers) + body
+
+
+def encode_head(
+    status: int, body_bytes: int, content_type: str = "application/json", headers: str = ""
 ) -> bytes:
     return (
         f"HTTP/1.1 {status} {HTTPStatus(status).phrase}\r\nContent-Type: {content_type}\r\n"
-        f"Content-Length: {len(body)}\r\n{extra_headers}\r\n"
-    ).encode() + body
+        f"Content-Length: {body_bytes}\r\n{headers}\r\n"
+    ).encode()
 
 
 def mark_last_reply(reply: bytes) -> bytes:
@@ -194,59 +197,35 @@ class HeadCache(Generic[H]):
 class RequestReader(Generic[H]):
     """Splits one connection's input into requests. An `HttpError` ends the connection."""
 
-    __slots__ = (
-        "_buffer",
-        "_cache",
-        "_chunks",
-        "_entry",
-        "_offset",
-        "_scanned_bytes",
-        "needs_continue",
-        "unparsed_bytes",
-    )
-
     def __init__(self, cache: HeadCache[H]) -> None:
         self._cache = cache
-        # Input is parsed in place. Only a request that spans reads is copied into a bytearray.
-        self._buffer: Body = b""
-        self._offset = 0
-        self._scanned_bytes = 0  # past `_offset`, already searched for the end of a head or body
+        self.buffer = bytearray()  # the caller appends input
+        self._scanned_bytes = 0  # already searched for the end of a head or body
         self._entry: tuple[RequestHead, H] | None = None  # set while a body is incomplete
         self._chunks: tuple[httptools.HttpRequestParser, _ChunkCallbacks] | None = None
         self.needs_continue = False  # the caller sends CONTINUE_REPLY and resets this
-        self.unparsed_bytes = 0
 
     @property
     def is_incomplete(self) -> bool:
-        return self._entry is not None or self.unparsed_bytes > 0
+        return self._entry is not None or bool(self.buffer)
 
     @property
     def has_unparsed_chunks(self) -> bool:
         """Whether `read_request` returned None only because it had done one step's work."""
-        return self._chunks is not None and self._scanned_bytes < self.unparsed_bytes
+        return self._chunks is not None and self._scanned_bytes < len(self.buffer)
 
     def match_request(self, data: bytes) -> tuple[H, bytes] | None:
         """Return the route and body if `data` is exactly one plain request with a known head.
 
-        This is a shortcut for the usual read. Otherwise, pass `data` to `feed_bytes`.
+        This is a shortcut for the usual read. Otherwise, append `data` to `buffer`.
         """
-        if self.unparsed_bytes or self._entry:
+        if self.buffer or self._entry:
             return None
         body_start = data.find(_HEAD_END) + 4
         entry = self._cache.entries.get(data[:body_start])
         if entry is None or entry[0].plain_bytes != len(data):
             return None
         return entry[1], data[body_start:]
-
-    def feed_bytes(self, data: bytes) -> None:
-        if not self.unparsed_bytes:
-            self._buffer = data
-        elif self._offset or isinstance(self._buffer, bytes):
-            self._buffer = bytearray(self._buffer[self._offset :]) + data
-        else:
-            self._buffer += data
-        self._offset = 0
-        self.unparsed_bytes += len(data)
 
     def read_request(self) -> tuple[RequestHead, H, Body] | None:
         """Return the next complete request with its route and body, if there is one."""
@@ -257,7 +236,7 @@ class RequestReader(Generic[H]):
         body: Body | None = None
         if self._chunks is not None:
             body = self._read_chunks(head, *self._chunks)
-        elif head.body_bytes is not None and head.body_bytes <= self.unparsed_bytes:
+        elif head.body_bytes is not None and head.body_bytes <= len(self.buffer):
             body = self._take_bytes(head.body_bytes)
         if body is None:
             self.needs_continue |= self._entry is None and head.expects_continue
@@ -266,30 +245,27 @@ class RequestReader(Generic[H]):
         self._entry, self.needs_continue = None, False
         return head, route, body
 
-    def _take_bytes(self, byte_count: int) -> Body:
-        buffer, start = self._buffer, self._offset
-        self._offset = start + byte_count
-        self.unparsed_bytes -= byte_count
-        if type(buffer) is bytearray and not start and byte_count > self.unparsed_bytes:
-            # Copy what follows a large body, and not the body.
-            self._buffer, self._offset = bytes(buffer[byte_count:]), 0
-            del buffer[byte_count:]
-            return buffer
-        if not self.unparsed_bytes:
-            self._buffer, self._offset = b"", 0
-        return buffer[start : start + byte_count]
+    def _take_bytes(self, byte_count: int) -> bytearray:
+        """Copy the shorter of the two parts. Deleting the start of a bytearray copies nothing."""
+        if 2 * byte_count > len(self.buffer):
+            data, self.buffer = self.buffer, self.buffer[byte_count:]
+            del data[byte_count:]
+        else:
+            data = self.buffer[:byte_count]
+            del self.buffer[:byte_count]
+        return data
 
     def _read_head(self) -> tuple[RequestHead, H] | None:
-        end = self._buffer.find(_HEAD_END, self._offset + self._scanned_bytes)
+        end = self.buffer.find(_HEAD_END, self._scanned_bytes)
         if end < 0:
-            self._cache.check_head_size(self.unparsed_bytes)
-            if not self._scanned_bytes:
+            self._cache.check_head_size(len(self.buffer))
+            if self.buffer and not self._scanned_bytes:
                 # Reject another protocol, such as TLS, at once: it would never complete a head.
-                _feed_parser(httptools.HttpRequestParser(None), self._buffer[self._offset :])
-            self._scanned_bytes = max(0, self.unparsed_bytes - len(_HEAD_END) + 1)
+                _feed_parser(httptools.HttpRequestParser(None), self.buffer)
+            self._scanned_bytes = max(0, len(self.buffer) - len(_HEAD_END) + 1)
             return None
         self._scanned_bytes = 0
-        data = bytes(self._take_bytes(end + 4 - self._offset))
+        data = bytes(self._take_bytes(end + len(_HEAD_END)))
         entry = self._cache.entries.get(data) or self._cache.add_head(data)
         if entry[0].body_bytes is None:
             callbacks = _ChunkCallbacks()
@@ -301,13 +277,12 @@ class RequestReader(Generic[H]):
         self, head: RequestHead, parser: httptools.HttpRequestParser, callbacks: _ChunkCallbacks
     ) -> Body | None:
         """Feed the parser up to a blank line, so that it never reads into the next request."""
-        start = self._offset + self._scanned_bytes
-        limit = min(start + _CHUNK_STEP_BYTES, len(self._buffer))
-        end = self._buffer.find(_HEAD_END, max(self._offset, start - len(_HEAD_END) + 1), limit)
-        end = limit if end < 0 else end + len(_HEAD_END)
-        self._scanned_bytes = end - self._offset
-        head.check_body_size(self._scanned_bytes)
-        _feed_parser(parser, self._buffer[start:end])
+        start = self._scanned_bytes
+        limit = min(start + _CHUNK_STEP_BYTES, len(self.buffer))
+        end = self.buffer.find(_HEAD_END, max(0, start - len(_HEAD_END) + 1), limit)
+        end = self._scanned_bytes = limit if end < 0 else end + len(_HEAD_END)
+        head.check_body_size(end)
+        _feed_parser(parser, self.buffer[start:end])
         if not callbacks.is_complete:
             return None
         self._take_bytes(self._scanned_bytes)

@@ -71,15 +71,12 @@ class InferenceEndpoint:
         self.row_count_max = row_count_max
         self._decoders: dict[str, RequestDecoder] = {}
         self._tasks: dict[int, TaskSpec] = {}
-        self._tasks_model: Model | None = None
 
     def get_tasks(self) -> dict[int, TaskSpec]:
         """Return every task that was served since the start, with the most classes that it had."""
-        if (model := self.get_model()) is not self._tasks_model:
-            self._tasks_model = model
-            for index, task in enumerate(model.spec.tasks):
-                if task.class_count >= self._tasks.get(index, task).class_count:
-                    self._tasks[index] = task
+        for index, task in enumerate(self.get_model().spec.tasks):
+            if task.class_count >= self._tasks.get(index, task).class_count:
+                self._tasks[index] = task
         return self._tasks
 
     def get_model(self) -> Model:
@@ -117,50 +114,46 @@ class InferenceEndpoint:
         return Job(steps, len(body), functools.partial(self._check_arrival, decoder, arrival_s))
 
     def send_answers(self, exchanges: Sequence[Any], result: BatchResult | None) -> None:
-        if result is None or not exchanges:
-            _send_replies(exchanges, _FAILURE_REPLY)
+        """Without `result`, the model has raised an exception."""
+        if result is None:
+            for exchange in exchanges:
+                _send_error(exchange, _FAILURE_REPLY)
             return
         counters, (version, variant, _, _) = self._engine.counters, result.provenance
         provenance = encode_provenance(*result.provenance)
-        first_pair, frames, pipelines = 0, self._frames, set()
+        first_pair, answered, pipelines = 0, [], set()
         for exchange in exchanges:
-            request_id, row_count = exchange.id, exchange.row_count
-            end_pair = first_pair + row_count * len(exchange.task_indices)
+            request_id, tasks = exchange.id, exchange.task_indices
+            labels = result.labels[first_pair : first_pair + exchange.row_count * len(tasks)]
             content = exchange.layout.encode_reply(request_id, provenance, result, first_pair)
             if (now_s := time.monotonic()) > exchange.deadline_s:
                 content = LATE_REPLIES[self._engine.record_late_request(now_s)]
             elif exchange.error is not None:
                 content = _create_image_error(exchange.error).encode_reply()
-            elif NOT_FINITE not in (answers := result.labels[first_pair:end_pair]):
+            elif NOT_FINITE in labels:
+                content = _NOT_FINITE_REPLY
+            else:
                 latency_s = now_s - exchange.arrival_s
                 counters.latency_counts[bisect_left(LATENCY_BOUNDS_S, latency_s)] += 1
                 counters.latency_sum_s += latency_s
                 if request_id:
-                    answered = AnsweredRequest(
-                        request_id,
-                        exchange.task_indices,
-                        exchange.inputs,
-                        answers,
-                        version,
-                        variant,
+                    rows = exchange.inputs
+                    answered.append(
+                        AnsweredRequest(request_id, tasks, rows, labels, version, variant)
                     )
-                    if frames:
-                        frames.add_request(answered)
-                    self._answers.add_request(answered, now_s)
-            else:
-                content = _NOT_FINITE_REPLY
             if not exchange.connection.send_reply(exchange, content):
                 pipelines.add(exchange.connection)
-            first_pair = end_pair
+            first_pair += len(labels)
         for connection in pipelines:
             connection.flush()
-        if frames:
-            frames.flush()
+        if answered:
+            if self._frames is not None:
+                self._frames.add_requests(answered)
+            self._answers.add_requests(answered, now_s)
 
     def send_late(self, exchanges: Sequence[Any]) -> None:
         for exchange in exchanges:
-            cause = self._engine.record_late_request(time.monotonic())
-            _send_replies([exchange], LATE_REPLIES[cause])
+            _send_error(exchange, LATE_REPLIES[self._engine.record_late_request(time.monotonic())])
 
     def _get_decoder(self, model_name: str) -> RequestDecoder:
         model, decoder = self.get_model(), self._decoders.get(model_name)
@@ -252,7 +245,6 @@ def _create_image_error(message: str) -> HttpError:
     return HttpError(400, f"invalid encoded_image: {message[:200]}")
 
 
-def _send_replies(exchanges: Sequence[_Exchange], content: bytes) -> None:
-    for exchange in exchanges:
-        exchange.content = content
-        exchange.connection.flush()
+def _send_error(exchange: _Exchange, content: bytes) -> None:
+    exchange.content = content
+    exchange.connection.flush()

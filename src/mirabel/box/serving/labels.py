@@ -105,7 +105,7 @@ class LabelEndpoint:
         for name, count in counts.items():
             self.counts[name] += count
         fields = {name: n for name, n in counts.items() if n or name in ("accepted", "unknown")}
-        return encode_reply(200, msgspec.json.encode(fields))
+        return encode_reply(fields)
 
     def _find_answers(self, request_ids: set[str]) -> Steps[dict[str, dict[int, list[_Answer]]]]:
         """Return the answers by id and task, newest first, from memory and then from the disk."""

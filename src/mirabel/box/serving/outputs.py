@@ -1,6 +1,7 @@
 """The outputs of a model name, and the encoding of answers in JSON and binary tensors."""
 
 import functools
+import re
 import struct
 from typing import Any, NamedTuple
 
@@ -8,16 +9,12 @@ import msgspec
 import numpy as np
 
 from mirabel.box.serving.batches import BatchResult
-from mirabel.box.serving.http import HttpError
+from mirabel.box.serving.http import HttpError, encode_head
 from mirabel.learning.model.spec import ModelSpec
 
 ALL_TASKS = "_all"  # a task's name cannot start with an underscore
 
-_JSON_REPLY = b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%b"
-_BINARY_REPLY = (
-    b"HTTP/1.1 200 OK\r\nContent-Type: application/octet-stream\r\nContent-Length: %d\r\n"
-    b"Inference-Header-Content-Length: %d\r\n\r\n%b%b"
-)
+_FIELD = msgspec.Raw(b"\0")
 _ELEMENT_BYTES = {"BOOL": 1, "INT64": 8, "FP32": 4}
 _encode_json = msgspec.json.Encoder().encode
 
@@ -85,19 +82,17 @@ class Layout:
             self._outputs.append((output.datatype, offset, column_count, is_binary))
             byte_count = row_count * column_count * _ELEMENT_BYTES[output.datatype]
             binary = {"parameters": {"binary_data_size": byte_count}}
-            data = binary if is_binary else {"data": msgspec.Raw(b"%b")}
+            data = binary if is_binary else {"data": _FIELD}
             tensors.append(output.describe_tensor(row_count) | data)
-        # Task names are identifiers, so the only % signs in the template are its fields.
-        field = msgspec.Raw(b"%b")
-        self._template = _encode_json(
-            {"model_name": model_name, "model_version": field, "id": field, "outputs": tensors}
-        )
+        document = {"model_name": model_name, "model_version": _FIELD, "id": _FIELD}
+        # Every second part is a field: the provenance, the id, and each output that is JSON.
+        self._parts = re.split(b"(\0)", _encode_json(document | {"outputs": tensors}))
 
     def encode_reply(
         self, request_id: str, provenance: bytes, result: BatchResult, first_pair: int
     ) -> bytes:
-        fields: tuple[bytes, ...] = (provenance, _encode_json(request_id))
-        binary = b""
+        parts, binary, index = self._parts.copy(), b"", 5
+        parts[1], parts[3] = provenance, _encode_json(request_id)
         for datatype, offset, column_count, is_binary in self._outputs:
             start = first_pair + offset
             if datatype == "INT64":
@@ -113,8 +108,15 @@ class Layout:
             if is_binary:
                 binary += data
             else:
-                fields += (data,)
-        text = self._template % fields
-        if binary:
-            return _BINARY_REPLY % (len(text) + len(binary), len(text), text, binary)
-        return _JSON_REPLY % (len(text), text)
+                parts[index] = data
+                index += 2
+        text = b"".join(parts)
+        return _encode_head(len(text), len(binary)) + text + binary
+
+
+@functools.lru_cache(maxsize=1024)
+def _encode_head(json_bytes: int, binary_bytes: int) -> bytes:
+    if not binary_bytes:
+        return encode_head(200, json_bytes)
+    header = f"Inference-Header-Content-Length: {json_bytes}\r\n"
+    return encode_head(200, json_bytes + binary_bytes, "application/octet-stream", header)

@@ -175,29 +175,22 @@ class RequestDecoder:
         end, layout = start + len(token), self.get_layout(request)
         return RequestTemplate(self, text[:start], text[end:], end, size, layout, request.timeout_s)
 
-    def get_binary_inputs(self, request: Request, binary: Body) -> Body | None:
-        """Return the rows in `binary`, which follows the JSON, or None if they need decoding."""
+    def decode_inputs(self, request: Request, binary: Body) -> Steps[Body | list[bytes]]:
+        """Return the rows, or the image files that hold them. `binary` follows the JSON."""
         tensor = request.inputs[0]
         binary_bytes = tensor.parameters.binary_data_size if tensor.parameters else None
-        if (binary_bytes is None) == (tensor.data == _NULL):
+        data = None if tensor.data == _NULL else tensor.data
+        if (binary_bytes is None) == (data is None):
             raise HttpError(400, "the input needs either data or parameters.binary_data_size")
         if len(binary) != (binary_bytes or 0):
             raise HttpError(
                 400, f"{len(binary)} bytes follow the JSON, but binary_data_size is {binary_bytes}"
             )
-        if binary_bytes is None or tensor.datatype == "BYTES":
-            return None
-        return check_inputs(binary, tensor.shape, self.model.input_dtype)
-
-    def decode_inputs(self, request: Request, binary: Body) -> Steps[Body | list[bytes]]:
-        """Return the rows, or the image files that hold them."""
-        if (inputs := self.get_binary_inputs(request, binary)) is not None:
-            return inputs
-        tensor = request.inputs[0]
         if tensor.datatype == "BYTES":
-            data = None if tensor.data == _NULL else tensor.data
             return (yield from split_files(data, binary, tensor.shape[0]))
-        return (yield from convert_data(tensor.data, tensor.shape, self.model.input_dtype))
+        if data is None:
+            return check_inputs(binary, tensor.shape, self.model.input_dtype)
+        return (yield from convert_data(data, tensor.shape, self.model.input_dtype))
 
     def _check_tensor(self, tensor: _Input) -> None:
         spec = self.model.spec

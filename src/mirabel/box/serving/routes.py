@@ -14,7 +14,7 @@ import msgspec
 from mirabel import __version__
 from mirabel.box.serving.connection import Connection, Handler
 from mirabel.box.serving.engine import InferenceEngine
-from mirabel.box.serving.http import Body, HttpError, RequestHead, encode_reply
+from mirabel.box.serving.http import Body, HttpError, RequestHead, encode_head, encode_reply
 from mirabel.box.serving.inference import InferenceEndpoint, InferenceRoute
 from mirabel.box.serving.labels import LabelEndpoint
 from mirabel.box.serving.metrics import CONTENT_TYPE, generate_metrics
@@ -34,10 +34,6 @@ _SERVER_METADATA = {
     "version": __version__,
     "extensions": ["binary_tensor_data", "model_configuration", "schedule_policy"],
 }
-
-
-def _encode_json_reply(value: object, is_ok: bool = True) -> bytes:
-    return encode_reply(200 if is_ok else 503, msgspec.json.encode(value))
 
 
 class Router:
@@ -64,8 +60,8 @@ class Router:
         if self._needs_credential and settings.label_credential_file is not None:
             self._credential = read_label_credential(settings.label_credential_file).encode()
         self._readers: dict[str, Callable[[], bytes]] = {
-            "/v2": lambda: _encode_json_reply(_SERVER_METADATA),
-            "/v2/health/live": lambda: _encode_json_reply({"live": True}),
+            "/v2": lambda: encode_reply(_SERVER_METADATA),
+            "/v2/health/live": lambda: encode_reply({"live": True}),
             "/v2/health/ready": self._describe_readiness,
             "/metrics": self._describe_metrics,
         }
@@ -118,7 +114,7 @@ class Router:
     def _describe_readiness(self) -> bytes:
         is_ready = self._engine.closed_reason is None
         # The protocol's text names this field `live`; KServe's servers name it `ready`.
-        return _encode_json_reply({"live": is_ready, "ready": is_ready}, is_ready)
+        return encode_reply({"live": is_ready, "ready": is_ready}, 200 if is_ready else 503)
 
     def _describe_model(self, name: str, version: str | None, action: str | None) -> bytes:
         spec, loaded = self._inference.get_model().spec, self._engine.loaded
@@ -132,7 +128,7 @@ class Router:
             self._inference.check_version(version)
         if action == "/ready":
             is_ready = self._engine.closed_reason is None
-            return _encode_json_reply({"name": name, "ready": is_ready}, is_ready)
+            return encode_reply({"name": name, "ready": is_ready}, 200 if is_ready else 503)
         shape = [-1, *spec.input_shape]
         inputs = [{"name": spec.input_name, "datatype": spec.input_datatype, "shape": shape}]
         document: dict[str, object] = {"name": name, "platform": "mirabel_safetensors"}
@@ -149,13 +145,14 @@ class Router:
             document["class_names"] = class_names
             versions = [str(loaded.version)] if loaded else []
             document |= {"versions": versions, "inputs": inputs, "outputs": outputs}
-        return _encode_json_reply(document)
+        return encode_reply(document)
 
     def _describe_metrics(self) -> bytes:
         names = [task.name for task in self._inference.get_tasks().values()]
         state, counters = self._shared_state, self._engine.counters
         lines = generate_metrics(names, state, counters, self._labels.counts, self._read_gauges())
-        return encode_reply(200, "".join(lines).encode(), CONTENT_TYPE)
+        body = "".join(lines).encode()
+        return encode_head(200, len(body), CONTENT_TYPE) + body
 
     def _read_gauges(self) -> Iterator[tuple[str, str, float]]:
         version = self._shared_state.get_serving_version()

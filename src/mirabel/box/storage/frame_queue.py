@@ -50,18 +50,17 @@ class FrameQueue:
         """Return the store, for reading its counters, once it has opened."""
         return self._store
 
-    def add_request(self, request: AnsweredRequest) -> None:
-        if len(self._requests) >= _QUEUED_COUNT_MAX:
-            self._lost_count += 1
-            return
-        is_full = self._added_bytes - self._removed_bytes > _QUEUED_BYTES_MAX
-        # A copy, because the memory's eviction clears the inputs of `request`.
-        request = msgspec.structs.replace(request, inputs=b"" if is_full else request.inputs)
-        self._added_bytes += len(request.inputs)
-        self._requests.append(request)
-
-    def flush(self) -> None:
-        """Start writing what was added."""
+    def add_requests(self, requests: list[AnsweredRequest]) -> None:
+        """Start writing `requests`."""
+        for request in requests:
+            if len(self._requests) >= _QUEUED_COUNT_MAX:
+                self._lost_count += 1
+                continue
+            is_full = self._added_bytes - self._removed_bytes > _QUEUED_BYTES_MAX
+            # A copy, because the memory's eviction clears the inputs of `request`.
+            copy = msgspec.structs.replace(request, inputs=b"" if is_full else request.inputs)
+            self._added_bytes += len(copy.inputs)
+            self._requests.append(copy)
         writing = self._writing
         if self._requests and (writing is None or writing.running() or writing.done()):
             self._submitted_count += 1

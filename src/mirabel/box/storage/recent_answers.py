@@ -66,7 +66,7 @@ class _GenerationStore:
         self._evicted = _Generation(0.0)
         self.byte_count = 0
 
-    def add_request(self, request: AnsweredRequest, now_s: float) -> None:
+    def add_requests(self, requests: list[AnsweredRequest], now_s: float) -> None:
         generations = self._generations
         if (
             not generations
@@ -75,10 +75,13 @@ class _GenerationStore:
         ):
             self.evict_expired(now_s)
             generations.appendleft(_Generation(now_s))
-        generations[0].requests.setdefault(request.id, []).append(request)
-        byte_count = len(request.id) + len(request.inputs) + 8 * len(request.answers)
-        generations[0].byte_count += _REQUEST_OVERHEAD_BYTES + byte_count
-        self.byte_count += _REQUEST_OVERHEAD_BYTES + byte_count
+        requests_by_id, byte_count = generations[0].requests, 0
+        for request in requests:
+            requests_by_id.setdefault(request.id, []).append(request)
+            byte_count += len(request.id) + len(request.inputs) + 8 * len(request.answers)
+        byte_count += _REQUEST_OVERHEAD_BYTES * len(requests)
+        generations[0].byte_count += byte_count
+        self.byte_count += byte_count
         while self.byte_count > self._bytes_max:
             self._evict_generation()
 
@@ -117,8 +120,14 @@ class RecentAnswers:
     def byte_count(self) -> int:
         return self._sample.byte_count + self._others.byte_count
 
-    def add_request(self, request: AnsweredRequest, now_s: float) -> None:
-        self._select_store(request.id).add_request(request, now_s)
+    def add_requests(self, requests: list[AnsweredRequest], now_s: float) -> None:
+        others = []
+        for request in requests:
+            if _is_sampled(request.id):
+                self._sample.add_requests([request], now_s)
+            else:
+                others.append(request)
+        self._others.add_requests(others, now_s)
 
     def evict_expired(self, now_s: float) -> None:
         self._sample.evict_expired(now_s)
@@ -126,8 +135,8 @@ class RecentAnswers:
 
     def find_requests(self, request_id: str) -> list[AnsweredRequest]:
         """Return the requests with `request_id`, newest first."""
-        return self._select_store(request_id).find_requests(request_id)
+        return (self._sample if _is_sampled(request_id) else self._others).find_requests(request_id)
 
-    def _select_store(self, request_id: str) -> _GenerationStore:
-        is_sampled = zlib.crc32(request_id.encode()) % _SAMPLED_ID_INTERVAL == 0
-        return self._sample if is_sampled else self._others
+
+def _is_sampled(request_id: str) -> bool:
+    return zlib.crc32(request_id.encode()) % _SAMPLED_ID_INTERVAL == 0
