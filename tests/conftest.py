@@ -10,10 +10,6 @@ for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"):
 os.environ["SSL_CERT_FILE"] = os.devnull
 
 
-def pytest_configure(config):
-    config.addinivalue_line("markers", "untimed: a cluster test that may run beside others")
-
-
 def pytest_collection_finish():
     """As the product's processes do. A collection of every test module's objects would stop the
     event loop for longer than the shortest timeouts in the tests."""

@@ -2,12 +2,12 @@
 
 import asyncio
 import contextlib
-import importlib.metadata
 import logging
 import time
 
 from aiohttp import hdrs, web
 
+from mirabel import __version__
 from mirabel.coordinator.access import AccessControl
 from mirabel.coordinator.aggregation import ModelAggregator
 from mirabel.coordinator.api.ingest import Ingest
@@ -35,7 +35,6 @@ from mirabel.wire.operator import FleetState, ReplicaStatus
 logger = logging.getLogger(__name__)
 
 HEARTBEAT_INTERVAL_S = 0.25
-SOFTWARE_VERSION = importlib.metadata.version("mirabel")
 
 
 class Node:
@@ -148,7 +147,7 @@ class Node:
             if guidance
             else None,
             stored_models=tuple(key.digest for key in keys if key.kind == "model"),
-            software_version=SOFTWARE_VERSION,
+            software_version=__version__,
             blocked_reason=self._blocked_reason,
             fault=self.get_disk_fault()
             or self.replica.head_store.read_failures.get_lasting_failure(),
