@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
 from goals import TABLES, Comparison, Goal, Row
-from suite import MODELS, WORKLOADS
+from suite import MODELS, WORKLOADS, Workload
 
 from mirabel.harness.comparison.experiments import Result
 from mirabel.harness.comparison.table import PolicyRow, summarize_policies
@@ -19,10 +19,12 @@ def group_results(results: Iterable[Result]) -> dict[tuple, dict[str, PolicyRow]
     return {key: summarize_policies(group) for key, group in groups.items()}
 
 
-def list_comparisons(results: list[Result], previous: list[Result]) -> Iterator[Comparison]:
+def list_comparisons(
+    results: list[Result], previous: list[Result], workloads: Iterable[Workload]
+) -> Iterator[Comparison]:
     groups, previous_groups = group_results(results), group_results(previous)
     data_names = sorted({result.data for result in results}, reverse=True)
-    for workload, data in itertools.product(WORKLOADS, data_names):
+    for workload, data in itertools.product(workloads, data_names):
         key = (workload.scenario, MODELS[workload.model], workload.box_count, data)
         if (rows := groups.get(key)) is None:
             continue
@@ -37,9 +39,11 @@ def list_comparisons(results: list[Result], previous: list[Result]) -> Iterator[
         yield Comparison(workload, workload.create_scenario(), rows, *others)
 
 
-def print_goals(results: list[Result], previous: list[Result]) -> bool:
+def print_goals(
+    results: list[Result], previous: list[Result], workloads: Iterable[Workload] = WORKLOADS
+) -> bool:
     """Print each table and then each goal's worst case. Return whether every goal is met."""
-    comparisons = list(list_comparisons(results, previous))
+    comparisons = list(list_comparisons(results, previous, workloads))
     cases = defaultdict(list)  # by column and limit
     for measure_row in TABLES:
         rows = []
