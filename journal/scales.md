@@ -105,3 +105,40 @@ no rule that widens the training was built. A tilt of 20 degrees goes from 54.9 
 
 Without a drift, four boxes' average is 1.4 points worse than version 1. The gate keeps such a step out
 of the stable model.
+
+## Low-rank changes to the first kernels
+About 4 of the 6 points to central training were the capacity of scales, and a box used half of its
+150 kB. A plain PyTorch loop compared what else to train: four boxes, 10 and then 70 steps each. Cells
+are night / rain after the second round; repeats of the first row differed by 0.4.
+
+| Beside the scales | Added values | Error | Remark |
+| --- | --- | --- | --- |
+| Nothing | 0 | 26.8 / 29.5 | |
+| The kernel that reads the pixels | 9,400 | 26.0 / 29.2 | Night is at **59** after the first round, not 33 |
+| That and the first stage | 157,000 | 25.0 / 28.5 | The same failure |
+| Every other kernel, whole | 11.2 million | 26.4 / 27.2 | One rate tried. A step takes 3.5 times as long |
+| Two stages: each filter mixes with 15 neighbours | 14,300 | 27.8 / 29.0 | Two rates tried, perhaps both too high |
+| **Two stages: 16 principal directions** | 14,300 | 25.3 / 28.1 | No gain on blur and fog after so few steps |
+| The same with 32 | 28,700 | 25.0 / 27.6 | Would leave no slack under 150 kB |
+
+The first guess was the kernel that reads the pixels, since these drifts change pixels. Measuring the
+statistics again after the average took its 59 to 30. So the averaged statistics do not fit the averaged
+kernel: in a dark frame a small change of a filter's mean moves its output by many deviations. Hence
+the rule that a kernel needs 16 inputs.
+
+The directions are fixed, unlike those of LoRA, because the average of two products of factors is not
+the product of their averages. With fixed directions, updates, sums and deltas needed no change.
+
+In the product, `recovery.py --commits 19 31 67 175 --cpu-share 0.4`, at equal CPU time, as the mean of
+night, rain, fog and blur, one run each:
+
+| Length of a direction | 19 s | 31 s | 67 s | 175 s | Steps in the last round | kB a round |
+| --- | --- | --- | --- | --- | --- | --- |
+| No low-rank change | 29.1 | 27.0 | 25.1 | 23.8 | 351 | 35 |
+| 0.06 | 28.4 | 26.5 | 24.5 | 23.1 | 285 | 54 |
+| **0.12** | 30.4 | 26.2 | 24.3 | 22.8 | 283 | 54 |
+| 0.2 | 29.9 | 26.6 | 24.5 | 22.7 | 280 | 54 |
+
+With the same constant, at 67 s on night and rain, MobileNetV3 gained 1.3 points and ConvNeXt 0.7.
+ViT-tiny lost 0.3: the limit of filters ends within its first block. Each moves 16 to 21 kB more a round.
+A server rate of 1.5 lost 0.5 to 3.7 points.

@@ -141,7 +141,8 @@ def test_float_inputs_keep_their_precision_in_a_training_pass(monkeypatch):
 
 def test_anchoring_changes_no_answer_and_leaves_few_parameters():
     (plain, plain_weights), (model, weights) = train_version_1(), anchor_version_1()
-    assert model.parameter_shapes.keys() == {*scales.PARAMETER_NAMES, "heads.weight", "heads.bias"}
+    expected = {*scales.PARAMETER_NAMES, "scales.coefficients", "heads.weight", "heads.bias"}
+    assert model.parameter_shapes.keys() == expected
     assert plain.serialize(model.fold_weights(weights)) == plain.serialize(plain_weights)
 
 
@@ -239,7 +240,7 @@ def test_a_pass_of_fedavg_adam_reads_the_base_weights_of_the_latest_step(monkeyp
             "dpp",
             True,
             True,
-            "Boxes train scales, shifts and heads: 438 values for 1,870 parameters",
+            "Boxes train scales, shifts and heads: 1,334 values for 1,870 parameters",
         ),
         ("dpp", False, True, "Boxes train all 1,870 parameters"),
         ("dpp", True, False, "Boxes train all 1,870 parameters, since the anchors of scales need"),

@@ -8,7 +8,7 @@ import numpy as np
 
 from mirabel.common.errors import InputError
 from mirabel.learning.datasets.datasets import read_dataset_for_model
-from mirabel.learning.model import scales
+from mirabel.learning.model import low_rank, scales
 from mirabel.learning.model.backbone import Weights
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.heads import create_slices
@@ -81,7 +81,10 @@ def _measure_anchors(
     )
     if not (layers or trains_base):
         raise InputError(f"{model.spec.factory} has no trainable layer with a bias to scale")
-    anchoring = scales.Anchoring(layers, trains_base)
+    kernel_names = () if trains_base else low_rank.select_kernels(model.backbone_shapes)
+    if kernel_names:
+        anchors = {**anchors, **low_rank.create_tensors([weights[name] for name in kernel_names])}
+    anchoring = scales.Anchoring(layers, trains_base, kernel_names)
     labels = np.full((model.task_count, scales.ANCHOR_ROW_COUNT), NO_LABEL, np.int64)
     for task_labels, sample_labels in zip(labels, sample.labels, strict=False):
         task_labels[: len(sample)] = sample_labels

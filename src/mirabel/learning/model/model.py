@@ -11,7 +11,7 @@ import numpy as np
 
 from mirabel.common.cores import count_available_cores
 from mirabel.common.files import Bytes
-from mirabel.learning.model import factories, model_files, scales
+from mirabel.learning.model import factories, low_rank, model_files, scales
 from mirabel.learning.model.backbone import (
     Array,
     Backbone,
@@ -85,6 +85,12 @@ class Model(TaskHeads):
         return self.backbone.feature_count
 
     @functools.cached_property
+    def backbone_shapes(self) -> dict[str, tuple[int, ...]]:
+        """The backbone's trainable tensors, in the order of their definition."""
+        types, buffer_names = self._checked_backbone.tensor_types, self.backbone.buffer_names
+        return {name: types[name].shape for name in types if name not in buffer_names}
+
+    @functools.cached_property
     def tensor_types(self) -> dict[str, TensorType]:
         column_count, float32 = sum(self.class_counts), np.dtype(np.float32)
         types = self._checked_backbone.tensor_types | {
@@ -100,6 +106,12 @@ class Model(TaskHeads):
                     f"the scaled layer {weight_name[:80]!r} is {weight} with the bias {bias}, "
                     f"expected {channel_count} channels"
                 )
+        if names := self.anchoring.kernel_names:
+            shapes = {name: self.backbone_shapes.get(name, ()) for name in names}
+            if low_rank.select_kernels(shapes) != names:
+                raise InvalidModelError("its low-rank kernels are not kernels of the backbone")
+            for name, shape in low_rank.get_tensor_shapes([*shapes.values()]).items():
+                types[name] = TensorType(float32, shape)
         channels = TensorType(float32, (self.anchoring.channel_count,))
         labels = TensorType(np.dtype(np.int64), (self.task_count, scales.ANCHOR_ROW_COUNT))
         return (
@@ -111,8 +123,10 @@ class Model(TaskHeads):
     @functools.cached_property
     def parameter_shapes(self) -> dict[str, tuple[int, ...]]:
         names = {HEAD_WEIGHT, HEAD_BIAS, *(scales.PARAMETER_NAMES if self.anchoring else ())}
-        if not self.trains_scales:
-            names |= self._checked_backbone.tensor_types.keys() - self.backbone.buffer_names
+        if self.trains_scales:
+            names |= self.tensor_types.keys() & {low_rank.COEFFICIENTS}
+        else:
+            names |= self.backbone_shapes.keys()
         return {name: self.tensor_types[name].shape for name in sorted(names)}
 
     @functools.cached_property

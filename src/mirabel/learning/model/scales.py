@@ -17,7 +17,8 @@ import msgspec
 import numpy as np
 
 from mirabel.common.structs import PositiveInt
-from mirabel.learning.model.backbone import Array, FloatArray, Gradients, Weights
+from mirabel.learning.model import low_rank
+from mirabel.learning.model.backbone import Array, FloatArray, Weights
 
 # Each of these has one element per channel, with the layers in order.
 GAIN = "scales.gain"
@@ -54,6 +55,8 @@ class Anchoring(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_
     layers: Annotated[tuple[ScaledLayer, ...], msgspec.Meta(max_length=_LAYER_COUNT_MAX)]
     # If true, rounds also change the base weights, as FedAvg with averaged statistics does.
     trains_base: bool = False
+    # The kernels that also get a change of low rank; see low_rank.py.
+    kernel_names: Annotated[tuple[str, ...], msgspec.Meta(max_length=_LAYER_COUNT_MAX)] = ()
 
     @property
     def channel_count(self) -> int:
@@ -66,7 +69,7 @@ class ScaledPass(NamedTuple):
     mean: FloatArray
     log_deviation: FloatArray
     # Maps the features' gradient to those of the gain, the shift and the trained base weights.
-    backward: Callable[[FloatArray], tuple[FloatArray, FloatArray, Gradients]]
+    backward: Callable[[FloatArray], tuple[FloatArray, FloatArray, dict[str, FloatArray]]]
 
 
 class ScaledNetwork(Protocol):
@@ -101,17 +104,18 @@ def fold_scales(anchoring: Anchoring, weights: Weights) -> dict[str, Array]:
     folded = {
         name: tensor
         for name, tensor in weights.items()
-        if name not in (ANCHOR_LABELS, ANCHOR_VARIATION)
+        if name not in (ANCHOR_LABELS, ANCHOR_VARIATION, low_rank.COEFFICIENTS, low_rank.DIRECTIONS)
     }
     gain, shift, mean, log_deviation, anchor_mean, anchor_deviation = (
         folded.pop(name).astype(np.float64) for name in CHANNEL_TENSOR_NAMES
     )
     start = 0
     with np.errstate(over="ignore", invalid="ignore"):  # the gate refuses what is not finite
+        folded |= low_rank.LowRankKernels(anchoring.kernel_names, weights).compute_kernels(weights)
         factors = (1 + gain) * np.exp(-log_deviation)
         offsets = anchor_mean * (1 - factors) + anchor_deviation * (shift - factors * mean)
         for weight_name, bias_name, channel_count in anchoring.layers:
-            channels, weight = slice(start, start + channel_count), weights[weight_name]
+            channels, weight = slice(start, start + channel_count), folded[weight_name]
             column = factors[channels].astype(np.float32).reshape(-1, *[1] * (weight.ndim - 1))
             folded[weight_name] = weight * column
             bias = weights[bias_name] * factors[channels] + offsets[channels]

@@ -16,7 +16,8 @@ from torch.nn import functional
 from torch.nn.attention import SDPBackend, sdpa_kernel
 from torch.overrides import TorchFunctionMode
 
-from mirabel.learning.model.backbone import Array, FloatArray, Gradients, Weights
+from mirabel.learning.model.backbone import Array, FloatArray, Weights
+from mirabel.learning.model.low_rank import COEFFICIENTS, LowRankKernels
 from mirabel.learning.model.scales import (
     ANCHOR_DEVIATION,
     ANCHOR_MEAN,
@@ -169,7 +170,7 @@ class TorchScaledNetwork:
 
     If the module accepts them, the passes use channels-last tensors and, where the CPU has it,
     bfloat16. Its 8 significant bits would lose the signal of float32 inputs that have an offset.
-    With `anchoring.trains_base`, the caller may change `weights` in place between passes.
+    The caller may change the parameters in `weights` in place between passes.
     """
 
     def __init__(self, source: ModuleSource, weights: Weights, anchoring: Anchoring) -> None:
@@ -179,6 +180,7 @@ class TorchScaledNetwork:
         self._sizes = [layer.channel_count for layer in anchoring.layers]
         self._anchor_mean = torch.tensor(weights[ANCHOR_MEAN])
         self._anchor_deviation = torch.tensor(weights[ANCHOR_DEVIATION])
+        self._low_rank = LowRankKernels(anchoring.kernel_names, weights)
         self._is_optimized = True
         self._module: Any = None
         self._kernels: dict[int, Any] = {}  # converted weights, by the `id` of the module's
@@ -195,10 +197,13 @@ class TorchScaledNetwork:
     def _run_forward(self, inputs: Array, gain: FloatArray, shift: FloatArray) -> ScaledPass:
         if self._module is None or self._anchoring.trains_base:
             self._module, self._kernels = self._source.create_module(self._weights), {}
-        parameters = {}
+        parameters, kernels = {}, self._low_rank.compute_kernels(self._weights)
         for name, tensor in self._module.named_parameters():
+            if name in kernels:
+                tensor.data = torch.from_numpy(kernels[name])
+                self._kernels.pop(id(tensor), None)
             is_trained = self._anchoring.trains_base and name not in self._source.buffer_names
-            if tensor.requires_grad_(is_trained).requires_grad:
+            if tensor.requires_grad_(is_trained or name in kernels).requires_grad:
                 parameters[name] = tensor
         indices = _index_layers(self._module, self._anchoring.layers)
         anchor_mean, anchor_deviation = self._anchor_mean, self._anchor_deviation
@@ -226,8 +231,21 @@ class TorchScaledNetwork:
             features.detach().numpy(),
             ((mean - anchor_mean) / anchor_deviation).numpy(),
             (deviation / anchor_deviation).log().numpy(),
-            functools.partial(_run_backward, features, leaves, parameters),
+            functools.partial(self._run_backward, features, leaves, parameters),
         )
+
+    def _run_backward(
+        self, features: Any, leaves: Sequence[Any], tensors: Mapping[str, Any], gradient: FloatArray
+    ) -> tuple[FloatArray, FloatArray, dict[str, FloatArray]]:
+        targets = [*leaves, *tensors.values()]
+        results = torch.autograd.grad(
+            features, targets, torch.from_numpy(gradient), materialize_grads=True
+        )
+        gain, shift, *others = (result.detach().contiguous().numpy() for result in results)
+        gradients = dict(zip(tensors, others, strict=True))
+        if self._anchoring.kernel_names:
+            gradients = {COEFFICIENTS: self._low_rank.project_gradients(gradients)}
+        return gain, shift, gradients
 
     def _optimize_product(self, call: _Call, use_bfloat16: bool) -> _Call:
         values, weight, *others = call.arguments
@@ -284,17 +302,6 @@ def has_fast_bfloat16() -> bool:
     """Without these instructions, bfloat16 is emulated and slower than float32."""
     flags = Path("/proc/cpuinfo").read_text().split()
     return not {"avx512_bf16", "amx_bf16", "bf16"}.isdisjoint(flags)
-
-
-def _run_backward(
-    features: Any, leaves: Sequence[Any], parameters: Mapping[str, Any], gradient: FloatArray
-) -> tuple[FloatArray, FloatArray, Gradients]:
-    targets = [*leaves, *parameters.values()]
-    results = torch.autograd.grad(
-        features, targets, torch.from_numpy(gradient), materialize_grads=True
-    )
-    gain, shift, *others = (result.detach().contiguous().numpy() for result in results)
-    return gain, shift, dict(zip(parameters, others, strict=True))
 
 
 def _describe_normalization(call: _Call) -> tuple[Any, Any, float]:

@@ -3,7 +3,7 @@
 import numpy as np
 
 from mirabel.learning.model import scales
-from mirabel.learning.model.backbone import Weights
+from mirabel.learning.model.backbone import Gradients, Weights
 from mirabel.learning.model.model import HEAD_BIAS, HEAD_WEIGHT, Model
 from mirabel.learning.training.gradients import Batch, BatchGradient
 
@@ -35,8 +35,9 @@ class ScaleGradients:
         if rows is not None:
             is_own_label = np.arange(len(batch.inputs))[:, None] == rows
             logit_gradients = is_own_label.astype(np.float32) @ logit_gradients
-        gain, shift, gradients = forward.backward(logit_gradients @ weights[HEAD_WEIGHT].T)
-        gradients |= {
+        gain, shift, others = forward.backward(logit_gradients @ weights[HEAD_WEIGHT].T)
+        gradients: Gradients = {
+            **others,
             scales.GAIN: gain,
             scales.SHIFT: shift,
             scales.RUNNING_MEAN: weights[scales.RUNNING_MEAN] - forward.mean,
