@@ -111,6 +111,11 @@ class EmbeddedReplica(FleetAccess):
         with contextlib.suppress(asyncio.CancelledError):
             await self._task
 
+    async def stop_and_delete_data(self):
+        await self.stop()
+        while self.config.data_dir.exists():  # a cancelled write finishes in its thread
+            shutil.rmtree(self.config.data_dir, ignore_errors=True)
+
 
 @contextlib.asynccontextmanager
 async def run_embedded_replicas(directory, count, round_period_s=1000.0, **options):
@@ -144,8 +149,7 @@ async def run_embedded_replica(directory, round_period_s=1000.0, **options):
 
 async def restore_replica(replica, backup_file, first_version=None):
     """Replace a single replica's data by the backup, and return the new version."""
-    await replica.stop()
-    shutil.rmtree(replica.config.data_dir)
+    await replica.stop_and_delete_data()
     version = prepare_restore(replica.layout, backup_file, first_version)
     replica.config = read_toml(replica.layout.get_config_file("coordinator-0"), CoordinatorConfig)
     await replica.start()

@@ -1,7 +1,6 @@
 """A fleet that trains scales stores its base weights once, on one real replica."""
 
 import asyncio
-import shutil
 
 import numpy as np
 import pytest
@@ -156,8 +155,7 @@ async def test_uploads_are_paced_by_the_size_of_the_current_model(replica, monke
 
 async def test_version_1_may_be_anchored_before_every_replica_has_started(replica, monkeypatch):
     monkeypatch.setattr(formats.FormatRegister, "announce_support", lambda *_: asyncio.sleep(0))
-    await replica.stop()
-    shutil.rmtree(replica.config.data_dir)
+    await replica.stop_and_delete_data()
     replica.config.data_dir.mkdir()
     replica.config = replace(replica.config, initial_model_file=replica.layout.directory / "first")
     model, weights = create_anchored_model(1)
