@@ -81,6 +81,7 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 - [The simulator](simulator.md)
 - [Synthetic scenes and drifts](synthetic-data.md)
 - [A workload of photographs](photograph-workload.md)
+- [The test suite's duration](test-suite.md)
 
 ## Comparisons
 
