@@ -13,6 +13,7 @@ from mirabel.cluster.ports import PortReservation
 from mirabel.coordinator.consensus.agreement import Agreement, DamagedDatabaseError
 from mirabel.coordinator.consensus.etcd_client import (
     ALL_KEYS,
+    EtcdGateway,
     FutureRevisionError,
     KeyRange,
     RangeResult,
@@ -132,6 +133,37 @@ async def test_outcome_of_a_write_needs_a_confirmation(tmp_path, has_succeeded):
     store = EtcdStore(SimpleNamespace(call=call), agreement.confirm_result)
     with pytest.raises(MetadataUnavailableError, match="no majority"):
         await store.compare_and_swap("key", 0, b"value")
+
+
+@pytest.mark.parametrize(("written_revision", "status_count"), [(5, 1), (6, 2)])
+async def test_only_a_new_write_in_the_result_costs_another_record_of_the_log(
+    tmp_path, written_revision, status_count
+):
+    agreement, calls = create_agreement(tmp_path, [SAME, None])
+    await agreement.confirm_result(RESULT)
+    records = [{"mod_revision": "2"}, {"mod_revision": str(written_revision)}]
+    result = RangeResult(KeyRange(b"a", b"z", revision=9), records)
+    agreement._gateway.read_range = lambda _: asyncio.sleep(0, result)
+    await agreement.answer_request("replica-1", ConfirmRequest(result.key_range, 41))
+    assert calls.count("status") == status_count
+
+
+@pytest.mark.parametrize(
+    ("revision", "expected"), [(0, ["quorum"]), (5, ["local"]), (6, ["local", "quorum"])]
+)
+async def test_only_an_applied_revision_is_read_without_a_quorum(revision, expected):
+    reads = []
+
+    async def call(method, request, timeout_s):
+        is_local = msgspec.to_builtins(request).get("serializable")
+        reads.append("local" if is_local else "quorum")
+        if is_local and revision > 5:
+            raise FutureRevisionError
+        return {"header": {"revision": "6"}}
+
+    gateway = SimpleNamespace(call=call, _timeout_s=1.0)
+    await EtcdGateway.read_range(gateway, KeyRange(b"key", revision=revision))
+    assert reads == expected
 
 
 async def test_member_that_lacks_the_revision_disagrees(tmp_path):

@@ -47,7 +47,6 @@ class Agreement:
         self._record = record
         self._majority = len(config.replicas) // 2 + 1
         self._observed_revision = 0  # the record covers every write up to this one
-        self._position_lock = asyncio.Lock()
         self._has_disagreed = asyncio.Event()
         self._votes: set[asyncio.Task[str | Exception]] = set()
 
@@ -56,7 +55,7 @@ class Agreement:
         if not await has_valid_checksums(self._gateway, result):
             self._has_disagreed.set()
             raise DamagedDatabaseError(CHECKSUM_DEFECT)
-        await self._observe_revision(result.key_range.revision)
+        await self._observe_writes(result)
         own_digest = result.compute_digest()
         request = ConfirmRequest(result.key_range, self._record.own_position.last_index)
         timeout_s = 3 * self._peers.timeout_s + TIMEOUT_PER_RECORD_S * len(result.raw_records)
@@ -99,7 +98,6 @@ class Agreement:
     async def answer_request(self, peer_id: str, request: ConfirmRequest) -> Confirmation:
         self._record.observe_index(peer_id, request.log_index)
         digest = await self.compute_digest(request.key_range)
-        await self._observe_revision(request.key_range.revision)
         log_index = self._record.own_position.last_index
         await self._record.save()
         return Confirmation(self._config.id, self._config.cluster_suffix, digest, log_index)
@@ -109,6 +107,7 @@ class Agreement:
             result = await self._gateway.read_range(key_range)
         except FutureRevisionError:
             return "no such revision"
+        await self._observe_writes(result)
         return result.compute_digest()
 
     async def verify_database(self, report_wait: Callable[[str], None]) -> None:
@@ -145,12 +144,11 @@ class Agreement:
             task.cancel()
         await asyncio.gather(*self._votes, return_exceptions=True)
 
-    async def _observe_revision(self, revision: int) -> None:
-        """Make the record cover `revision`, which the member has applied."""
+    async def _observe_writes(self, result: RangeResult) -> None:
+        """Make the record cover the writes in `result`. No confirmed key is ever deleted."""
+        revision = max((int(item.get("mod_revision", 0)) for item in result.raw_records), default=1)
         if revision > self._observed_revision:
-            async with self._position_lock:
-                if revision > self._observed_revision:
-                    await self._observe_position()
+            await self._observe_position()
 
     async def _observe_position(self) -> None:
         status = await self._gateway.call("maintenance/status", {})

@@ -5,6 +5,7 @@ is elected. The gateway encodes 64-bit integers as strings and omits fields with
 """
 
 import asyncio
+import contextlib
 import ssl
 from typing import Any, NamedTuple
 
@@ -96,10 +97,17 @@ class EtcdGateway:
         )
 
     async def read_range(self, key_range: KeyRange, timeout_s: float | None = None) -> RangeResult:
-        """Read linearizably. etcd fails pending reads when the leader changes, so retry those."""
+        """Read linearizably. etcd fails pending reads when the leader changes, so retry those.
+
+        A revision never changes, so a member that has applied it needs no round trip to a quorum.
+        """
         loop = asyncio.get_running_loop()
         timeout_s = timeout_s or (BULK_TIMEOUT_S if key_range.has_all_keys else self._timeout_s)
         deadline_s = loop.time() + timeout_s
+        if key_range.revision:
+            request = msgspec.structs.asdict(key_range) | {"serializable": True}
+            with contextlib.suppress(FutureRevisionError):
+                return parse_range_reply(key_range, await self.call("kv/range", request, timeout_s))
         while True:
             try:
                 reply = await self.call("kv/range", key_range, round(deadline_s - loop.time(), 3))

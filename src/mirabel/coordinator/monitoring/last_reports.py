@@ -46,4 +46,4 @@ async def keep_last_reports(monitor: FleetMonitor, path: Path) -> None:
         await asyncio.sleep(interval_s)
         content = msgspec.msgpack.encode(_SavedReports(2, time.time(), monitor.list_reports()))
         with contextlib.suppress(OSError):  # the replica's health reports a failing disk
-            await asyncio.to_thread(write_atomically, path, content, durable=False)
+            await asyncio.to_thread(write_atomically, path, content)

@@ -25,7 +25,8 @@ class FormatRegister:
             for key in (f"format-{number}/{replica_id}" for number in ANNOUNCED_FORMATS):
                 while (entry := await self._metadata.read_key(key)) is None or entry.value != value:
                     revision = entry.revision if entry else 0
-                    await self._metadata.compare_and_swap(key, revision, value)
+                    if await self._metadata.compare_and_swap(key, revision, value):
+                        break
         except MetadataUnavailableError as error:
             raise UnavailableError(f"the metadata store is unavailable: {error}") from None
 
