@@ -58,7 +58,8 @@ def create_configs(directory, ports, replica_count, election_timeout_ms=200):
 
 def copy_directory(source, destination):
     shutil.rmtree(destination, ignore_errors=True)
-    shutil.copytree(source, destination, copy_function=copy_sparse_file)
+    ignore = shutil.ignore_patterns(".*.tmp")  # a running replica renames these at any moment
+    shutil.copytree(source, destination, ignore=ignore, copy_function=copy_sparse_file)
 
 
 class Replica:

@@ -74,7 +74,7 @@ PLANTED_BUGS = {
     "commit_omits_unreadable_update": (
         Rounds,
         "_aggregate_uploads",
-        "not partial.every_replica_answered",
+        "not all(item.every_replica_answered for item in failed)",
         "False",
     ),
     "commit_with_one_copy": (

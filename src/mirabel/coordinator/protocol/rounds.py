@@ -13,14 +13,14 @@ from dataclasses import dataclass
 import msgspec
 from msgspec.structs import replace
 
-from mirabel.common.files import Bytes
 from mirabel.coordinator.protocol.aggregator import Aggregator, RoundBase
 from mirabel.coordinator.protocol.archive import NewBlobs
 from mirabel.coordinator.protocol.commits import Committer, store_model
-from mirabel.coordinator.protocol.inventory import RoundInventory, collect_inventory
+from mirabel.coordinator.protocol.inventory import HeldUpload, RoundInventory, collect_inventory
 from mirabel.coordinator.protocol.quorum import ReplicaSet
 from mirabel.coordinator.protocol.receipts import ReceiptRegister
 from mirabel.coordinator.protocol.records import (
+    Architecture,
     Catalog,
     Format,
     Head,
@@ -28,7 +28,11 @@ from mirabel.coordinator.protocol.records import (
     VersionDetails,
 )
 from mirabel.coordinator.protocol.results import compute_next_duration_s, record_result
-from mirabel.coordinator.protocol.summation import HolderFailedError, collect_partial_sums
+from mirabel.coordinator.protocol.summation import (
+    HolderFailedError,
+    PartialSums,
+    collect_partial_sums,
+)
 from mirabel.coordinator.protocol.versions import VersionReader
 from mirabel.learning.aggregation.closing import RoundPlan, RoundResult
 
@@ -107,23 +111,41 @@ class Rounds:
             plan = await asyncio.to_thread(aggregator.plan_round, base, summaries)
             if must_skip:
                 return plan, RoundResult(base.details.table, "unreadable_update")
-            totals: dict[int, Bytes] = {}
-            for variant, target in plan.targets.items():
-                partial = await collect_partial_sums(
-                    self.replicas, head.round, architecture, readable, target.coefficients
-                )
-                if partial.unreadable_box_ids:
-                    must_skip = not partial.every_replica_answered
-                    for box_id in partial.unreadable_box_ids:
-                        del readable[box_id]
-                    break
-                totals[variant] = await asyncio.to_thread(
-                    aggregator.add_sums, architecture, partial.sums
-                )
-                del partial
-            else:
-                await asyncio.to_thread(aggregator.release_presummed, head.round)
-                return plan, await asyncio.to_thread(aggregator.finish_round, base, plan, totals)
+            partials = await self._collect_sums(head.round, architecture, readable, plan)
+            failed = [item for item in partials.values() if item.unreadable_box_ids]
+            if not failed:
+                break
+            must_skip = not all(item.every_replica_answered for item in failed)
+            for box_id in {key for item in failed for key in item.unreadable_box_ids}:
+                del readable[box_id]
+        totals = {
+            key: await asyncio.to_thread(aggregator.add_sums, architecture, partials.pop(key).sums)
+            for key in plan.targets
+        }
+        await asyncio.to_thread(aggregator.release_presummed, head.round)
+        return plan, await asyncio.to_thread(aggregator.finish_round, base, plan, totals)
+
+    async def _collect_sums(
+        self,
+        round_number: int,
+        architecture: Architecture,
+        uploads: dict[str, HeldUpload],
+        plan: RoundPlan,
+    ) -> dict[int, PartialSums]:
+        """Sum all variants at once, since each sum takes several round trips to arrive."""
+        try:
+            async with asyncio.TaskGroup() as group:
+                tasks = {
+                    variant: group.create_task(
+                        collect_partial_sums(
+                            self.replicas, round_number, architecture, uploads, target.coefficients
+                        )
+                    )
+                    for variant, target in plan.targets.items()
+                }
+        except ExceptionGroup as errors:
+            raise errors.exceptions[0] from None
+        return {variant: task.result() for variant, task in tasks.items()}
 
     async def _commit_result(
         self,
