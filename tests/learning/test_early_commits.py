@@ -42,6 +42,14 @@ def test_a_short_period_still_leaves_time_for_an_upload():
     assert rule.limit_round_end(10, 0) == 1.5
 
 
+@pytest.mark.parametrize(("trains_scales", "expected_end_s"), [(True, 6), (False, 12)])
+def test_the_first_round_of_a_whole_model_is_twice_as_long(trains_scales, expected_end_s):
+    rule = EarlyCommitRule(EarlyCommitSettings(), period_s=120)
+    rule.follow_model(trains_scales)
+    rule.observe_alarm("box-0", True, 0)
+    assert rule.limit_round_end(120, 0) == expected_end_s
+
+
 def test_constant_new_alarms_only_double_the_rate_of_rounds():
     assert len(list_round_ends(lambda index, now_s: now_s % 10 == 5)) == 20
 
@@ -65,4 +73,4 @@ def test_a_large_fleet_needs_alarms_on_one_box_in_fifty(alarm_count, expected_en
 )
 def test_they_are_on_by_default_for_scales_and_for_long_periods(enabled, period_s, expected):
     rule = EarlyCommitRule(EarlyCommitSettings(enabled=enabled), period_s)
-    assert [rule.is_enabled(trains_scales) for trains_scales in (False, True)] == expected
+    assert [rule.follow_model(trains_scales) for trains_scales in (False, True)] == expected

@@ -274,5 +274,5 @@ def test_only_parameters_that_still_move_are_extrapolated():
     for step in range(1, 37):
         bias[:2] = 5, step
         trajectory.record_step()
-    delta = model.view_parameters(trajectory.compute_delta())["heads.bias"]
+    delta = model.view_parameters(trajectory.compute_delta(lambda _: None))["heads.bias"]
     assert delta[:3].tolist() == pytest.approx([5, 36 + (36 - 24), 0])

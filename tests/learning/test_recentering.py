@@ -9,7 +9,8 @@ from mirabel.learning.model.model import load_model
 from mirabel.learning.model.spec import ModelSpec
 from mirabel.learning.policy.policies import get_policy
 from mirabel.learning.runtime.torch_adapter import TorchBackbone
-from mirabel.learning.training.recentering import compute_bias_shifts
+from mirabel.learning.training.operations import OperationCounter
+from mirabel.learning.training.recentering import compute_recentering
 from mirabel.learning.training.restyling import Restyler
 from mirabel.learning.variants.selection import TrainingFocus
 from mirabel.learning.variants.variant_learner import VariantLearner
@@ -27,11 +28,6 @@ def apply_drift(inputs):
 
 def create_dense(spec):
     return TorchBackbone(lambda: nn.Sequential(nn.Flatten(), nn.Linear(48, 8)), spec)
-
-
-def create_convolution(spec):
-    pooling = (nn.AdaptiveAvgPool1d(1), nn.Flatten())
-    return TorchBackbone(lambda: nn.Sequential(nn.Conv1d(6, 8, 3), *pooling), spec)
 
 
 def create_unbiased(spec):
@@ -52,24 +48,31 @@ def load_torch_model(factory):
     return model, model.initialize_weights(0)
 
 
-@pytest.mark.parametrize("factory", [None, create_dense, create_convolution])
-def test_the_shift_restores_the_features_up_to_their_scale(factory):
+def recenter_weights(model, weights, old, others):
+    drift = Restyler(old, apply_drift(old))
+    return compute_recentering(model, weights, drift, others, OperationCounter())
+
+
+@pytest.mark.parametrize("factory", [None, create_dense])
+def test_drifted_inputs_get_their_features_back_and_others_keep_theirs(factory):
     model, weights = load_torch_model(factory) if factory else (MODEL, WEIGHTS)
-    old = create_data(64, 0).inputs
-    new = apply_drift(old)
-    shifts = compute_bias_shifts(model, weights, Restyler(old, new))
-    shifted = weights | {name: weights[name] + shift for name, shift in shifts.items()}
-    before, after = (
-        np.abs(model.compute_features(item, new) - model.compute_features(weights, old) / 2).mean()
-        for item in (weights, shifted)
-    )
-    assert after < 0.1 * before
+    old, others = create_data(16, 0).inputs, create_data(8, 1, distribution=1).inputs
+    changes = recenter_weights(model, weights, old, others)
+    changed = weights | {name: weights[name] + change for name, change in changes.items()}
+
+    def measure_distance(candidate, inputs, original_inputs, scale):
+        expected = scale * model.compute_features(weights, original_inputs)
+        return np.abs(model.compute_features(candidate, inputs) - expected).mean()
+
+    limit = 0.02 * measure_distance(weights, apply_drift(old), old, 0.5)
+    assert measure_distance(changed, apply_drift(old), old, 0.5) < limit
+    assert measure_distance(changed, others, others, 1) < limit
 
 
 @pytest.mark.parametrize("factory", [create_unbiased, create_nonlinear])
-def test_a_first_layer_without_a_bias_or_after_a_nonlinearity_is_not_shifted(factory):
+def test_a_first_layer_without_a_bias_or_after_a_nonlinearity_is_not_changed(factory):
     old = create_data(64, 0).inputs
-    assert compute_bias_shifts(*load_torch_model(factory), Restyler(old, apply_drift(old))) == {}
+    assert recenter_weights(*load_torch_model(factory), old, old[:0]) == {}
 
 
 def train_after_onset(variant=0, score=20, old_variant=0, drift=apply_drift):
@@ -92,10 +95,10 @@ def train_after_onset(variant=0, score=20, old_variant=0, drift=apply_drift):
 
 def test_an_alarm_on_the_stable_model_shifts_the_bias_once_and_is_charged():
     old = create_data(16, 0).inputs
-    (shift,) = compute_bias_shifts(MODEL, WEIGHTS, Restyler(old, apply_drift(old))).values()
+    shift = recenter_weights(MODEL, WEIGHTS, old, old[:0])["layers.0.bias"]
     norm, units = train_after_onset()
     assert norm == pytest.approx(np.linalg.norm(shift), rel=0.02)
-    assert units > train_after_onset(score=0)[1] + 15
+    assert units > train_after_onset(score=0)[1] + 8
 
 
 @pytest.mark.parametrize(

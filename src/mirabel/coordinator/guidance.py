@@ -76,7 +76,7 @@ class GuidanceService:
         """Start the controller, or start it again if a publish or a rollback changed the tasks."""
         tasks, anchoring = architecture
         trains_scales = anchoring is not None and not anchoring.trains_base
-        self.has_early_commits = self._early_commits.is_enabled(trains_scales)
+        self.has_early_commits = self._early_commits.follow_model(trains_scales)
         if self._controller is None or self.tasks != (tasks or self._fleet.model.tasks):
             self._start_controller(head, tasks)
 

@@ -19,6 +19,7 @@ from mirabel.learning.exchange.deltas import apply_delta
 from mirabel.learning.exchange.updates import create_random_update
 from mirabel.learning.model.base_weights import ModelFiles
 from mirabel.learning.model.model_files import BASE_DIGEST, decode_tensors, get_base_digest
+from mirabel.learning.policy import early_commits
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import Report
 from mirabel.wire.client import RefusedError
@@ -191,7 +192,7 @@ async def test_no_model_is_anchored_while_a_node_runs_an_older_release(replica, 
         await run_command(replica, "rollback", 4)
 
 
-async def test_alarms_shorten_a_round_only_of_a_model_that_trains_scales(replica, monkeypatch):
+async def test_alarms_shorten_a_short_period_only_if_the_model_trains_scales(replica, monkeypatch):
     async def send_alarm(box_id, task_indices=(0,)):
         demand = DemandReport(1, 1, 1.0, *[(0,)] * 5, alarm_task_indices=task_indices)
         report = Report(box_id, demand, 1, 0, 0, software_version="0.3.0", model_format=3)
@@ -201,6 +202,8 @@ async def test_alarms_shorten_a_round_only_of_a_model_that_trains_scales(replica
         return (await send_alarm("box-a")).remaining_s <= 65
 
     monkeypatch.setattr(guidance, "PACED_UPLOADS_PER_S", 0.02)
+    period_s = replica.config.fleet.round_period_s
+    monkeypatch.setattr(early_commits, "_WHOLE_MODEL_PERIOD_MIN_S", 2 * period_s)
     for box_id in ("box-a", "box-b", "box-c"):
         await send_alarm(box_id, ())
     # A box with an alarm is paced only against other such boxes.

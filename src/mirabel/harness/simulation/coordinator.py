@@ -72,7 +72,6 @@ class SimulatedCoordinator:
         self._oracle = None if policy.central is None else Oracle(context, policy.central)
         self._leader_changes_s = find_leader_changes(context.scenario)
         self._start_leader((1 / model.task_count,) * model.task_count)
-        self._has_early_commits = self._early_commits.is_enabled(model.trains_scales)
         self._now_s, self._guidance = 0.0, self._controller.advance(0.0)
         self.weight_samples: list[TaskWeightSample] = []
         self.open_round = OpenRound(1, 0.0, context.scenario.round_period_s, 0.0, 1)
@@ -206,3 +205,6 @@ class SimulatedCoordinator:
             scenario.deadline_ms / 1000,
         )
         self._early_commits = EarlyCommitRule(policy.early_commits, scenario.round_period_s)
+        self._has_early_commits = self._early_commits.follow_model(
+            self._context.model.trains_scales
+        )

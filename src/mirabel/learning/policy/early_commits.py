@@ -14,15 +14,17 @@ ONSET_BOX_COUNT = 3
 _ONSET_BOX_FRACTION = 0.02
 _ONSET_WINDOW_PERIODS = 0.5
 _ROUND_MIN_S = 1.5
-# With a shorter period, the first rounds would end before a whole model is trained and uploaded.
+# A whole model takes longer to train and to upload, so its shortest round is longer.
+_WHOLE_MODEL_ROUND_FACTOR = 2
 _WHOLE_MODEL_PERIOD_MIN_S = 60.0
 # A later round lasts this multiple of the time since the onset.
 _ROUND_GROWTH = 2.0
 
 
 class EarlyCommitSettings(Settings, frozen=True):
-    enabled: bool | None = None  # by default, as `EarlyCommitRule.is_enabled` decides
-    # From the onset to the first commit, in periods. Raise it if an upload takes seconds.
+    enabled: bool | None = None  # by default, as `EarlyCommitRule.follow_model` decides
+    # From the onset to the first commit, in periods, and twice that for a whole model. Raise it if
+    # an upload takes seconds.
     round_fraction: Annotated[float, msgspec.Meta(ge=0.05, le=1)] = 0.05
     # The least time between two onsets, in periods. It bounds the rate of extra rounds.
     onset_interval_periods: Annotated[float, msgspec.Meta(ge=1, le=10_000)] = 2.0
@@ -37,12 +39,16 @@ class EarlyCommitRule:
     def __init__(self, settings: EarlyCommitSettings, period_s: float) -> None:
         self._settings = settings
         self._period_s = period_s
+        self._round_fraction = settings.round_fraction
         self._box_ids: set[str] = set()
         self.alarmed_box_ids: set[str] = set()
         self._alarm_times_s: OrderedDict[str, float] = OrderedDict()  # by box, oldest first
         self._onset_s = -math.inf
 
-    def is_enabled(self, trains_scales: bool) -> bool:
+    def follow_model(self, trains_scales: bool) -> bool:
+        """Fit the shortest round to the kind of model. Return whether it has early commits."""
+        factor = 1 if trains_scales else _WHOLE_MODEL_ROUND_FACTOR
+        self._round_fraction = factor * self._settings.round_fraction
         if self._settings.enabled is not None:
             return self._settings.enabled
         return trains_scales or self._period_s >= _WHOLE_MODEL_PERIOD_MIN_S
@@ -62,7 +68,7 @@ class EarlyCommitRule:
         The result is never later than `end_s`, and a change gives boxes a whole short round of
         notice. Pass each result back in as the next `end_s`.
         """
-        shortest_s = max(self._settings.round_fraction * self._period_s, _ROUND_MIN_S)
+        shortest_s = max(self._round_fraction * self._period_s, _ROUND_MIN_S)
         return min(end_s, now_s + max(shortest_s, _ROUND_GROWTH * (now_s - self._onset_s)))
 
     def _count_alarm(self, box_id: str, now_s: float) -> None:

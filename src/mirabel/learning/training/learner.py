@@ -11,10 +11,10 @@ from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import Policy
 from mirabel.learning.policy.settings import FLOAT_BITS
-from mirabel.learning.training import recentering
 from mirabel.learning.training.gradients import Batch, BatchGradient, compute_gradients
 from mirabel.learning.training.operations import OperationCounter, compute_step_units
 from mirabel.learning.training.optimizer import create_optimizer
+from mirabel.learning.training.recentering import PASS_ROW_COUNT, compute_recentering
 from mirabel.learning.training.scale_gradients import ScaleGradients
 from mirabel.learning.training.store import ExampleStore
 from mirabel.learning.training.trajectory import Trajectory
@@ -180,12 +180,13 @@ class LocalLearner:
         state.has_measured_drift = change is not None
         if change is None or not change.has_shift:
             return 0.0
-        base_weights = state.trajectory.base_weights
-        with np.errstate(all="ignore"):
-            state.trajectory.restart(recentering.compute_bias_shifts(model, base_weights, change))
-        return recentering.PASS_COUNT * compute_step_units(
-            model, self._costs, 1, OperationCounter()
+        trajectory, counter = state.trajectory, self._uncharged_operations
+        others = self._store.read_other_inputs(slots, task_index)
+        trajectory.restart(
+            compute_recentering(model, trajectory.base_weights, change, others, counter)
         )
+        counter.add_operations(element_count=3 * model.parameter_count)
+        return compute_step_units(model, self._costs, PASS_ROW_COUNT, OperationCounter())
 
     def _draw_batch(self, weights: Weights, slots: Array, now_s: float) -> Batch | None:
         if self._model.anchoring is None:
@@ -224,6 +225,4 @@ class LocalLearner:
         # few bytes, and not nothing: its weight keeps a few other boxes from moving the model far.
         if self._policy.aggregation.weighting == "errors" and not state.counts[1].any():
             return np.zeros(self._model.parameter_count, np.float32)
-        delta = state.trajectory.compute_delta()
-        self._optimizer.finish_update(self._model.view_parameters(delta))
-        return delta
+        return state.trajectory.compute_delta(self._optimizer.finish_update)

@@ -19,6 +19,7 @@ class Restyler:
     """Maps inputs like `old_inputs` to the means and the total variance of `new_inputs`."""
 
     def __init__(self, old_inputs: Array, new_inputs: Array) -> None:
+        self.old_inputs, self.new_inputs = old_inputs, new_inputs
         old, new = old_inputs.astype(np.float32), new_inputs.astype(np.float32)
         with np.errstate(all="ignore"):
             old_mean, old_variance = old.mean(axis=0), old.var(axis=0, ddof=1).sum()
@@ -26,7 +27,6 @@ class Restyler:
             scale = math.sqrt(new_variance / old_variance)
             self.scale = scale if 0 < scale < math.inf else 1.0
             self._offsets = new_mean - self.scale * old_mean
-            self.old_mean, self.new_mean = old_mean, new_mean
             noise = old_variance / len(old) + new_variance / len(new)
             # If the error rose while the inputs stayed the same, the labels' meaning has changed,
             # and the old examples would teach the old meaning.

@@ -135,6 +135,10 @@ class ExampleStore:
             *(slots[(-self._times_s[slots]).argsort()] for slots in (old, new))
         )
 
+    def read_other_inputs(self, recent_slots: Array, task_index: int) -> Array:
+        slots = recent_slots[self._task_indices[recent_slots] != task_index]
+        return self._read_inputs(slots[:_RESTYLING_ROW_COUNT_MAX])
+
     def draw_batch(self, recent_slots: Array, task_priorities: Array, now_s: float) -> Batch:
         replay_slots = self._draw_replay_slots(self._settings.batch_size, now_s)
         old_slots = self._draw_outdated_slots(recent_slots, now_s)

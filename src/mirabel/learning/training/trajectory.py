@@ -1,5 +1,7 @@
 """A box's weights during one round, and the update that they amount to."""
 
+from collections.abc import Callable
+
 from mirabel.learning.model.backbone import FloatArray, Weights
 from mirabel.learning.model.model import Model
 
@@ -20,6 +22,7 @@ class Trajectory:
         self._extrapolation = extrapolation
         self._vector = model.flatten_parameters(base_weights)
         self._mean = self._vector.copy() if extrapolation else self._vector
+        self._shifts: Weights = {}
         self.weights = model.replace_parameters(base_weights, self._vector)
         self.step_count = 0
 
@@ -28,6 +31,7 @@ class Trajectory:
         for name, tensor in self._model.view_parameters(self._vector).items():
             tensor[...] = self.base_weights[name] + shifts.get(name, 0)
         self._mean[:] = self._vector
+        self._shifts = shifts
         self.step_count = 0
 
     def record_step(self) -> int:
@@ -41,10 +45,17 @@ class Trajectory:
         self._mean += self._vector
         return 3 * len(self._mean)
 
-    def compute_delta(self) -> FloatArray:
+    def compute_delta(self, finish_update: Callable[[Weights], None]) -> FloatArray:
+        """`finish_update` is the optimiser's. It gets the progress of the steps alone."""
         delta = self._vector - self._mean
         delta *= self._extrapolation
         delta += self._vector
-        for name, tensor in self._model.view_parameters(delta).items():
+        tensors = self._model.view_parameters(delta)
+        for name, tensor in tensors.items():
             tensor -= self.base_weights[name]
+        for name, shift in self._shifts.items():
+            tensors[name][...] -= shift
+        finish_update(tensors)
+        for name, shift in self._shifts.items():
+            tensors[name][...] += shift
         return delta
