@@ -173,6 +173,15 @@ def test_late_start_splits_the_batch_and_expires_only_what_cannot_finish():
     assert list_requests(first) + core.expired == list(range(16))
 
 
+def test_new_request_does_not_join_a_batch_that_has_spent_part_of_its_margin():
+    core = ServingCore(ServingSettings(batch_rows_max=2), DEADLINE_S, LatencyModel(0.0, 0.001))
+    assert {core.submit(index, (0,), 1, 0.0, DEADLINE_S, 0.0) for index in range(3)} == {None}
+    assert list_requests(core.start_batch(0.135)) == [0, 1]
+    assert core.submit("new", (0,), 1, 0.136, 0.136 + DEADLINE_S, 0.136) is None
+    core.finish_batch(0.002, 0.137)
+    assert list_requests(core.start_batch(0.137)) == [2]
+
+
 def test_request_is_not_given_up_on_a_prediction():
     core = create_server(is_replaying=False).core
     assert core.submit("request", (0,), 10, 0.0, DEADLINE_S, 0.0) is None
@@ -235,7 +244,7 @@ def test_replayed_device_works_while_its_server_is_stopped():
     outcomes = simulate_box(
         *draw_arrivals((250,), 10), get_resume_time=stop_periodically(0.075, 0.1)
     )
-    assert outcomes.get_refused_fraction(outcomes.arrivals_s > 1) < 0.2
+    assert outcomes.get_refused_fraction(outcomes.arrivals_s > 1) < 0.07
 
 
 def test_replay_gives_the_same_batches_however_late_the_server_wakes_up():
@@ -302,7 +311,7 @@ def test_target_latency_makes_a_quiet_box_batch():
     assert np.percentile(outcomes.latencies_s, 99) < 0.095
 
 
-def simulate_crowding(rates_per_s, wait_s, end_s=6, target_latency_ms=90):
+def simulate_crowding(rates_per_s, wait_s, end_s=6, target_latency_ms=90, is_queued=True):
     """From 3 s to `end_s`, each wake-up spends `wait_s` in the run queue."""
     waits_s = []
 
@@ -312,7 +321,7 @@ def simulate_crowding(rates_per_s, wait_s, end_s=6, target_latency_ms=90):
 
     def measure_queue_wait():
         total_s, waits_s[:] = sum(waits_s), [0.0] * len(waits_s)
-        return total_s
+        return total_s * is_queued
 
     def set_limit(server, now_s):
         server.core.host.crowded_wait_s = 0.002
@@ -337,11 +346,17 @@ def test_crowded_host_sheds_quiet_boxes_first_and_recovers_within_a_second(
     assert len(outcomes.list_late_arrivals()) == 0
 
 
+@pytest.mark.parametrize(("wait_s", "is_queued"), [(0.03, True), (0.1, True), (0.01, False)])
+def test_box_sheds_after_long_waits_too_but_not_after_stops(wait_s, is_queued):
+    outcomes, _ = simulate_crowding((20,), wait_s, is_queued=is_queued)
+    assert outcomes.get_refused_fraction(abs(outcomes.arrivals_s - 5) < 0.8) == is_queued
+
+
 def test_shedding_box_wakes_up_less_often_than_one_that_serves():
     assert simulate_crowding(SURGE, 0.005)[1] < simulate_crowding(SURGE, 0.0001)[1]
 
 
-def test_shedding_ends_although_input_is_never_deferred():
+def create_shedding_core():
     settings = ServingSettings(target_latency_ms=90)
     core = ServingCore(settings, DEADLINE_S, LatencyModel(0.002, 0.001), lambda: 0.01)
     core.host.crowded_wait_s = 0.002
@@ -349,6 +364,17 @@ def test_shedding_ends_although_input_is_never_deferred():
     core.start_batch(0.0)
     for now_s in np.arange(0, 1, 0.1):
         core.record_wake(core.plan_wait(now_s, now_s + 0.09)[0] + 0.01)
+    return core
+
+
+def test_shedding_box_fills_the_batch_that_it_has_planned():
+    core = create_shedding_core()
+    core.submit("planned", (0,), 1, 1.0, 1.0 + DEADLINE_S, 1.0)
+    assert core.check_arrival(1.0, 1.0) is None
+
+
+def test_shedding_ends_although_input_is_never_deferred():
+    core = create_shedding_core()
     assert core.check_arrival(1.0, 1.0) == "overload"
     for now_s in np.arange(1, 2, 0.01):
         core.plan_wait(now_s, math.inf, may_defer_input=False)
@@ -362,7 +388,7 @@ def test_short_timeout_keeps_half_of_the_margin_at_a_quarter_of_the_deadline():
 
 
 def test_one_long_wait_for_a_cpu_sheds_nothing():
-    outcomes, _ = simulate_crowding(SURGE, 0.03, end_s=3.05)
+    outcomes, _ = simulate_crowding(SURGE, 0.05, end_s=3.05)
     assert outcomes.get_refused_fraction() < 0.005
 
 

@@ -17,6 +17,7 @@ def create_host(stalls_s, now_s, is_shared=False, queued_s=0.0):
         ([(0, 0.03)], {}, 0.036, True),
         ([(-1, 0.03)], {}, 0.02, False),
         ([(0, 0.03)], {"queued_s": 0.03}, 0.045, False),
+        ([(0, 0.06), (0.5, 0.06)], {"is_shared": True, "queued_s": 0.06}, 0.02, False),
         ([(0, 0.06)], {"is_shared": True}, 0.02, False),
         ([(0, 0.03), (0.5, 0.03)], {"is_shared": True}, 0.036, False),
         ([(0, 0.06), (0.5, 0.06)], {"is_shared": True}, 0.066, True),
@@ -25,6 +26,15 @@ def create_host(stalls_s, now_s, is_shared=False, queued_s=0.0):
 def test_margin_follows_the_recent_stalls(stalls_s, options, margin_s, is_stopping):
     host = create_host(stalls_s, 0.6, **options)
     assert (host.margin_s, host.is_stopping) == (pytest.approx(margin_s), is_stopping)
+
+
+def test_earlier_waits_for_a_cpu_are_not_attributed_to_a_stop():
+    waits_s = [0.1]
+    host = HostModel(0.02, 0.15, False, lambda: waits_s.pop() if waits_s else 0.0)
+    host.update_margin(0.001, 1.0)
+    host.record_stall(1.1, 1.15)
+    host.update_margin(0.001, 1.15)
+    assert host.is_stopping
 
 
 def test_burst_of_stalls_is_not_taken_for_periodic_once_it_has_ended():

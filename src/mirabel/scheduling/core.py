@@ -125,7 +125,7 @@ class ServingCore(Generic[R]):
         margin_factor = math.sqrt(timeout_s / self._deadline_s)
         due_s = deadline_s - margin_factor * margin_s
 
-        if is_queued := bool(plan.batches or self._running) or time_s < self._free_at_s:
+        if is_queued := bool(plan.batches or self._running):
             self._overlapped_at_s = time_s
         batch, finish_s = plan.find_batch(row_count, max(self._free_at_s, time_s) + work_s)
         if finish_s > due_s or now_s > due_s or row_count > plan.batch_rows_max:
@@ -192,9 +192,7 @@ class ServingCore(Generic[R]):
             self._record_stall(planned_s, now_s)
             self._stalled_s += delay_s
         if self._is_timed:
-            # A busy box gets more answers from the CPU time of a batch, so it sheds later.
-            crowding = self.host.record_lateness(delay_s, now_s) - min(1.0, self._utilization)
-            self._is_shedding, self._is_timed = crowding > 1, False
+            self._record_lateness(delay_s, now_s)
         if now_s - self._updated_at_s >= _UPDATE_INTERVAL_S:
             self._update_estimates(now_s)
 
@@ -260,6 +258,13 @@ class ServingCore(Generic[R]):
         if now_s - start_s > self.host.stall_min_s:
             self.host.record_stall(start_s, now_s)
             self.host.update_margin(self.latency.predict_duration(1), now_s)
+            if self._target_s:  # a box that is late enough never sets a timer
+                self._record_lateness(now_s - start_s, now_s)
+
+    def _record_lateness(self, delay_s: float, now_s: float) -> None:
+        # A busy box gets more answers from the CPU time of a batch, so it sheds later.
+        crowding = self.host.record_lateness(delay_s, now_s)
+        self._is_shedding, self._is_timed = crowding > 1 + min(1.0, self._utilization), False
 
     def _get_start_time(self, now_s: float) -> float:
         """Return when to start the first batch. A replay asks for each request, so avoid calls."""

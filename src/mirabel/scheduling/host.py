@@ -18,6 +18,7 @@ _LONG_STALL_FRACTION = 0.3
 _QUEUE_TAIL_FACTOR = 1.3  # the next wait in a run queue may well be longer than the last ones
 _CROWDING_TIME_CONSTANT_S = 0.5
 _CROWDING_MAX = 5.0  # of one sample, so that one stall refuses nothing
+_READING_COUNT = 8  # one wait can be reported several times
 
 
 class _Stall(NamedTuple):
@@ -46,7 +47,7 @@ class HostModel:
         self.is_contended = self.is_stopping = False
         self.crowded_wait_s = math.inf  # the mean wait for a CPU on a host that is nearly full
         self._crowding, self._woken_at_s = 0.0, -math.inf
-        self._queue_wait_s = 0.0  # the last reading
+        self._queue_waits = deque[tuple[float, float]](maxlen=_READING_COUNT)  # times and values
         self._deadline_s = deadline_s
         self._is_shared = is_shared
         self.measure_queue_wait = measure_queue_wait
@@ -63,13 +64,14 @@ class HostModel:
             stalls[-1] = stalls[-1]._replace(start_s=min(start_s, stalls[-1].start_s))
         else:
             stalls.append(_Stall(start_s, end_s, stalls[-1].end_s if stalls else -math.inf))
-            self._was_queued = self._read_queue_wait() > (end_s - start_s) / 2
+            self._was_queued = self._read_queue_wait(start_s, end_s) > (end_s - start_s) / 2
 
     def record_lateness(self, lateness_s: float, now_s: float) -> float:
         """Return the recent mean run-queue time of a timer, as a multiple of `crowded_wait_s`."""
         sample = 0.0
         if lateness_s > self.crowded_wait_s:  # only the part in the run queue is due to the load
-            sample = min(lateness_s, self._read_queue_wait()) / self.crowded_wait_s
+            wait_s = self._read_queue_wait(now_s - lateness_s, now_s)
+            sample = min(lateness_s, wait_s) / self.crowded_wait_s
         elapsed_s, self._woken_at_s = min(now_s - self._woken_at_s, self._deadline_s / 2), now_s
         gain = elapsed_s / _CROWDING_TIME_CONSTANT_S
         self._crowding += gain * (min(sample, _CROWDING_MAX) - self._crowding)
@@ -78,7 +80,7 @@ class HostModel:
     def update_margin(self, row_duration_s: float, now_s: float) -> None:
         """The margin always leaves an idle box the time for one row of `row_duration_s`."""
         self._forget_stalls(now_s)
-        self._read_queue_wait()  # so that older waits are not attributed to the next stall
+        self._read_queue_wait(now_s, now_s)  # so that these waits do not count for a later stall
         stalls, deadline_s = self._stalls, self._deadline_s
         recurred = [stall for stall in stalls if stall.previous_end_s > -math.inf]
         if not stalls or (self._is_shared and (self._was_queued or not recurred)):
@@ -111,10 +113,11 @@ class HostModel:
         # A replayed device works through stalls, so only one of them can delay a reply.
         return max(min(stalled_s, self.margin_s) if is_replaying else stalled_s, self._margin_min_s)
 
-    def _read_queue_wait(self) -> float:
-        """Return the run-queue time since the reading before the last."""
-        previous_s, self._queue_wait_s = self._queue_wait_s, self.measure_queue_wait()
-        return previous_s + self._queue_wait_s
+    def _read_queue_wait(self, start_s: float, now_s: float) -> float:
+        """Return the run-queue time since the last reading before `start_s`."""
+        if wait_s := self.measure_queue_wait():
+            self._queue_waits.append((now_s, wait_s))
+        return sum([wait_s for time_s, wait_s in self._queue_waits if time_s > start_s])
 
     def _forget_stalls(self, now_s: float) -> None:
         while self._stalls and now_s - self._stalls[0].end_s > _MEMORY_S:

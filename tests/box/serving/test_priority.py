@@ -9,7 +9,11 @@ import psutil
 import pytest
 
 from mirabel.box.serving.background import BackgroundWorker
-from mirabel.box.serving.priority import SERVER_REAL_TIME_PRIORITY, raise_priority
+from mirabel.box.serving.priority import (
+    SERVER_REAL_TIME_PRIORITY,
+    compute_crowded_wait,
+    raise_priority,
+)
 from tests.support.serving import run_server_process
 
 
@@ -24,6 +28,13 @@ def test_niced_worker_has_a_lower_priority_under_either_scheduling_policy():
 
     with ThreadPoolExecutor(1) as executor:
         assert executor.submit(compare_priorities).result() == 1
+
+
+@pytest.mark.parametrize(("policy", "wait_ms"), [(os.SCHED_OTHER, 1.7), (os.SCHED_RR, 0.85)])
+def test_only_real_time_threads_expect_shorter_waits_on_more_cores(policy, wait_ms, monkeypatch):
+    monkeypatch.setattr(os, "sched_getscheduler", lambda _: policy)
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(4))
+    assert 1000 * compute_crowded_wait() == pytest.approx(wait_ms)
 
 
 def test_library_code_is_resident_before_the_first_request(tmp_path):
