@@ -41,6 +41,7 @@ DEADLINE_S = 0.15
 WARM_UP_S = 2
 SWAP_INTERVAL_S = 5
 RETRY_DELAY_S = 0.02
+BESIDE_RATE_PER_S = 6
 TASKS = (TaskSpec("crowding", 5), TaskSpec("doors", 4), TaskSpec("hazards", 3))
 
 
@@ -132,6 +133,7 @@ class Server:
 
 def measure_rate(arguments, server, client, input_name, rate):
     request, duration_s = encode_request(input_name, arguments.size), arguments.seconds
+    other_request = arguments.beside and encode_request(arguments.beside, arguments.size)
     start_s = time.monotonic() + 0.5 + WARM_UP_S
     bounds_s, count = (start_s - WARM_UP_S, start_s + duration_s), rate * (WARM_UP_S + duration_s)
     times_s = np.sort(np.random.default_rng().uniform(*bounds_s, count))
@@ -146,6 +148,12 @@ def measure_rate(arguments, server, client, input_name, rate):
     if arguments.swap:
         swap_times_s = np.arange(start_s + 1, bounds_s[1] - 1, SWAP_INTERVAL_S)
         actions += [(time_s, server.swap_model) for time_s in swap_times_s]
+    if arguments.beside:
+        send = functools.partial(
+            client.send_request, server.endpoint, other_request, lambda *_: None, None, 0
+        )
+        actions += [(time_s, send) for time_s in np.arange(*bounds_s, 1 / BESIDE_RATE_PER_S)]
+        actions.sort(key=lambda action: action[0])
     statuses, latencies_s = play_load(
         client, server.endpoint, request, times_s.tolist(), actions, arguments.retries
     )
@@ -180,6 +188,7 @@ def main():
     parser.add_argument("--pause-s", type=float, default=0, help="stop the server once")
     parser.add_argument("--drift", action="store_true", help="the box has a drift to learn")
     parser.add_argument("--swap", action="store_true", help="load a new version every 5 s")
+    parser.add_argument("--beside", help="an input that is also sent, 6 times a second, uncounted")
     parser.add_argument("--list-late", action="store_true")
     arguments = parser.parse_args()
     server_core, client_core = sorted(os.sched_getaffinity(0))[:2]
