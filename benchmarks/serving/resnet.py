@@ -45,6 +45,7 @@ from mirabel.wire.fleet import FleetSettings
 SERVERS = ("mirabel", "int8", "jpeg", "baseline", "mosec-eager", "mosec-frozen", "mosec-mirabel")
 MOSEC_SETTINGS = ((1, 1), (4, 1), (4, 20))  # rows per batch, and the wait for them in milliseconds
 SERVED_FRACTION_MIN = 0.99
+ALTERNATION_COUNT = 10
 
 
 class Comparison:
@@ -153,9 +154,19 @@ class Comparison:
                 threading.Timer(3, operator.roll_back, [1]).start()
                 result[name] = self.measure_load(load, rate) | {"swaps": len(load.versions) - 1}
             result["twice"] = self.measure_load(load, 2 * peak)
+            result["of_direct"] = self.compare_with_direct(load, box.trainer_pid)
             return result | {
                 "trainer_cpu_s": round(sum(trainer.cpu_times()[:2]) - trainer_cpu_s, 1)
             }
+
+    def compare_with_direct(self, load, trainer_pid):
+        """Offer the runtime's own rate in short steps, as a shared host's speed keeps changing."""
+        direct_total = on_time_total = 0
+        for _ in range(ALTERNATION_COUNT):
+            with pause_process(trainer_pid):
+                direct_total += (rate := self.measure_direct_rate())
+            on_time_total += load.offer_frames(rate, 2)["on_time"] / 2
+        return round(on_time_total / direct_total, 2)
 
     @contextlib.contextmanager
     def run_box(self):
