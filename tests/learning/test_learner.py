@@ -47,6 +47,14 @@ def test_an_update_is_deterministic_and_building_it_has_no_side_effect():
     assert first.build_update() == second.build_update() != checkpoint
 
 
+def test_the_uploaded_update_is_the_amplified_one():
+    norms = []
+    for overrides in ({"training.whitening.amplification": 0}, {}):
+        run_steps(learner := create_learner(overrides=overrides))
+        norms.append(np.linalg.norm(decode_update(MODEL, learner.build_update())[1]))
+    assert norms[1] > 1.4 * norms[0]
+
+
 def test_plain_steps_cost_the_list_price_and_whitened_steps_more():
     for policy_name, has_surcharge in (("lazy-fedavg", False), ("dpp", True)):
         for step in run_steps(create_learner(policy_name))[1:]:

@@ -19,6 +19,7 @@ from tests.support.learning import SMALL_SPEC, create_data, load_small_model, se
 
 MODEL = load_small_model()
 WEIGHTS = MODEL.initialize_weights(0)
+OTHER_DATA = create_data(8, 1, distribution=1)
 OFFSETS = np.random.default_rng(0).integers(120, size=SMALL_SPEC.input_shape, dtype=np.uint8)
 
 
@@ -56,7 +57,7 @@ def recenter_weights(model, weights, old, others):
 @pytest.mark.parametrize("factory", [None, create_dense])
 def test_drifted_inputs_get_their_features_back_and_others_keep_theirs(factory):
     model, weights = load_torch_model(factory) if factory else (MODEL, WEIGHTS)
-    old, others = create_data(16, 0).inputs, create_data(8, 1, distribution=1).inputs
+    old, others = create_data(16, 0).inputs, OTHER_DATA.inputs
     changes = recenter_weights(model, weights, old, others)
     changed = weights | {name: weights[name] + change for name, change in changes.items()}
 
@@ -76,12 +77,13 @@ def test_a_first_layer_without_a_bias_or_after_a_nonlinearity_is_not_changed(fac
 
 
 def train_after_onset(variant=0, score=20, old_variant=0, drift=apply_drift):
-    """Return the norm of the first bias's update, which steps hardly change, and their units."""
+    """Return the first matrix's update, which steps hardly change, and their units."""
     policy = get_policy("dpp", {"training.whitening.learning_rate": 1e-6})
     learner = VariantLearner(MODEL, policy, ComputeCosts(), 0)
     learner.start_round(WEIGHTS, 1, variant)
     old = serve_examples(MODEL, WEIGHTS, create_data(16, 0), 1, variant=old_variant)
     learner.add_examples(old, 0.0)
+    learner.add_examples(serve_examples(MODEL, WEIGHTS, OTHER_DATA, 0), 0.0)
     learner.add_examples(replace(old, inputs=drift(old.inputs)), 2.0)
     learner.set_focus(TrainingFocus((0, score, 0), (-np.inf, 1.0, -np.inf)))
     units = []
@@ -90,14 +92,14 @@ def train_after_onset(variant=0, score=20, old_variant=0, drift=apply_drift):
         units.append(step.units)
     record, delta = decode_update(MODEL, learner.build_update())
     assert record.step_count == 3
-    return np.linalg.norm(MODEL.view_parameters(delta)["layers.0.bias"]), sum(units)
+    return MODEL.view_parameters(delta)["layers.0.weight"], sum(units)
 
 
-def test_an_alarm_on_the_stable_model_shifts_the_bias_once_and_is_charged():
+def test_an_alarm_on_the_stable_model_recenters_once_and_is_charged():
     old = create_data(16, 0).inputs
-    shift = recenter_weights(MODEL, WEIGHTS, old, old[:0])["layers.0.bias"]
-    norm, units = train_after_onset()
-    assert norm == pytest.approx(np.linalg.norm(shift), rel=0.02)
+    shift = recenter_weights(MODEL, WEIGHTS, old, OTHER_DATA.inputs)["layers.0.weight"]
+    update, units = train_after_onset()
+    assert np.linalg.norm(update - shift) < 0.03 * np.linalg.norm(shift)
     assert units > train_after_onset(score=0)[1] + 8
 
 
@@ -106,5 +108,5 @@ def test_an_alarm_on_the_stable_model_shifts_the_bias_once_and_is_charged():
     [{"variant": 1}, {"score": 0}, {"old_variant": 1}, {"drift": lambda inputs: inputs + 3}],
     ids=["on_a_variant", "no_alarm", "old_rows_of_a_variant", "within_sampling_noise"],
 )
-def test_the_bias_is_not_shifted_otherwise(case):
-    assert train_after_onset(**case)[0] < 1e-3
+def test_nothing_is_recentered_otherwise(case):
+    assert np.linalg.norm(train_after_onset(**case)[0]) < 1e-3

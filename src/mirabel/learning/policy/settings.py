@@ -18,7 +18,7 @@ class WhiteningSettings(Settings, frozen=True):
 
     enabled: bool = True  # false: `training.optimizer`
     rank: Annotated[int, msgspec.Meta(ge=1, le=256)] = 20
-    learning_rate: PositiveFloat = 34.0  # scales every step; one value suits all models
+    learning_rate: PositiveFloat = 28.0  # scales every step; one value suits all models
     damping: PositiveFloat = 1.5  # the top eigenvalues shrink to this multiple of the others' mean
     memory_rows: PositiveInt = 130  # the inputs' covariance covers about this many rows
     # An update is lengthened by this fraction along a dense layer's weak input directions.
