@@ -158,3 +158,59 @@ serving side of `dpp`, including its lazy batching while there is something to l
 
 The baselines and the oracle ran at 6f05e35 and `dpp` at 0b4d6b8 or later. The serving core changed in
 between. On two checks `lazy-fedavg` moved by -0.55 (`budget_280`) and +0.14 (`stadium_exit`), with 24 boxes.
+
+## Retuning with replay, and for the transformer
+
+Seed 1 with synthetic data / seed 2 with Fashion-MNIST, 20 boxes, without the gate. One run differs from
+its neighbour by up to a point through noise. Unless stated, replay is 0.15, the server rate 1.5, and a
+PyTorch model takes batches of 8 for 3 epochs. "Statistics" is `training.average_statistics`.
+
+| model | setting | `stadium_exit` | `storm` | `drift_only` |
+| --- | --- | --- | --- | --- |
+| perceptron | **SGD 0.12, 20 epochs** | 24.1 / 20.2 | 16.4 / 26.1 | 11.5 / 11.7 |
+| | replay 0 | 23.4 / 21.2 | | |
+| | replay 0.06 (0.03 in the last two columns) | 22.9 / 20.9 | 16.8 / 25.9 | 11.8 / 11.8 |
+| | replay 0.3 | 22.8 / 20.7 | | |
+| | 8 epochs | 23.0 / 21.9 | | |
+| | 8 epochs, rate 0.18 | 22.7 / 22.0 | | |
+| | server rate 1.9 (8 epochs in the first column) | 26.9 / 24.1 | | 11.6 / 12.0 |
+| | weighted by steps, 2 epochs | | 17.2 / 31.8 | |
+| | **Adam 0.0007, batch 16, 20 epochs** | 22.7 / 21.1 | 18.8 / 29.1 | 11.4 / 12.4 |
+| | 8 epochs, rate 0.0012 | 22.3 / 22.5 | | |
+| | **`static`** | | 18.9 / 26.7 | |
+| convnet | **Adam 0.0003** (0.0004 on `storm`) | 23.5 / 25.4 | 21.2 / 38.1 | 10.1 / 14.2 |
+| | replay 0.05 | 22.2 / 27.1 | | |
+| | rate 0.0006 | 26.2 / 26.1 | | |
+| | **Adam 0.001, batch 16, statistics** | 21.4 / 26.0 | 27.8 / 35.8 | 10.6 / 13.8 |
+| | rate 0.0006 | 23.0 / 27.5 | | |
+| | rate 0.003 | 29.5 / 26.5 | | |
+| | server rate 1 | 22.3 / 27.6 | | |
+| | **`static`**, Adam 0.0004 | | 23.3 / 37.9 | |
+| residual net | **Adam 0.0016** (0.0012 on `storm`) | 19.3 / 24.1 | 17.1 / 33.8 | |
+| | rate 0.0008 | 20.0 / 24.6 | | |
+| | rate 0.0008, replay 0.05 | 19.3 / 24.6 | | |
+| | rate 0.002, statistics | 21.2 / 25.2 | | |
+| | **SGD 0.045** | 21.3 / 24.6 | 16.8 / 31.9 | |
+| | `static`, Adam 0.0012 | | 19.5 / 33.1 | |
+| transformer | **Adam 0.0005** (0.0004 on `storm`) | 18.8 / 27.9 | 21.1 / 34.8 | |
+| | replay 0.3 | 19.2 / 28.3 | | |
+| | rate 0.0003 | 18.8 / 28.0 | | |
+| | rate 0.0008 | 19.5 / 27.4 | 22.5 / 34.3 | |
+| | rate 0.002 | 23.8 / 31.2 | | |
+| | rate 0.0008, replay 0.05 | 20.3 / 27.9 | | |
+| | rate 0.0008, 8 epochs | 19.6 / 27.9 | | |
+| | rate 0.0008, batch 16 | 18.7 / 29.0 | | |
+| | rate 0.0008, server rate 1.1 | 18.4 / 28.3 | | |
+| | rate 0.0008, server rate 2 | 28.7 / 28.9 | | |
+| | rate 0.0008, statistics | 20.1 / 29.9 | | |
+| | **SGD 0.025** (0.02 on `stadium_exit`) | 18.6 / 29.3 | 20.0 / 34.8 | |
+| | rate 0.05 | 20.0 / 28.6 | 20.5 / 36.8 | |
+| | rate 0.06, server rate 1.1 | 19.2 / 29.2 | 20.7 / 35.5 | |
+| | `static`, SGD 0.05 | | 22.2 / 35.1 | |
+| | `static`, Adam 0.0008 | | 22.7 / 34.7 | |
+
+Replay lowers the undrifted boxes' error by a point, and hardly moves the total. On `budget_280`, `static`
+has 34.9 / 31.5, 34.1 / 29.8 and 35.9 / 28.8 with shares of 0.9, 0.93 and 0.96, and `lazy-fedavg` 36.4 / 31.4.
+
+The ablation, FedAvg with our optimiser, has 18.4 / 19.2 on the perceptron's `stadium_exit` with a server
+rate of 1.05 and 2 or 8 epochs, and 19.5 / 20.2 with 1.4 and 2. Like `dpp`, it has one setting for all models.

@@ -43,8 +43,45 @@ to train, since it does not train on the box. Bad answers in per cent, with 40 b
 | residual net | **0.003** | 12.1 | | |
 | residual net | 0.001 | 12.5 | | |
 
-It is a reference and not a floor: it is one model for the whole fleet, and the first minute of a
-drift is answered by a model that has not seen it, whose error is partly luck.
+It is a reference and not a floor: the first minute of a drift is answered by a model that has not
+seen it, whose error is partly luck.
+
+### A model for each drift
+
+A review objected that one model cannot fit two conflicting drifts. Bad answers with the perceptron and
+20 boxes, as synthetic (seed 1) / Fashion-MNIST (seed 2):
+
+| oracle | `stadium_exit` | `drift_only` | `two_drifts` | `two_tilts` |
+| --- | --- | --- | --- | --- |
+| One model, 3,000 steps a round | 12.4 / 16.7 | 8.2 / 9.9 | 13.9 / - | 14.0 / 18.5 |
+| Separate models, steps = 10 x the root of their new labels | 12.5 / 16.3 | 9.1 / 10.3 | | |
+| The same with a rate of 0.001 | 14.3 / 16.4 | | | |
+| The same with a rate of 0.005 | 12.2 / 16.7 | | | |
+| 15 x, and 30% own labels in place of 50% | 12.3 / 16.8 | 8.9 / 10.0 | 14.0 / 18.3 | |
+| 20 x | 12.5 / 16.3 | 8.8 / 10.0 | | |
+| Separate models, 3,000 steps each | 12.0 / 16.6 | | | |
+| **One model, then 300 steps for each drift at 0.3 of the rate** | 12.3 / 16.3 | 8.2 / 10.1 | 13.7 / 19.1 | 13.9 / 18.3 |
+| The same at 0.1 of the rate | 12.3 / 16.4 | 8.1 / 10.1 | | 13.9 / 18.4 |
+
+We first took the second row, which costs a third as much. It is 0.9 point weaker on `drift_only`,
+where that is the whole excess of `dpp`, so we went back. A model for each drift gains only 0.1 to 0.2
+point: the perceptron has the capacity for two drifts, and what FedAvg loses there is the averaging.
+
+## Commit times
+
+`dpp` commits early after a drift, which any policy could do. The ratios therefore compare
+`dpp,early_commits.enabled=false` with baselines and an oracle that also commit once a period. The
+default is reported beside them, and is what the goals for harm, refusals and traffic judge.
+
+## The ordinary day
+
+It lacked a hard task. Label noise does not make one, since the gate's data and the scoring stay
+clean. `data.shuffled_label_fraction` shuffles 60% of one task's true labels everywhere.
+
+## The transformer
+
+benchmarks/policies/transformer.py has two stock encoder layers over 16 patches. The baselines were
+tuned on it, and `dpp` first ran on it in the final evaluation.
 
 ## The second architecture
 

@@ -27,6 +27,31 @@ Early commits break the third assumption, because the controller can move a roun
 gives a quarter of a period of notice, so with that switch on, a round is served in intervals of that
 length and trained once its end is final.
 
+## A second profile
+
+`stadium_exit` with 7 to 10 boxes, sampled with py-spy on one Xeon core, in per cent of the run:
+
+| part | `dpp`, perceptron | `fedavg-adam`, perceptron | `dpp`, convnet |
+| --- | --- | --- | --- |
+| Training steps | 27 | 55 | 49, of which 15 copy the module |
+| The serving core | 19 | 13 | 12 |
+| Answers | 12 | 6 | 7 |
+| Signatures | 9 | - | 6 |
+| Closing rounds | 5 | 2 | 4 |
+
+The profile is flat, and most of it is the product's code, so no large gain was to be had.
+
+| change | the first run, in seconds | same metrics, byte for byte |
+| --- | --- | --- |
+| none, under the profiler | 48.8 | |
+| **Look up the stable model's answers for clean cameras, and drop two `np.isin` a tick** | 40.6 | yes |
+| Also huge pages and no trimming in malloc | 40.1 | yes |
+| Also the serving core compiled by mypyc | 36.4 | yes |
+
+The profiler's own cost is part of the first gain. The last row does not pay for a build step in the
+project. `frozen` and `oracle` no longer compute signatures, which they never used. Adam in
+cache-sized blocks gained at most 11% of its own time, and was left alone.
+
 ## Determinism
 
 Three things could depend on the worker count, and each is fixed by the scenario instead: the order

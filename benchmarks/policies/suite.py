@@ -37,10 +37,10 @@ TUNED_BASELINES = {
     ("perceptron", "no surge"): (_ADAM, _SGD),
     ("perceptron", "surge"): (_ADAM, _SGD),
     ("perceptron", "tight budget"): (_SGD, _STATIC),
-    ("convnet", "no surge"): (f"{_ADAM},training.epoch_count_max=10,training.learning_rate=0.001",),
     ("convnet", "surge"): (f"{_PLAIN_ADAM},{_RATE}=0.0003", f"{_ADAM},{_RATE}=0.001"),
     ("convnet", "tight budget"): (
         f"{_PLAIN_ADAM},{_RATE}=0.0004",
+        f"{_ADAM},{_RATE}=0.001",
         f"{_STATIC},training.optimizer=adam,{_RATE}=0.0004",
     ),
     ("residual_net", "surge"): (f"{_PLAIN_ADAM},{_RATE}=0.0016",),
