@@ -119,7 +119,7 @@ class PeerClient:
     ) -> tuple[Reply, Bytes]:
         async with self._bound_call(replica_id):
             if isinstance(request, Append):
-                return await self._send_append(replica_id, request), b""
+                return await self._send_append(replica_id, request, payload), b""
             return await self._post_frame(replica_id, CALL_PATH, request, payload, Reply)
 
     async def fetch_last_reports(self, replica_id: str) -> AgedReports:
@@ -148,11 +148,11 @@ class PeerClient:
                     timeout.reschedule(loop.time())
         return state.heartbeat
 
-    async def _send_append(self, replica_id: str, request: Append) -> Reply:
+    async def _send_append(self, replica_id: str, request: Append, payload: Bytes) -> Reply:
         url, prefix = self.states[replica_id].url + APPEND_PATH, encode_frame_header([request])
         with _convert_errors(replica_id):
             response = await self._frontend.post_file(
-                url, self._headers, prefix, _forwarded_file.get()
+                url, self._headers, prefix, _forwarded_file.get(), payload
             )
             result: AppendResult = _decode_response(*response, tuple[AppendResult])[0][0]
         if result.reply is None:

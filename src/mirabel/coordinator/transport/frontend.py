@@ -17,6 +17,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from mirabel.common.cores import count_available_cores
+from mirabel.common.files import Bytes
 from mirabel.common.processes import exit_with_parent
 from mirabel.coordinator.api.bodies import DEFERRED_BODY, DEFERRED_BODY_HEADER, DeferredBody
 from mirabel.coordinator.config import CoordinatorConfig
@@ -108,10 +109,11 @@ class Frontend:
             raise ConnectionResetError("the worker has exited")
 
     async def post_file(
-        self, url: str, headers: Mapping[str, str], prefix: bytes, path: Path
+        self, url: str, headers: Mapping[str, str], prefix: bytes, path: Path, content: Bytes
     ) -> tuple[int, bytes]:
+        """`content` is that of the file at `path`."""
         if not (channels := list(self._channels.values())):
-            return await self.transfers.post_file(url, headers, prefix, path)
+            return await self.transfers.post_content(url, headers, prefix, content)
         channel = channels[next(self._post_counter) % len(channels)]
         status, body = await channel.call("post_file", url, headers, prefix, path)
         return status, body
