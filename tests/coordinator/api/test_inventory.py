@@ -118,10 +118,11 @@ async def test_status_warns_of_a_box_whose_updates_are_refused(replica):
     assert warning.endswith("(refused): box-a")
 
 
-def test_explanation_names_an_update_that_was_capped():
-    update = CountedUpdate("box-a", create_digest(1), 0.5, note="weight_capped")
+@pytest.mark.parametrize(("note", "expected"), [("weight_capped", "capped"), ("moved", "joined")])
+def test_explanation_describes_the_note_of_an_update(note, expected):
+    update = CountedUpdate("box-a", create_digest(1), 0.5, note=note)
     _, text = explain_decided_round("box-a", create_manifest(1, updates=(update,)), {})
-    assert "was capped" in text
+    assert expected in text
 
 
 async def test_a_restarted_replica_reads_the_last_reports_from_its_disk(tmp_path, monkeypatch):
