@@ -56,9 +56,9 @@ def measure_errors(model, weights, source: Source, task_index: int, drift: str |
     gate = ValidationGate(model, test_data)
     return (
         measure_best_head(model, model.initialize_weights(SEED), training, test),
-        1 - gate.measure_accuracies(weights)[task_index],
+        1 - gate.create_reference(weights).accuracies[task_index],
         measure_best_head(model, weights, training, test),
-        1 - gate.measure_accuracies(trained)[task_index],
+        1 - gate.create_reference(trained).accuracies[task_index],
     )
 
 

@@ -155,7 +155,7 @@ def test_the_gate_shortens_a_harmful_step_before_it_skips_the_round():
 
 def test_small_losses_do_not_add_up_since_the_gate_follows_the_best_version():
     validation, base = create_data(1000, 1), BASE
-    initial = RoundCloser(MODEL, DPP, validation).gate.measure_accuracies(WEIGHTS)
+    initial = RoundCloser(MODEL, DPP, validation).gate.create_reference(WEIGHTS).accuracies
     payloads = [encode_head_change("heads.bias", np.eye(9)[0] * 4)] * 4
     for _ in range(30):
         result = close_payloads(DPP, payloads, validation, base)
@@ -183,7 +183,7 @@ def test_the_gate_runs_each_input_once_and_ignores_a_task_without_labels(monkeyp
         return compute_features(weights, inputs)
 
     monkeypatch.setattr(MODEL.backbone, "compute_features", count_rows)
-    first, second, third = gate.measure_accuracies(WEIGHTS)
+    first, second, third = gate.create_reference(WEIGHTS).accuracies
     assert (first > 0.97, second, third < 0.45, sum(row_counts)) == (True, None, True, 600)
 
 

@@ -3,7 +3,6 @@
 import msgspec
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from mirabel.coordinator.protocol.publishing import restore_table
 from mirabel.learning.aggregation import closing
@@ -15,18 +14,18 @@ from mirabel.learning.exchange.sketches import (
 )
 from mirabel.learning.exchange.updates import (
     TrainingRecord,
-    UpdateSummary,
     encode_update,
     inspect_update,
     replace_record,
 )
 from mirabel.learning.exchange.variants import Variant, VariantTable
 from mirabel.learning.policy.policies import get_policy
-from mirabel.learning.variants.clustering import cluster_sketches, find_drift_groups
+from mirabel.learning.variants.clustering import cluster_sketches
 from tests.support.learning import (
     advance_version,
     close_round,
     create_data,
+    create_pointer,
     load_small_model,
     train_small_model,
 )
@@ -72,8 +71,7 @@ def test_clusters_are_the_drifts(sizes):
     parts = [draw_vectors(seed, size, 0.15, SKETCH_BYTES) for seed, size in enumerate(sizes)]
     rows = np.concatenate(parts)
     clusters = cluster_sketches(
-        rows / np.linalg.norm(rows, axis=1, keepdims=True),
-        np.full(len(rows), 50),
+        rows / np.linalg.norm(rows, axis=1, keepdims=True), np.arange(len(rows))
     )
     expected = np.split(np.arange(len(rows)), np.cumsum(sizes)[:-1])
     assert sorted(map(list, clusters)) == list(map(list, expected))
@@ -81,7 +79,12 @@ def test_clusters_are_the_drifts(sizes):
 
 @pytest.mark.parametrize(
     ("between", "within", "count", "cluster_count"),
-    [(0.3, 0.38, 20, 1), (0.5, 0.75, 20, 2), (0, 0.02, 200, 1)],
+    [
+        (0.3, 0.38, 20, 1),
+        (0.5, 0.75, 20, 2),
+        (0, 0.02, 200, 1),
+        (0.11, 0.19, 20, 1),
+    ],
 )
 def test_groups_are_split_only_if_they_differ_clearly(between, within, count, cluster_count):
     cosine = (within - between) / (1 - between)
@@ -89,7 +92,20 @@ def test_groups_are_split_only_if_they_differ_clearly(between, within, count, cl
     rows = (1 - between) ** 0.5 * np.concatenate(parts)
     rows += between**0.5 * draw_vectors(3, 1, 1, SKETCH_BYTES)
     rows /= np.linalg.norm(rows, axis=1, keepdims=True)
-    assert len(cluster_sketches(rows, np.full(len(rows), 50))) == cluster_count
+    assert len(cluster_sketches(rows, np.arange(len(rows)))) == cluster_count
+
+
+def test_class_mixes_do_not_split_one_drift():
+    mixes = np.random.default_rng(0).dirichlet([1] * 10, 40)
+    rows = (mixes - 0.08) @ draw_vectors(1, 10, 0, SKETCH_BYTES)
+    rows /= np.linalg.norm(rows, axis=1, keepdims=True)
+    assert len(cluster_sketches(rows, np.arange(len(rows)))) == 1
+
+
+def test_sampling_noise_rarely_splits_four_boxes():
+    rows = draw_vectors(1, 400, 0.03, SKETCH_BYTES)
+    rows /= np.linalg.norm(rows, axis=1, keepdims=True)
+    assert sum(len(cluster_sketches(part, np.arange(4))) > 1 for part in np.split(rows, 100)) <= 3
 
 
 def test_each_drift_founds_a_variant_and_stays_out_of_the_stable_model():
@@ -102,12 +118,12 @@ def test_each_drift_founds_a_variant_and_stays_out_of_the_stable_model():
         ((1,), 4),
     ]
     for box_id, expected in (("quiet0", 0), ("rain0", 1), ("crowd0", 2)):
-        offer = result.table.create_offer(10, box_id)
+        offer = create_pointer(result.table, 10, box_id)
         assert len(offer.variants) == 2
         assert offer.resolve_variant(0, 9) == result.counted[box_id].variant == expected
     later = close_round(CLOSER, advance_version(base, result), quiet)
     assert (later.models.keys(), len(later.table.variants)) == ({0}, 2)
-    assert later.table.create_offer(11, "rain0").assigned_variant is None
+    assert create_pointer(later.table, 11, "rain0").assigned_variant is None
 
 
 def test_one_weak_alarm_founds_nothing():
@@ -125,8 +141,8 @@ def test_a_variant_of_two_boxes_goes_only_to_them():
     base = create_base()
     result = close_round(CLOSER, base, create_updates("pair", 2, score=20))
     assert {item.note for item in result.counted.values()} == {"isolated"}
-    assert result.table.create_offer(10, "pair1").assigned_variant == 1
-    assert result.table.create_offer(10, "other").variants == ()
+    assert create_pointer(result.table, 10, "pair1").assigned_variant == 1
+    assert create_pointer(result.table, 10, "other").variants == ()
     result = close_round(CLOSER, advance_version(base, result), create_updates("other", 1, 1))
     assert result.rejected == {"other0": "unknown_variant"}
 
@@ -136,7 +152,7 @@ def test_the_longest_unused_variant_is_evicted_but_never_a_canary():
     base = create_base(canary, {"trained_version": 5}, {"trained_version": 3}, {})
     result = close_round(CLOSER, base, create_updates("rain", 3, score=20))
     assert [item.created_version for item in result.table.variants] == [2, 2, 10, 2]
-    offer = result.table.create_offer(10, "other")
+    offer = create_pointer(result.table, 10, "other")
     assert [item.variant for item in offer.variants] == [2, 3, 4]
     assert (offer.resolve_variant(2, 9), offer.resolve_variant(3, 9)) == (2, 0)
 
@@ -242,15 +258,6 @@ def test_a_refused_stable_step_does_not_hold_back_a_variant():
     assert result.table.gate_reference == CLOSER.create_table(WEIGHTS).gate_reference
 
 
-def test_short_updates_are_pooled_and_not_split():
-    rows = np.concatenate([draw_vectors(seed, 6, 0.3, SKETCH_BYTES) for seed in (1, 2)])
-    rows /= np.linalg.norm(rows, axis=1, keepdims=True)
-    assert len(cluster_sketches(rows, np.full(12, 10))) == 1
-    assert len(cluster_sketches(rows, np.repeat([500, 30], (7, 5)))) == 1
-    clusters = cluster_sketches(rows, np.tile([80, 80, 80, 80, 3, 3], 2))
-    assert sorted(map(list, clusters)) == [list(range(6)), list(range(6, 12))]
-
-
 @pytest.mark.parametrize(("score", "variant_count"), [(8, 0), (20, 1)])
 def test_unrelated_updates_found_one_variant_and_only_if_certain(score, variant_count):
     payloads = {}
@@ -259,17 +266,10 @@ def test_unrelated_updates_found_one_variant_and_only_if_certain(score, variant_
     assert len(close_round(CLOSER, create_base(), payloads).table.variants) == variant_count
 
 
-@pytest.mark.parametrize(("wrong_count", "is_refitted"), [(1, True), (20, False)])
-def test_a_variant_keeps_a_task_unless_its_boxes_show_a_drift_there(wrong_count, is_refitted):
-    base = create_base({"task_indices": (1,)})
-    base = base._replace(table=replace(CLOSER.create_table(WEIGHTS), variants=base.table.variants))
-    damaged = WEIGHTS | {"heads.weight": -WEIGHTS["heads.weight"]}
-    record = TrainingRecord((50,) * 3, (wrong_count, 9, 1), (0.6, 0.2, 0.2), 50, 1, 1)
-    payload = encode_update(MODEL, record, np.zeros(MODEL.parameter_count, np.float32))
-    result = close_round(CLOSER, base._replace(weights={0: WEIGHTS, 1: damaged}), {"box": payload})
-    accuracies = CLOSER.gate.measure_accuracies(MODEL.deserialize(result.models[1].model_bytes))
-    assert [accuracy > 0.95 for accuracy in accuracies] == [is_refitted, False, True]
-    assert result.table.variants[0].error_rates == (wrong_count / 50, 0.18, 0.02)
+def test_a_false_alarm_does_not_join_the_founders_of_a_variant():
+    payloads = create_updates("rain", 8, score=8) | create_updates("false", 1, score=8)
+    result = close_round(CLOSER, create_base(), payloads | create_updates("quiet", 3))
+    assert [result.counted[key].variant for key in ("rain0", "false0")] == [1, 0]
 
 
 @pytest.mark.parametrize(("factor", "is_harmless"), [(1, True), (0, False)])
@@ -278,7 +278,34 @@ def test_the_gate_says_whether_a_variant_harms_the_other_tasks(factor, is_harmle
     name = next(name for name in MODEL.tensor_types if WEIGHTS[name].ndim == 2)
     base.weights[1] = WEIGHTS | {name: factor * WEIGHTS[name]}
     result = close_round(CLOSER, base, create_updates("rain", 3, 1, scale=0))
-    assert result.table.create_offer(10, "other").variants[0].is_harmless == is_harmless
+    assert create_pointer(result.table, 10, "other").variants[0].is_harmless == is_harmless
+
+
+def test_a_variant_is_not_harmless_without_gate_data():
+    closer = RoundCloser(MODEL, get_policy("dpp"), None)
+    result = close_round(closer, create_base({"task_indices": (1,)}), create_updates("rain", 3, 1))
+    assert not result.table.variants[0].is_harmless
+
+
+@pytest.mark.parametrize(("count", "expected"), [(2, 1), (3, 2)])
+def test_a_second_drift_among_a_variant_s_boxes_gets_its_own_without_an_alarm(count, expected):
+    payloads = create_updates("left", 5, 1) | create_updates("right", count, 1)
+    result = close_round(CLOSER, create_base({}), payloads)
+    assert [item.variant for item in result.counted.values()] == [1] * 5 + [expected] * count
+
+
+@pytest.mark.parametrize(("tasks", "is_refitted"), [((1,), True), ((0, 1), False)])
+def test_a_variant_keeps_a_task_unless_its_boxes_show_a_drift_there(tasks, is_refitted):
+    base = create_base({"task_indices": (1,)})
+    base.weights[1] = WEIGHTS | {"heads.weight": -WEIGHTS["heads.weight"]}
+    record = TrainingRecord((50,) * 3, (20, 9, 1), (0.6, 0.2, 0.2), 50, 1, 1, (), (), tasks)
+    payload = encode_update(MODEL, record, np.zeros(MODEL.parameter_count, np.float32))
+    result = close_round(CLOSER, base, {"box": payload})
+    accuracies = CLOSER.gate.create_reference(
+        MODEL.deserialize(result.models[1].model_bytes)
+    ).accuracies
+    assert [accuracy > 0.95 for accuracy in accuracies] == [is_refitted, False, True]
+    assert result.table.variants[0].error_rates == (0.4, 0.18, 0.02)
 
 
 def test_a_variant_is_for_the_tasks_on_which_many_of_its_founders_alarm():
@@ -289,26 +316,9 @@ def test_a_variant_is_for_the_tasks_on_which_many_of_its_founders_alarm():
     assert variant.task_indices == (1, 2)
 
 
-def test_noisy_labels_on_every_box_are_not_a_drift_of_a_variant_s_other_tasks():
-    base = create_base({"task_indices": (1,)})
-    base = base._replace(table=replace(CLOSER.create_table(WEIGHTS), variants=base.table.variants))
-    payloads = create_updates("quiet", 3) | create_updates("rain", 3, 1)
-    payloads = {key: replace_record(item, wrong_counts=(15,) * 3) for key, item in payloads.items()}
-    assert close_round(CLOSER, base, payloads).table.variants[0].task_indices == (1,)
-
-
-def test_a_few_wrong_labels_do_not_add_a_task_to_a_variant():
-    base = create_base({"task_indices": (1,)})
-    base = base._replace(table=replace(CLOSER.create_table(WEIGHTS), variants=base.table.variants))
-    counts = {"example_counts": (3, 50, 3), "wrong_counts": (1, 9, 0)}
-    payloads = {
-        k: replace_record(item, **counts) for k, item in create_updates("rain", 3, 1).items()
-    }
-    assert close_round(CLOSER, base, payloads).table.variants[0].task_indices == (1,)
-
-
-def test_weak_alarms_that_agree_found_a_variant_for_its_parent_s_tasks_too():
+def test_alarms_on_a_variant_found_another_for_its_boxes_earlier_tasks_too():
     payloads = create_updates("rain", 4, 1, score=8) | create_updates("zero", 1, 1, 20, scale=0)
+    payloads = {k: replace_record(item, variant_task_indices=(2,)) for k, item in payloads.items()}
     result = close_round(CLOSER, create_base({"task_indices": (2,)}), payloads)
     assert result.table.variants[1].task_indices == (1, 2)
     assert [result.counted[key].variant for key in ("rain0", "zero0")] == [2, 1]
@@ -338,26 +348,16 @@ def test_the_stable_model_takes_a_fraction_of_the_step_that_a_variant_takes():
     assert lengths[0] / lengths[1] == pytest.approx(0.4, abs=0.02)
 
 
-def test_a_variant_is_not_harmless_without_gate_data():
-    closer = RoundCloser(MODEL, get_policy("dpp"), None)
-    result = close_round(closer, create_base({"task_indices": (1,)}), create_updates("rain", 3, 1))
-    assert not result.table.variants[0].is_harmless
-
-
-def test_boxes_are_offered_the_stable_model_s_error_on_each_class():
-    weights = WEIGHTS | {"heads.bias": WEIGHTS["heads.bias"] - 1e3 * np.eye(9, dtype=np.float32)[2]}
-    rates = CLOSER.create_table(weights).create_offer(1, "box").class_error_rates[0]
-    np.testing.assert_allclose(np.frombuffer(rates, np.uint8) / 255, [0, 0, 1, 0], atol=0.08)
-
-
-def test_one_member_s_alarm_or_impossible_counts_add_no_task_to_a_variant():
-    base = create_base({"task_indices": (2,)})
-    base = base._replace(table=replace(CLOSER.create_table(WEIGHTS), variants=base.table.variants))
+def test_one_member_adds_no_task_to_a_variant_and_at_most_its_share_to_the_error_rate():
     payloads = create_updates("rain", 20, 1)
-    payloads = {key: replace_record(item, wrong_counts=(0,) * 3) for key, item in payloads.items()}
+    payloads = {
+        key: replace_record(item, wrong_counts=(0,) * 3, variant_task_indices=(2,))
+        for key, item in payloads.items()
+    }
     changes = {"drift_scores": (0, 7, 0), "wrong_counts": (5000, 0, 0)}
     payloads["rain0"] = replace_record(payloads["rain0"], **changes)
-    assert close_round(CLOSER, base, payloads).table.variants[0].task_indices == (2,)
+    [variant] = close_round(CLOSER, create_base({"task_indices": (2,)}), payloads).table.variants
+    assert (variant.task_indices, variant.error_rates) == ((2,), (0.05, 0, 0))
 
 
 def test_a_variant_whose_outputs_overflow_is_refused():
@@ -382,13 +382,6 @@ def test_a_variant_offers_an_error_rate_only_once_boxes_have_served_it():
         base = advance_version(base, close_round(CLOSER, base, payloads))
         rates.append(base.table.variants[0].error_rates)
     assert rates == [(), (0.18,) * 3]
-
-
-def test_many_weak_alarms_with_a_faint_common_direction_found_nothing():
-    record = TrainingRecord((50,), (9,), (1.0,), 50, drift_scores=(8,))
-    rows = draw_vectors(1, 100, 0.007, SKETCH_BYTES)
-    summaries = {str(i): UpdateSummary(record, 1.0, encode_sketch(r)) for i, r in enumerate(rows)}
-    assert find_drift_groups(summaries) == []
 
 
 def test_a_long_update_among_many_does_not_dominate_a_refused_step():

@@ -14,6 +14,7 @@ from tests.support.learning import (
     advance_version,
     close_round,
     create_data,
+    create_pointer,
     load_small_model,
     serve_examples,
     train_small_model,
@@ -46,7 +47,7 @@ class Fleet:
         self.base = advance_version(self.base, self.result)
 
     def get_variant(self, index):
-        offer = self.base.table.create_offer(self.base.version, f"box-{index}")
+        offer = create_pointer(self.base.table, self.base.version, f"box-{index}")
         return offer.resolve_variant(*self._served[index])
 
     def measure_error(self, index, distribution, task_index=0):
@@ -58,7 +59,7 @@ class Fleet:
 
     def _train_box(self, index, distribution, label_offset):
         learner, (version, table, weights, *_) = self._learners[index], self.base
-        offer, variant = table.create_offer(version, f"box-{index}"), self.get_variant(index)
+        offer, variant = create_pointer(table, version, f"box-{index}"), self.get_variant(index)
         selector = self._selectors[index]
         selector.start_model(offer, variant, self._now_s)
         learner.start_round(weights[variant], version, variant)

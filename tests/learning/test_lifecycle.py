@@ -11,7 +11,8 @@ from mirabel.coordinator.protocol.publishing import add_canary
 from mirabel.learning.exchange.sketches import SKETCH_BYTES, encode_sketch
 from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary
 from mirabel.learning.exchange.variants import STABLE, VARIANT_COUNT_MAX, VariantTable
-from mirabel.learning.variants.lifecycle import RoundUpdates, advance_table, route_updates
+from mirabel.learning.variants.lifecycle import RoundUpdates, advance_variants, route_updates
+from tests.support.learning import create_pointer
 
 BOX_IDS = [f"box-{index:02}" for index in range(18)]
 
@@ -64,7 +65,8 @@ class Lifecycle(RuleBasedStateMachine):
         routes = {number: route for number, route in routes.items() if number not in refused}
         previous_numbers = {item.variant for item in self.table.variants}
         entries = [route.entry for route in routes.values() if route.entry]
-        self.table, self.version = advance_table(self.table, entries), self.version + 1
+        self.table = VariantTable(advance_variants(self.table.variants, entries))
+        self.version += 1
         numbers = {item.variant for item in self.table.variants}
         assert previous_numbers <= numbers <= set(range(1, VARIANT_COUNT_MAX + 1))
         self.steps |= {
@@ -72,7 +74,7 @@ class Lifecycle(RuleBasedStateMachine):
             for number, route in routes.items()
         }
         for box_id in BOX_IDS:
-            offered = self.table.create_offer(self.version, box_id).variants
+            offered = create_pointer(self.table, self.version, box_id).variants
             for number in (STABLE, *(item.variant for item in offered)):
                 for contributor_ids in self.steps[number]:
                     assert len(contributor_ids) not in (1, 2) or box_id in contributor_ids

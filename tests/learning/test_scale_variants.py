@@ -33,14 +33,9 @@ def test_a_variant_learns_only_the_drifted_camera_and_needs_no_pass_over_the_gat
     assert summaries["0"].record.example_counts == (100, 0, 0)
     closer = RoundCloser(model, SCALES_POLICY, create_frames(100, 9))
     base = BaseVersion(1, closer.create_table(weights), {0: weights})
-    for name in ("compute_features", "is_harmless"):
-        monkeypatch.setattr(closer.gate, name, lambda *_: pytest.fail("the gate's data was run"))
+    monkeypatch.setattr(model, "prepare", lambda *_: pytest.fail("the gate's data was run"))
     total = np.mean([decode_update(model, item)[1] for item in payloads.values()], axis=0)
     [variant] = closer.finish_round(
         base, closer.plan_round(base, summaries), {1: total}
     ).table.variants
-    assert (variant.task_indices, variant.private_box_ids, variant.is_harmless) == (
-        (0,),
-        None,
-        False,
-    )
+    assert (variant.task_indices, variant.private_box_ids) == ((0,), None)

@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given, settings, strategies
 from msgspec.structs import replace
 
-from mirabel.learning.exchange.variants import VariantOffer, VersionOffer
+from mirabel.learning.exchange.variants import ModelPointer, VariantPointer
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.variants.selection import VariantSelector
 from mirabel.learning.variants.signatures import (
@@ -13,21 +13,27 @@ from mirabel.learning.variants.signatures import (
     SAMPLE_VALUE_COUNT,
     SignatureMemory,
 )
-from mirabel.learning.variants.trials import Trial, TrialResult, TrialRows, TrialScore
+from mirabel.learning.variants.trials import (
+    Trial,
+    TrialResult,
+    TrialRows,
+    TrialScore,
+    compute_z_score,
+)
 from mirabel.scheduling.detection import SCORE_MAX
 
 DAY, NIGHT, FOG = 120, 60, 180  # mean brightness
 
 
-def create_offer(variant, contributor_count=10, task_indices=(0,), **fields):
-    return VariantOffer(variant, 3, task_indices, contributor_count, (0.2, 0.2), **fields)
+def create_offer(variant, contributor_count=10, task_indices=(0,)):
+    return VariantPointer(variant, 3, "", None, False, task_indices, contributor_count, (0.2, 0.2))
 
 
 class Box:
     """Gets one label a second for each of `tasks`, and acts on the selector as an agent would."""
 
     def __init__(self, *variants, start_variant=0, tasks=(0,), error_rate=0.1, seed=0):
-        self.offer = VersionOffer(5, variants, error_rates=(error_rate,) * 2)
+        self.offer = ModelPointer(5, "", variants=variants, error_rates=(error_rate,) * 2)
         self.selector, self.rows = VariantSelector(2), TrialRows()
         self.selector.start_model(self.offer, start_variant, 0.0)
         self.selector.take_switches()
@@ -84,8 +90,9 @@ class Box:
         was_wrong, scores = np.array([row.is_wrong for row in rows]), []
         for variant in trial.variants if rows else ():
             is_wrong = np.array([row.input[0] < rates[row.task_index][variant] for row in rows])
-            counts = np.sum(was_wrong > is_wrong), np.sum(is_wrong > was_wrong)
-            scores.append(TrialScore(variant, *counts, is_wrong.mean()))
+            scores.append(
+                TrialScore(variant, compute_z_score(was_wrong, is_wrong), is_wrong.mean())
+            )
         self.selector.record_trial(TrialResult(trial, tuple(scores)), self.now_s)
 
 
@@ -112,10 +119,10 @@ def test_a_drifted_box_moves_to_the_best_variant_for_its_task_and_then_tries_no_
     assert box.trials[0].variants == (1, 2)
 
 
-def test_a_box_that_no_variant_fits_stays_and_tries_a_few_times_in_each_version():
+def test_a_box_that_no_variant_fits_stays_and_tries_every_32_labels_and_in_each_version():
     box = Box(create_offer(1))
-    assert box.run(300, [0.7, 0.65]) == 0
-    assert 2 <= len(box.trials) <= 4
+    assert box.run(300, [0.7, 0.7]) == 0
+    assert 8 <= len(box.trials) <= 10
     box.start_version(0)
     assert box.run(1, [0.7, 0.1]) == 1
 
@@ -143,13 +150,33 @@ def test_inputs_halfway_to_a_variant_s_conditions_change_nothing():
     assert box.run(30, [], (DAY + NIGHT) / 2 - 3) == 0
 
 
-def test_a_false_alarm_does_not_move_a_clean_camera_to_the_variant():
-    box = Box(create_offer(1), start_variant=1, tasks=(0, 1))
-    box.run(20, {0: [0.7, 0.1], 1: [0.0, 0.0]})
-    while not box.selector.alarms.list_tasks():
-        box.add_label(1, True, 5)
-    box.run(30, {0: [0.7, 0.1], 1: [0.0, 0.0]})
-    assert box.selector.stable_task_indices == (1,)
+def test_new_conditions_that_are_nearest_to_a_variant_s_do_not_move_a_camera_back_and_forth():
+    box = meet_night()
+    box.tasks = ()
+    box.run(3, [], DAY)
+    box.run(4, [], NIGHT - 30)
+    box.take_reasons()
+    assert (box.run(30, [], NIGHT - 30), box.take_reasons()) == (0, [])
+
+
+def test_a_rollback_to_a_younger_variant_raises_no_alarm():
+    box = Box(create_offer(1), start_variant=1)
+    box.run(200, [0.8, 0.2])
+    box.start_version(1, variants=(replace(create_offer(1), error_rates=()),))
+    box.run(100, [0.8, 0.5])
+    assert box.selector.alarms.list_tasks() == ()
+
+
+def test_a_signature_follows_a_camera_that_was_moved_and_outlasts_a_sensor_fault():
+    memory, generator = SignatureMemory(), np.random.default_rng(0)
+    shape = (24, SAMPLE_VALUE_COUNT)
+    memory.add_frames(generator.normal(0, 1e3, (24, 1)) + np.zeros(shape))
+    for step, mean in enumerate([DAY] * 900 + [NIGHT] * 150):
+        memory.add_frames(generator.normal(mean, 30, shape))
+        memory.record_signature(1, 5 * step)
+    assert memory.find_match(1) == 1
+    memory.add_frames(generator.normal(NIGHT + 10, 30, shape))
+    assert memory.find_match(1) == 0
 
 
 def test_the_frames_of_a_drift_do_not_become_the_stable_model_s_signature():
@@ -198,7 +225,7 @@ def test_a_model_that_is_a_little_worse_does_not_tie():
     box = Box(create_offer(1), start_variant=1)
     for _ in range(3):
         box.wait_for_trial([0.0, 0.0])
-        result = TrialResult(box.selector.trial, (TrialScore(0, 1, 2, 0.06),))
+        result = TrialResult(box.selector.trial, (TrialScore(0, -0.58, 0.06),))
         box.selector.record_trial(result, box.now_s)
     assert box.selector.requested_variant is None
 
@@ -216,19 +243,12 @@ def test_a_box_with_no_compute_for_a_trial_moves_to_the_largest_variant():
     assert box.take_reasons() == ["untested"]
 
 
-def test_an_uncertain_alarm_waits_for_its_trial():
+def test_an_uncertain_alarm_moves_no_box_although_a_variant_would_win_on_its_rows():
     box = Box(create_offer(1))
-    box.wait_for_trial([1.0])
+    while not box.selector.alarms.list_tasks():
+        box.run(1, [1.0, 0.0])
     box.tasks = ()
-    assert box.run(30, [], has_compute=False) == 0
-
-
-def test_a_trial_of_few_rows_does_not_choose_among_several_winners():
-    box = Box(create_offer(1), create_offer(2))
-    box.wait_for_trial([1.0])
-    scores = (TrialScore(1, 5, 0, 0.0), TrialScore(2, 4, 0, 0.2))
-    box.selector.record_trial(TrialResult(box.selector.trial, scores), box.now_s)
-    assert box.selector.requested_variant is None
+    assert (box.run(30, [1.0, 0.0]), box.trials) == (0, [])
 
 
 def test_a_trial_uses_the_served_model_s_rows_since_the_onset():
@@ -238,29 +258,10 @@ def test_a_trial_uses_the_served_model_s_rows_since_the_onset():
     assert [row.time_s for row in box.rows.select_rows(Trial(5, (1,), (0,), 2, 3), 0)] == [3]
 
 
-def test_a_founder_s_suspected_task_gets_its_onset_too():
-    box = Box()
-    box.run(20, [0.0])
-    while box.selector.alarms.detectors[0].score < 3:
-        box.run(1, [1.0])
-    box.start_version(1, variants=(create_offer(1, task_indices=(0, 1)),))
-    assert box.selector.get_focus().onsets_s == (21, -np.inf)
-
-
-@pytest.mark.parametrize(("class_error_rate", "is_alarmed"), [(0.05, True), (0.6, False)])
-def test_a_label_is_judged_by_the_gate_s_error_on_its_class(class_error_rate, is_alarmed):
-    box = Box()
-    box.start_version(0, class_error_rates=(bytes([round(255 * class_error_rate)]), b""))
-    box.run(60, [0.6])
-    assert bool(box.selector.alarms.list_tasks()) == is_alarmed
-
-
 def test_a_signature_ignores_what_varies_from_frame_to_frame_and_rows_that_are_not_finite():
     memory, generator = SignatureMemory(), np.random.default_rng(0)
     pattern, matches = generator.normal(0, 10, SAMPLE_VALUE_COUNT), []
-    for step, (model, current) in enumerate(
-        [(None, None)] * 9 + [(1, 1)] * 9 + [(None, 1), (1, None)] * 5
-    ):
+    for step, (model, current) in enumerate([(0, 0)] * 9 + [(1, 1)] * 9 + [(0, 1), (1, 0)] * 5):
         samples = generator.normal(generator.normal(120, 40, (25, 1)), 3, (25, len(pattern)))
         samples[0, 0] = np.nan
         memory.add_frames(samples + pattern * bool(model))
@@ -288,7 +289,7 @@ def test_a_box_stays_away_from_a_larger_variant_that_is_worse(error_rate, trial_
 def test_a_clean_camera_stays_on_the_stable_model_unless_the_variant_is_harmless(
     is_harmless, expected
 ):
-    box = Box(create_offer(1, is_harmless=is_harmless), tasks=(0, 1))
+    box = Box(replace(create_offer(1), is_harmless=is_harmless), tasks=(0, 1))
     assert box.run(60, {0: [0.7, 0.2], 1: [0.1, 0.1]}) == 1
     assert box.selector.stable_task_indices == expected
     assert box.selector.get_focus().clean_task_indices == (1,)
@@ -310,7 +311,7 @@ def test_tasks_that_share_a_camera_are_never_clean():
 
 @pytest.mark.parametrize("is_harmless", [False, True])
 def test_each_camera_follows_its_own_inputs(is_harmless):
-    box = Box(create_offer(1, task_indices=(0, 1), is_harmless=is_harmless), tasks=(0, 1))
+    box = Box(replace(create_offer(1, task_indices=(0, 1)), is_harmless=is_harmless), tasks=(0, 1))
     box.run(60, [0.1, 0.3])
     box.run(90, [0.7, 0.2], NIGHT)
     box.tasks = ()
@@ -340,7 +341,7 @@ def test_a_box_joins_a_variant_of_two_tasks_with_only_its_drifted_camera():
 def test_only_a_camera_s_own_labels_keep_it_off_its_variant(cameras, outcomes, expected):
     box = Box(create_offer(1, task_indices=(0, 1)))
     box.cameras = cameras
-    box.run(8, [1, 0], has_compute=False)
+    box.wait_for_trial([1, 0])
     for is_wrong in outcomes:
         box.add_label(1, is_wrong, 5)
     assert box.selector.alarms.list_tasks() == (0,)
@@ -405,19 +406,20 @@ def test_a_variant_s_detector_expects_the_error_of_its_other_boxes():
     assert box.selector.alarms.list_tasks() == (0,)
 
 
-def test_a_drift_is_learned_from_its_alarm_until_five_minutes_on_its_variant():
+def test_a_drift_is_learned_from_its_alarm_until_the_box_leaves_its_variant():
     box, states = Box(), []
     for duration_s, variant, rates in (
         (50, 0, [0.1]),
         (30, 0, [0.7]),
-        (250, 1, [0.7, 0.1]),
-        (60, 1, [0.7, 0.1]),
+        (320, 1, [0.7, 0.1]),
     ):
         box.start_version(variant, variants=(create_offer(1),) * variant)
         box.run(duration_s, rates)
-        states.append(box.selector.has_drift(box.now_s))
-    assert states == [False, True, True, False]
+        states.append(box.selector.has_drift)
+    assert states == [False, True, True]
     assert 45 <= box.selector.get_focus().onsets_s[0] <= 55
+    box.start_version(0)
+    assert not box.selector.has_drift
 
 
 @settings(max_examples=12, deadline=None)
@@ -464,7 +466,7 @@ def test_an_alarm_that_ends_leaves_no_drift_and_the_next_gets_its_own_trials():
     box = Box(create_offer(1))
     box.run(60, [0.7, 0.9])
     box.run(120, [0.0, 0.9])
-    assert not box.selector.has_drift(box.now_s)
+    assert not box.selector.has_drift
     assert box.run(30, [0.7, 0.1]) == 1
 
 
@@ -495,17 +497,17 @@ def test_a_published_task_has_a_detector_once_it_is_offered():
 def test_no_trial_runs_without_new_labels_of_the_variant_s_tasks():
     box = Box(create_offer(1), start_variant=1, tasks=())
     box.run(60, [])
-    for _ in range(8):
-        box.add_label(1, True, 5, 1)
+    for _ in range(40):
+        box.add_label(1, False, 5, 1)
     box.run(1, [])
-    assert (box.selector.alarms.list_tasks(), box.trials) == ((1,), [])
+    assert box.trials == []
 
 
 def test_a_choice_by_labels_stands_while_its_model_is_downloaded():
     box = meet_night(create_offer(2))
-    box.run(15, [1, 1, 0], NIGHT, has_compute=False)
+    box.run(25, [1, 1, 0], NIGHT, has_compute=False)
     selector = box.selector
-    selector.record_trial(TrialResult(selector.trial, (TrialScore(2, 9, 0, 0.0),)), box.now_s)
+    selector.record_trial(TrialResult(selector.trial, (TrialScore(2, 3.0, 0.0),)), box.now_s)
     for _ in range(40):
         box.add_label(0, True, 5, 1)
     selector.observe_frames(0, box.generator.normal(DAY, 30, (24, SAMPLE_VALUE_COUNT)), box.now_s)
@@ -526,13 +528,14 @@ def test_a_reference_takes_four_full_windows_in_15_s(frame_count, interval_s):
     memory = SignatureMemory()
     memory.add_frames(np.full((frame_count, SAMPLE_VALUE_COUNT), NIGHT))
     for index in range(4):
-        memory.record_signature("night", index * interval_s)
+        memory.record_signature(1, index * interval_s)
     memory.add_frames(np.full((24, SAMPLE_VALUE_COUNT), DAY))
-    assert (memory.find_match("night") is None) == ((frame_count, interval_s) == (24, 5))
+    assert (memory.find_match(1) == 0) == ((frame_count, interval_s) == (24, 5))
 
 
 def test_a_camera_stays_on_a_harmless_variant_whose_boxes_begin_to_drift_on_its_task():
-    box = Box(create_offer(1, is_harmless=True), start_variant=1, tasks=(0, 1))
+    offer = replace(create_offer(1), is_harmless=True)
+    box = Box(offer, start_variant=1, tasks=(0, 1))
     box.run(5, [0.1, 0.1])
-    box.start_version(1, variants=(create_offer(1, task_indices=(0, 1), is_harmless=True),))
+    box.start_version(1, variants=(replace(offer, task_indices=(0, 1)),))
     assert box.selector.stable_task_indices == ()

@@ -6,8 +6,8 @@ import pytest
 from mirabel.scheduling.detection import ALARM_SCORE, ErrorDetector
 
 
-def list_scores(error_rates, seed, gate_error_rates=0.1, offered_ratio=1.0, labels_per_s=0.4):
-    detector, scores = ErrorDetector(offered_ratio), []
+def list_scores(error_rates, seed, gate_error_rates=0.1, has_gate_data=True, labels_per_s=0.4):
+    detector, scores = ErrorDetector(has_gate_data), []
     outcomes = np.random.default_rng(seed).random(len(error_rates)) < error_rates
     for is_wrong, rate in np.broadcast(outcomes, gate_error_rates):
         detector.observe_label(bool(is_wrong), 1 - float(rate), len(scores) / labels_per_s)
@@ -36,24 +36,19 @@ def test_a_slow_rise_is_detected():
 
 
 @pytest.mark.parametrize(
-    ("error_rate", "gate_error_rate", "offered_ratio"),
-    [(0.02, 0.0, 1.0), (0.1, 0.1, 1.0), (0.19, 0.1, 1.0), (0.8, 0.8, 1.0), (0.8, 0.0, None)],
+    ("error_rate", "gate_error_rate", "has_gate_data"),
+    [(0.02, 0.0, True), (0.1, 0.1, True), (0.19, 0.1, True), (0.8, 0.8, True), (0.8, 0.0, False)],
     ids=["easy", "usual", "noisy_labels", "hard", "hard_without_gate_data"],
 )
-def test_a_steady_error_rate_rarely_alarms(error_rate, gate_error_rate, offered_ratio):
+def test_a_steady_error_rate_rarely_alarms(error_rate, gate_error_rate, has_gate_data):
     runs = [
-        list_scores([error_rate] * 500, seed, gate_error_rate, offered_ratio) for seed in range(30)
+        list_scores([error_rate] * 500, seed, gate_error_rate, has_gate_data) for seed in range(30)
     ]
     assert np.mean(np.array(runs) >= ALARM_SCORE) < 0.01
 
 
-def test_a_move_to_a_hard_class_is_no_drift():
-    rates = [0.05] * 200 + [0.5] * 200
-    assert np.median([max(list_scores(rates, seed, rates)) for seed in range(21)]) < ALARM_SCORE
-
-
 def test_an_alarm_outlasts_a_dip_of_its_score_and_ends_with_its_cause():
-    detector, states, times_s = ErrorDetector(1.0), [], itertools.count(0, 2.5)
+    detector, states, times_s = ErrorDetector(True), [], itertools.count(0, 2.5)
     for is_wrong, count in ((True, 7), (False, 4), (False, 20)):
         for _ in range(count):
             detector.observe_label(is_wrong, 0.9, next(times_s))

@@ -2,6 +2,9 @@
 
 import numpy as np
 
+from mirabel.coordinator.offers import create_box_pointer
+from mirabel.coordinator.protocol.records import StoredVariant, StoredVersion
+from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.learning.aggregation.aggregation import sum_updates
 from mirabel.learning.aggregation.closing import BaseVersion
 from mirabel.learning.exchange.deltas import apply_delta
@@ -78,3 +81,20 @@ def advance_version(base, result):
             assert apply_delta(model, parent_bytes, delta_bytes) == model_bytes
         weights[variant] = model.deserialize(model_bytes)
     return BaseVersion(base.version + 1, result.table, weights)
+
+
+def create_pointer(table, version, box_id):
+    """Return what the coordinators show `box_id` of a version with `table`."""
+    key = BlobKey(0, "", "model")
+    variants = tuple(
+        StoredVariant(
+            model=key,
+            variant=item.variant,
+            created_version=item.created_version,
+            canary_tag=item.canary_tag,
+        )
+        for item in table.variants
+    )
+    return create_box_pointer(
+        StoredVersion(model=key, version=version, variants=variants), table, box_id, {}
+    )

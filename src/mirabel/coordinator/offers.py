@@ -12,15 +12,15 @@ from mirabel.wire.boxes import ModelPointer
 def create_box_pointer(
     version: StoredVersion, table: VariantTable, box_id: str, tags: Mapping[str, str]
 ) -> ModelPointer:
-    offer = table.create_offer(version.version, box_id)
-    variants, assigned_variant = [], offer.assigned_variant
+    visible = {item.variant: item for item in table.variants if item.is_visible(box_id)}
+    variants, canary = [], None
     for stored in version.variants:
         if stored.canary_tag is not None:
             key, _, value = stored.canary_tag.partition("=")
             if tags.get(key) == value:
                 variants.append(stored.pointer)
-                assigned_variant = stored.variant
-        elif item := offer.find_variant(stored.variant):
+                canary = stored.variant
+        elif item := visible.get(stored.variant):
             variants.append(
                 replace(
                     stored.pointer,
@@ -30,12 +30,12 @@ def create_box_pointer(
                     is_harmless=item.is_harmless,
                 )
             )
+    founded = (key for key, item in visible.items() if box_id in item.assigned_box_ids)
     return ModelPointer(
         version.version,
         version.model.digest,
         version.delta_base_digest,
         tuple(variants),
-        assigned_variant,
-        offer.error_rates,
-        offer.class_error_rates,
+        canary or next(founded, None),
+        table.error_rates,
     )

@@ -20,7 +20,8 @@ from typing import Annotated, Literal
 import msgspec
 
 from mirabel.common.structs import Digest, Identifier, Message, NonNegativeFloat, NonNegativeInt
-from mirabel.learning.exchange.variants import VariantOffer, VersionOffer
+from mirabel.learning.exchange.variants import ModelPointer as ModelPointer
+from mirabel.learning.exchange.variants import VariantPointer as VariantPointer
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
 
 DIGEST_HEADER = "Mirabel-Digest"
@@ -29,48 +30,6 @@ OFFSET_HEADER = "Mirabel-Offset"
 
 Signature = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 SoftwareVersion = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9.+!_-]{1,64}\Z")]
-
-
-class VariantPointer(Message, frozen=True, omit_defaults=True):
-    """A model that a version holds beside its stable model, which is variant 0."""
-
-    variant: int  # from 1; a number is reused after an eviction
-    created_version: int  # tells apart the variants that have had this number
-    digest: Digest
-    delta_base_digest: Digest | None = None
-    canary: bool = False  # published for the boxes with a tag; never trained or evicted
-    task_indices: tuple[int, ...] = ()  # this and the rest are as in `VariantOffer`
-    contributor_count: int = 0
-    error_rates: tuple[float | None, ...] = ()
-    is_harmless: bool = False
-
-
-class ModelPointer(Message, frozen=True):
-    version: int
-    digest: Digest  # of the stable model
-    # Set if /v1/deltas/{digest} rebuilds this model from the model with this digest.
-    delta_base_digest: Digest | None = None
-    variants: tuple[VariantPointer, ...] = ()  # a box is shown only those that it may download
-    # The variant that the box starts this version on: its canary, or one that its update founded.
-    assigned_variant: int | None = None
-    error_rates: tuple[float | None, ...] = ()  # these two are as in `VersionOffer`
-    class_error_rates: tuple[bytes, ...] = ()
-
-    def create_offer(self) -> VersionOffer:
-        variants = tuple(
-            VariantOffer(
-                item.variant,
-                item.created_version,
-                item.task_indices,
-                item.contributor_count,
-                item.error_rates,
-                item.is_harmless,
-            )
-            for item in self.variants
-        )
-        return VersionOffer(
-            self.version, variants, self.assigned_variant, self.error_rates, self.class_error_rates
-        )
 
 
 class Witness(Message, frozen=True, array_like=True):

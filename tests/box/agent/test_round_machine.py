@@ -141,7 +141,7 @@ def test_no_round_counts_the_labels_of_a_long_outage_or_a_freeze(machine):
 def test_only_a_box_with_a_drift_uploads_in_a_short_round(
     machine, has_drift, duration_s, is_sent, monkeypatch
 ):
-    monkeypatch.setattr(VariantSelector, "has_drift", lambda *_: has_drift)
+    monkeypatch.setattr(VariantSelector, "has_drift", has_drift)
     key = RoundKey(6, 1)
     machine.accept_directive(create_directive(119.0, 6), 121.0)
     machine.accept_directive(create_directive(duration_s - 5.0, 6), 125.0)

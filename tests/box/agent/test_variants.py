@@ -34,7 +34,7 @@ async def receive_trial(box):
 
 
 def send_winner(box, trial, variant):
-    box.channel.send_message(TrialResult(trial, (TrialScore(variant, 20, 0, 0.0),)))
+    box.channel.send_message(TrialResult(trial, (TrialScore(variant, 4.5, 0.0),)))
 
 
 def count_downloads(fleet):

@@ -165,8 +165,8 @@ def test_a_trial_runs_once_and_pairs_the_answers_of_the_served_model(
     trainer.accept_job(msgspec.structs.replace(job, trial=trial, candidates=(file,)), 0.0)
     [(_, result)] = collect_checkpoints(trainer, channel, range(5))
     [score] = result.scores
-    assert (result.trial, score.variant, score.lost_count, score.error_rate) == (trial, 2, 0, 0)
-    assert 10 < score.gained_count <= 20
+    assert (result.trial, score.variant, score.error_rate) == (trial, 2, 0)
+    assert math.sqrt(10) < score.z_score < math.sqrt(21)  # of 11 to 20 rows, all gained
 
 
 @pytest.mark.parametrize("trainer", ["dpp"], indirect=True)

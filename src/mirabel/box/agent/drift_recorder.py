@@ -23,13 +23,13 @@ class DriftRecorder:
             duration_s = round(now_s - self._alarm_times_s.pop(task), 1)
             logger.info("drift_alarm_ended", extra={"task_index": task, "duration_s": duration_s})
         for task in alarmed - self._alarm_times_s.keys():
-            details = {"task_index": task, "label_count": detectors[task].onset_label_count}
+            details = {"task_index": task, "onset_age_s": round(now_s - detectors[task].onset_s, 1)}
             logger.warning("drift_alarm", extra={**details, "variant": selector.variant})
             self._alarm_times_s[task] = now_s
             state.alarm_count[0] += 1
         for task, detector in enumerate(detectors):
             state.drift_alarms[task] = int(detector.is_alarmed)
-        state.has_drift[0] = int(selector.has_drift(now_s))
+        state.has_drift[0] = int(selector.has_drift)
         for variant, task_indices, reason in selector.take_switches():
             extra = {"variant": variant, "task_indices": sorted(task_indices), "reason": reason}
             logger.info("variant_switched", extra=extra)

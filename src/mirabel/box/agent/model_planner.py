@@ -4,9 +4,8 @@ from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from mirabel.box.storage.models import ModelFile
-from mirabel.learning.exchange.variants import STABLE, VersionOffer
+from mirabel.learning.exchange.variants import STABLE, ModelPointer
 from mirabel.learning.variants.selection import VariantSelector
-from mirabel.wire.boxes import ModelPointer, VariantPointer
 
 # A delta is about an eighth of the model, so a longer chain would save little.
 DELTA_COUNT_MAX = 6
@@ -55,8 +54,10 @@ class ModelPlanner:
         """Let the selector act on the installed model. To it, a canary is no variant at all."""
         pointer, installed = self.pointer, self.installed
         if pointer and installed and pointer.version == installed.version:
-            offer = VersionOffer(pointer.version) if self.is_on_canary else pointer.create_offer()
-            self.selector.start_model(offer, installed.variant, now_s)
+            if self.is_on_canary:
+                self.selector.start_model(ModelPointer(pointer.version, ""), STABLE, now_s)
+            else:
+                self.selector.start_model(pointer, installed.variant, now_s)
         self.selector.review_choice(now_s)
 
     def get_stable_cameras(self) -> tuple[ModelFile | None, tuple[int, ...]]:
@@ -78,10 +79,10 @@ class ModelPlanner:
         variant, version = (installed.variant, installed.version) if installed else (STABLE, 0)
         files = {
             item.variant: ModelFile(pointer.version, item.variant, item.digest)
-            for item in _list_models(pointer)
+            for item in pointer.models.values()
         }
         canary = _find_canary(pointer)
-        target = canary or pointer.create_offer().resolve_variant(variant, version)
+        target = canary or pointer.resolve_variant(variant, version)
         is_selected = canary is None and selector.version == version == pointer.version
         if is_selected and selector.requested_variant is not None:
             target = selector.requested_variant
@@ -133,7 +134,7 @@ class ModelPlanner:
             if version not in pointers:
                 return version
             bases = {
-                item.digest: item.delta_base_digest for item in _list_models(pointers[version])
+                item.digest: item.delta_base_digest for item in pointers[version].models.values()
             }
             # A model that nobody trained keeps its delta, whose base is in a still older version.
             if digest in bases:
@@ -143,10 +144,6 @@ class ModelPlanner:
                 digest = base_digest
             version -= 1
         return DeltaChain(files[digest], tuple(reversed(digests)))
-
-
-def _list_models(pointer: ModelPointer) -> tuple[VariantPointer, ...]:
-    return (VariantPointer(STABLE, 1, pointer.digest, pointer.delta_base_digest), *pointer.variants)
 
 
 def _find_canary(pointer: ModelPointer) -> int | None:

@@ -235,7 +235,7 @@ class RoundMachine:
             is_early = (
                 self._end_time_s - self._start_time_s < EARLY_ROUND_FRACTION * self._round_period_s
             )
-            if is_early and not self._models.selector.has_drift(now_s):
+            if is_early and not self._models.selector.has_drift:
                 payload = None
             if payload is not None and (header.is_final or is_due):
                 if not header.is_final:

@@ -242,7 +242,7 @@ class SimulatedBox:
             VariantSwitch(now_s, self._index, switch.variant, switch.reason)
             for switch in self._selector.take_switches()
         ]
-        self._server.set_drift(self._selector.has_drift(now_s))
+        self._server.set_drift(self._selector.has_drift)
         if installed := self._models.installed:
             self._server.swap_models(installed, *self._models.get_stable_cameras(), now_s)
         self._start_fetch(now_s)

@@ -5,7 +5,7 @@ target variant, and `RoundCloser.finish_round` turns the totals into the next ve
 """
 
 import logging
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -13,8 +13,8 @@ from msgspec.structs import replace
 
 from mirabel.common.structs import Message
 from mirabel.learning.aggregation.aggregation import apply_step, propose_steps
-from mirabel.learning.aggregation.gate import ValidationGate
-from mirabel.learning.aggregation.head_refitting import HeadRefitter
+from mirabel.learning.aggregation.gate import ValidationGate, Verdict
+from mirabel.learning.aggregation.head_refitting import compute_head_corrections
 from mirabel.learning.aggregation.weighting import (
     average_task_weights,
     compute_model_norm,
@@ -33,14 +33,9 @@ from mirabel.learning.model.backbone import FloatArray, Weights
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import Policy
-from mirabel.learning.variants.lifecycle import RoundUpdates, Route, advance_table, route_updates
+from mirabel.learning.variants.lifecycle import RoundUpdates, Route, advance_variants, route_updates
 
 logger = logging.getLogger(__name__)
-
-# A refused step is attributed to an update that makes up this share of it, and this multiple of
-# the next.
-_DOMINANT_SHARE_MIN = 0.3
-_DOMINANT_RATIO_MIN = 2.0
 
 
 class BaseVersion(NamedTuple):
@@ -93,15 +88,6 @@ class RoundResult:
     gate_accuracies: dict[str, float] | None = None  # of the stable model's last candidate
 
 
-class _Step(NamedTuple):
-    """It has either a `model` or a `refusal`."""
-
-    model: NewModel | None
-    refusal: str | None = None
-    entry: Variant | None = None  # of a variant's `model`
-    reference: GateReference | None = None  # of the stable model's last candidate
-
-
 class RoundCloser:
     def __init__(
         self,
@@ -137,9 +123,7 @@ class RoundCloser:
         task_weights = average_task_weights(self._model.task_count, records)
         plan = RoundPlan({}, {}, {}, task_weights, has_variants)
         contributor_ids = {
-            box_id
-            for box_id, summary in summaries.items()
-            if summary.norm > 0 and self.compute_score(summary.record) > 0
+            key for key, item in summaries.items() if item.norm and self.compute_score(item.record)
         }
         is_small_fleet = max(base.box_count, len(summaries)) < PUBLIC_CONTRIBUTOR_COUNT_MIN
         shares_small_steps = is_small_fleet or self._policy.variants.shares_small_steps
@@ -158,36 +142,29 @@ class RoundCloser:
         self, base: BaseVersion, plan: RoundPlan, totals: Mapping[int, FloatArray]
     ) -> RoundResult:
         """`totals` has the sum of each of `plan.targets`. One step's failure stops no other."""
-        steps: dict[int, _Step] = {}
         reference = self.gate.create_reference(base.weights[STABLE], base.table.gate_reference)
-        refitter = HeadRefitter(self._model, self.gate, base.weights[STABLE])
+        models, refusals, entries, accuracies = {}, {}, [], None
         for variant, target in plan.targets.items():
-            weights, total = base.weights[target.parent], totals[variant]
             try:
-                if not any(target.coefficients.values()):
-                    steps[variant] = _Step(None, "no_examples")
-                elif target.entry is None:
-                    steps[variant] = self._find_stable_step(weights, plan, total, reference)
-                else:
-                    steps[variant] = self._find_variant_step(
-                        weights, target, target.entry, total, reference, refitter
-                    )
+                model, verdict = self._find_step(base, plan, target, totals[variant], reference)
             except Exception as error:
                 logger.exception("step_failed", extra={"variant": variant})
-                steps[variant] = _Step(None, f"step_failed: {type(error).__name__}")
-        models = {variant: step.model for variant, step in steps.items() if step.model}
-        refusals = {variant: step.refusal for variant, step in steps.items() if step.refusal}
-        measured = steps[STABLE].reference if STABLE in steps else None
-        gate_accuracies = self._name_accuracies(measured.accuracies) if measured else None
+                model, verdict = None, Verdict(f"step_failed: {type(error).__name__}")
+            if verdict.reference:
+                pairs = zip(self._model.spec.task_names, verdict.reference.accuracies, strict=True)
+                accuracies = {name: value for name, value in pairs if value is not None} or None
+            if model:
+                models[variant], reference = model, verdict.reference or reference
+            else:
+                refusals[variant] = str(verdict.defect)
+            if model and target.entry:
+                entries.append(replace(target.entry, is_harmless=verdict.is_harmless))
         counted, rejected = _divide_updates(plan, refusals, is_skipped=not models)
         if not models:
             reason = refusals[min(refusals)] if refusals else min(rejected.values(), default=None)
-            return RoundResult(
-                base.table, reason or "no_updates", {}, {}, rejected, gate_accuracies
-            )
-        table = advance_table(base.table, (step.entry for step in steps.values() if step.entry))
-        table = replace(table, gate_reference=measured if STABLE in models else reference)
-        return RoundResult(table, None, models, counted, rejected, gate_accuracies)
+            return RoundResult(base.table, reason or "no_updates", {}, {}, rejected, accuracies)
+        table = VariantTable(advance_variants(base.table.variants, entries), reference)
+        return RoundResult(table, None, models, counted, rejected, accuracies)
 
     def _add_target(
         self,
@@ -204,84 +181,54 @@ class RoundCloser:
         coefficients = dict(zip(summaries, weighting.coefficients.tolist(), strict=True))
         lengths = {key: coefficients[key] * summary.norm for key, summary in summaries.items()}
         longest = max(lengths, key=lengths.__getitem__)
-        runner_up = max((lengths[key] for key in lengths if key != longest), default=0.0)
-        is_dominant = lengths[longest] >= max(
-            _DOMINANT_SHARE_MIN * sum(lengths.values()), _DOMINANT_RATIO_MIN * runner_up
-        )
+        dominant_id = longest if 2 * lengths[longest] > sum(lengths.values()) else None
         plan.targets[variant] = TargetPlan(
-            route.parent,
-            coefficients,
-            weighting.effective_count,
-            longest if is_dominant else None,
-            route.entry,
+            route.parent, coefficients, weighting.effective_count, dominant_id, route.entry
         )
         is_isolated = route.entry is not None and route.entry.private_box_ids is not None
-        for box_id, weight, note in zip(
-            summaries, weighting.weights.tolist(), weighting.notes, strict=True
-        ):
-            plan.counted[box_id] = Contribution(
-                variant, weight, "isolated" if is_isolated else note
-            )
+        notes = ["isolated"] * len(summaries) if is_isolated else weighting.notes
+        for box_id, weight, note in zip(summaries, weighting.weights.tolist(), notes, strict=True):
+            plan.counted[box_id] = Contribution(variant, weight, note)
 
-    def _find_stable_step(
-        self, weights: Weights, plan: RoundPlan, total: FloatArray, reference: GateReference
-    ) -> _Step:
-        """Return the longest step along `total` that the gate accepts.
-
-        If it accepts none, the shortest is refused only for a loss that a paired test confirms.
-        """
-        policy = self._policy
-        tolerance = policy.aggregation.gate_tolerance
-        if plan.has_variants:
-            total = total * policy.variants.stable_step_fraction
-            tolerance = min(tolerance, policy.variants.stable_gate_tolerance)
-        for step in self._propose_steps(plan.targets[STABLE], total):
-            candidate, delta_bytes = apply_step(self._model, policy, weights, step)
-            verdict = self.gate.check_accuracy(candidate, reference, tolerance)
-            if verdict.defect is None:
-                break
-        if verdict.defect is None or verdict.may_be_noise:
-            new_model = NewModel(self._model.serialize(candidate), delta_bytes, STABLE)
-            return _Step(new_model, reference=verdict.reference)
-        return _Step(None, f"validation_failed: {verdict.defect}", reference=verdict.reference)
-
-    def _find_variant_step(
+    def _find_step(
         self,
-        parent_weights: Weights,
+        base: BaseVersion,
+        plan: RoundPlan,
         target: TargetPlan,
-        entry: Variant,
         total: FloatArray,
         reference: GateReference,
-        refitter: HeadRefitter,
-    ) -> _Step:
-        """Return the longest step whose outputs are finite: no gate data describes the drift.
+    ) -> tuple[NewModel | None, Verdict]:
+        """Return the longest step along `total` that the gate accepts, and the last verdict.
 
-        That data does describe the other tasks, which are repaired and then measured. Scales fit
-        one camera's statistics and so always harm the others, which no head can repair.
+        A variant need only be finite, since no gate data describes its drift. The stable model's
+        shortest step is refused only for a loss that a paired test confirms.
         """
-        model, tolerance = self._model, self._policy.variants.stable_gate_tolerance
-        tasks = [task for task in range(model.task_count) if task not in entry.task_indices]
-        vector = model.flatten_parameters(parent_weights)
-        for step in self._propose_steps(target, total):
-            if not model.trains_scales:
-                moved = model.replace_parameters(parent_weights, vector + step)
-                step = step + refitter.compute_corrections(moved, tasks)
-            candidate, delta_bytes = apply_step(model, self._policy, parent_weights, step)
-            if (verdict := self.gate.check_finite(candidate)).defect is None:
-                is_harmless = not model.trains_scales and self.gate.is_harmless(
-                    candidate, reference, tasks, tolerance
-                )
-                new_model = NewModel(model.serialize(candidate), delta_bytes, target.parent)
-                return _Step(new_model, entry=replace(entry, is_harmless=is_harmless))
-        return _Step(None, f"validation_failed: {verdict.defect}")
-
-    def _propose_steps(self, target: TargetPlan, total: FloatArray) -> Iterator[FloatArray]:
-        count = target.effective_count
-        return propose_steps(self._model, self._policy, total, count)
-
-    def _name_accuracies(self, accuracies: Sequence[float | None]) -> dict[str, float] | None:
-        pairs = zip(self._model.spec.task_names, accuracies, strict=True)
-        return {name: value for name, value in pairs if value is not None} or None
+        if not any(target.coefficients.values()):
+            return None, Verdict("no_examples")
+        model, policy = self._model, self._policy
+        tolerance = policy.aggregation.gate_tolerance
+        if target.entry is None and plan.has_variants:
+            total = total * policy.variants.stable_step_fraction
+            tolerance = min(tolerance, policy.variants.stable_gate_tolerance)
+        stable, parent = base.weights[STABLE], base.weights[target.parent]
+        for step in propose_steps(model, policy, total, target.effective_count):
+            # Scales fit one camera's statistics, and no head can repair that for another camera.
+            if target.entry and not model.trains_scales:
+                moved = model.replace_parameters(parent, model.flatten_parameters(parent) + step)
+                tasks = target.entry.task_indices
+                step = step + compute_head_corrections(model, self.gate, stable, moved, tasks)
+            candidate, delta_bytes = apply_step(model, policy, parent, step)
+            verdict = self.gate.check_finite(candidate)
+            if target.entry is None and verdict.defect is None:
+                verdict = self.gate.check_accuracy(candidate, reference, tolerance)
+            if verdict.defect is None:
+                break
+        if verdict.defect and not verdict.may_be_noise:
+            return None, verdict._replace(defect=f"validation_failed: {verdict.defect}")
+        if target.entry and not model.trains_scales:
+            limits = (target.entry.task_indices, policy.variants.stable_gate_tolerance)
+            verdict = Verdict(is_harmless=self.gate.is_harmless(candidate, reference, *limits))
+        return NewModel(model.serialize(candidate), delta_bytes, target.parent), verdict
 
 
 def _divide_updates(

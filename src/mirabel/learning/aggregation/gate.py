@@ -1,7 +1,6 @@
 """The check that a candidate model passes before it is committed."""
 
 import hashlib
-import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -13,24 +12,21 @@ from mirabel.learning.model.backbone import Array, FloatArray, Weights
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import NO_LABEL
+from mirabel.learning.variants.trials import compute_z_score
 
 # Bounds the time that the gate adds to a commit. The standard error is at most 1.1 points.
 ROWS_PER_TASK_MAX = 2000
+_FEATURE_VALUE_COUNT_MAX = 50_000_000  # of the inputs of `compute_features`: 330 of 224 x 224 x 3
 _BATCH_SIZE = 256
 # A loss is noise unless it exceeds this many standard errors of McNemar's paired test.
 _STANDARD_ERROR_COUNT = 2.0
-# Boxes are told the error on the label values below this count. Each is shrunk toward the task's
-# mean, which counts as this many rows.
-_CLASS_COUNT_MAX = 32
-_CLASS_PRIOR_ROW_COUNT = 4
-
-Accuracies = tuple[float | None, ...]  # by task; `None` if the task has no rows
 
 
 class Verdict(NamedTuple):
-    defect: str | None  # why the model must not be committed
+    defect: str | None = None  # why the model must not be committed
     reference: GateReference | None = None  # the gate's next one, if this is the stable model
     may_be_noise: bool = False  # the defect is a loss that a paired test does not confirm
+    is_harmless: bool = False  # as in `Variant`
 
 
 class ValidationGate:
@@ -46,20 +42,17 @@ class ValidationGate:
         self._rows = self._task_indices = self._labels = np.empty(0, np.int64)
         if validation is not None:
             self._select_labels(validation)
-        self._row_counts = np.bincount(self._task_indices, minlength=model.task_count)
-        digest = hashlib.sha256()
+        digest = hashlib.sha256(bytes(model.task_count))
         for array in (self._inputs, self._rows, self._task_indices, self._labels):
             digest.update(array.tobytes())
         self._data_digest = digest.hexdigest()
 
-    def create_reference(self, weights: Weights, previous: GateReference | None) -> GateReference:
-        """Return `previous` if it describes this data, and otherwise start again from `weights`."""
-        if previous is not None and self._is_current(previous):
-            return previous
+    def create_reference(self, weights: Weights, old: GateReference | None = None) -> GateReference:
+        """Return `old` if it describes this data, and otherwise start again from `weights`."""
+        # A reference that release 0.2.0 stored has no `outcomes`.
+        if old and old.outcomes and old.data_digest == self._data_digest:
+            return old
         return self._describe_outcomes(self._measure_outcomes(weights))
-
-    def measure_accuracies(self, weights: Weights) -> Accuracies:
-        return self._describe_outcomes(self._measure_outcomes(weights)).accuracies
 
     def get_data(self) -> LabelledData:
         """Return the rows that the gate measures."""
@@ -67,16 +60,13 @@ class ValidationGate:
         labels[self._task_indices, self._rows] = self._labels
         return LabelledData(self._inputs, tuple(labels))
 
-    def get_rows(self, task_index: int) -> Array:
-        """Return the ascending indices of the inputs that have a label for the task."""
-        rows: Array = self._rows[self._task_indices == task_index]
-        return rows
-
-    def compute_features(self, weights: Weights, rows: Array) -> FloatArray:
+    def compute_features(self, weights: Weights, task: int) -> FloatArray:
         prepared = self._model.prepare(weights, self._thread_count)
-        batches = np.split(rows, range(_BATCH_SIZE, len(rows), _BATCH_SIZE))
-        with np.errstate(all="ignore"):
-            return np.concatenate([prepared.compute_features(self._inputs[b]) for b in batches])
+        inputs = self._inputs[self._rows[self._task_indices == task]]
+        inputs = inputs[:: 1 + inputs.size // _FEATURE_VALUE_COUNT_MAX]
+        batches = (inputs[i : i + _BATCH_SIZE] for i in range(0, len(inputs), _BATCH_SIZE))
+        empty = np.empty((0, self._model.feature_count), np.float32)
+        return np.concatenate([empty, *map(prepared.compute_features, batches)])
 
     def check_finite(self, weights: Weights) -> Verdict:
         model = self._model
@@ -97,19 +87,17 @@ class ValidationGate:
 
         It fails if it loses more than `tolerance`, and one row, on a task.
         """
-        if (verdict := self.check_finite(weights)).defect is not None:
-            return verdict
         outcomes = self._measure_outcomes(weights)
         actual, defect, may_be_noise = self._describe_outcomes(outcomes), None, True
         best = list(zip(actual.accuracies, actual.outcomes, strict=True))
         for task, is_right in enumerate(outcomes):
-            expected = reference.best_outcomes[task]
-            lost_count, gained_count = _count_changes(expected, is_right)
-            if lost_count > gained_count:
-                best[task] = (reference.best_accuracies[task], expected)
-            if lost_count - gained_count > tolerance * len(is_right) + 1:
-                noise = _STANDARD_ERROR_COUNT * math.sqrt(lost_count + gained_count)
-                may_be_noise &= lost_count - gained_count <= noise
+            packed = np.frombuffer(reference.best_outcomes[task], np.uint8)
+            was_right = np.unpackbits(packed, count=len(is_right)).view(np.bool_)
+            lost_count = was_right.sum() - is_right.sum()
+            if lost_count > 0:
+                best[task] = (reference.best_accuracies[task], reference.best_outcomes[task])
+            if lost_count > tolerance * len(is_right) + 1:
+                may_be_noise &= compute_z_score(~was_right, ~is_right) >= -_STANDARD_ERROR_COUNT
                 defect = defect or (
                     f"the accuracy of {self._model.spec.task_names[task]} is "
                     f"{actual.accuracies[task]:.3f}, more than {tolerance} below the reference's "
@@ -121,53 +109,32 @@ class ValidationGate:
         )
 
     def is_harmless(
-        self, weights: Weights, reference: GateReference, tasks: Sequence[int], tolerance: float
+        self, weights: Weights, reference: GateReference, drifted: Sequence[int], tolerance: float
     ) -> bool:
-        """Return whether each of `tasks` has rows, and loses at most `tolerance`."""
-        if not self._row_counts[list(tasks)].all():
-            return False
-        outcomes = self._measure_outcomes(weights, tasks)
-        changes = {task: _count_changes(reference.outcomes[task], outcomes[task]) for task in tasks}
-        return all(
-            lost_count - gained_count <= tolerance * len(outcomes[task])
-            for task, (lost_count, gained_count) in changes.items()
-        )
+        """Return whether each task outside `drifted` has rows, and loses at most `tolerance`."""
+        pairs = zip(self.create_reference(weights).accuracies, reference.accuracies, strict=True)
+        others = (pair for task, pair in enumerate(pairs) if task not in drifted)
+        return all(actual and stable and actual >= stable - tolerance for actual, stable in others)
 
-    def _is_current(self, reference: GateReference) -> bool:
-        """A reference that release 0.2.0 stored has no outcomes."""
-        has_outcomes = len(reference.outcomes) == self._model.task_count
-        return has_outcomes and reference.data_digest == self._data_digest
-
-    def _measure_outcomes(
-        self, weights: Weights, tasks: Sequence[int] | None = None
-    ) -> list[Array]:
+    def _measure_outcomes(self, weights: Weights) -> list[Array]:
         """Return, by task, whether each label is answered correctly. Each input runs once."""
-        model = self._model
-        selected = np.isin(self._task_indices, range(model.task_count) if tasks is None else tasks)
-        task_indices, labels = self._task_indices[selected], self._labels[selected]
-        input_rows, rows = np.unique(self._rows[selected], return_inverse=True)
+        model, rows, task_indices = self._model, self._rows, self._task_indices
         is_right = np.zeros(len(rows), np.bool_)
         if len(rows):
             prepared = model.prepare(weights, self._thread_count)
-        for start in range(0, len(input_rows), _BATCH_SIZE):
+        for start in range(0, len(self._inputs), _BATCH_SIZE):
             part = slice(*rows.searchsorted((start, start + _BATCH_SIZE)))
-            inputs = self._inputs[input_rows[start : start + _BATCH_SIZE]]
+            inputs = self._inputs[start : start + _BATCH_SIZE]
             with np.errstate(all="ignore"):
                 probabilities = prepared.predict(inputs, task_indices[part], rows[part] - start)
             answers = model.decide_labels(probabilities, task_indices[part])
-            is_right[part] = ~model.find_wrong(answers, labels[part], task_indices[part])
+            is_right[part] = ~model.find_wrong(answers, self._labels[part], task_indices[part])
         return [is_right[task_indices == task] for task in range(model.task_count)]
 
     def _describe_outcomes(self, outcomes: Sequence[Array]) -> GateReference:
         accuracies = tuple(float(item.mean()) if len(item) else None for item in outcomes)
         bits = tuple(np.packbits(item).tobytes() for item in outcomes)
-        class_error_rates = tuple(
-            _encode_class_errors(self._labels[self._task_indices == task], ~is_right)
-            for task, is_right in enumerate(outcomes)
-        )
-        return GateReference(
-            self._data_digest, accuracies, accuracies, bits, bits, class_error_rates
-        )
+        return GateReference(self._data_digest, accuracies, accuracies, bits, bits)
 
     def _select_labels(self, validation: LabelledData) -> None:
         parts: list[Array] = [np.empty((3, 0), np.int64)]
@@ -181,19 +148,3 @@ class ValidationGate:
         rows, self._task_indices, self._labels = columns[:, columns[0].argsort(kind="stable")]
         distinct_rows, self._rows = np.unique(rows, return_inverse=True)
         self._inputs = validation.inputs[distinct_rows]
-
-
-def _count_changes(previous_bits: bytes, is_right: Array) -> tuple[int, int]:
-    """Return how many rows were right and are now wrong, and the reverse."""
-    was_right = np.unpackbits(np.frombuffer(previous_bits, np.uint8), count=len(is_right))
-    return int((was_right > is_right).sum()), int((is_right > was_right).sum())
-
-
-def _encode_class_errors(labels: Array, is_wrong: Array) -> bytes:
-    is_listed = labels < _CLASS_COUNT_MAX
-    if not is_listed.any():
-        return b""
-    wrong_counts = np.bincount(labels[is_listed], is_wrong[is_listed])
-    wrong_counts += _CLASS_PRIOR_ROW_COUNT * is_wrong.mean()
-    rates = wrong_counts / (np.bincount(labels[is_listed]) + _CLASS_PRIOR_ROW_COUNT)
-    return bytes(np.rint(255 * rates).astype(np.uint8))

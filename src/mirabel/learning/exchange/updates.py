@@ -50,6 +50,7 @@ class TrainingRecord(Message, frozen=True, array_like=True):
     # The `ErrorDetector.score` of that variant on the box, or empty if it has no detectors.
     drift_scores: tuple[Annotated[int, msgspec.Meta(ge=0, le=int(SCORE_MAX))], ...] = ()
     label_fractions: tuple[Fraction, ...] = ()  # as in `TaskGuidance`
+    variant_task_indices: tuple[Count, ...] = ()  # the tasks for which the box needs its variant
 
     @property
     def is_novel(self) -> bool:
@@ -60,7 +61,7 @@ class TrainingRecord(Message, frozen=True, array_like=True):
 class UpdateSummary(Message, frozen=True, array_like=True):
     record: TrainingRecord
     norm: float  # measured by the coordinator, not claimed
-    sketch: bytes = b""  # only of a novel update
+    sketch: bytes = b""  # only of a novel update, or a variant's
     statistics_norm: float = 0.0  # of an anchored model's running statistics, which `norm` omits
 
 
@@ -122,7 +123,9 @@ def inspect_update(model: Model, payload: Bytes) -> UpdateSummary:
         squared_norm = float(parameters @ parameters)
     if not math.isfinite(squared_norm):
         raise InvalidUpdateError(f"the squared norm is {squared_norm}, expected a finite value")
-    sketch = encode_sketch(delta[find_input_layer(model)]) if record.is_novel else b""
+    # Running means tell two drifts apart in their first round, and later show only noise.
+    has_drift = record.is_novel or (record.variant != STABLE and not model.trains_scales)
+    sketch = encode_sketch(delta[find_input_layer(model)]) if has_drift else b""
     return UpdateSummary(record, math.sqrt(squared_norm), sketch, statistics_norm)
 
 

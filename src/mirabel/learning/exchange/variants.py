@@ -4,7 +4,7 @@ A version holds the stable model and up to `VARIANT_COUNT_MAX` variants. A box s
 of them. docs/variants.md has the design.
 """
 
-from mirabel.common.structs import Message
+from mirabel.common.structs import Digest, Message
 
 STABLE = 0
 VARIANT_COUNT_MAX = 4
@@ -12,44 +12,52 @@ VARIANT_COUNT_MAX = 4
 PUBLIC_CONTRIBUTOR_COUNT_MIN = 3
 
 
-class VariantOffer(Message, frozen=True):
+class VariantPointer(Message, frozen=True, omit_defaults=True):
     variant: int
     created_version: int  # tells apart the variants that have had this number
-    task_indices: tuple[int, ...] = ()  # the tasks that had drifted on its founders
-    contributor_count: int = 0  # in the last round that trained it
-    error_rates: tuple[float | None, ...] = ()  # by task, on their labels; not when founded
-    is_harmless: bool = False  # the gate found it as good as the stable model on its other tasks
-
-
-class VersionOffer(Message, frozen=True):
-    """What one box may choose from in one version."""
-
-    version: int
-    variants: tuple[VariantOffer, ...] = ()
-    assigned_variant: int | None = None  # the variant that the box's last update founded
-    # By task: the stable model's error on the gate's data. It is `None` or absent without data.
+    digest: Digest
+    delta_base_digest: Digest | None = None
+    canary: bool = False
+    task_indices: tuple[int, ...] = ()  # this and the rest are as in `Variant`
+    contributor_count: int = 0
     error_rates: tuple[float | None, ...] = ()
-    class_error_rates: tuple[bytes, ...] = ()  # as in `GateReference`
+    is_harmless: bool = False
 
-    def find_variant(self, variant: int) -> VariantOffer | None:
-        return next((offer for offer in self.variants if offer.variant == variant), None)
+
+class ModelPointer(Message, frozen=True):
+    version: int
+    digest: Digest  # of the stable model
+    # Set if /v1/deltas/{digest} rebuilds this model from the model with this digest.
+    delta_base_digest: Digest | None = None
+    variants: tuple[VariantPointer, ...] = ()  # a box is shown only those that it may download
+    assigned_variant: int | None = None  # the box's canary, or a variant that its update founded
+    error_rates: tuple[float | None, ...] = ()  # as in `VariantTable`
+
+    @property
+    def models(self) -> dict[int, VariantPointer]:
+        """By variant, the stable model included."""
+        stable = VariantPointer(STABLE, 0, self.digest, self.delta_base_digest)
+        return {item.variant: item for item in (stable, *self.variants)}
+
+    def list_kept_variants(self, version: int) -> set[int]:
+        """Return the numbers that mean the same variant as they did in `version`."""
+        return {key for key, item in self.models.items() if item.created_version <= version}
 
     def resolve_variant(self, variant: int, version: int) -> int:
         """Return the variant of this version for a box that now serves `variant` of `version`."""
         if self.assigned_variant is not None and version < self.version:
             return self.assigned_variant
-        offer = self.find_variant(variant)
-        return variant if offer is not None and offer.created_version <= version else STABLE
+        return variant if variant in self.list_kept_variants(version) else STABLE
 
 
 class Variant(Message, frozen=True, kw_only=True):
     variant: int
     created_version: int
     trained_version: int  # the last version that changed it
-    task_indices: tuple[int, ...] = ()
-    contributor_count: int = 0
-    error_rates: tuple[float | None, ...] = ()
-    is_harmless: bool = False  # these four are as in `VariantOffer`
+    task_indices: tuple[int, ...] = ()  # the tasks that had drifted on its founders
+    contributor_count: int = 0  # in the last round that trained it
+    error_rates: tuple[float | None, ...] = ()  # by task, on their labels; not when founded
+    is_harmless: bool = False  # it passed the gate on its other tasks
     private_box_ids: frozenset[str] | None = None  # the only boxes that may download it, if set
     assigned_box_ids: frozenset[str] = frozenset()  # its founders, in the version that created it
     canary_tag: str | None = None  # KEY=VALUE; a canary is never trained, evicted or offered
@@ -68,8 +76,6 @@ class GateReference(Message, frozen=True):
     # One bit per row: whether the stable model, and that best one, answers it correctly.
     outcomes: tuple[bytes, ...] = ()
     best_outcomes: tuple[bytes, ...] = ()
-    # One byte for each of the lowest label values: the stable model's error there, in 255ths.
-    class_error_rates: tuple[bytes, ...] = ()
 
 
 class VariantTable(Message, frozen=True):
@@ -86,23 +92,3 @@ class VariantTable(Message, frozen=True):
         """By task, the stable model's error on the gate's data."""
         accuracies = () if self.gate_reference is None else self.gate_reference.accuracies
         return tuple(None if value is None else round(1 - value, 3) for value in accuracies)
-
-    def create_offer(self, version: int, box_id: str) -> VersionOffer:
-        visible = [item for item in self.variants if item.is_visible(box_id)]
-        return VersionOffer(
-            version,
-            tuple(
-                VariantOffer(
-                    item.variant,
-                    item.created_version,
-                    item.task_indices,
-                    item.contributor_count,
-                    item.error_rates,
-                    item.is_harmless,
-                )
-                for item in visible
-            ),
-            next((item.variant for item in visible if box_id in item.assigned_box_ids), None),
-            self.error_rates,
-            () if self.gate_reference is None else self.gate_reference.class_error_rates,
-        )

@@ -2,99 +2,65 @@
 
 import math
 from collections.abc import Collection
+from statistics import fmean
 
 import numpy as np
-from msgspec.structs import replace
 
-from mirabel.learning.exchange.variants import STABLE, VariantOffer, VersionOffer
+from mirabel.learning.exchange.variants import STABLE, ModelPointer
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.variants.signatures import list_sample_indices
-from mirabel.scheduling.detection import ErrorDetector
+from mirabel.scheduling.detection import RATIO_MIN, ErrorDetector
 
 # A frame repeats another if they differ by under this fraction of its own contrast.
 _REPEAT_DIFFERENCE_MAX = 0.25
 
 
 class TaskAlarms:
-    """A task's detector for the stable model is kept while the task is on a variant."""
-
     def __init__(self) -> None:
-        self._offer = VersionOffer(0)
-        self._served: VariantOffer | None = None
-        self._stable: list[ErrorDetector] = []
-        self._variant: dict[int, ErrorDetector] = {}
+        self._gate_rates: tuple[float | None, ...] = ()  # as `VariantTable.error_rates`
+        self._served = ModelPointer(0, "").models[STABLE]
+        self.detectors: list[ErrorDetector] = []
         self._labelled_version = 0  # the newest version whose answers have had a label
-
-    @property
-    def detectors(self) -> list[ErrorDetector]:
-        return [self._variant.get(task, item) for task, item in enumerate(self._stable)]
 
     def list_tasks(self) -> tuple[int, ...]:
         """Return the tasks that alarm."""
         return tuple(task for task, item in enumerate(self.detectors) if item.is_alarmed)
 
-    def accept_offer(
-        self, offer: VersionOffer, served: VariantOffer | None, task_count: int
-    ) -> None:
-        if not offer.error_rates:
-            # The gate has yet to measure a publish or a rollback, and the detectors are relative
-            # to its rates.
-            offer = replace(
-                offer,
-                error_rates=self._offer.error_rates,
-                class_error_rates=self._offer.class_error_rates,
-            )
-        self._offer, self._served = offer, served
+    def accept_pointer(self, pointer: ModelPointer, variant: int, task_count: int) -> None:
+        self._gate_rates = pointer.error_rates or self._gate_rates  # a publish has none at first
+        self._served = pointer.models[variant]
         for task in range(task_count):
-            ratio = None if _get_rate(offer.error_rates, task) is None else 1.0
-            if task == len(self._stable):
-                self._stable.append(ErrorDetector(ratio))
-            self._stable[task].offered_ratio = ratio
-        for task, detector in self._variant.items():
-            detector.offered_ratio = self._get_variant_ratio(task)
-
-    def restart_task(self, task: int, is_on_variant: bool) -> None:
-        """Call this when another model begins to answer `task`."""
-        self._variant.pop(task, None)
-        if is_on_variant:
-            self._variant[task] = ErrorDetector(self._get_variant_ratio(task))
-        self._stable[task].reset_scores()
+            has_gate_data = _get_rate(self._gate_rates, task, -1) >= 0
+            if task == len(self.detectors):
+                self.detectors.append(ErrorDetector(has_gate_data))
+            self.detectors[task].has_gate_data = has_gate_data
 
     def observe_labels(
-        self, examples: Examples, stable_tasks: Collection[int], now_s: float
+        self, examples: Examples, drifted: Collection[int], stable: Collection[int], now_s: float
     ) -> None:
-        """`stable_tasks` are those that the stable model answers while the box has a variant."""
-        detectors, served = self.detectors, self._served
-        if len(examples) > 1:
-            examples = examples.select_rows(~_find_repeats(examples))
-        columns = (examples.task_indices, examples.labels, examples.is_wrong)
-        for task, label, is_wrong, version, variant in zip(
-            *(item.tolist() for item in (*columns, examples.versions, examples.variants)),
-            strict=True,
-        ):
+        """The tasks in `drifted` need the served variant, and the stable model answers `stable`."""
+        detectors, examples = self.detectors, examples.select_rows(~_find_repeats(examples))
+        columns = (examples.task_indices, examples.is_wrong, examples.versions, examples.variants)
+        for task, is_wrong, version, variant in np.column_stack(columns).tolist():
             # A label may arrive long after its answer, which another model may have given.
-            expected = STABLE if served is None or task in stable_tasks else served.variant
-            if variant == expected and version >= self._labelled_version and task < len(detectors):
-                self._labelled_version = version
-                detectors[task].observe_label(is_wrong, self._get_accuracy(task, label), now_s)
+            expected = STABLE if task in stable else self._served.variant
+            if variant != expected or version < self._labelled_version or task >= len(detectors):
+                continue
+            self._labelled_version = version
+            if task in drifted:
+                # Only its other boxes set a variant's level, which a commit or a rollback changes.
+                accuracy = 1 - _get_rate(self._served.error_rates, task, 1)
+                detectors[task].score_label(is_wrong, 1 - RATIO_MIN * accuracy, now_s)
+            else:
+                detectors[task].observe_label(is_wrong, self._get_accuracy(task), now_s)
 
     def predict_stable_error(self, tasks: Collection[int]) -> float:
         """Return the stable model's mean error on `tasks` of this box, before they drifted."""
-        rates = [self._stable[task].predict_error_rate(self._get_accuracy(task)) for task in tasks]
-        return math.fsum(rates) / len(rates)
+        return fmean(self.detectors[i].predict_error_rate(self._get_accuracy(i)) for i in tasks)
 
-    def _get_accuracy(self, task: int, label: int = -1) -> float:
-        """Return the stable model's accuracy on the gate's rows with `label`, or on all of them."""
-        by_task = self._offer.class_error_rates
-        if task < len(by_task) and 0 <= label < len(by_task[task]):
-            return 1 - by_task[task][label] / 255
-        return 1 - (_get_rate(self._offer.error_rates, task) or 0)
-
-    def _get_variant_ratio(self, task: int) -> float | None:
-        rate = _get_rate(self._served.error_rates, task) if self._served else None
-        accuracy = self._get_accuracy(task)
-        return (1 - rate) / accuracy if rate is not None and accuracy else None
+    def _get_accuracy(self, task: int) -> float:
+        return 1 - _get_rate(self._gate_rates, task, 0)
 
 
 def _find_repeats(examples: Examples) -> Array:
@@ -103,8 +69,8 @@ def _find_repeats(examples: Examples) -> Array:
     Consecutive frames of a video are right or wrong together, so they are one piece of evidence.
     """
     order = examples.task_indices.argsort(kind="stable")
-    indices = list_sample_indices(examples.inputs.shape[1:])
-    samples = examples.inputs.reshape(len(order), -1)[:, indices][order].astype(np.float32)
+    indices = list_sample_indices(shape := examples.inputs.shape[1:])
+    samples = examples.inputs.reshape(-1, math.prod(shape))[:, indices][order].astype(np.float32)
     with np.errstate(all="ignore"):
         differences = np.diff(samples, axis=0).std(axis=1)
         is_similar = differences < _REPEAT_DIFFERENCE_MAX * samples[1:].std(axis=1)
@@ -115,5 +81,5 @@ def _find_repeats(examples: Examples) -> Array:
     return is_repeat
 
 
-def _get_rate(rates: tuple[float | None, ...], task: int) -> float | None:
-    return rates[task] if task < len(rates) else None
+def _get_rate(rates: tuple[float | None, ...], task: int, default: float) -> float:
+    return default if task >= len(rates) or (rate := rates[task]) is None else rate

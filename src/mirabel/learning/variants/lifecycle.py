@@ -1,10 +1,9 @@
 """The variants' lifecycle: which model each update of a round counts in, and the next table.
 
-Both steps are pure. `route_updates` decides from summaries alone, and `advance_table` applies the
-routes whose steps were committed. docs/variants.md lists the rules.
+Both steps are pure. `route_updates` decides from summaries alone, and `advance_variants` applies
+the routes whose steps were committed. docs/variants.md lists the rules.
 """
 
-import math
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
@@ -12,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from mirabel.learning.exchange.sketches import decode_sketches
 from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary
 from mirabel.learning.exchange.variants import (
     PUBLIC_CONTRIBUTOR_COUNT_MIN,
@@ -20,15 +20,8 @@ from mirabel.learning.exchange.variants import (
     Variant,
     VariantTable,
 )
-from mirabel.learning.variants.clustering import find_drift_groups
-from mirabel.scheduling.detection import ALARM_SCORE
-
-# A task has drifted for a variant's boxes if their error is this far above the stable model's, and
-# this many standard errors more.
-_DRIFTED_EXCESS_MIN = 0.08
-_STANDARD_ERROR_COUNT = 2.0
-
-ErrorRates = tuple[float | None, ...]  # by task; `None` if there are no labels
+from mirabel.learning.variants.clustering import cluster_sketches, find_agreeing_rows
+from mirabel.scheduling.detection import ALARM_SCORE, CERTAIN_SCORE
 
 
 class RoundUpdates(NamedTuple):
@@ -74,12 +67,8 @@ def route_updates(
         else:
             rejected[box_id] = "unknown_variant"
     # Few boxes upload in an early round, so updates alone do not show that a variant is in use.
-    groups = {
-        number: _Group(
-            number, box_ids, False, max(updates.serving_counts.get(number, 0) - len(box_ids), 0)
-        )
-        for number, box_ids in members.items()
-    }
+    absent = Counter(updates.serving_counts) - Counter({n: len(ids) for n, ids in members.items()})
+    groups = {number: _Group(number, ids, False, absent[number]) for number, ids in members.items()}
     forks = [
         fork
         for number in groups
@@ -88,17 +77,17 @@ def route_updates(
     ]
     for fork in sorted(forks, key=lambda fork: -len(fork.box_ids)):
         rejected |= _assign_number(variants, groups, fork)
-    # With noisy labels, every box reports more errors than the gate's data shows.
-    stable_ids = groups[STABLE].box_ids
-    reported = _average_error_rates([updates.summaries[key].record for key in stable_ids])
     routes = {}
     for number, group in groups.items():
         contributor_ids = frozenset(key for key in group.box_ids if key in updates.contributor_ids)
         entry = None
         if number != STABLE and group.box_ids:
             records = [updates.summaries[key].record for key in group.box_ids]
-            entry = _create_entry(variants, number, version, group, contributor_ids)
-            entry = _describe_drift(entry, records, (table.error_rates, reported), group.is_new)
+            if group.is_new:
+                entry = _create_entry(number, version, contributor_ids)
+            else:
+                entry = _update_entry(variants[number], version, contributor_ids, records)
+            entry = _add_drifted_tasks(entry, records)
         is_public = entry is None or entry.private_box_ids is None
         is_small = 0 < len(contributor_ids) < PUBLIC_CONTRIBUTOR_COUNT_MIN
         if is_public and is_small and not updates.shares_small_steps:
@@ -108,23 +97,27 @@ def route_updates(
     return Routing(routes, rejected)
 
 
-def advance_table(table: VariantTable, entries: Iterable[Variant]) -> VariantTable:
-    """Return the table with the `Route.entry` of each step that was committed."""
-    variants = {
-        item.variant: replace(item, assigned_box_ids=frozenset()) for item in table.variants
-    }
+def advance_variants(old: Iterable[Variant], entries: Iterable[Variant]) -> tuple[Variant, ...]:
+    """Return the next table's variants. `entries` has the `Route.entry` of each committed step."""
+    variants = {item.variant: replace(item, assigned_box_ids=frozenset()) for item in old}
     variants |= {entry.variant: entry for entry in entries}
-    return replace(table, variants=tuple(variants[number] for number in sorted(variants)))
+    return tuple(variants[number] for number in sorted(variants))
 
 
 def _split_group(group: _Group, updates: RoundUpdates) -> list[_Group]:
     """Remove from `group`, and return, the boxes of each drift that its model does not fit."""
-    alarmed = {
-        key: updates.summaries[key]
-        for key in group.box_ids
-        if updates.summaries[key].record.is_novel and key in updates.contributor_ids
-    }
-    forks = [_Group(group.parent, box_ids, True) for box_ids in find_drift_groups(alarmed)]
+    summaries, contributor_ids = updates.summaries, updates.contributor_ids
+    box_ids = np.array([k for k in group.box_ids if k in contributor_ids and summaries[k].sketch])
+    sketches = decode_sketches([summaries[key].sketch for key in box_ids])
+    scores = np.array([max(summaries[key].record.drift_scores, default=0) for key in box_ids])
+    # The short updates of an early round can put two drifts in one variant. The larger keeps it.
+    others = cluster_sketches(sketches, np.flatnonzero(scores < ALARM_SCORE))[1:]
+    drifts = [rows for rows in others if len(rows) >= PUBLIC_CONTRIBUTOR_COUNT_MIN]
+    for rows in cluster_sketches(sketches, np.flatnonzero(scores >= ALARM_SCORE)):
+        rows = rows[(scores[rows] >= CERTAIN_SCORE) | find_agreeing_rows(sketches[rows])]
+        if (scores[rows] - ALARM_SCORE).sum() >= CERTAIN_SCORE - ALARM_SCORE:
+            drifts.append(rows)
+    forks = [_Group(group.parent, box_ids[rows].tolist(), True) for rows in drifts]
     leaving = {key for fork in forks for key in fork.box_ids}
     group.box_ids[:] = [key for key in group.box_ids if key not in leaving]
     return forks
@@ -156,66 +149,35 @@ def _assign_number(
     return {}
 
 
-def _create_entry(
-    variants: Mapping[int, Variant],
-    number: int,
-    version: int,
-    group: _Group,
-    contributor_ids: frozenset[str],
+def _create_entry(number: int, version: int, founder_ids: frozenset[str]) -> Variant:
+    """It has no error rates, since its founders' labels describe its parent."""
+    return Variant(
+        variant=number,
+        created_version=version,
+        trained_version=version,
+        contributor_count=len(founder_ids),
+        private_box_ids=founder_ids if len(founder_ids) < PUBLIC_CONTRIBUTOR_COUNT_MIN else None,
+        assigned_box_ids=founder_ids,
+    )
+
+
+def _update_entry(
+    entry: Variant, version: int, contributor_ids: frozenset[str], records: Sequence[TrainingRecord]
 ) -> Variant:
     """A private variant never becomes public, since its earlier steps would be revealed."""
-    if group.is_new:
-        is_private = len(contributor_ids) < PUBLIC_CONTRIBUTOR_COUNT_MIN
-        entry = Variant(
-            variant=number,
-            created_version=version,
-            trained_version=version,
-            task_indices=variants[group.parent].task_indices if group.parent != STABLE else (),
-            private_box_ids=contributor_ids if is_private else None,
-            assigned_box_ids=contributor_ids,
-        )
-    else:
-        entry = replace(variants[number], trained_version=version, assigned_box_ids=frozenset())
-        if entry.private_box_ids is not None and contributor_ids:
-            entry = replace(entry, private_box_ids=contributor_ids)
-    return replace(entry, contributor_count=len(contributor_ids))
+    if entry.private_box_ids is not None and contributor_ids:
+        entry = replace(entry, private_box_ids=contributor_ids)
+    # Every box with a label for the task counts equally, whatever count it claims.
+    counts = np.ma.masked_equal([record.example_counts for record in records], 0)
+    rates = np.minimum([record.wrong_counts for record in records] / counts, 1).mean(axis=0)
+    entry = replace(entry, trained_version=version, contributor_count=len(contributor_ids))
+    return replace(entry, error_rates=tuple(rates.round(3).tolist()), assigned_box_ids=frozenset())
 
 
-def _describe_drift(
-    entry: Variant,
-    records: Sequence[TrainingRecord],
-    stable_rates: Iterable[ErrorRates],
-    is_new: bool,
-) -> Variant:
-    """Add the tasks on which many founders alarm, or on which the boxes' labels show a drift."""
-    alarm_counts = Counter(
-        task
-        for record in records
-        for task, score in enumerate(record.drift_scores)
-        if is_new and score >= ALARM_SCORE
-    )
-    tasks = {
-        task for task, count in alarm_counts.items() if 2 * count >= max(alarm_counts.values())
-    }
-    error_rates = _average_error_rates(records)
-    for task, rate in enumerate(error_rates):
-        known = [rates[task] for rates in stable_rates if task < len(rates)]
-        expected = max((value for value in known if value is not None), default=None)
-        if rate is not None and expected is not None:
-            label_count = sum(record.example_counts[task] for record in records)
-            noise = _STANDARD_ERROR_COUNT * math.sqrt(0.25 / label_count)
-            if rate > expected + _DRIFTED_EXCESS_MIN + noise:
-                tasks.add(task)
-    task_indices = tuple(sorted(tasks.union(entry.task_indices)))
-    # The founders' labels describe its parent, and partly the time before the drift.
-    return replace(entry, task_indices=task_indices, error_rates=() if is_new else error_rates)
-
-
-def _average_error_rates(records: Sequence[TrainingRecord]) -> ErrorRates:
-    """Every box with a label for the task counts equally, whatever count it claims."""
-    if not records:
-        return ()
-    counts = np.array([record.example_counts for record in records], float)
-    rates = np.minimum([record.wrong_counts for record in records], counts) / np.maximum(counts, 1)
-    pairs = zip(rates.sum(axis=0).tolist(), np.count_nonzero(counts, axis=0).tolist(), strict=True)
-    return tuple(round(total / box_count, 3) if box_count else None for total, box_count in pairs)
+def _add_drifted_tasks(entry: Variant, records: Sequence[TrainingRecord]) -> Variant:
+    """Add each task that has over a quarter of the evidence of the most drifted one."""
+    tasks = range(len(records[0].example_counts))
+    scores = np.sum([record.drift_scores or [0] * len(tasks) for record in records], 0, float)
+    scores += [CERTAIN_SCORE * sum(i in r.variant_task_indices for r in records) for i in tasks]
+    drifted = {*entry.task_indices, *np.flatnonzero(4 * scores > scores.max()).tolist()}
+    return replace(entry, task_indices=tuple(sorted(drifted)))

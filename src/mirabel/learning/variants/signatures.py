@@ -8,10 +8,11 @@ never leave the box.
 import functools
 import math
 from collections import deque
-from collections.abc import Collection, Hashable
+from collections.abc import Collection
 
 import numpy as np
 
+from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.spec import TASK_COUNT_MAX
 
@@ -71,10 +72,7 @@ def _get_projection_weights() -> Array:
 
 
 class SignatureMemory:
-    """One camera's latest frames, and a reference for each model that has answered it well.
-
-    The key of the stable model is `None`.
-    """
+    """One camera's latest frames, and a reference for each model that has answered it well."""
 
     def __init__(self) -> None:
         size = 3 * _BAND_COUNT + _PROJECTION_COUNT
@@ -82,9 +80,9 @@ class SignatureMemory:
         # Of the differences between consecutive frames, which a drift's onset does not inflate.
         self._covariance: Array = np.zeros((size, size))
         self._whitening: Array = np.eye(size)
-        self._records: dict[Hashable, deque[Array]] = {}
-        self._references: dict[Hashable, Array] = {}
-        self._distances: dict[Hashable, float] = {}
+        self._records: dict[int, deque[Array]] = {}
+        self._references: dict[int, Array] = {}
+        self._distances: dict[int, float] = {}
         self._recorded_at_s = -math.inf
 
     def add_frames(self, samples: Array) -> None:
@@ -95,7 +93,7 @@ class SignatureMemory:
         self._covariance += differences.T @ differences
         self._window = np.concatenate([self._window, statistics])[-WINDOW_FRAME_COUNT:]
         self._distances = {}
-        if self._references.keys() - {None}:
+        if self._references.keys() - {STABLE}:
             metric = self._covariance + np.diag(_RIDGE * self._covariance.diagonal() + 1e-12)
             self._whitening = np.linalg.inv(np.linalg.cholesky(metric)).T
             signature = self._window.mean(axis=0)
@@ -104,7 +102,7 @@ class SignatureMemory:
                 for model, reference in self._references.items()
             }
 
-    def record_signature(self, model: Hashable, now_s: float) -> None:
+    def record_signature(self, model: int, now_s: float) -> None:
         """Note that `model` suits the latest frames."""
         is_due = now_s >= self._recorded_at_s + _RECORD_INTERVAL_S
         if is_due and len(self._window) == WINDOW_FRAME_COUNT:
@@ -114,27 +112,26 @@ class SignatureMemory:
             if len(records) >= _RECORD_COUNT_MIN:
                 self._references[model] = np.sort(records, axis=0)[len(records) // 2]
 
-    def retain_models(self, models: Collection[Hashable]) -> None:
+    def retain_models(self, models: Collection[int]) -> None:
         for model in self._records.keys() - models:
             for table in (self._records, self._references, self._distances):
                 table.pop(model, None)
 
-    def prefers_model(self, model: Hashable, other: Hashable) -> bool:
+    def prefers_model(self, model: int, other: int) -> bool:
         """Return whether the latest frames are clearly those of `model`, and not of `other`."""
         distances = self._distances
         return distances.get(model, math.inf) < _DISTANCE_RATIO_MAX * distances.get(other, 0.0)
 
-    def find_match(self, current: Hashable) -> Hashable:
+    def find_match(self, current: int) -> int:
         """Return the model that the latest frames belong to: `current`, unless they clearly differ.
 
         Conditions that are new to this camera belong to the stable model.
         """
         nearest = min(self._distances, key=self._distances.__getitem__, default=current)
-        if self.prefers_model(nearest, current):
-            return nearest
-        if current is None or current not in self._distances:
-            return current
-        offsets = np.array(self._records[current]) - self._references[current]
+        match = nearest if self.prefers_model(nearest, current) else current
+        if match == STABLE or match not in self._distances:
+            return match
+        offsets = np.array(self._records[match]) - self._references[match]
         distances = np.sort(np.linalg.norm(offsets @ self._whitening, axis=1))
         distance_max = _DEPARTURE_RATIO_MIN * distances[len(distances) * 9 // 10]
-        return None if self._distances[current] > distance_max else current
+        return STABLE if self._distances[match] > distance_max else match

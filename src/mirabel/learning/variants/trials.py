@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict, deque
 from collections.abc import Mapping
+from statistics import fmean
 from typing import NamedTuple
 
 import numpy as np
@@ -24,19 +25,9 @@ class Trial(NamedTuple):
 
 
 class TrialScore(NamedTuple):
-    """One model's answers, paired with the served model's."""
-
     variant: int
-    gained_count: int
-    lost_count: int
+    z_score: float  # against the served model
     error_rate: float
-
-    @property
-    def z_score(self) -> float:
-        """McNemar's statistic. It is positive if this model is the better one."""
-        return (self.gained_count - self.lost_count) / math.sqrt(
-            self.gained_count + self.lost_count or 1
-        )
 
 
 class TrialResult(Message, frozen=True, array_like=True, tag=1):
@@ -87,6 +78,12 @@ def score_models(
         with np.errstate(all="ignore"):
             probabilities = model.predict(weights, inputs, tasks).probabilities
         is_wrong = model.find_wrong(model.decide_labels(probabilities, tasks), labels, tasks)
-        counts = int((was_wrong > is_wrong).sum()), int((is_wrong > was_wrong).sum())
-        scores.append(TrialScore(variant, *counts, float(is_wrong.mean())))
+        scores.append(TrialScore(variant, compute_z_score(was_wrong, is_wrong), fmean(is_wrong)))
     return tuple(scores)
+
+
+def compute_z_score(was_wrong: Array, is_wrong: Array) -> float:
+    """Return McNemar's paired statistic, which is positive if `is_wrong` has the fewer errors."""
+    return (int(was_wrong.sum()) - int(is_wrong.sum())) / math.sqrt(
+        (was_wrong != is_wrong).sum() or 1
+    )

@@ -130,6 +130,7 @@ class VariantLearner:
             payload,
             variant=self._variant,
             drift_scores=scores and (*scores, *[0] * task_count)[:task_count],
+            variant_task_indices=self._focus.variant_task_indices,
             label_fractions=self._label_fractions,
         )
 
