@@ -15,7 +15,7 @@ import pytest
 
 from mirabel.common.toml_files import encode_toml
 from mirabel.harness.data.pools import load_pools
-from mirabel.harness.events import EVENT_KINDS
+from mirabel.harness.events import EVENT_KINDS, Drift
 from mirabel.harness.history.events import Injection, ReceiptObservation, read_events
 from mirabel.harness.scenario import load_scenario
 from tests.support.clusters import kill_node, run_cluster
@@ -46,13 +46,16 @@ def start_command(*arguments, **options):
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_promises_hold_under_chaos(tmp_path, seed):
-    scenario = msgspec.structs.replace(load_scenario("chaos"), duration_s=20, box_count=4)
+    scenario = load_scenario("chaos")
+    # Under these faults, three of the four boxes seldom reach the same round, which a step of the
+    # stable model needs. Boxes that drift commit private variants.
+    drift = Drift(start_s=0, duration_s=20, task="stop_crowding", boxes=(0.5, 1))
+    events = (*scenario.events, drift)
+    scenario = msgspec.structs.replace(scenario, duration_s=20, box_count=4, events=events)
     run_command(
         *("run", write_scenario(tmp_path, scenario), "--output-dir", tmp_path),
         *("--chaos", seed, "--model", SMALL_MODEL, *["--tls"] * (seed % 2)),
         *("--device", "native" if seed == 2 else "metered"),
-        # Under these faults, three of the four boxes seldom reach the same round.
-        *("--policy", "dpp,variants.shares_small_steps=true"),
     )
     summary = json.loads((tmp_path / "summary.json").read_text())
     assert summary["violations"] == []
