@@ -166,7 +166,7 @@ async def test_a_corrupt_prefix_makes_the_box_start_again(replica):
 
 async def test_stalled_uploads_do_not_hold_up_others(tmp_path, monkeypatch):
     monkeypatch.setattr(ingest, "MEMORY_BYTES_MAX", 1)
-    monkeypatch.setattr(transfers, "UPLOAD_BACKLOG_MAX", 1)
+    monkeypatch.setattr(transfers, "UNWRITTEN_CHUNK_COUNT_MAX", 1)
     async with run_embedded_replica(tmp_path) as replica:
         uploads = [replica.create_upload(f"slow-{index}") for index in range(3)]
         connections = [await start_upload(replica, upload, 5000) for upload in uploads]
@@ -199,7 +199,7 @@ async def test_complete_uploads_wait_in_the_spool_while_all_memory_is_in_use(rep
 
 async def test_a_hung_spool_stops_the_reading_of_uploads_and_nothing_else(tmp_path, monkeypatch):
     is_released, read_chunk = threading.Event(), Mock(wraps=transfers._read_chunk)
-    monkeypatch.setattr(transfers, "UPLOAD_BACKLOG_MAX", 2)
+    monkeypatch.setattr(transfers, "UNWRITTEN_CHUNK_COUNT_MAX", 2)
     monkeypatch.setattr(transfers, "CHUNKS_PER_ITERATION", 1)
     monkeypatch.setattr(transfers, "_read_chunk", read_chunk)
     monkeypatch.setattr(transfers, "check_free_space", lambda _: is_released.wait(30))

@@ -1,8 +1,6 @@
 """Replicas behind real worker processes."""
 
 import asyncio
-import os
-import threading
 from unittest.mock import Mock
 
 import psutil
@@ -13,8 +11,8 @@ from mirabel.coordinator.api.bodies import DEFERRED_BODY_HEADER
 from mirabel.coordinator.api.ingest import Ingest
 from mirabel.coordinator.transport import frontend, worker
 from mirabel.coordinator.transport.transfers import (
+    BACKLOG_BYTES_MAX,
     CHUNKS_PER_ITERATION,
-    UPLOAD_BACKLOG_MAX,
     Transfers,
 )
 from tests.support.clusters import run_cluster
@@ -67,32 +65,40 @@ async def test_a_worker_caches_content_but_the_replica_decides_every_request(tmp
         assert (await download())[0] == 401
 
 
-async def test_reports_and_health_overtake_uploads_that_wait_for_the_disk(tmp_path, monkeypatch):
-    is_released, write_blocks = threading.Event(), os.pwritev
-    claims, receive_upload = [], Ingest.receive_upload
+async def test_only_large_uploads_fill_the_backlog_and_health_checks_overtake_it(
+    tmp_path, monkeypatch
+):
+    is_released, started = asyncio.Event(), []
 
-    def record_claim(ingest, request, claim):
-        claims.append(claim)
-        return receive_upload(ingest, request, claim)
+    async def wait_for_release(ingest):
+        started.append(ingest)
+        await is_released.wait()
+        return 0
 
-    monkeypatch.setattr(Ingest, "receive_upload", record_claim)
-    monkeypatch.setattr("mirabel.coordinator.storage.monitored_disk.OPERATION_DURATION_MAX_S", 60)
+    async def send_heads(count, size):
+        for _ in range(count):
+            connections.append(await asyncio.open_connection("127.0.0.1", replica.config.port))
+            head = (
+                b"PUT /v1/rounds/1/updates/a HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n" % size
+            )
+            credential = replica.issue_credential("a").encode()
+            connections[-1][1].write(head + b"Authorization: Bearer %s\r\n\r\n" % credential)
+
+    monkeypatch.setattr(Ingest, "read_update_bytes_max", wait_for_release)
+    connections = []
     async with run_embedded_replica(tmp_path, worker_count=1) as replica:
-
-        def start_uploads(box_ids):
-            return asyncio.gather(*map(replica.send_upload, map(replica.create_upload, box_ids)))
-
-        monkeypatch.setattr(os, "pwritev", lambda *a: is_released.wait(30) and write_blocks(*a))
-        first = start_uploads(f"first-{index}" for index in range(UPLOAD_BACKLOG_MAX))
-        await wait_until_async(lambda: len(claims) == UPLOAD_BACKLOG_MAX)
-        await asyncio.sleep(0.5)
-        second = start_uploads(f"second-{index}" for index in range(30))
+        await send_heads(128, 100_000)  # a quarter of the backlog
+        await wait_until_async(lambda: len(started) == 128)
+        await send_heads(40, BACKLOG_BYTES_MAX // 16)
+        await wait_until_async(lambda: len(started) >= 128 + 12)
         await asyncio.sleep(0.2)
         assert (await replica.send_request("GET", "/v1/health"))[0] == 200
-        claim_count = len(claims)
+        started_count = len(started)
         is_released.set()
-        await asyncio.gather(first, second)
-    assert claim_count <= UPLOAD_BACKLOG_MAX + 2 * CHUNKS_PER_ITERATION
+        for reader, writer in connections:
+            assert b"413" in await reader.readline()
+            writer.close()
+    assert started_count <= 128 + 12 + 2 * CHUNKS_PER_ITERATION
 
 
 @pytest.mark.cluster

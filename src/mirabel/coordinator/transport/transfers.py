@@ -23,8 +23,12 @@ from mirabel.coordinator.storage.disk import check_free_space
 from mirabel.coordinator.transport.turns import TurnQueue
 
 CHUNKS_PER_ITERATION = 4  # a handshake takes about as long
-# While this many uploads wait for the disk or the replica, the others stay at their senders.
-UPLOAD_BACKLOG_MAX = 48
+# While uploads of this total size wait for the replica, the others stay at their senders. It keeps
+# the spool in the page cache. It also caps the rate, since a receipt can take seconds on a WAN.
+BACKLOG_BYTES_MAX = 256 << 20
+BACKLOG_UPLOAD_BYTES_MIN = 512 << 10  # a smaller upload counts as this much
+# A chunk that waits for its write is in this process's memory, so this many fill the backlog.
+UNWRITTEN_CHUNK_COUNT_MAX = 32
 # The kernel collects this much of a body before the event loop wakes for it.
 COLLECTED_BYTES = 256 << 10
 # Less is read after this long, which bounds what a box resends after a silent cut.
@@ -57,7 +61,7 @@ class Transfers:
                 ssl=peer_context or True, limit=0, keepalive_timeout=CLIENT_KEEPALIVE_S
             )
         )
-        self.upload_turns = TurnQueue(CHUNKS_PER_ITERATION, UPLOAD_BACKLOG_MAX)
+        self.upload_turns = TurnQueue(CHUNKS_PER_ITERATION, BACKLOG_BYTES_MAX)
         self._download_turns = TurnQueue(CHUNKS_PER_ITERATION)
         # A hung disk must not block the event loop, and a peer's file must not wait for a box's.
         self._box_executor = ThreadPoolExecutor(1, "box-files")
@@ -67,6 +71,11 @@ class Transfers:
         self._box_executor.shutdown(wait=False)
         self._peer_executor.shutdown(wait=False)
         await self._peer_session.close()
+
+    def track_upload(self, request: web.Request) -> contextlib.AbstractContextManager[None]:
+        """Count an upload in the backlog. No one length, which may be false, fills it."""
+        size = max(request.content_length or 0, BACKLOG_UPLOAD_BYTES_MIN)
+        return self.upload_turns.track_backlog(min(size, BACKLOG_BYTES_MAX // 8))
 
     async def save_body(
         self, request: web.Request, path: Path, offset: int, is_from_box: bool
@@ -86,7 +95,9 @@ class Transfers:
                     await self.upload_turns.wait_for_turn(started_s)
                 chunk = await _read_chunk(request, end_offset - offset)
                 executor = self._box_executor if is_from_box else self._peer_executor
-                with self.upload_turns.track_backlog():
+                with self.upload_turns.track_backlog(
+                    BACKLOG_BYTES_MAX // UNWRITTEN_CHUNK_COUNT_MAX
+                ):
                     await loop.run_in_executor(executor, _write_chunk, path, offset, chunk)
                 offset += len(chunk)
                 del chunk  # thousands of uploads may be waiting for their next one

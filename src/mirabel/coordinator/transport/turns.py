@@ -14,10 +14,10 @@ class TurnQueue:
     Work that takes no turn, such as a heartbeat or a report, then waits for one short iteration.
     """
 
-    def __init__(self, count_per_iteration: int, backlog_max: float = math.inf) -> None:
+    def __init__(self, count_per_iteration: int, backlog_bytes_max: float = math.inf) -> None:
         self._count_per_iteration = count_per_iteration
-        self._backlog_max = backlog_max
-        self._backlog_count = 0
+        self._backlog_bytes_max = backlog_bytes_max
+        self._backlog_bytes = 0
         self._waiters: list[tuple[float, int, asyncio.Future[None]]] = []  # a heap
         self._sequence = itertools.count()
         self._is_scheduled = False
@@ -29,13 +29,13 @@ class TurnQueue:
         await waiter
 
     @contextlib.contextmanager
-    def track_backlog(self) -> Iterator[None]:
-        """No turn is granted while `backlog_max` callers are inside this block."""
-        self._backlog_count += 1
+    def track_backlog(self, byte_count: int) -> Iterator[None]:
+        """No turn is granted while the callers inside this block have `backlog_bytes_max`."""
+        self._backlog_bytes += byte_count
         try:
             yield
         finally:
-            self._backlog_count -= 1
+            self._backlog_bytes -= byte_count
             self._schedule_turns()
 
     def _schedule_turns(self) -> None:
@@ -45,7 +45,7 @@ class TurnQueue:
 
     def _grant_turns(self) -> None:
         self._is_scheduled = False
-        if self._backlog_count >= self._backlog_max:
+        if self._backlog_bytes >= self._backlog_bytes_max:
             return
         for _ in range(min(self._count_per_iteration, len(self._waiters))):
             if not (waiter := heapq.heappop(self._waiters)[2]).cancelled():

@@ -101,13 +101,12 @@ class Worker:
         backlog.close()  # a slow link must not hold up the other uploads
         await self._transfers.save_body(request, path, offset, is_from_box)
         if is_from_box and token in self._deferred:
-            backlog.enter_context(self._transfers.upload_turns.track_backlog())
+            backlog.enter_context(self._transfers.track_upload(request))
 
     async def _relay_upload(self, request: web.Request) -> web.StreamResponse:
-        turns = self._transfers.upload_turns
-        await turns.wait_for_turn(time.monotonic())
+        await self._transfers.upload_turns.wait_for_turn(time.monotonic())
         with contextlib.ExitStack() as backlog:
-            backlog.enter_context(turns.track_backlog())
+            backlog.enter_context(self._transfers.track_upload(request))
             return await self._relay_head(request, backlog)
 
     async def _relay_append(self, request: web.Request) -> web.StreamResponse:
