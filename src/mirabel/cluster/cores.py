@@ -6,7 +6,7 @@ from typing import NamedTuple
 from mirabel.common.errors import InputError
 
 DENSE_BOXES_PER_CORE = 10
-_CORES_PER_RESERVED_CORE = 10
+_CORES_PER_RESERVED_CORE = 16
 
 
 class CoreAssignment(NamedTuple):
@@ -20,7 +20,7 @@ def assign_cores(
     """Give each box `cores_per_box` of `cores` to itself. With 0, all nodes share all cores.
 
     None selects the largest count that leaves the other processes as many cores as a box has.
-    The boxes of a dense fleet leave a tenth of the cores to the coordinators, which the servers'
+    The boxes of a dense fleet leave one core in 16 to the coordinators, which the servers'
     real-time threads would otherwise starve during a flood of uploads.
     """
     ordered_cores = sorted(cores)

@@ -30,10 +30,10 @@ def test_niced_worker_has_a_lower_priority_under_either_scheduling_policy():
         assert executor.submit(compare_priorities).result() == 1
 
 
-@pytest.mark.parametrize(("policy", "wait_ms"), [(os.SCHED_OTHER, 1.7), (os.SCHED_RR, 0.85)])
+@pytest.mark.parametrize(("policy", "wait_ms"), [(os.SCHED_OTHER, 1.5), (os.SCHED_RR, 0.75)])
 def test_only_real_time_threads_expect_shorter_waits_on_more_cores(policy, wait_ms, monkeypatch):
     monkeypatch.setattr(os, "sched_getscheduler", lambda _: policy)
-    monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(4))
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(8))
     assert 1000 * compute_crowded_wait() == pytest.approx(wait_ms)
 
 

@@ -20,7 +20,7 @@ _PRELOADED_BYTES_MAX = 16 << 20
 _SCHED_SETATTR_NUMBERS = {"x86_64": 314, "aarch64": 274}  # glibc has no wrapper before 2.41
 _SCHED_ATTR = struct.Struct("IIQiIQQQ")
 _TIME_SLICE_NS = 100_000
-_CROWDED_WAIT_S = 0.0017
+_CROWDED_WAIT_S = 0.0015
 _MCL_CURRENT = 1
 _MCL_ONFAULT = 4
 _libc = ctypes.CDLL(None)
@@ -62,7 +62,7 @@ def compute_crowded_wait() -> float:
     Real-time threads share one queue, which is shorter at the same load if it has more cores.
     """
     is_real_time = os.sched_getscheduler(0) == os.SCHED_RR
-    return _CROWDED_WAIT_S / math.sqrt(len(os.sched_getaffinity(0)) if is_real_time else 1)
+    return _CROWDED_WAIT_S / math.cbrt(len(os.sched_getaffinity(0)) if is_real_time else 1)
 
 
 def generate_queue_waits() -> Iterator[float]:
