@@ -34,8 +34,11 @@ from tests.support.waiting import wait_until
 def move_to_free_ports(fleet, ports):
     """Another process may have a stored port. Only etcd's peer ports are also in its own files."""
     texts = {path: path.read_text() for path in fleet.rglob("*.toml")}
-    for old in set(re.findall(r"^(?:client_)?port = (\d+)", "".join(texts.values()), re.MULTILINE)):
-        pattern, new = rf"(port = |127\.0\.0\.1:){old}\b", ports.reserve_port()
+    stored_text = "".join(texts.values())
+    # A new port must differ from the stored ones, which are not all replaced.
+    new_ports = (port for port in iter(ports.reserve_port, None) if str(port) not in stored_text)
+    for old in set(re.findall(r"^(?:client_)?port = (\d+)", stored_text, re.MULTILINE)):
+        pattern, new = rf"(port = |127\.0\.0\.1:){old}\b", next(new_ports)
         texts = {path: re.sub(pattern, rf"\g<1>{new}", text) for path, text in texts.items()}
     for path, text in texts.items():
         path.write_text(text)

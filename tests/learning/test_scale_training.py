@@ -300,8 +300,9 @@ def test_the_rate_halves_in_20_steps_and_the_statistics_stay_within_their_limits
 
 def test_the_heads_take_steps_in_proportion_to_their_own_weights():
     model, weights = anchor_version_1()
+    # A factor above 1 could saturate a head, whose gradient is then below Adam's epsilon.
     weights["heads.weight"] = weights["heads.weight"] * np.repeat(
-        np.float32([1, 0.1, 10]), model.class_counts
+        np.float32([1, 0.1, 0.01]), model.class_counts
     )
     policy = get_policy("dpp", {"codec.scale_bits": 32})
     payload = run_steps(create_learner(model, weights, create_frames(100, 2, True), policy), 1)
