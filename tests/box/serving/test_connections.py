@@ -1,5 +1,6 @@
 """HTTP behaviour and limits of a real server."""
 
+import gzip
 import json
 import select
 import socket
@@ -253,3 +254,12 @@ def test_tls(tmp_path):
             client.send_request(encode_request("/v2", headers=["Connection: close"])).status == 200
         )
         assert client.read_reply() is None
+
+
+def test_plain_body_is_invalid_under_the_head_of_an_earlier_compressed_one(server):
+    head, _, body = encode_inference(create_images(1)).partition(b"\r\nContent-Length")
+    head += b"\r\nContent-Encoding: gzip\r\nTransfer-Encoding: chunked\r\n\r\n"
+    body = body.partition(b"\r\n\r\n")[2]
+    for content, status in ((gzip.compress(body), 200), (body, 400)):
+        request = head + b"%x\r\n%b\r\n0\r\n\r\n" % (len(content), content)
+        assert server.send_request(request).status == status

@@ -155,8 +155,10 @@ def test_template_matches_only_what_the_parser_reads_alike(request_id):
             assert match == (layout, request.id or "", request.timeout_s, inputs, None)
 
 
-@pytest.mark.parametrize("request_id", [b'"timeout"', rb'"\u0069mage"'])
-def test_id_that_is_also_another_string_gives_no_template(request_id):
+@pytest.mark.parametrize(
+    "request_id", [b'"timeout"', rb'"\u0069mage"', b'"a"'.ljust(40_000)], ids=len
+)
+def test_ambiguous_id_or_long_json_gives_no_template(request_id):
     assert create_template(create_decoder(), request_id)[0] is None
 
 

@@ -1,5 +1,6 @@
 import os
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -46,6 +47,16 @@ def test_link_to_other_content_or_to_a_writable_copy_is_ignored(path):
         buffer, _ = map_sealed_copy(path)
         os.pwrite(writable.fileno(), b"damaged", 0)
         assert buffer[:] == b"weights"
+
+
+def test_stale_link_to_another_kind_of_descriptor_is_not_opened(path, monkeypatch):
+    map_sealed_copy(path)
+    (link,) = path.parent.glob("mirabel-model-*")
+    link.unlink()
+    link.symlink_to("/proc/self/fd/0")
+    monkeypatch.setattr(os, "open", Mock(wraps=os.open))
+    assert map_sealed_copy(path)[0][:] == b"weights"
+    os.open.assert_not_called()
 
 
 def test_copy_is_private_on_a_host_without_the_link_directory(path, monkeypatch):

@@ -132,6 +132,8 @@ def test_tasks_and_classes_follow_the_served_version(server, client):
     assert result.as_numpy("doors.probabilities").shape == (1, 3)
     assert result.get_response()["parameters"] == {"model_variant": 3}
     assert server.read_metrics()["offered_rows_total", "seats"] == 1
+    result = infer_images(client, "doors", IMAGES[:1], request_id="repeat")
+    assert result.as_numpy("probabilities").shape == (1, 3)
 
     server.serve_model(3)
     assert infer_images(client, "doors").as_numpy("probabilities").shape == (3, 2)
