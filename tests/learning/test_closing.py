@@ -345,7 +345,7 @@ def test_the_stable_model_takes_a_fraction_of_the_step_that_a_variant_takes():
         weights = advance_version(base, result).weights[variant]
         step = MODEL.flatten_parameters(weights) - MODEL.flatten_parameters(WEIGHTS)
         lengths.append(np.linalg.norm(step))
-    assert lengths[0] / lengths[1] == pytest.approx(0.4, abs=0.02)
+    assert lengths[0] / lengths[1] == pytest.approx(0.25, abs=0.02)
 
 
 def test_one_member_adds_no_task_to_a_variant_and_at_most_its_share_to_the_error_rate():

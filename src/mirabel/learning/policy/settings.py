@@ -85,7 +85,7 @@ class VariantSettings(Settings, frozen=True):
 
     enabled: bool = True
     # Boxes that see a drift do not depend on the stable model, so it can move slowly and safely.
-    stable_step_fraction: Fraction = 0.4
+    stable_step_fraction: Fraction = 0.25
     stable_gate_tolerance: Fraction = 0.005
     # It lets a small fleet learn while under three boxes take part. It is off because every box can
     # then reconstruct those boxes' images. Turn it on if they may. See journal/variants.md.
