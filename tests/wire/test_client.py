@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 import uvloop
@@ -216,3 +217,14 @@ def test_probes_become_rare_in_a_long_outage(monkeypatch):
         runner.run(upload_for_a_minute())
     assert sum(time_s < 2 for time_s in probe_times_s) >= 6
     assert 5 <= sum(time_s > 20 for time_s in probe_times_s) <= 21
+
+
+def test_probes_become_rare_while_an_upload_is_queued(monkeypatch):
+    client = CoordinatorClient(None, "abc", "credential")
+    client.put_update = lambda *_: asyncio.sleep(60)
+    client._check_health = mock.AsyncMock(return_value=True)
+    with asyncio.Runner(loop_factory=lambda: VirtualTimeLoop(lambda: 0.0)) as runner:
+        clock = SimpleNamespace(monotonic=runner.get_loop().time)
+        monkeypatch.setattr("mirabel.wire.client.time", clock)
+        runner.run(client.upload_update(UPLOAD))
+    assert client._check_health.call_count == 5  # after 1, 3, 7, 15 and 31 s

@@ -273,12 +273,13 @@ class CoordinatorClient:
     ) -> None:
         # Socket buffers hide an upload's progress, so no timeout on the PUT itself can tell a
         # slow link from a hung replica. A request on a second connection can.
-        wait_s = expected_s + self._base_timeout_s / 2
         while True:
+            # Each probe may cost an overloaded replica a handshake, so the intervals double.
+            age_s = time.monotonic() - self.upload_start_time_s
+            wait_s = max(expected_s, age_s) + self._base_timeout_s / 2
             await asyncio.wait([attempt], timeout=wait_s)
             if attempt.done() or not await self._check_health(url):
                 return
-            wait_s = max(wait_s, self._timeout_s)
 
     async def _check_health(self, url: str) -> bool:
         try:
