@@ -112,6 +112,7 @@ def test_each_drift_founds_a_variant_and_stays_out_of_the_stable_model():
     quiet, base = create_updates("quiet", 5), create_base()
     drifted = create_updates("rain", 6, score=20) | create_updates("crowd", 4, score=20)
     result = close_round(CLOSER, base, quiet | drifted)
+    assert {item.note for item in result.counted.values()} == {None}
     assert result.models[0] == close_round(CLOSER, base, quiet).models[0]
     assert [(item.task_indices, item.contributor_count) for item in result.table.variants] == [
         ((1,), 6),
@@ -121,6 +122,7 @@ def test_each_drift_founds_a_variant_and_stays_out_of_the_stable_model():
         offer = create_pointer(result.table, 10, box_id)
         assert len(offer.variants) == 2
         assert offer.resolve_variant(0, 9) == result.counted[box_id].variant == expected
+        assert offer.resolve_variant(0, 10) == 0  # a founder may leave within the version
     later = close_round(CLOSER, advance_version(base, result), quiet)
     assert (later.models.keys(), len(later.table.variants)) == ({0}, 2)
     assert create_pointer(later.table, 11, "rain0").assigned_variant is None
@@ -276,7 +278,9 @@ def test_a_false_alarm_does_not_join_the_founders_of_a_variant():
 def test_the_gate_says_whether_a_variant_harms_the_other_tasks(factor, is_harmless):
     base = create_base({"task_indices": (1,)})
     name = next(name for name in MODEL.tensor_types if WEIGHTS[name].ndim == 2)
-    base.weights[1] = WEIGHTS | {name: factor * WEIGHTS[name]}
+    bias = WEIGHTS["heads.bias"].copy()
+    bias[MODEL.head_slices[1].start] += 1e3  # the drifted task is not judged
+    base.weights[1] = WEIGHTS | {name: factor * WEIGHTS[name], "heads.bias": bias}
     result = close_round(CLOSER, base, create_updates("rain", 3, 1, scale=0))
     assert create_pointer(result.table, 10, "other").variants[0].is_harmless == is_harmless
 
@@ -388,3 +392,54 @@ def test_a_long_update_among_many_does_not_dominate_a_refused_step():
     payloads = create_updates("bad", 12, scale=100) | create_updates("long", 1, scale=250)
     summaries = {box_id: inspect_update(MODEL, item) for box_id, item in payloads.items()}
     assert CLOSER.plan_round(create_base(), summaries).targets[0].dominant_box_id is None
+
+
+def test_a_new_variant_whose_step_is_refused_is_not_in_the_table():
+    base = create_base({})
+    base.weights[1] = {name: 1e15 * tensor for name, tensor in WEIGHTS.items()}
+    payloads = create_updates("quiet", 3) | create_updates("rain", 3, 1, score=20)
+    result = close_round(CLOSER, base, payloads)
+    assert (result.models.keys(), result.table.variants) == ({0}, base.table.variants)
+    assert set(result.rejected.values()) == {"validation_failed"}
+
+
+def test_boxes_that_leave_an_evicted_variant_do_not_count_in_its_successor():
+    payloads = create_members((0, 9, 9, 9)) | create_updates("snow", 5, score=20)
+    payloads |= create_updates("rain", 3, 1, score=20)
+    result = close_round(CLOSER, create_base({}, {}, {}, {}), payloads)
+    assert (result.counted["snow0"].variant, result.rejected["rain0"]) == (1, "no_free_variant")
+
+
+def test_a_task_without_gate_rows_has_no_accuracy_and_stops_no_variant():
+    data = create_data(300, 1)
+    data.labels[0][:] = -1
+    payloads = create_updates("quiet", 3) | create_updates("rain", 3, score=20)
+    result = close_round(RoundCloser(MODEL, get_policy("dpp"), data), create_base(), payloads)
+    assert (result.models.keys(), result.gate_accuracies.keys()) == ({0, 1}, {"second", "third"})
+    assert result.table.error_rates[0] is None
+    closer = RoundCloser(MODEL, get_policy("dpp"), None)
+    assert close_round(closer, create_base(), payloads).gate_accuracies is None
+
+
+def test_the_table_has_the_accuracy_of_the_new_stable_model():
+    table = CLOSER.create_table({name: 0 * tensor for name, tensor in WEIGHTS.items()})
+    result = close_round(CLOSER, create_base()._replace(table=table), create_updates("quiet", 3))
+    assert max(result.table.error_rates) < 0.03
+
+
+def test_the_gate_names_a_tensor_that_is_not_finite():
+    weights = WEIGHTS | {"heads.bias": np.nan * WEIGHTS["heads.bias"]}
+    assert CLOSER.gate.check_finite(weights).defect == "tensor heads.bias is not finite"
+
+
+def test_a_variant_counts_updates_with_and_without_drift_scores():
+    payloads = create_updates("rain", 3, 1)
+    payloads["rain0"] = replace_record(payloads["rain0"], drift_scores=())
+    assert len(close_round(CLOSER, create_base({}), payloads).counted) == 3
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize(("direction_count", "count_max"), [(1, 1), (24, 16)])
+def test_identical_sketches_stay_together_in_at_most_16_clusters(direction_count, count_max):
+    rows = np.eye(direction_count, dtype=np.float32).repeat(np.arange(direction_count) + 4, axis=0)
+    assert len(cluster_sketches(rows, np.arange(len(rows)))) <= count_max

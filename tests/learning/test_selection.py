@@ -12,6 +12,7 @@ from mirabel.learning.variants.signatures import (
     ALL_TASKS_CAMERA,
     SAMPLE_VALUE_COUNT,
     SignatureMemory,
+    list_sample_indices,
 )
 from mirabel.learning.variants.trials import (
     Trial,
@@ -108,6 +109,7 @@ def meet_night(*variants, **options):
 def test_a_box_without_a_drift_tries_nothing():
     box = Box(create_offer(1))
     assert (box.run(600, [0.1, 0.3]), box.trials) == (0, [])
+    assert box.selector.stable_task_indices == box.selector.get_focus().clean_task_indices == ()
 
 
 def test_a_drifted_box_moves_to_the_best_variant_for_its_task_and_then_tries_no_more():
@@ -205,6 +207,7 @@ def test_a_box_returns_when_its_variant_is_withdrawn():
     box = meet_night()
     box.start_version(0, variants=())
     assert (box.take_reasons(), box.selector.task_indices) == (["withdrawn"], set())
+    assert box.selector.get_focus().onsets_s[0] == box.now_s
 
 
 @pytest.mark.parametrize("error_rates", [[0.5, 0.25], [0.6, 0.6]], ids=["better", "young"])
@@ -511,7 +514,7 @@ def test_a_choice_by_labels_stands_while_its_model_is_downloaded():
     for _ in range(40):
         box.add_label(0, True, 5, 1)
     selector.observe_frames(0, box.generator.normal(DAY, 30, (24, SAMPLE_VALUE_COUNT)), box.now_s)
-    selector.review_choice(box.now_s)
+    selector.review_choice(box.now_s + 30)
     assert (selector.requested_variant, selector.trial) == (2, None)
 
 
@@ -539,3 +542,37 @@ def test_a_camera_stays_on_a_harmless_variant_whose_boxes_begin_to_drift_on_its_
     box.run(5, [0.1, 0.1])
     box.start_version(1, variants=(replace(offer, task_indices=(0, 1)),))
     assert box.selector.stable_task_indices == ()
+
+
+def test_a_founder_switches_even_if_the_new_variant_has_the_number_of_its_old_one():
+    box = Box(create_offer(1), start_variant=1)
+    box.start_version(1, variants=(replace(create_offer(1, task_indices=(1,)), created_version=6),))
+    assert (box.take_reasons(), box.selector.task_indices) == (["assigned"], {1})
+
+
+def test_an_assignment_replaces_a_choice_whose_model_has_not_arrived():
+    box = meet_night(create_offer(2))
+    box.selector.observe_frames(0, box.generator.normal(DAY, 30, (24, SAMPLE_VALUE_COUNT)), 150)
+    assert box.selector.requested_variant == 0
+    box.start_version(2)
+    assert (box.take_reasons(), box.selector.task_indices) == (["assigned"], {0})
+
+
+def test_a_drift_that_its_signature_finds_outdates_the_earlier_labels():
+    box = meet_night()
+    box.run(50, [0.1, 0.3])
+    assert box.run(3, [0.7, 0.2], NIGHT) == 1
+    assert box.selector.get_focus().onsets_s[0] > 200
+
+
+def test_a_trial_that_waits_for_compute_is_not_replaced():
+    box = Box(create_offer(1), start_variant=1)
+    box.wait_for_trial([0.7, 0.2])
+    trial = box.selector.trial
+    box.run(40, [0.7, 0.2], has_compute=False)
+    assert box.selector.trial == trial
+
+
+def test_sharpness_compares_values_of_one_colour_channel():
+    first, second = list_sample_indices((32, 32, 3)).reshape(2, -1)
+    assert (first % 3 == second % 3).all()

@@ -1,0 +1,44 @@
+import pytest
+
+from mirabel.learning.exchange.updates import decode_update
+from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.variants.selection import TrainingFocus
+from mirabel.learning.variants.trials import Trial
+from mirabel.learning.variants.variant_learner import VariantLearner
+from mirabel.scheduling.costs import ComputeCosts
+from tests.support.learning import create_data, load_small_model, serve_examples
+
+MODEL = load_small_model()
+WEIGHTS = MODEL.initialize_weights(0)
+
+
+def create_learner(overrides, is_counted=True):
+    learner = VariantLearner(MODEL, get_policy("dpp", overrides), ComputeCosts(), 0)
+    learner.start_round(WEIGHTS, 1, 0)
+    examples = serve_examples(MODEL, WEIGHTS, create_data(20, 0), 0)
+    learner.add_examples(examples, 1.0, is_counted=is_counted)
+    return learner
+
+
+@pytest.mark.parametrize(("enabled", "expected"), [(True, ((9, 0, 0), (1,))), (False, ((), ()))])
+def test_an_update_describes_the_drift_only_with_variants(enabled, expected):
+    learner = create_learner({"variants.enabled": enabled})
+    learner.set_focus(TrainingFocus((9,), variant_task_indices=(1,)))
+    learner.run_step(learner.plan_step(1.0))
+    record, _ = decode_update(MODEL, learner.build_update())
+    assert (record.drift_scores, record.variant_task_indices) == expected
+
+
+@pytest.mark.parametrize("is_training", [True, False])
+def test_a_box_that_does_not_train_keeps_no_rows_for_a_trial(is_training):
+    learner = create_learner({"training.enabled": is_training})
+    step = learner.plan_trial(Trial(1, (1,), (0,), 0.0, 1.0), {1: WEIGHTS})
+    assert len(learner.run_step(step).scores) == is_training
+
+
+@pytest.mark.parametrize("is_counted", [True, False])
+def test_adaptation_fits_only_new_labels_and_comes_before_training(is_counted):
+    learner = create_learner({"adaptation.enabled": True}, is_counted)
+    learner.run_step(learner.plan_step(1.0))
+    assert (learner.take_adapted_heads() is not None) == is_counted
+    assert learner.plan_step(1.0) is not None
