@@ -576,3 +576,16 @@ def test_a_trial_that_waits_for_compute_is_not_replaced():
 def test_sharpness_compares_values_of_one_colour_channel():
     first, second = list_sample_indices((32, 32, 3)).reshape(2, -1)
     assert (first % 3 == second % 3).all()
+
+
+@pytest.mark.parametrize(
+    ("start", "z_score", "expected"), [(0, 1.0, 2), (0, 0.6, None), (1, 1.0, None)]
+)
+def test_less_evidence_moves_a_box_from_the_stable_model_than_from_a_variant(
+    start, z_score, expected
+):
+    box = Box(create_offer(1), create_offer(2), start_variant=start)
+    box.wait_for_trial([1.0, 1.0])
+    result = TrialResult(box.selector.trial, (TrialScore(2, z_score, 0.5),))
+    box.selector.record_trial(result, box.now_s)
+    assert box.selector.requested_variant == expected

@@ -60,7 +60,7 @@ def _split_along_top_component(rows: FloatArray) -> Array:
     # Two-means in one dimension, since the groups may differ much in size.
     is_left: Array = projections < 0
     for _ in range(_POWER_ITERATION_COUNT):
-        if is_left.any() and not is_left.all():
+        if 0 < is_left.sum() < len(rows):
             is_left = projections < (projections[is_left].mean() + projections[~is_left].mean()) / 2
     return is_left
 

@@ -59,7 +59,7 @@ def route_updates(
     """`version` is the one that the round would commit."""
     variants = {item.variant: item for item in table.variants}
     rejected: dict[str, str] = {}
-    members: dict[int, list[str]] = {number: [] for number in (STABLE, *variants)}
+    members: dict[int, list[str]] = {number: [] for number in range(VARIANT_COUNT_MAX + 1)}
     for box_id in sorted(updates.summaries):
         number = updates.summaries[box_id].record.variant
         if number == STABLE or (number in variants and variants[number].is_visible(box_id)):
@@ -71,7 +71,7 @@ def route_updates(
     groups = {number: _Group(number, ids, False, absent[number]) for number, ids in members.items()}
     forks = [
         fork
-        for number in groups
+        for number in (STABLE, *variants)
         if can_fork and (number == STABLE or variants[number].private_box_ids is None)
         for fork in _split_group(groups[number], updates)
     ]
@@ -129,8 +129,7 @@ def _assign_number(
     """Give `fork` the number in least use, if it has more boxes. Return the rejected updates."""
 
     def count_boxes(number: int) -> int:
-        group = groups.get(number)
-        return 0 if group is None else len(group.box_ids) + group.absent_count
+        return len(groups[number].box_ids) + groups[number].absent_count
 
     def rank_number(number: int) -> tuple[int, bool, int]:
         item = variants.get(number)
@@ -140,9 +139,8 @@ def _assign_number(
     canaries = {number for number, item in variants.items() if item.canary_tag is not None}
     number = min(set(range(1, VARIANT_COUNT_MAX + 1)) - canaries, key=rank_number)
     if count_boxes(number) < len(fork.box_ids):
-        evicted_ids = groups[number].box_ids if number in groups else []
-        groups[number] = fork
-        return dict.fromkeys(evicted_ids, "variant_evicted")
+        evicted, groups[number] = groups[number], fork
+        return dict.fromkeys(evicted.box_ids, "variant_evicted")
     if fork.parent == STABLE or groups[fork.parent].is_new:
         return dict.fromkeys(fork.box_ids, "no_free_variant")
     groups[fork.parent].box_ids.extend(fork.box_ids)

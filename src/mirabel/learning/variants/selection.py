@@ -19,6 +19,7 @@ from mirabel.learning.variants.trials import TRIAL_ROW_COUNT, Trial, TrialResult
 from mirabel.scheduling.detection import ALARM_SCORE, SUSPECTED_SCORE
 
 _Z_SCORE_MIN = 1.7  # a model wins a trial with this paired statistic
+_JOINING_Z_SCORE_MIN = 1.0  # against the stable model, whose alarm is evidence too
 _TRIAL_SCORE_MIN = 9.0  # above an alarm's, since any model may win on the rows of a false one
 _TRIAL_TIMEOUT_S = 6.0
 _TRIAL_INTERVAL_S = 30.0
@@ -168,7 +169,8 @@ class VariantSelector:
         self._beaten_variants |= {item.variant for item in scores if item.z_score <= -_Z_SCORE_MIN}
         tied = {item.variant for item in scores if item.z_score >= 0 and not self._tried_tasks}
         tied_twice, self._tied_variants = tied & self._tied_variants, tied
-        if winners := [s for s in scores if s.z_score >= _Z_SCORE_MIN or s.variant in tied_twice]:
+        z_score_min = _JOINING_Z_SCORE_MIN if self.variant == STABLE else _Z_SCORE_MIN
+        if winners := [s for s in scores if s.z_score >= z_score_min or s.variant in tied_twice]:
             best = min(winners, key=lambda score: score.error_rate)
             self._request_variant(best.variant, trial, "labels", now_s)
 
