@@ -81,7 +81,7 @@ class ServingCore(Generic[R]):
         # How far greedy batching could be ahead. Refusals count as extra until it is used up.
         self._lead_s = 0.0
         self._early_s = 0.0  # with a target: how long before its deadline a batch should end
-        self._utilization = 0.0  # by the offered work, without the overhead of batches
+        self.utilization = 0.0  # by the offered work, without the overhead of batches
         self._is_overloaded = self._needs_probe = self._is_shedding = False
         self._overlapped_at_s = self._updated_at_s = -math.inf
         # The last batch: its start, its predicted or actual end, and the stalls that it has met.
@@ -218,7 +218,7 @@ class ServingCore(Generic[R]):
         is_in_line = len(plan.batches) > 1 and not self.is_replaying
         self._started_at_s = self._free_at_s if is_in_line else start_s
         if self.stable_task_indices and plan.batches:
-            is_affordable = self._utilization <= _TWO_MODEL_UTILIZATION_MAX
+            is_affordable = self.utilization <= _TWO_MODEL_UTILIZATION_MAX
             plan.separate_routes(self.stable_task_indices, is_affordable, start_s)
         self._running = batch = plan.batches.pop(0) if plan.batches else Batch([], 1)
         self._needs_probe, self._stalled_s = False, 0.0
@@ -264,7 +264,7 @@ class ServingCore(Generic[R]):
     def _record_lateness(self, delay_s: float, now_s: float) -> None:
         # A busy box gets more answers from the CPU time of a batch, so it sheds later.
         crowding = self.host.record_lateness(delay_s, now_s)
-        self._is_shedding, self._is_timed = crowding > 1 + min(1.0, self._utilization), False
+        self._is_shedding, self._is_timed = crowding > 1 + min(1.0, self.utilization), False
 
     def _get_start_time(self, now_s: float) -> float:
         """Return when to start the first batch. A replay asks for each request, so avoid calls."""
@@ -283,9 +283,9 @@ class ServingCore(Generic[R]):
         latest_s -= self.latency.predict_duration(first.row_count + 1, first.decode_s)
         if self.is_replaying:
             return latest_s if latest_s > earliest_s else earliest_s
-        wait_s = (latest_s - now_s) / (1.0 + self._utilization)
-        if wait_s * self._utilization > room_s:
-            wait_s = room_s / self._utilization
+        wait_s = (latest_s - now_s) / (1.0 + self.utilization)
+        if wait_s * self.utilization > room_s:
+            wait_s = room_s / self.utilization
         return now_s + max(0.0, wait_s)
 
     def _refuse_rows(self, reason: Refusal, row_count: int, work_s: float, now_s: float) -> Refusal:
@@ -311,13 +311,13 @@ class ServingCore(Generic[R]):
         budget.repay_debt(arrivals.offered_row_count, arrivals.rows_per_s, self.has_drift)
         arrivals.update_rate(elapsed_s)
         self.host.update_margin(latency.predict_duration(1), now_s)
-        self._utilization = latency.predict_work(arrivals.rows_per_s, arrivals.decode_fraction)
-        self._is_overloaded = self._utilization > _OVERLOAD_UTILIZATION
+        self.utilization = latency.predict_work(arrivals.rows_per_s, arrivals.decode_fraction)
+        self._is_overloaded = self.utilization > _OVERLOAD_UTILIZATION
         self._early_s = max(self._deadline_s - self._target_s, arrivals.get_hidden_pause())
         self._timeout_min_s += _TIMEOUT_GAIN * (self._deadline_s - self._timeout_min_s)
         # A client that waits for each reply never overlaps requests, and gains nothing by a delay.
         is_busy = (
-            self._utilization + arrivals.rows_per_s * latency.overhead_s >= _BUSY_UTILIZATION
+            self.utilization + arrivals.rows_per_s * latency.overhead_s >= _BUSY_UTILIZATION
             and now_s - self._overlapped_at_s < self._deadline_s
         )
         is_useful = is_busy and budget.may_wait and (self._has_overhead or budget.is_learning)

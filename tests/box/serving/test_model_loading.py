@@ -1,10 +1,13 @@
 """A real server with a backbone whose runtime differs between versions."""
 
+import os
 import time
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
+from mirabel.box.serving.models import ModelLoader
 from mirabel.learning.model.backbone import PreparedBackbone
 from mirabel.learning.model.spec import ModelSpec
 from mirabel.learning.reference import Perceptron
@@ -60,3 +63,14 @@ def test_box_keeps_its_version_if_the_runtime_raises(tmp_path):
         reply = server.send_request(encode_inference(create_images(1)))
         assert reply.document["model_version"] == str(FAST_VERSION)
         server.serve_model(FAILING_VERSION + 1)
+
+
+@pytest.mark.parametrize(("utilization", "niceness"), [(0.1, 1), (0.5, 10)])
+def test_load_gets_a_low_priority_only_on_a_busy_device(utilization, niceness, monkeypatch):
+    monkeypatch.setattr(ModelLoader, "_read_models", lambda *_: [os.nice(0)])
+    shared_state = Mock(announcement_descriptor=os.eventfd(0))
+    shared_state.get_announcement.return_value = Mock(version=1)
+    loader = ModelLoader(Mock(), shared_state)
+    assert loader.poll_model(utilization) is None
+    os.eventfd_read(shared_state.announcement_descriptor)
+    assert loader.poll_model(utilization) == [min(19, os.nice(0) + niceness)]

@@ -18,15 +18,18 @@ from mirabel.learning.model.model import InvalidModelError, Model
 logger = logging.getLogger(__name__)
 
 # A load gets a tenth of a core that is full of batches, which their slack absorbs; a quarter made
-# some late. At a lower priority, other processes could keep it waiting while it holds the GIL.
-_LOAD_NICENESS = 10
+# some late. But other processes can then keep it waiting while it holds the GIL, so it gets the
+# second niceness on a device that batches leave mostly idle.
+_BUSY_NICENESS, _IDLE_NICENESS = 10, 1
+_BUSY_UTILIZATION = 0.25
 
 
 class ModelLoader:
     """Never yields an older version after a newer one, whatever is announced."""
 
     def __init__(self, model: Model, shared_state: SharedState) -> None:
-        self._worker = BackgroundWorker(shared_state.announcement_descriptor, _LOAD_NICENESS)
+        self._busy_worker = BackgroundWorker(shared_state.announcement_descriptor, _BUSY_NICENESS)
+        self._idle_worker = BackgroundWorker(shared_state.announcement_descriptor, _IDLE_NICENESS)
         self._model = model
         self._shared_state = shared_state
         self._copy_base = functools.lru_cache(1)(_copy_base)
@@ -34,7 +37,7 @@ class ModelLoader:
         self._models: dict[tuple[Path, int, int], LoadedModel] = {}  # its one or two
         self._loading: tuple[Announcement, Future[LoadedModel]] | None = None
 
-    def poll_model(self) -> LoadedModel | None:
+    def poll_model(self, utilization: float) -> LoadedModel | None:
         """Return a newly loaded model, if any. Call it whenever the announcement eventfd fires."""
         loaded = None
         if self._loading is not None:
@@ -57,7 +60,8 @@ class ModelLoader:
         version_min = self._announcement.version if self._announcement else 0
         if latest is not None and latest != self._announcement and latest.version >= version_min:
             load = functools.partial(self._read_models, latest)
-            self._loading = (latest, self._worker.submit(load))
+            worker = self._busy_worker if utilization > _BUSY_UTILIZATION else self._idle_worker
+            self._loading = (latest, worker.submit(load))
         return loaded
 
     def _read_models(self, announcement: Announcement) -> LoadedModel:

@@ -204,7 +204,8 @@ class _Server:
             self._drain_started_at_s = self._check_at_s = now_s
             self._engine.closed_reason = "draining"
             self._frontend.acceptor.stop_listening()
-        if loaded := self._loader.poll_model():
+        utilization = self._engine.core.utilization if self._engine.core else 0.0
+        if loaded := self._loader.poll_model(utilization):
             self._engine.next_loaded = loaded
             self._swap_by_s = min(self._swap_by_s, now_s + _SWAP_TIMEOUT_S)
             self._check_at_s = min(self._check_at_s, self._swap_by_s)
