@@ -10,6 +10,8 @@ from mirabel.common.structs import Identifier, Port, PositiveFloat, PositiveInt,
 from mirabel.security.tls import check_url, is_loopback
 from mirabel.wire.fleet import FleetSettings
 
+WorkerCount = Annotated[int, msgspec.Meta(ge=0, le=64)]
+
 
 class ReplicaAddress(Settings, frozen=True):
     """Where the other replicas reach one replica."""
@@ -66,7 +68,7 @@ class CoordinatorConfig(Settings, frozen=True, kw_only=True):
     public_monitoring: bool = False
     # Processes for TLS and transfers; with 0 the replica's own does that work. By default there is
     # one for each core, up to 4, and none if `host` is loopback. See journal/worker-processes.md.
-    worker_count: Annotated[int, msgspec.Meta(ge=0, le=64)] | None = None
+    worker_count: WorkerCount | None = None
     log_level: Literal["debug", "info", "warning", "error"] = "info"
     replicas: tuple[ReplicaAddress, ...]  # every replica, including this one
     etcd: EtcdSettings | None = None  # required with more than one replica

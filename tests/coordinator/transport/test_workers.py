@@ -6,6 +6,7 @@ from unittest.mock import Mock
 import psutil
 import pytest
 
+from mirabel.common.errors import InputError
 from mirabel.common.files import compute_digest
 from mirabel.coordinator.api.bodies import DEFERRED_BODY_HEADER
 from mirabel.coordinator.api.ingest import Ingest
@@ -31,8 +32,18 @@ def list_workers(parent_pid=None):
     [("127.0.0.1", 8, None, 0), ("::", 1, None, 0), ("::", 32, None, 4), ("::", 8, 0, 0)],
 )
 def test_the_default_worker_count(monkeypatch, host, core_count, configured, expected):
+    monkeypatch.delenv("MIRABEL_WORKER_COUNT", raising=False)
     monkeypatch.setattr(frontend, "count_available_cores", lambda: core_count)
     assert frontend.choose_worker_count(Mock(host=host, worker_count=configured)) == expected
+
+
+def test_the_environment_replaces_only_the_default_worker_count(monkeypatch):
+    monkeypatch.setenv("MIRABEL_WORKER_COUNT", "2")
+    assert frontend.choose_worker_count(Mock(host="127.0.0.1", worker_count=None)) == 2
+    assert frontend.choose_worker_count(Mock(host="127.0.0.1", worker_count=0)) == 0
+    monkeypatch.setenv("MIRABEL_WORKER_COUNT", "-1")
+    with pytest.raises(InputError, match="MIRABEL_WORKER_COUNT = '-1'"):
+        frontend.choose_worker_count(Mock(worker_count=None))
 
 
 async def test_a_worker_caches_content_but_the_replica_decides_every_request(tmp_path, monkeypatch):

@@ -17,10 +17,11 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from mirabel.common.cores import count_available_cores
+from mirabel.common.errors import InputError
 from mirabel.common.files import Bytes
 from mirabel.common.processes import exit_with_parent
 from mirabel.coordinator.api.bodies import DEFERRED_BODY, DEFERRED_BODY_HEADER, DeferredBody
-from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.coordinator.config import CoordinatorConfig, WorkerCount
 from mirabel.coordinator.transport import worker
 from mirabel.coordinator.transport.channel import Channel
 from mirabel.coordinator.transport.listener import (
@@ -36,6 +37,7 @@ logger = logging.getLogger(__name__)
 
 # With this many, the replica's own process or its disk is the limit.
 DEFAULT_WORKER_COUNT_MAX = 4
+WORKER_COUNT_VARIABLE = "MIRABEL_WORKER_COUNT"
 PING_INTERVAL_S = 1.0
 # Intervals are counted, rather than time, so that a pause of the whole replica kills no worker.
 MISSED_INTERVAL_COUNT_MAX = 10
@@ -51,6 +53,11 @@ def choose_worker_count(config: CoordinatorConfig) -> int:
     """A replica on loopback shares its machine with its boxes, so it gets none by default."""
     if config.worker_count is not None:
         return config.worker_count
+    if text := os.environ.get(WORKER_COUNT_VARIABLE):
+        try:
+            return int(msgspec.convert(text, WorkerCount, strict=False))
+        except ValueError as error:
+            raise InputError(f"{WORKER_COUNT_VARIABLE} = {text!r}: {error}") from None
     return 0 if is_loopback(config.host) else get_default_worker_count(count_available_cores())
 
 
