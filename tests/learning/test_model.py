@@ -70,7 +70,9 @@ def test_a_truncated_file_or_one_for_reordered_tasks_is_refused():
 
 
 @pytest.mark.parametrize("row_count", [4, 19, 20, 40])
-def test_features_of_a_batch_are_those_of_its_rows(row_count):
+@pytest.mark.parametrize("uses_avx512", [False, True])
+def test_features_of_a_batch_are_those_of_its_rows(monkeypatch, uses_avx512, row_count):
+    monkeypatch.setattr("mirabel.learning.reference._USES_AVX512", uses_avx512)
     backbone = Perceptron(ModelSpec(SMALL_SPEC.tasks), (384, 200))
     weights = backbone.initialize_weights(0)
     inputs = np.random.default_rng(0).integers(0, 256, (row_count, 1, 28, 28), np.uint8)

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import os
 
 import numpy as np
 
@@ -23,6 +24,12 @@ INPUT_COUNT_MAX = 32_768  # each input adds 1.5 kB of weights, so this is a mode
 # With AVX-512 it skips that in a product of up to this many multiplications.
 _UNPACKED_PRODUCT_MAX = 1_000_000
 _PANEL_WIDTHS = (64, 32)
+_CPU_FEATURES = np.show_config("dicts")["SIMD Extensions"].get("found", [])
+_USES_AVX512 = "OPENBLAS_CORETYPE" not in os.environ and bool(
+    {"X86_V4", "AVX512_SKX"}.intersection(_CPU_FEATURES)
+)
+# With other kernels, packing costs as much as this many vector-matrix products.
+_VECTOR_PRODUCT_ROWS_MAX = 7
 
 _PIXEL_CENTER = np.float32(128)
 _PIXEL_SCALE = np.float32(1 / 128)
@@ -87,9 +94,11 @@ class Perceptron:
 
 
 def _multiply_matrices(values: FloatArray, matrix: FloatArray) -> FloatArray:
-    """Split a small batch's product into panels of columns, so that none is packed."""
+    """Split a small batch's product by rows or into panels of columns, so that none is packed."""
     column_count = matrix.shape[1]
-    if values.size * column_count > _UNPACKED_PRODUCT_MAX:
+    if not _USES_AVX512 and 1 < len(values) <= _VECTOR_PRODUCT_ROWS_MAX:
+        return (values[:, None] @ matrix)[:, 0]
+    if _USES_AVX512 and values.size * column_count > _UNPACKED_PRODUCT_MAX:
         for width in _PANEL_WIDTHS:
             if values.size * width <= _UNPACKED_PRODUCT_MAX and not column_count % width:
                 products = np.empty((len(values), column_count // width, width), np.float32)
