@@ -27,6 +27,7 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 ## Learning
 
 - [The optimiser on the box](local-optimizer.md)
+- [Re-centring the first layer at a drift](recentering.md)
 - [From the average to the next version](server-step.md)
 - [How much each update counts](aggregation-weights.md)
 - [Training only scales, shifts and heads](scales.md)

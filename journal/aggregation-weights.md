@@ -76,3 +76,15 @@ score is now also limited to twice the next largest, a norm to three times the n
 sole update to a quarter of the model's norm. We first blamed a refused step on any update with 30% of
 it, which named an honest box in a real fleet with three on the stable model. It must now also be twice
 the next.
+
+### Boxes with few steps, again
+
+An overloaded box now reserves compute for about 10 steps a round, beside boxes with 100, so the
+discount for untrained labels is back. With uneven compute, the drifted error over three commits was
+19.5 with equal weights, 17.1 by the square root of the steps, and 16.5 by the steps. With the final
+optimiser the gain is 1.3. It applies only within a variant, so it cannot move the stable model toward
+quiet boxes. Weighting by steps made every baseline worse, so they do not use it.
+
+The surging boxes' missing weight in `storm` had another cause: a box stopped reserving five minutes
+after its alarm. It now reserves for as long as it serves a variant. Over 24 runs, the worst round went
+from 86 points below their share of the requests to 9.

@@ -23,7 +23,7 @@ It gains 1.5 to 2 points, half of what an earlier prototype did with commits at 
 upload cost. It never triggers in `drift_only`, where wrong answers rise by less than twice. A lower
 `onset_ratio` was not tried.
 
-## Why it is off for a whole model
+## Why it was off for a whole model
 The operator asked for two-minute rounds and pays for the bytes. These runs closed two more rounds
 than the usual eight, at about 350 kB a box each.
 
@@ -46,3 +46,22 @@ six-minute surge.
 On real processes, with three of four boxes on night, the alarm came after 11 s and the first variant
 was served after 23 s, which took the error from 74% to 33%. The first such run raised no alarm at all:
 the server kept 2,400 answered frames, 8 s of the surge, and every label came 10 s late.
+
+## On for a whole model
+[Transfers of 1.5 bits](update-codec.md#fewer-bits) pay for the extra rounds. The perceptron with 40
+boxes, on seeds 1 to 4; synthetic / Fashion-MNIST:
+
+| | Bad answers: off | on | kB per box and two minutes: off | on |
+| --- | --- | --- | --- | --- |
+| `stadium_exit` | 16.4 / 19.0 | 14.5 / 17.2 | 210 / 183 | 194 / 170 |
+| `storm` | 17.6 / 22.8 | 15.9 / 20.2 | 207 / 177 | 194 / 168 |
+
+- **The first round is 12 s.** At 6 s, the second round had about ten steps, and bad answers were 0.3
+  to 1.1 points higher.
+- **They stay off for a period under a minute.** A real fleet with a period of 6 s learned almost
+  nothing with them, in one run on a busy host.
+- **An onset needs 2% of the fleet**, since three false alarms a minute are likely among 6,000 boxes.
+  That share was not tuned, and early commits of a whole model were simulated with at most 40 boxes.
+
+Ten real boxes, five of them drifted, went from 60% wrong to 40% and 30% in the two short rounds. The
+simulator had 38% and 31%.

@@ -151,3 +151,62 @@ move by 4.6 and 3.4.
 **The three head fitters stay apart.** One fits labels offline with the task's loss, one distils logits in
 ten lines of ridge regression, and one is recursive and bounded per label. A shared solver would replace
 only the ten lines.
+
+## The second search
+**Where the excess is.** With the perceptron on synthetic `stadium_exit`, it is 4.8 points. The time
+before the first commit and refusals add under 0.1 each, since the oracle has them too. The round after
+the first commit adds about 1.4, the next 1.0, and the rest 2.2. In `storm`, refusals add 0.6.
+
+The loop now has 12 boxes and seeds 1 to 4. Its boxes surge, have uneven compute as in `storm`, or are
+quiet. The perceptron's drifted error over three commits, synthetic / Fashion-MNIST:
+
+| | Surge | Uneven compute | Quiet |
+| --- | --- | --- | --- |
+| **The default** | 18.9 / 17.8 | 13.2 / 15.0 | 33.2 / 25.4 |
+| Without [re-centring](recentering.md) | 22.2 / 18.4 | 15.0 / 15.1 | 33.7 / 26.2 |
+| Without amplification, at the old extrapolation of 1 | 19.3 / 18.3 | 15.0 / 16.4 | 35.0 / 26.1 |
+| Without [weights by steps](aggregation-weights.md#boxes-with-few-steps-again) | 19.0 / 17.7 | 14.6 / 16.2 | 33.2 / 25.3 |
+
+**Amplification.** We fitted a gain for each band of input directions of the averaged update, with the
+labels of the drift. The strongest directions took 0 to 1, and the weak ones 1 to 6. Each box now
+lengthens the weak part by 1.8, for no bytes. It gained nothing on kernels. The stable model's step
+went from 0.4 to 0.25 to offset it: -0.06 point on `ordinary_day`, and no change on `surge_only`.
+
+Three constants changed, each worth under half a point in random searches. The old covariance keeps
+at most the new rows' energy, where it kept 16 times that. The bias's leverage is 0.03, and the rank is
+at most a quarter of the width.
+
+**The temperature stays out.** At 1.4 it gained the perceptron 0.4 and the PyTorch models nothing, and
+took confidence from 1.4 points below accuracy to 3.1 above. With the changes above, the perceptron's
+confidence in a surge stays 1 to 2 points below its accuracy. On quiet boxes it is 4 to 13 points
+above, with or without them.
+
+| Tried and dropped, on the perceptron in a surge | Change |
+| --- | --- |
+| Preconditioning the first layer's outputs by `W'W` | -1.8 synthetic, +0.5 Fashion-MNIST; no gain on six other drifts |
+| Shrinking deeper layers' top output directions; dividing by each input's variance | 0.0; -0.1 |
+| The spectral step, relative to the fifth singular value | -0.7, but +0.9 on the PyTorch models |
+| The box's class mix in the logits; a class-balanced loss | +0.3; -0.1 |
+| A pull toward the base; weight decay; decay of the heads | +0.3; +1.7; +0.7 |
+| Preferring wrongly answered examples | +0.6, and -0.1 with uneven compute |
+| Not training the clean cameras' tasks | -0.3, but `dusk` had 0.6 to 1.5 points more bad answers |
+| A budget that falls within the round | -0.1 |
+| A learning rate of 34 | better over three commits, and +0.5 against 24 over five |
+
+**In the simulator most of the gain does not appear.** Bad answers with commits every two minutes,
+on the tuning seeds 1 to 4, with 40 boxes for the perceptron and 24 otherwise. "After" includes the
+changes to variants of the same release.
+
+| | Before | After | Ratio before | After |
+| --- | --- | --- | --- | --- |
+| `stadium_exit`, perceptron | 16.6 / 19.3 | 16.4 / 19.0 | 1.8 / 1.9 | 1.9 / 2.1 |
+| `storm`, perceptron | 19.1 / 23.6 | 17.6 / 22.8 | 1.5 / 1.6 | 2.4 / 1.8 |
+| `stadium_exit`, convnet | 14.4 / 22.6 | 14.2 / 22.1 | | |
+| `storm`, convnet | 17.1 / 24.3 | 17.4 / 24.0 | | |
+| `stadium_exit`, residual net | 15.7 / 24.4 | 15.6 / 23.9 | | |
+| `storm`, residual net | 18.6 / 26.5 | 19.2 / 27.0 | | |
+
+The goal of 2.5 is missed, and the residual net is worse on `storm`. We did not find out why, nor why
+the loop overstates the gain in a surge. Two losses are known. A box that serves two models has a
+quarter fewer steps. And the average's class offsets are wrong: refitting them on drifted data, which
+the coordinators do not have, would gain about 1 point in a surge and up to 6 on quiet boxes.

@@ -35,3 +35,15 @@ Zstandard is inefficient near 2 bits, where it spends bytes on accidental matche
 is 47% of a Gaussian vector's norm, where an ideal coder of the same quantiser has 30%. It also needs
 several attempts to meet the size, about 7 ms in all. Low-rank and sparse codes were not tried, since
 the budget is met.
+
+## Fewer bits
+Early commits can double the rate of rounds, so both directions now get 1.5 bits: 93 kB each for the
+perceptron. The rounding error of a real update goes from 14% of its norm to 28%, where a Gaussian
+vector's goes from 27% to 81%. The drifted error rose by 0.0 to 0.2 point, and by 0.2 with 1 bit up.
+
+Rank 48 lost nothing in either direction, and rank 16 lost 0.4. Either would be smaller still, but
+release 0.2.0 could not read it.
+
+Small tensors used to get 8 bits whatever the budget. In the residual net they took most of it, and
+left an error of 24% in an update of 10 kB. They now get three bits more than the others, and a whole
+model may always take 64 kB, which leaves 2%.
