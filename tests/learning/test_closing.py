@@ -7,6 +7,7 @@ import pytest
 from mirabel.coordinator.protocol.publishing import restore_table
 from mirabel.learning.aggregation import closing
 from mirabel.learning.aggregation.closing import BaseVersion, RoundCloser
+from mirabel.learning.aggregation.head_refitting import compute_head_corrections
 from mirabel.learning.exchange.sketches import (
     SKETCH_BYTES,
     decode_sketches,
@@ -283,6 +284,7 @@ def test_the_gate_says_whether_a_variant_harms_the_other_tasks(factor, is_harmle
     base.weights[1] = WEIGHTS | {name: factor * WEIGHTS[name], "heads.bias": bias}
     result = close_round(CLOSER, base, create_updates("rain", 3, 1, scale=0))
     assert create_pointer(result.table, 10, "other").variants[0].is_harmless == is_harmless
+    assert result.rejected == {}  # constant features do not stop the refit
 
 
 def test_a_variant_is_not_harmless_without_gate_data():
@@ -364,8 +366,9 @@ def test_one_member_adds_no_task_to_a_variant_and_at_most_its_share_to_the_error
     assert (variant.task_indices, variant.error_rates) == ((2,), (0.05, 0, 0))
 
 
-def test_a_variant_whose_outputs_overflow_is_refused():
-    base = create_base({"task_indices": (0, 1, 2)})
+@pytest.mark.parametrize("tasks", [(0, 1, 2), (1,)])
+def test_a_variant_whose_outputs_overflow_is_refused(tasks):
+    base = create_base({"task_indices": tasks})
     base.weights[1] = {name: 1e15 * tensor for name, tensor in WEIGHTS.items()}
     result = close_round(CLOSER, base, create_updates("rain", 3, 1))
     assert result.skip_reason == "validation_failed: the outputs are not finite"
@@ -443,3 +446,20 @@ def test_a_variant_counts_updates_with_and_without_drift_scores():
 def test_identical_sketches_stay_together_in_at_most_16_clusters(direction_count, count_max):
     rows = np.eye(direction_count, dtype=np.float32).repeat(np.arange(direction_count) + 4, axis=0)
     assert len(cluster_sketches(rows, np.arange(len(rows)))) <= count_max
+
+
+def test_a_step_that_raises_an_error_is_not_attributed_to_its_longest_update(monkeypatch):
+    monkeypatch.setattr(closing, "apply_step", None)
+    result = close_round(CLOSER, create_base(), create_updates("box", 1))
+    assert result.rejected == {"box0": "round_skipped"}
+
+
+def test_the_refit_of_heads_does_not_depend_on_the_scale_of_the_features(monkeypatch):
+    features, steps = CLOSER.gate.compute_features(WEIGHTS, 0), []
+    for scale in (1, 1e-3):
+        monkeypatch.setattr(CLOSER.gate, "compute_features", lambda *_, s=scale: s * features)
+        stable = WEIGHTS | {"heads.weight": WEIGHTS["heads.weight"] / scale}
+        damaged = stable | {"heads.weight": -stable["heads.weight"]}
+        step = compute_head_corrections(MODEL, CLOSER.gate, stable, damaged, (1, 2))
+        steps.append(scale * MODEL.view_parameters(step)["heads.weight"])
+    np.testing.assert_allclose(*steps, atol=1e-3)

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from mirabel.learning.aggregation.closing import BaseVersion, RoundCloser
-from mirabel.learning.exchange.updates import decode_update, inspect_update
+from mirabel.learning.exchange.updates import decode_update, inspect_update, replace_record
 from mirabel.learning.variants.selection import TrainingFocus
 from mirabel.learning.variants.variant_learner import VariantLearner
 from mirabel.scheduling.costs import ComputeCosts
@@ -31,6 +31,8 @@ def test_a_variant_learns_only_the_drifted_camera_and_needs_no_pass_over_the_gat
     payloads = {str(seed): train_update(model, weights, seed) for seed in range(3)}
     summaries = {box_id: inspect_update(model, item) for box_id, item in payloads.items()}
     assert summaries["0"].record.example_counts == (100, 0, 0)
+    later = replace_record(payloads["0"], variant=1, drift_scores=())
+    assert inspect_update(model, later).sketch == b""  # so that noise cannot split the variant
     closer = RoundCloser(model, SCALES_POLICY, create_frames(100, 9))
     base = BaseVersion(1, closer.create_table(weights), {0: weights})
     monkeypatch.setattr(model, "prepare", lambda *_: pytest.fail("the gate's data was run"))
@@ -39,3 +41,13 @@ def test_a_variant_learns_only_the_drifted_camera_and_needs_no_pass_over_the_gat
         base, closer.plan_round(base, summaries), {1: total}
     ).table.variants
     assert (variant.task_indices, variant.private_box_ids) == ((0,), None)
+
+
+def test_an_alarm_drops_the_frames_that_the_clean_cameras_had_stored():
+    model, weights = anchor_version_1()
+    learner = VariantLearner(model, SCALES_POLICY, ComputeCosts(), 0)
+    learner.start_round(weights, 1, 0)
+    examples = list_examples(create_frames(100, 0))
+    learner.add_examples(examples.select_rows(examples.task_indices > 0), 1.0)
+    learner.set_focus(TrainingFocus((20, 0, 0), (0.0, -math.inf, -math.inf), (1, 2)))
+    assert learner.plan_step(2.0) is None

@@ -589,3 +589,9 @@ def test_less_evidence_moves_a_box_from_the_stable_model_than_from_a_variant(
     result = TrialResult(box.selector.trial, (TrialScore(2, z_score, 0.5),))
     box.selector.record_trial(result, box.now_s)
     assert box.selector.requested_variant == expected
+
+
+def test_one_camera_s_alarm_does_not_keep_another_from_recording_its_signature():
+    box = Box(create_offer(1, task_indices=(0, 1)), start_variant=1, tasks=(0, 1))
+    box.run(60, {0: [0.7, 0.1], 1: [1.0, 1.0]}, NIGHT)
+    assert box.run(3, [0.1, 0.1], {0: DAY, 1: NIGHT}) == 0

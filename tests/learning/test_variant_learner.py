@@ -2,6 +2,7 @@ import pytest
 
 from mirabel.learning.exchange.updates import decode_update
 from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.training import adaptation
 from mirabel.learning.variants.selection import TrainingFocus
 from mirabel.learning.variants.trials import Trial
 from mirabel.learning.variants.variant_learner import VariantLearner
@@ -42,3 +43,8 @@ def test_adaptation_fits_only_new_labels_and_comes_before_training(is_counted):
     learner.run_step(learner.plan_step(1.0))
     assert (learner.take_adapted_heads() is not None) == is_counted
     assert learner.plan_step(1.0) is not None
+
+
+def test_heads_that_are_too_large_are_not_adapted(monkeypatch):
+    monkeypatch.setattr(adaptation, "HEAD_BYTES_MAX", 0)
+    assert create_learner({"adaptation.enabled": True}).plan_step(1.0, has_training=False) is None
