@@ -47,6 +47,12 @@ def test_a_steady_error_rate_rarely_alarms(error_rate, gate_error_rate, has_gate
     assert np.mean(np.array(runs) >= ALARM_SCORE) < 0.01
 
 
+def test_a_class_mix_that_moves_the_error_by_10_points_is_no_drift():
+    rates = ([0.1] * 50 + [0.3] * 50) * 5
+    runs = [list_scores(rates, seed, 0.2) for seed in range(30)]
+    assert np.mean(np.array(runs) >= ALARM_SCORE) < 0.001
+
+
 def test_an_alarm_outlasts_a_dip_of_its_score_and_ends_with_its_cause():
     detector, states, times_s = ErrorDetector(True), [], itertools.count(0, 2.5)
     for is_wrong, count in ((True, 7), (False, 4), (False, 20)):
