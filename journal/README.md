@@ -35,6 +35,7 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 - [A drift on boxes with few labels and idle compute](quiet-boxes.md)
 - [Early commits](early-commits.md)
 - [Variants inside a version](variants.md)
+- [Which rules of variants to keep](variant-rules.md)
 - [The task weight controller](controller.md)
 - [Quantised updates and deltas](update-codec.md)
 

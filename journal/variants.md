@@ -7,7 +7,8 @@ on one task fought over the same weights, and one box of eight with wrong labels
 average. A prototype showed that a few models in one version fix all three. It had one failure in 26
 runs: a drifted box went back to the stable model and trained it, and quiet boxes lost 8 points.
 The next sections describe release 0.2.0, and [the redesign](#the-redesign-inputs-choose-and-labels-check)
-what replaced it. [docs/variants.md](../docs/variants.md) describes the result.
+what replaced it. [A later pass](variant-rules.md) deleted some of its rules.
+[docs/variants.md](../docs/variants.md) describes the result.
 
 Figures are from the simulator on seeds 1 to 3, with 30 to 60 boxes and one run each. Under 0.3 point
 of bad answers is noise. The local optimiser changed during this work, so only figures in one table
@@ -258,7 +259,7 @@ night by their inputs within 5 s. There was no other alarm or switch, and no lat
 | Variants, detection and the gate | lines | numeric constants | branches |
 | --- | --- | --- | --- |
 | release 0.2.0 | 1,636 | 70 | 136 |
-| now | 1,967 | 64 | 141 |
+| after the redesign | 1,967 | 64 | 141 |
 
 The constants are the numbers in module-level assignments, and the branches are `if` and `while`. We
 expected about 950 lines. Ten rules went, but signatures, cameras and the harmless check brought as
