@@ -17,7 +17,7 @@ only figures in one row are comparable. These seeds were also those of the tunin
 
 | Rule | Without it |
 | --- | --- |
-| The gate's error on each class | Ordinary day +0.05, mild -0.03, moving +0.10, boot +0.32 ± 0.19. On video, 5 boxes of 50 left the stable model, against 8 (one run) |
+| The gate's error on each class | Ordinary day +0.05, mild -0.03, moving +0.10, boot +0.32 ± 0.19. On video, 5 boxes of 50 left the stable model, against 8 (one run). We saw its price only afterwards: a mix that moves the error between 10% and 30% every 50 labels is now alarmed 2.7% of the time |
 | Short updates have no say in a split | 0.00 on storm, two tilts and two drifts |
 | A trial of few rows does not choose among several winners | 0.00 on moving and six drifts |
 | A founder's suspected task gets an onset | Dusk +0.04, two cameras -0.02 |

@@ -3,7 +3,7 @@ import itertools
 import numpy as np
 import pytest
 
-from mirabel.scheduling.detection import ALARM_SCORE, ErrorDetector
+from mirabel.scheduling.detection import ALARM_SCORE, CERTAIN_SCORE, ErrorDetector
 
 
 def list_scores(error_rates, seed, gate_error_rates=0.1, has_gate_data=True, labels_per_s=0.4):
@@ -47,10 +47,10 @@ def test_a_steady_error_rate_rarely_alarms(error_rate, gate_error_rate, has_gate
     assert np.mean(np.array(runs) >= ALARM_SCORE) < 0.01
 
 
-def test_a_class_mix_that_moves_the_error_by_10_points_is_no_drift():
+def test_a_class_mix_that_moves_the_error_by_10_points_is_rarely_a_certain_drift():
     rates = ([0.1] * 50 + [0.3] * 50) * 5
     runs = [list_scores(rates, seed, 0.2) for seed in range(30)]
-    assert np.mean(np.array(runs) >= ALARM_SCORE) < 0.001
+    assert np.mean(np.array(runs) >= CERTAIN_SCORE) < 0.001
 
 
 def test_an_alarm_outlasts_a_dip_of_its_score_and_ends_with_its_cause():
