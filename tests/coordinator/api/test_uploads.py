@@ -288,6 +288,17 @@ async def test_a_nearly_full_disk_keeps_room_for_the_close(replica, monkeypatch)
     assert [item.box_id for item in (await replica.decide_round(1)).updates] == ["before"]
 
 
+async def test_an_upload_that_fills_the_disk_frees_its_spool_file(replica, monkeypatch):
+    upload = replica.create_upload("box-a")
+    reader, writer = await start_upload(replica, upload, 100)
+    await wait_for_partial(replica, upload, 100)
+    monkeypatch.setattr(disk, "FREE_BYTES_MIN", 1 << 62)
+    writer.write(upload.payload[100:])
+    assert b"bytes are free" in await reader.readuntil(b"}")
+    writer.close()
+    await wait_until_async(lambda: not any((replica.config.data_dir / "spool").iterdir()))
+
+
 @pytest.mark.parametrize(("tls", "worker_count"), [(False, 1), (True, 0)])
 async def test_pipelined_uploads_in_arbitrary_pieces_are_all_stored(tmp_path, tls, worker_count):
     random = Random(1)

@@ -3,6 +3,7 @@
 import asyncio
 from unittest.mock import Mock
 
+import msgspec
 import psutil
 import pytest
 
@@ -71,6 +72,10 @@ async def test_a_worker_caches_content_but_the_replica_decides_every_request(tmp
         headers[DEFERRED_BODY_HEADER] = "100 0 token"
         _, body = await replica.send_request("PUT", "/v1/rounds/1/updates/box-a", headers=headers)
         assert b"the update has 0 bytes" in body
+        _, body = await replica.send_request(
+            "PUT", "/v1/rounds/1/updates/box-a", headers=headers, data=b"update", chunked=True
+        )
+        assert b"length_required" in body
 
         await asyncio.to_thread(replica.operator.revoke_box, "box-a")
         assert (await download())[0] == 401
@@ -128,10 +133,12 @@ async def test_every_update_counts_although_workers_die_during_the_uploads(tmp_p
     assert not list_workers()
 
 
-async def test_a_hung_worker_is_replaced(tmp_path, monkeypatch):
+async def test_a_hung_worker_is_replaced_even_if_the_tls_files_have_changed(tmp_path, monkeypatch):
     monkeypatch.setattr(frontend, "PING_INTERVAL_S", 0.05)
     monkeypatch.setattr(frontend, "START_INTERVAL_COUNT_MAX", 1000)
-    async with run_embedded_replica(tmp_path, worker_count=1) as replica:
+    async with run_embedded_replica(tmp_path, tls=True, worker_count=1) as replica:
+        for path in msgspec.structs.astuple(replica.config.tls):
+            path.write_text("partly copied")
         (process,) = list_workers()
         process.suspend()
         await replica.send_upload(replica.create_upload("box-a"))

@@ -132,8 +132,13 @@ class Ingest:
             if offset and offset > (byte_count := await spool.count_received_bytes(file)):
                 message = f"the offset is {offset}, but this replica has {byte_count} bytes"
                 raise RequestError(416, "wrong_offset", message)
-            if offset < claim.size:
-                await self._frontend.save_body(request, file.path, offset, is_from_box=True)
+            try:
+                if offset < claim.size:
+                    await self._frontend.save_body(request, file.path, offset, is_from_box=True)
+            except OSError as error:
+                if not isinstance(error, ConnectionError | TimeoutError):
+                    spool.discard_file(file)  # it would keep a full disk full until the close
+                raise
             try:
                 async with self._reserve_memory(claim.size):
                     await self._store_file(claim, file.path)

@@ -9,6 +9,7 @@ import os
 import socket
 import subprocess
 import sys
+import tempfile
 from collections.abc import AsyncIterator, Mapping, Sequence
 from pathlib import Path
 
@@ -72,6 +73,7 @@ class Frontend:
         )
         self._channels: dict[int, Channel] = {}  # of the running workers, by index
         self._post_counter = itertools.count()
+        self._tls_descriptors: list[int] = []
 
     @contextlib.asynccontextmanager
     async def serve(self, application: web.Application) -> AsyncIterator[None]:
@@ -85,6 +87,12 @@ class Frontend:
                 return
         application.middlewares.append(_parse_deferred_body)
         async with contextlib.AsyncExitStack() as stack:
+            # A worker may restart while a rotation replaces the files, so it reads copies.
+            for path in (tls.ca_file, tls.certificate_file, tls.key_file) if tls else ():
+                with tempfile.TemporaryFile() as copy:
+                    copy.write(path.read_bytes())
+                    self._tls_descriptors.append(descriptor := os.dup(copy.fileno()))
+                stack.callback(os.close, descriptor)
             own_socket = stack.enter_context(socket.socket(socket.AF_UNIX))
             own_socket.bind("")  # the kernel chooses an abstract address
             address = own_socket.getsockname().decode()
@@ -154,8 +162,6 @@ class Frontend:
     async def _start_worker(
         self, index: int, sockets: Sequence[socket.socket], address: str, channel: socket.socket
     ) -> asyncio.subprocess.Process:
-        tls = self._config.tls
-        tls_files = (tls.ca_file, tls.certificate_file, tls.key_file) if tls else ()
         settings = worker.WorkerSettings(
             index=index,
             worker_count=self._worker_count,
@@ -164,12 +170,12 @@ class Frontend:
             replica_address=address,
             channel_descriptor=channel.fileno(),
             listening_descriptors=[item.fileno() for item in sockets],
-            tls_files=list(map(str, tls_files)),
+            tls_descriptors=self._tls_descriptors,
         )
         return await asyncio.create_subprocess_exec(
             *(sys.executable, "-P", "-m", worker.__name__, msgspec.json.encode(settings)),
             stdin=subprocess.DEVNULL,
-            pass_fds=(settings.channel_descriptor, *settings.listening_descriptors),
+            pass_fds=(channel.fileno(), *settings.listening_descriptors, *self._tls_descriptors),
             preexec_fn=functools.partial(exit_with_parent, os.getpid()),
         )
 

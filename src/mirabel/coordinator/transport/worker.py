@@ -60,7 +60,7 @@ class WorkerSettings(Message, frozen=True, kw_only=True):
     replica_address: str  # of a Unix socket
     channel_descriptor: int
     listening_descriptors: list[int]
-    tls_files: list[str]  # none, or the authority, the certificate and its key
+    tls_descriptors: list[int]  # none, or the authority, the certificate and its key
 
 
 class Worker:
@@ -128,7 +128,8 @@ class Worker:
 
     async def _relay_request(self, request: web.Request) -> web.StreamResponse:
         content = request.content
-        body = content.read_nowait() or None if content.is_eof() else content.iter_any()
+        is_whole = content.is_eof() and hdrs.TRANSFER_ENCODING not in request.headers
+        body = content.read_nowait() or None if is_whole else content.iter_any()
         async with self._call_replica(request, _copy_headers(request.headers), body) as reply:
             return await _relay_reply(request, reply)
 
@@ -200,8 +201,8 @@ async def _relay_reply(request: web.Request, reply: aiohttp.ClientResponse) -> w
 
 async def _serve_until_replica_exits(settings: WorkerSettings) -> None:
     server_context = peer_context = None
-    if settings.tls_files:
-        ca_file, certificate_file, key_file = map(Path, settings.tls_files)
+    if paths := [Path(f"/proc/self/fd/{descriptor}") for descriptor in settings.tls_descriptors]:
+        ca_file, certificate_file, key_file = paths
         server_context = create_server_context(certificate_file, key_file)
         peer_context = create_replica_context(ca_file)
     sockets = [socket.socket(fileno=descriptor) for descriptor in settings.listening_descriptors]
