@@ -8,7 +8,6 @@ import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
-import uvloop
 from aiohttp import web
 
 from mirabel.common.allocator import use_single_arena
@@ -32,6 +31,7 @@ from mirabel.coordinator.monitoring.routes import create_monitoring_routes
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.records import Architecture
 from mirabel.coordinator.round_timer import RoundTimer
+from mirabel.coordinator.transport.listener import create_event_loop
 
 logger = logging.getLogger(__name__)
 
@@ -46,7 +46,8 @@ def run_coordinator(config: CoordinatorConfig) -> None:
     lock_descriptor = open_data_directory(config.data_dir, *DATA_FORMAT)
     reduce_garbage_collection()
     try:
-        uvloop.run(_run_until_signal(config))
+        with asyncio.Runner(loop_factory=create_event_loop) as runner:
+            runner.run(_run_until_signal(config))
     except* (InputError, OperationError, OSError) as group:
         error: Exception = group
         while isinstance(error, ExceptionGroup):

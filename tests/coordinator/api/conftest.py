@@ -1,6 +1,6 @@
 import pytest
-import uvloop
 
+from mirabel.coordinator.transport.listener import create_event_loop
 from tests.support.coordinators import run_embedded_replica
 
 
@@ -14,4 +14,4 @@ async def replica(request, tmp_path):
 
 def pytest_asyncio_loop_factories(config, item):
     """The replica runs on uvloop, whose transports differ from asyncio's."""
-    return {"uvloop": uvloop.new_event_loop}
+    return {"uvloop": create_event_loop}

@@ -1,5 +1,5 @@
-import uvloop
+from mirabel.coordinator.transport.listener import create_event_loop
 
 
 def pytest_asyncio_loop_factories(config, item):
-    return {"uvloop": uvloop.new_event_loop}
+    return {"uvloop": create_event_loop}

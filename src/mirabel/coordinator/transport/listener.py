@@ -13,6 +13,7 @@ from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from typing import Any, cast
 
 import aiofastnet
+import uvloop
 from aiohttp import hdrs, web
 
 from mirabel.coordinator.transport.turns import TurnQueue
@@ -39,6 +40,13 @@ REPLICA_TLS_BUFFER_BYTES = 192 << 10
 KERNEL_UNSENT_BYTES_MAX = 256 << 10
 TCP_NOTSENT_LOWAT = 25  # from linux/tcp.h; conda-forge's `socket` module lacks the constant
 _WILDCARD_HOSTS = ("", "0.0.0.0", "::")
+
+
+def create_event_loop() -> asyncio.AbstractEventLoop:
+    """uvloop's own TLS is slower, and logs a traceback after some cancelled connects."""
+    loop = aiofastnet.patch_loop(uvloop.new_event_loop())
+    loop.set_exception_handler(_ignore_connection_errors)
+    return loop
 
 
 @contextlib.contextmanager
@@ -93,7 +101,6 @@ async def serve_sockets(
     # Connections beyond the limit are closed at once, so that the stores can still open files.
     descriptor_count, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
     listener = _Listener(context, min(CONNECTIONS_MAX, descriptor_count * 7 // 8) // process_count)
-    asyncio.get_running_loop().set_exception_handler(_ignore_connection_errors)
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(listener.abort_connections)
         server = await stack.enter_async_context(

@@ -21,10 +21,8 @@ from collections.abc import AsyncIterator, Mapping
 from http import HTTPStatus
 from pathlib import Path
 
-import aiofastnet
 import aiohttp
 import msgspec
-import uvloop
 from aiohttp import hdrs, web
 from multidict import CIMultiDict
 from yarl import URL
@@ -36,7 +34,7 @@ from mirabel.coordinator.api.bodies import DEFERRED_BODY_HEADER
 from mirabel.coordinator.api.replies import RequestError, convert_errors
 from mirabel.coordinator.memory import reduce_garbage_collection
 from mirabel.coordinator.transport.channel import Channel
-from mirabel.coordinator.transport.listener import serve_sockets
+from mirabel.coordinator.transport.listener import create_event_loop, serve_sockets
 from mirabel.coordinator.transport.transfers import (
     CLIENT_KEEPALIVE_S,
     Transfers,
@@ -227,8 +225,7 @@ def run_worker(settings: WorkerSettings) -> None:
     configure_logging(settings.replica_id, settings.log_level)
     keep_freed_memory()
     reduce_garbage_collection()
-    loop_factory = aiofastnet.loop_factory(uvloop.new_event_loop)  # for the forwards' TLS
-    with asyncio.Runner(loop_factory=loop_factory) as runner:
+    with asyncio.Runner(loop_factory=create_event_loop) as runner:
         runner.run(_serve_until_replica_exits(settings))
 
 
