@@ -12,6 +12,7 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 - [Why a real-time server still stalls](stalls.md)
 - [The server's request path, and 1,000 servers on 32 cores](serving-request-path.md)
 - [Bounding the work that a body causes](untrusted-bodies.md)
+- [A cheaper request](cheaper-request.md)
 - [JPEG and PNG requests](encoded-images.md)
 - [Serving ResNet-18 on one core](resnet-serving.md)
 

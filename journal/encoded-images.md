@@ -51,3 +51,13 @@ On one core at twice its peak, a box at 96 px answers only 63-86% of the JPEG fr
 Requests wait in order for the decoder, so they reach admission with less slack. Applying the
 overload rule before the decoding removed most of the wasted decodes, and gained nothing that the
 host's noise did not hide, so it was not kept.
+
+## Stripping in place of the profile hook
+
+The hook is gone. One bounded walk over a file's segments or chunks now gives its size, its cost and its orientation, and Pillow
+gets only what determines the pixels. That is the second parser which we had avoided, but it is 15 lines longer than the hook with
+its own walk for the prediction. Compressed text, which made a 100 kB PNG take 96 ms, is never inflated, and a refusal no longer opens the file.
+A file object that counts reads was rejected on paper: Pillow loops over tables and tags without reading.
+
+Beside 200 valid frames/s, six 720p or 1080p PNG files a second made none late, in three runs each. An orientation that is only in a PNG's
+compressed text is now ignored by the box, though not by `convert-dataset`.
