@@ -1,15 +1,19 @@
+import fcntl
 import os
 from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
 
+from mirabel.box.memory_files import create_memory_file
 from mirabel.box.serving import sealed_files
 from mirabel.box.serving.sealed_files import map_sealed_copy
 
 
 @pytest.fixture
 def path(tmp_path, monkeypatch):
+    monkeypatch.delattr(os, "memfd_create", raising=False)  # as in conda-forge's Python
+    monkeypatch.delattr(fcntl, "F_ADD_SEALS", raising=False)
     monkeypatch.setattr(sealed_files, "_LINK_DIRECTORY", tmp_path)
     (tmp_path / "model").write_bytes(b"weights")
     return tmp_path / "model"
@@ -40,7 +44,7 @@ def test_link_to_other_content_or_to_a_writable_copy_is_ignored(path):
     other_link.replace(link)
     assert map_sealed_copy(path)[0][:] == b"weights" != other_buffer[:]
 
-    with os.fdopen(os.memfd_create("mirabel-model"), "wb", 0) as writable:
+    with os.fdopen(create_memory_file("mirabel-model"), "wb", 0) as writable:
         writable.write(b"weights")
         link.unlink()
         link.symlink_to(f"/proc/self/fd/{writable.fileno()}")

@@ -12,21 +12,22 @@ import shutil
 import weakref
 from pathlib import Path
 
+from mirabel.box import memory_files
 from mirabel.box.serving.priority import lock_buffer
 from mirabel.common.files import compute_digest
 
 _NAME = "mirabel-model"
-_SEALS = fcntl.F_SEAL_WRITE | fcntl.F_SEAL_SHRINK
+_SEALS = memory_files.F_SEAL_WRITE | memory_files.F_SEAL_SHRINK
 _LINK_DIRECTORY = Path("/dev/shm")
 
 
 def map_sealed_copy(path: Path) -> tuple[mmap.mmap, str]:
     """Return the content of `path` and its digest. The kernel frees a copy with its last user."""
     with path.open("rb") as file:
-        copy = os.fdopen(os.memfd_create(_NAME, os.MFD_ALLOW_SEALING | os.MFD_CLOEXEC), "wb")
+        copy = os.fdopen(memory_files.create_memory_file(_NAME), "wb")
         shutil.copyfileobj(file, copy)
     copy.flush()
-    fcntl.fcntl(copy, fcntl.F_ADD_SEALS, _SEALS)
+    fcntl.fcntl(copy, memory_files.F_ADD_SEALS, _SEALS)
     buffer = mmap.mmap(copy.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
     weakref.finalize(buffer, copy.close)
     digest = compute_digest(memoryview(buffer))
@@ -47,7 +48,7 @@ def _map_linked_copy(link: Path, digest: str) -> mmap.mmap | None:
     with contextlib.suppress(OSError, ValueError):
         if link.readlink().readlink().name.startswith(f"memfd:{_NAME}"):
             with os.fdopen(os.open(link, os.O_RDONLY | os.O_NONBLOCK), "rb") as file:
-                if fcntl.fcntl(file, fcntl.F_GET_SEALS) & _SEALS == _SEALS:
+                if fcntl.fcntl(file, memory_files.F_GET_SEALS) & _SEALS == _SEALS:
                     buffer = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
                     return buffer if compute_digest(memoryview(buffer)) == digest else None
     return None

@@ -7,7 +7,6 @@ little CPU time the trainer gets afterwards.
 """
 
 import contextlib
-import ctypes
 import math
 import mmap
 import os
@@ -16,6 +15,7 @@ import socket
 
 import msgspec
 
+from mirabel.box.memory_files import create_memory_file
 from mirabel.box.training.messages import (
     Checkpoint,
     CheckpointHeader,
@@ -25,7 +25,6 @@ from mirabel.box.training.messages import (
 from mirabel.learning.variants.trials import TrialResult
 
 _MESSAGE_BYTES_MAX = 1 << 14
-_libc = ctypes.CDLL(None, use_errno=True)
 
 
 class TrainerChannel:
@@ -75,21 +74,13 @@ class TrainerChannel:
     def send_message(self, message: TrainerMessage) -> None:
         header, payload = message if isinstance(message, Checkpoint) else (message, None)
         with (
-            os.fdopen(_create_memory_file(), "wb") as file,
+            os.fdopen(create_memory_file("update"), "wb") as file,
             contextlib.suppress(BlockingIOError),
         ):
             file.write(payload or b"")
             file.flush()
             descriptors = [file.fileno()] if payload else []
             socket.send_fds(self._trainer_socket, [msgspec.msgpack.encode(header)], descriptors)
-
-
-def _create_memory_file() -> int:
-    # Some Python builds, such as conda-forge's, lack `os.memfd_create`.
-    descriptor: int = _libc.memfd_create(b"update", 0)
-    if descriptor < 0:
-        raise OSError(ctypes.get_errno(), "memfd_create failed")
-    return descriptor
 
 
 _header_decoder: msgspec.msgpack.Decoder[CheckpointHeader | TrialResult] = msgspec.msgpack.Decoder(
