@@ -58,7 +58,7 @@ interfaces, so they were checked by switching their rules off, and not against 0
 | O7 | `served` covered a dead box's time; `tag` made phantom boxes | The agent keeps a provisional end; `tag` checks the id as `revoke` does | [test_period_of_a_crashed_box_ends_when_it_was_last_alive](../tests/box/storage/test_swap_log.py), [test_tag_refuses_an_id_that_no_box_has](../tests/coordinator/api/test_inventory.py) | Both fail on 0.2.0; the first only because a function's signature changed |
 | O8 | No filter or count by variant, errors with no count, a narrow verdict, a cursor that took the next point | Each as named | [test_boxes_names_the_alarm_and_the_last_switch](../tests/coordinator/api/test_inventory.py), [test_report_draws_every_series_and_keeps_text_as_text](../tests/harness/results/test_report.py) | The second fails on 0.2.0 |
 | O9 | `simulate --policy oracle` reported "P4 BROKEN" | The check that only updates change a model skips the simulator's oracle, which trains centrally | [test_the_oracle_keeps_the_promises](../tests/harness/simulation/test_simulation.py) | Seen failing without the fix |
-| V1 | A box that boots at night never got a variant | Labels are judged against the gate's accuracy on their class | [test_a_drift_that_the_box_starts_in_is_detected](../tests/scheduling/test_detection.py) | journal/variants.md has the real run. Needs gate data |
+| V1 | A box that boots at night never got a variant | Labels are judged against the gate's accuracy on their task | [test_a_drift_that_the_box_starts_in_is_detected](../tests/scheduling/test_detection.py) | [variants.md](variants.md) has the real run. Needs gate data. With the perceptron, such a box still ends [4 to 15 points behind](variant-rules.md#not-solved) one that meets the drift later |
 | V2 | A rise from 27% to 46% went unnoticed | The same | [test_a_rise_is_detected](../tests/scheduling/test_detection.py) | Tested on a stream of labels, not with MobileNetV3 |
 | V3 | Boxes were worse than `frozen` after a drift ended | A signature of the frames returns each camera within seconds | [test_inputs_alone_end_a_drift_and_find_its_variant_again](../tests/learning/test_selection.py) | `drifts_end`: 0.2.0 loses 4-7 points in the simulator; 15-27 was not reproduced |
 | V4 | Boxes returned to the stable model in mid-drift | It is not tried while the signature rules it out, and must tie twice at its old level | [test_a_box_stays_on_its_variant_in_mid_drift_and_tries_every_30_s](../tests/learning/test_selection.py) | |
@@ -66,7 +66,7 @@ interfaces, so they were checked by switching their rules off, and not against 0
 | V5 (review) | In an early round, a few boxes could evict a variant that many serve | The close counts the boxes that report serving it | [test_a_variant_is_in_use_while_boxes_serve_it_even_if_they_upload_nothing](../tests/learning/test_closing.py) | Found by reading |
 | V6 | Alarms from a steady 80% error, or from late labels | No ceiling on the expected error; a label older than the newest labelled version is ignored | [test_a_steady_error_rate_rarely_alarms](../tests/scheduling/test_detection.py), [test_late_labels_for_another_model_raise_no_alarm](../tests/learning/test_selection.py) | Late labels do count while no newer version has had one, or a delay of over a round would disable detection |
 | V6 (review) | Founders alarmed on their own new variant, and split it into private ones | A variant offers no error rate until boxes have served it | [test_a_variant_offers_an_error_rate_only_once_boxes_have_served_it](../tests/learning/test_closing.py) | Seen on three real boxes |
-| V7 | A moving class mix was taken for a drift | The class-wise detector, so nothing is restyled | [test_a_move_to_a_hard_class_is_no_drift](../tests/scheduling/test_detection.py) | See `ordinary_day` in docs/policies.md |
+| V7 | A moving class mix was taken for a drift | Partly fixed. Nothing is restyled before an alarm, and the detector allows a box 15% fewer correct answers than the gate's data has | [test_a_class_mix_that_moves_the_error_by_10_points_is_rarely_a_certain_drift](../tests/scheduling/test_detection.py) | The test bounds only certain alarms. Since [the errors by class were deleted](variant-rules.md#deleted), a mix that moves the error between 10% and 30% is alarmed 2.7% of the time, and a move from 5% to 50% is taken for a drift. See `ordinary_day` in docs/policies.md |
 | V8 | A drifted box's other tasks lost up to 18 points | Clean cameras stay on the stable model unless the gate finds the variant harmless | [test_a_clean_camera_gets_the_stable_model_beside_a_variant](../tests/box/serving/test_lifecycle.py), [test_the_gate_says_whether_a_variant_harms_the_other_tasks](../tests/learning/test_closing.py) | A batch with no spare time still uses the variant: a third of those requests at a budget of 350 |
 | V8 (review) | A clean camera lost up to 11 points on a variant of several tasks, or stayed on a harmless one after its drift | A camera's own labels or inputs keep it on the stable model | [test_a_box_joins_a_variant_of_two_tasks_with_only_its_drifted_camera, test_each_camera_follows_its_own_inputs](../tests/learning/test_selection.py) | Seen failing. A founder's or a rebooted box's cameras still all move |
 | V9 | Rounds were skipped over 4-6 rows of 500 | The shortest step is refused only if a paired test confirms the loss | [test_the_gate_refuses_a_loss_of_six_rows_in_500_only_if_it_is_no_noise](../tests/learning/test_aggregation.py) | |
