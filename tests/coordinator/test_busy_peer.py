@@ -1,7 +1,8 @@
 import asyncio
+from unittest.mock import Mock
 
 from mirabel.coordinator.api import peer_client
-from mirabel.coordinator.api.peer_client import PeerClient
+from mirabel.coordinator.api.peer_client import PeerClient, PeerState
 from tests.support.coordinators import run_embedded_replicas
 
 
@@ -22,3 +23,10 @@ async def test_a_slow_peer_that_the_majority_needs_is_not_given_up(tmp_path, mon
         await first.send_upload(first.create_upload("box-a", round_number=2))
         assert [item.box_id for item in (await first.decide_round(2)).updates] == ["box-a"]
         assert "close_failed" not in caplog.messages
+
+
+async def test_a_slow_peer_that_another_can_replace_is_given_up_early(monkeypatch):
+    monkeypatch.setattr(peer_client, "HEARTBEAT_TIMEOUT_S", 0.01)
+    client = Mock(states={"b": PeerState(""), "c": PeerState("")}, is_responsive=lambda _: True)
+    client._post_frame = lambda *_: asyncio.sleep(1, ("heartbeat", b""))
+    assert await PeerClient.exchange_heartbeats(client, "b", None) is None

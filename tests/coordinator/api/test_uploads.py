@@ -15,9 +15,9 @@ import pytest
 import zstandard
 
 from mirabel.coordinator.api import ingest
-from mirabel.coordinator.api.peer_client import APPEND_PATH, encode_frame_header
+from mirabel.coordinator.api.peer_client import APPEND_PATH, CALL_PATH, encode_frame_header
 from mirabel.coordinator.protocol.archive import Archive
-from mirabel.coordinator.protocol.messages import Append
+from mirabel.coordinator.protocol.messages import Append, Fence
 from mirabel.coordinator.storage import disk
 from mirabel.coordinator.storage.segments import UploadEntry
 from mirabel.coordinator.transport import listener, transfers
@@ -226,6 +226,15 @@ async def test_an_upload_that_outlasts_its_round_is_refused_before_its_end(repli
     writer.write(upload.payload[100:-1])
     async with asyncio.timeout(10):
         assert b"round_closed" in await reader.readuntil(b"}")
+    writer.close()
+
+
+async def test_a_fenced_round_refuses_an_upload_without_reading_it(replica, monkeypatch):
+    monkeypatch.setattr(ingest, "DECISION_TIMEOUT_S", 0.01)
+    frame = encode_frame_header(Fence(1))
+    await replica.send_request("POST", CALL_PATH, "peer", "replica", data=frame)
+    reader, writer = await start_upload(replica, replica.create_upload("box-a"), 100)
+    assert b"round 1 is closing" in await asyncio.wait_for(reader.readuntil(b"}"), 5)
     writer.close()
 
 
