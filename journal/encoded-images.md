@@ -56,8 +56,8 @@ host's noise did not hide, so it was not kept.
 
 The hook is gone. One bounded walk over a file's segments or chunks now gives its size, its cost and its orientation, and Pillow
 gets only what determines the pixels. That is the second parser which we had avoided, but it is 15 lines longer than the hook with
-its own walk for the prediction. Compressed text, which made a 100 kB PNG take 96 ms, is never inflated, and a refusal no longer opens the file.
+its own walk for the prediction. Compressed text, which made a 100 kB PNG take 96 ms, is inflated only for the orientation, up to 64 kB, and a refusal no longer opens the file.
 A file object that counts reads was rejected on paper: Pillow loops over tables and tags without reading.
 
-Beside 200 valid frames/s, six 720p or 1080p PNG files a second made none late, in three runs each. An orientation that is only in a PNG's
-compressed text is now ignored by the box, though not by `convert-dataset`.
+Beside 200 valid frames/s, six 720p or 1080p PNG files a second made none late, in three runs each. The first version skipped all compressed text,
+and so served sideways a PNG that `convert-dataset` turned upright.

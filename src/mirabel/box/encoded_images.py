@@ -9,7 +9,8 @@ import contextlib
 import math
 import re
 import struct
-from dataclasses import dataclass
+import zlib
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -27,6 +28,7 @@ _JPEG_TABLE_BYTES_MAX = 8192
 _JPEG_SEGMENT = re.compile(rb"\xff([\xc0-\xcf\xda-\xfe])(..)", re.DOTALL)
 _START_OF_SCAN, _APP0, _APP1, _APP14 = 0xDA, 0xE0, 0xE1, 0xEE
 _START_OF_FRAME = {*range(0xC0, 0xD0), 0xDE} - {0xC4, 0xC8, 0xCC}
+_XMP_SEGMENT_START = b"http://ns.adobe.com/xap/1.0/\0"
 _BASELINE_FRAMES = (0xC0, 0xC1)
 _COLOUR_SEGMENT_BYTES_MAX = 16  # a longer APP0 or APP14 holds a thumbnail
 
@@ -35,6 +37,7 @@ _PNG_START = b"\x89PNG\r\n\x1a\n\0\0\0\rIHDR"
 _PNG_HEADER = struct.Struct(">16xII9x")
 _PNG_CHUNK_HEADER = struct.Struct(">I4s")
 _PNG_CHECKSUM_BYTES = 4
+_EXIF_KEYWORD, _XMP_KEYWORD = b"Raw profile type exif", b"XML:com.adobe.xmp"  # of text chunks
 
 _METADATA_BYTES_MAX = 1 << 16
 _EXIF_TAG_COUNT_MAX = 256
@@ -53,6 +56,7 @@ class _StrippedFile:
     decode_ns: float = 0.0  # the coefficients are upper fits, from journal/encoded-images.md
     exif: bytes = b""
     xmp: bytes = b""
+    texts: dict[bytes, tuple[bytes, bytes]] = field(default_factory=dict)  # chunk types and data
 
 
 class EncodedImages:
@@ -101,8 +105,8 @@ def _strip_jpeg(content: memoryview) -> _StrippedFile:
             byte_ns = 10 if marker in _BASELINE_FRAMES else 40
         elif marker == _APP1 and bytes(data[:6]) == b"Exif\0\0":
             file.exif = file.exif or bytes(data)
-        elif marker == _APP1:
-            file.xmp = file.xmp or bytes(data)
+        elif marker == _APP1 and bytes(data[: len(_XMP_SEGMENT_START)]) == _XMP_SEGMENT_START:
+            file.xmp = bytes(data)
     if marker != _START_OF_SCAN or sum(map(len, file.parts)) > _JPEG_TABLE_BYTES_MAX:
         raise InputError("the image has too many segments or tables")
     file.parts.append(content[start:])
@@ -127,15 +131,32 @@ def _strip_png(content: memoryview) -> _StrippedFile:
             file.decode_ns += 6000
         elif chunk_type == b"eXIf":
             file.exif = bytes(data)
-        elif chunk_type == b"iTXt" and bytes(data[:18]) == b"XML:com.adobe.xmp\0":
-            file.xmp = bytes(data)
+        elif chunk_type in (b"tEXt", b"zTXt", b"iTXt"):
+            keyword, _, text = bytes(data).partition(b"\0")
+            if keyword in (_EXIF_KEYWORD, _XMP_KEYWORD):
+                file.texts[keyword] = (chunk_type, text)
         start = len(content) if chunk_type == b"IEND" else end
     raise InputError(f"the image has too many chunks, the limit is {_PNG_CHUNK_COUNT_MAX}")
 
 
+def _read_png_text(file: _StrippedFile, keyword: bytes) -> bytes:
+    chunk_type, text = file.texts.get(keyword, (b"tEXt", b""))
+    if is_compressed := chunk_type == b"zTXt":
+        text = text[1:]
+    elif chunk_type == b"iTXt":  # two flags, a language and a translated keyword come first
+        is_compressed, text = text.startswith(b"\1"), text[2:].split(b"\0", 2)[-1]
+    with contextlib.suppress(zlib.error):
+        return zlib.decompressobj().decompress(text, _METADATA_BYTES_MAX) if is_compressed else text
+    return b""
+
+
 def _read_orientation(file: _StrippedFile) -> int:
     """Return the orientation in the EXIF data, or else in the XMP data, as Pillow does."""
-    if tiff := file.exif.removeprefix(b"Exif\0\0"):
+    exif = file.exif
+    with contextlib.suppress(ValueError):  # ImageMagick's profile is hexadecimal after three lines
+        digits = _read_png_text(file, _EXIF_KEYWORD).split(b"\n", 3)[-1].replace(b"\n", b"")
+        exif = exif or bytes.fromhex(digits[: len(digits) // 2 * 2].decode())
+    if tiff := exif.removeprefix(b"Exif\0\0"):
         order = "<" if tiff.startswith(b"II") else ">"
         with contextlib.suppress(struct.error):
             (start,) = struct.unpack_from(order + "4xI", tiff)
@@ -146,5 +167,5 @@ def _read_orientation(file: _StrippedFile) -> int:
                 if tag == _ORIENTATION_TAG:
                     code = "H" if kind == _SHORT_TYPE else "I"
                     return int(struct.unpack_from(order + code, value)[0])
-    match = _XMP_ORIENTATION.search(file.xmp)
+    match = _XMP_ORIENTATION.search(file.xmp or _read_png_text(file, _XMP_KEYWORD))
     return int(match[1]) if match else 1

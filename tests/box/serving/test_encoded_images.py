@@ -160,6 +160,27 @@ def test_orientation_is_that_of_the_same_file_in_a_dataset(image_format):
             assert decode_file(file) == decode_image(file, SHAPE).tobytes()
 
 
+@pytest.mark.parametrize("is_compressed", [False, True])
+@pytest.mark.parametrize("method_name", ["add_text", "add_itxt"])
+def test_orientation_in_the_text_of_a_png_is_applied(method_name, is_compressed):
+    exif = Image.Exif()
+    exif[0x0112] = 6
+    content = exif.tobytes() + bytes(40_000)  # a thumbnail
+    for keyword, value in (
+        ("Raw profile type exif", f"\nexif\n{len(content):8}\n" + content.hex("\n", -36)),
+        ("XML:com.adobe.xmp", '<x tiff:Orientation="6"/>'),
+    ):
+        getattr(text := PngImagePlugin.PngInfo(), method_name)(keyword, value, zip=is_compressed)
+        file = encode_image("PNG", pnginfo=text)
+        assert decode_file(file) == decode_image(file, SHAPE).tobytes() != decode_file(PNG)
+
+
+def test_orientation_in_xmp_is_found_after_a_segment_of_the_camera_vendor():
+    file = encode_image("JPEG", xmp=b'<x tiff:Orientation="6"/>')
+    file = file[:2] + encode_segment(0xE1, b"FLIR\0") + file[2:]
+    assert decode_file(file) == decode_image(file, SHAPE).tobytes() != decode_file(JPEG)
+
+
 @pytest.mark.parametrize(
     ("image_format", "mode", "options"),
     [
