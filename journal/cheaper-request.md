@@ -26,7 +26,7 @@ with cold caches: a batch's weights alone fill the 2 MB second-level cache.
 | Products by panels of 64 or 32 columns, which are not packed | -5% with AVX-512 kernels, +4% without | Only with them |
 | Match a request against the last one of its route | -3.7% | Yes |
 | Format the metrics without prometheus_client | -4% at one scrape a second, as in runs of up to 50 boxes; nothing at 1,000 | Yes |
-| No softmax if only labels are requested | -1.7% | Yes |
+| No softmax if only labels are requested | -1.7%; but 256 rows with 8,192 classes took 284 ms in place of 16 | Up to 4,096 logits a batch |
 | The agent samples a small frame, and not the server | -0.2 to -1.8% | Yes |
 | Replay the metered device, with fewer wake-ups | -1.5% | Yes |
 | Send a lone reply without the queue | -0.6 to -1.2% | Yes |

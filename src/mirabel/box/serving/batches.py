@@ -17,6 +17,7 @@ from mirabel.learning.model.model import HEAD_BIAS, HEAD_WEIGHT, Model, Prepared
 logger = logging.getLogger(__name__)
 
 NOT_FINITE = -1
+_LOOP_LOGIT_COUNT_MAX = 4096  # `_find_classes` takes about 50 ns each, which calibration omits
 _NO_PROBABILITIES = np.empty((0, 0), np.float32)
 
 
@@ -47,7 +48,7 @@ class BatchResult(msgspec.Struct, frozen=True, gc=False):
 
     provenance: tuple[int, int, str, bool]  # version, variant, precision and whether it is adapted
     inputs: Array  # by row
-    probabilities: FloatArray  # by pair; empty if no request needs them
+    probabilities: FloatArray  # by pair; may be empty if no request needs them
     labels: list[int]  # by pair; `NOT_FINITE` for an output that is not finite
 
 
@@ -71,7 +72,7 @@ def compute_batch(loaded: LoadedModel, requests: Sequence[Inference]) -> BatchRe
     inputs = np.frombuffer(content, model.input_dtype).reshape(-1, *model.spec.input_shape)
     tasks, rows, needs_probabilities = _list_pairs(requests)
     try:
-        if needs_probabilities:
+        if needs_probabilities or len(inputs) * model.head_slices[-1].stop > _LOOP_LOGIT_COUNT_MAX:
             task_indices = np.array(tasks)
             row_indices = None if len(rows) == len(inputs) else np.array(rows)
             probabilities = prepared.predict(inputs, task_indices, row_indices)
