@@ -12,7 +12,7 @@ With 90 boxes, 4,200 requests/s were on time and 0.45% were late; 0.2.0 had 5,00
 
 A prototype had replayed the device in a second core, which chose each batch's start with hindsight and lacked the refusal
 budget. We kept one core and gave it two times instead: that of the device, which advances with the receive timestamps, and that
-of the process, in which stalls are measured. The replay is causal, so the simulator's results do not depend on when the server wakes.
+of the process, in which stalls are measured. The replay is causal, so the simulator's results do not depend on how often the server wakes.
 A model whose arithmetic takes over a quarter of its metered time is not replayed, since that time would come after the batch's end.
 
 | By itself | Before | Replay |
@@ -63,9 +63,55 @@ A rule without memory oscillates, because an admission costs its CPU time 90 ms 
 was meant to give normal threads their 5%; the kernel's stalls continued. What gains is shedding the quiet boxes first. That is unfair
 to them, but it happens only on a host that is too small, and it loses the fewest answers.
 
-The signal is the run-queue part of a timer's lateness, so a stop or a hypervisor's stall sheds nothing. The limit falls with the square
-root of the number of cores. With 520 boxes on eight EPYC vCPUs, 1.4, 2 and 3 ms before that division gave 31,000-39,000, 42,000-43,000 and 47,000
+The signal is the run-queue part of a timer's lateness, so a stop or a hypervisor's stall sheds nothing. At first the limit fell with the
+square root of the number of cores. With 520 boxes on eight EPYC vCPUs, 1.4, 2 and 3 ms before that division gave 31,000-39,000, 42,000-43,000 and 47,000
 answers/s, with 0.29, 0.03 and 0.17% late, mostly at the surge's start.
 
 Those runs had a bug: recording a stall consumed the reading of the run-queue time, so waits over 24 ms counted as none. A mutation that
 survived its test, and a run with a hog, showed it. The fix took that run from 5,810 late requests to 195, and 120 boxes from 0.12% to none.
+
+On 32 vCPUs the square root gave 0.32 ms, and with three cores reserved for the coordinators, 1,000 boxes refused 13% of a surge. With 0.71 ms and no
+reserved core they refused 1%, but 0.8% were late at 153,000/s, and a round with 15 s of grace counted 668 updates of 1,000. Other work disturbed
+those three runs. We chose values between them, the cube root and two cores, so what the reserved cores gain by themselves is not known.
+On eight vCPUs, one reserved core made no clear difference.
+
+## Against 0.2.0
+
+`surge_and_flood.toml` with 1,000 boxes on 32 vCPUs, in this order:
+
+| Release | Late | Of these, in a stall of a core | Refused | Server µs per request | Withheld | Updates counted | Commit delay |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| This | 0 | | 0.12% | 174 | 5.5% | 1,000 | 9.8 s |
+| 0.2.0 | 3,502 | 3,289 | 8.7% | 220 | 6.8% | 727 | 6.0 s |
+| This | 17 | 17 | 10% | 161 | 14% | 1,000 | 17.2 s |
+| 0.2.0 | 2,908 | 2,876 | 16% | 198 | 14% | 947 | 3.8 s |
+| This | 0 | | 0.47% | 171 | 7.8% | 1,000 | 11.1 s |
+| 0.2.0 | 0 | | 0.31% | 218 | 5.8% | 1,000 | 3.6 s |
+
+A stall counts if it is on any core, and it may be the kernel's limit on real-time threads, which the load itself causes. At 153,000/s, one run of
+0.2.0 answered 68,000/s with 0.24% late, and still refused a quarter in the 10 s after that load. This release then refused 0.15%.
+
+- **The aim of 30% less server time is missed: it is 19-22% less**, nearly all of it by [the cheaper request](cheaper-request.md). The forward pass is still
+  a third of a server, and the scheduler and its loop are a fifth, with no function above 5%. Removing calls from the core's hottest function gained 0.3%.
+- An agent takes 14-24 µs per request before the flood, against 8-18, and the flood's commit is later. We did not find out why.
+- **The aim of fewer lines is missed.** `scheduling/` and `box/serving/` have 4,979, against 4,905. `scheduling/` has 60 lines of constants, against 72.
+- Under a CPU shortage, 13 of 16 cases have none late and 80% of the possible answers. The other three, with rows of 20 ms, answer 14, 6 and 0 a second;
+  0.1.0 answered 9, 5 and 0 on another machine. One of their nine runs had a late request.
+
+## Why requests are late under faults
+
+| Chaos runs, four at a time on 8 vCPUs | With late requests | In a stall of a core | By the generator's lag | Others |
+| --- | --- | --- | --- | --- |
+| Metered, `--damage`, seeds 7100-7147 | 8 of 48 | 203 | 28 | 0 |
+| Metered, seeds 600-623 | 0 of 24 | | | |
+| Native, seeds 500-539 | 4 of 40 | 0 | 0 | 256 |
+
+- **The host** explains every late request on the metered device. Its stalls also come as bursts of 3-7 ms on all cores at once. Freeing
+  3 GB in an idle guest was followed by such stalls from 1-2 s later, so they may be the hypervisor reclaiming memory.
+- **A model's load.** Three of the native runs were late just before a swap, by up to 36 ms. We infer that the loader, at niceness 10 among seven boxes on a core,
+  was preempted while it held the GIL. It now has that niceness only on a busy device; those seeds were not run again. On the metered device it had the opposite fault: a real-time thread ignores
+  its niceness. That may explain the four `slowdown` replies of [the independent check](independent-promise-check.md).
+- **Short timeouts** were five of that check's twelve unexplained replies. A timeout of 35 ms had a margin of 4.7 ms, and now has 9.7. After these two changes for
+  the metered device, four of its stages (`scales-int8`, `1` and `int8` twice) had one unexplained reply: 72.1 ms against a timeout of 66.1, with a client's stall of 6 ms.
+- **Seed 531 is not fixed**: 166-237 late refusals, against 82 in one earlier run. Three boxes that share a core with four more, and are stopped half of the time, resume
+  with about 4,000 connections in their listen queues. A new connection cannot be accepted before those, so the first 0.1-0.2 s of requests are late.
