@@ -214,3 +214,8 @@ has 34.9 / 31.5, 34.1 / 29.8 and 35.9 / 28.8 with shares of 0.9, 0.93 and 0.96, 
 
 The ablation, FedAvg with our optimiser, has 18.4 / 19.2 on the perceptron's `stadium_exit` with a server
 rate of 1.05 and 2 or 8 epochs, and 19.5 / 20.2 with 1.4 and 2. Like `dpp`, it has one setting for all models.
+
+One difference in serving remains. A box spends its refusal allowance while it has an alarm or serves a
+variant, so a baseline's box stops earlier. Spending it for good took `lazy-fedavg` on `storm` from 16.3,
+27.8 and 22.3 to 16.2, 26.8 and 21.6 (seeds 1 to 3). The baselines' excess on `storm` may therefore be
+about 0.6 point too high.
