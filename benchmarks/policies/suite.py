@@ -63,6 +63,7 @@ class Workload(NamedTuple):
     model: str = "perceptron"
     box_count: int = 20
     setting: str | None = None  # an override of `dpp` whose effect is reported
+    has_ablation: bool = False
 
     def create_scenario(
         self, seed: int = 1, dataset: Path | None = None, box_count: int | None = None
@@ -86,7 +87,7 @@ class Workload(NamedTuple):
         load = "surge" if scenario.select_events(Surge) else "no surge"
         if scenario.compute.budget_units_per_s < USUAL_BUDGET:
             load = "tight budget"
-        if self.scenario == "stadium_exit" or self.box_count >= 60:
+        if self.has_ablation:
             policies.append(WHITENED_FEDAVG_POLICY)
         return ["oracle", *TUNED_BASELINES[self.model, load], COMPARED_POLICY, *policies]
 
@@ -102,14 +103,18 @@ _TWO_MODELS = ("convnet", "perceptron")
 WORKLOADS = (
     Workload("stadium_exit", 2.5, box_count=200),
     Workload("long_drift", 2.0),
-    *(Workload(name, 2.5, model, 30) for name in _MAIN_SCENARIOS for model in list(MODELS)[1:]),
-    Workload("storm", 2.5, box_count=60),
-    Workload("two_drifts", 2.5, box_count=60, setting="variants.enabled=false"),
+    *(
+        Workload(name, 2.5, model, 30, has_ablation=name == "stadium_exit")
+        for name in _MAIN_SCENARIOS
+        for model in list(MODELS)[1:]
+    ),
+    Workload("storm", 2.5, box_count=60, has_ablation=True),
+    Workload("two_drifts", 2.5, box_count=60, setting="variants.enabled=false", has_ablation=True),
     Workload("uneven_labels", 2.0, setting="training.use_task_weights=false"),
     *(Workload(name, 2.0) for name in _LIFECYCLE_SCENARIOS),
     *(Workload(name, None, "convnet") for name in _LIFECYCLE_SCENARIOS),
     *(Workload(name, 2.0) for name in ("two_tilts", "two_surges", "scarce_labels")),
-    Workload("budget_420", 1.7),
+    Workload("budget_420", 1.7, has_ablation=True),
     Workload("budget_315", 1.0),
     Workload("budget_280", 1.0),
     Workload("budget_245", 1.0, setting="serving.reserve_training=true"),
