@@ -90,6 +90,7 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 
 - [Making the learning measure sound](measure.md)
 - [Tuning the oracle and the baselines](baseline-tuning.md)
+- [The comparison of policies for 0.3.0](policy-evaluation.md)
 - [What each part of `dpp` gains by itself](learning-ablation.md)
 - [The main job against the ordinary stack](photograph-benchmark.md)
 

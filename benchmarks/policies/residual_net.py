@@ -1,7 +1,7 @@
-"""A second PyTorch architecture, kept out of the tuning of `dpp`: `residual_net:create_backbone`.
+"""A second PyTorch architecture: `residual_net:create_backbone`.
 
 It differs from examples/fashion_mnist/convnet.py in its normalisation, activation, residual
-connection, pooling and layers without a bias. journal/measure.md has the one exception.
+connection, pooling and layers without a bias.
 """
 
 from torch import Tensor, nn

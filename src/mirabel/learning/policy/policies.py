@@ -74,7 +74,7 @@ _FEDAVG: dict[str, Any] = {
 }
 
 # The baselines are tuned for the reference model. journal/baseline-tuning.md has the search, and
-# benchmarks/policies/suite.py the settings for two other models.
+# benchmarks/policies/suite.py the settings for three other models.
 _SERVE_FIRST = {
     "serving.batching": "greedy",
     "training.learning_rate": 0.08,
