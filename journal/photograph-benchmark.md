@@ -96,3 +96,80 @@ machines, and 34.6% in INT8.
 The first 19 s cost 1 to 2 points, and 10 s of them are the labels' delay. The rest is the error of the
 adapted model, 6 points above central training. About 4 of those are the capacity of scales
 ([scales.md](scales.md)), and training all weights would cost megabytes a round.
+
+## The first series, before low-rank kernels
+
+Each run had a shared AMD EPYC virtual machine with eight cores: one for each surging box, and two for
+the quiet boxes, three coordinators and the load. With six cores busy, the runtime alone served 148 to 248
+frames/s in float32, and 542 to 888 in INT8. Each drift ran with seeds 11 to 13. The systems of one seed
+and drift ran in turn on one machine, except for our JPEG and overload runs.
+
+Bad answers over the first six minutes, in per cent of all eight boxes' answers. A range covers three runs.
+
+| System | snow | infrared | interference |
+| --- | --- | --- | --- |
+| **Mirabel** | **30.9-32.1** | **35.4-35.9** | **27.5-27.9** |
+| Ordinary stack, float32; the better of a queue of 4 and of 8 | 56.4-59.9 | 62.4-70.3 | 56.9-58.8 |
+| Its ratio to ours, in the worst pair | 1.82 | 1.76 | 2.04 |
+| Ordinary stack, INT8 | 31.5-33.1 | 38.2-38.8 | 31.6-32.3 |
+| Our lead in points, in the worst pair | 0.5 | 2.6 | 3.7 |
+| Mirabel without early commits, one run | 33.2 | 40.2 | 32.5 |
+| Release 0.2.0, one run | 64.0 | 83.7 | 81.3 |
+| With 320x180 JPEG, one run: Mirabel; ordinary stack in INT8 | 32.2; 32.8 | 35.5; 37.0 | 28.5; 32.5 |
+
+Most of the gain over float32 is INT8, which serves the whole surge. Against INT8 the gain is time: our
+first model for the drift is served after 19 to 21 s, and FedAvg's after 61. By four minutes FedAvg is
+up to 1.7 points ahead on the drifted boxes, but its single model raises the quiet boxes' error to 18 to 21%.
+Ours stays at 13 to 15%.
+
+Wrong answers of the drifted boxes four minutes in, as the mean of the tasks. Undrifted, it is 14.5 to 14.7%.
+
+| Model | snow | infrared | interference |
+| --- | --- | --- | --- |
+| Version 1 | 46.7-51.2 | 70.6-71.9 | 68.0-71.6 |
+| **Mirabel** | 28.7-30.1 | 32.2-33.0 | 24.5-24.8 |
+| Central training of all weights on the same labels | 22.6-23.0 | 25.7-26.6 | 18.8-19.9 |
+| Mirabel at 1,400 frames/s, over twice its capacity; one run | 35.7 | 37.5 | 30.6 |
+
+| Goal | Result | |
+| --- | --- | --- |
+| Half the bad answers of the float32 stack | A ratio of 1.94 on average and 1.76 at worst; 2 or more in three pairs of nine | missed |
+| Ahead of the INT8 stack | In all nine pairs, by 0.5 to 4.9 points | met |
+| Under 2% refused, with tensors and with JPEG | At most 0.11% | met |
+| None late or lost, swaps included | None in eight runs of twelve; 5 to 72 of about 560,000 requests in the others | missed |
+| At twice the capacity, half of the drift's error is recovered in four minutes | 34, 60 and 70%. 45 to 59% were refused, and up to 950 of 2.3 million were late or lost | met for two drifts of three |
+| Within 4 points of central training | 6.1 on average, and 7.1 at worst | missed |
+| The count within 3 points of its undrifted 15.6% | 28 to 38%; central training reaches 22 to 32% | missed |
+| At most 150 kB a box every two minutes | 66 to 70 kB, from the first commit on; release 0.2.0 moved 2,300 to 4,000 | met |
+
+[Performance](../docs/performance.md#frames-in-a-surge) has one box's peak rate. With night, which was tuned on,
+and one run each:
+
+| Case | Result |
+| --- | --- |
+| The boxes boot into the drift | 27.3% wrong at four minutes, against 27.0% if they meet it later |
+| The drift ends, and traffic returns to 20 frames/s | Every box is on the stable model within 4 s. The next two minutes are 15.3% wrong, against 14.5% for version 1 |
+| It returns | Every box is on its variant within 5 s |
+
+## The second series
+
+It ran at 2417c4e on new seeds, and docs/photographs.md has its figures. The nine ratios to the float32
+stack were 1.96, 1.94 and 1.96 (snow), 1.97, 1.91 and 1.79 (infrared), and 2.23, 2.15 and 2.14
+(interference). Their mean is 2.00, and only three reach the goal of 2. The float32 stack ran only with
+its queue of 8, where the first series took the better of two queues, which was 4 in one case of nine.
+The central reference, the run without early commits and release 0.2.0 were not repeated.
+
+Three machines also ran cce624e, which lacks the [low-rank kernels](scales.md#low-rank-changes-to-the-first-kernels)
+and the later changes to serving and variants. One run each, seed 21:
+
+| | snow | infrared | interference |
+| --- | --- | --- | --- |
+| Bad answers, before and after | 33.5, 30.5 | 34.1, 33.8 | 27.4, 26.9 |
+| Error at four minutes | 30.2, 27.7 | 31.0, 30.6 | 24.0, 22.9 |
+| kB every two minutes | 73, 89 | 65, 89 | 65, 88 |
+
+The older snow run committed first at 29 s and not 20, so its 3 points overstate the gain. About half a
+point is real, against the one point measured offline.
+
+Missed on real boxes: the 2 points after a drift ends (2.6), and the 10 s for a return, on three boxes of six. Also missed: the limit of 3 points in a
+round for a drifted box's other cameras (4.0 in the simulator). The simulated ordinary day has no hard task on photographs.

@@ -133,7 +133,7 @@ def measure_ablation(comparison: Comparison) -> Row:
 def measure_recovery(comparison: Comparison) -> Row:
     name, drifts, dpp = comparison.workload.scenario, comparison.drifts, comparison.rows["dpp"]
     row: Row = {}
-    if name in SECOND_COMMIT_GAPS_MAX:
+    if name in SECOND_COMMIT_GAPS_MAX and comparison.workload.ratio_min is not None:
         rows = (comparison.rows[COMPARED_POLICY], comparison.select_best("oracle"))
         gaps = np.subtract(*map(comparison.compute_commit_errors, rows))
         row["c1 over `oracle`"] = f"{gaps[0]:.2f}"
