@@ -59,6 +59,7 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 - [A register of receipts](receipt-register.md)
 - [The upload data path](upload-data-path.md)
 - [6,000 boxes on slow links, and what a replica does when it is overloaded](slow-uplinks.md)
+- [Worker processes for TLS and transfers](worker-processes.md)
 - [Summing updates as they arrive](running-sums.md)
 - [No input may stop the rounds](commands-and-closes.md)
 - [Variants in the head, and 90 days of manifests](versions-and-history.md)
