@@ -32,7 +32,7 @@ strength gains little here. It stays because a model that was trained on a real 
 otherwise count it twice, and answer a rare class even more rarely.
 
 ## Result
-`benchmarks/training/adaptation.py`: `stadium_exit`, 40 boxes, seeds 101 to 103, off to on, in percent.
+Before early commits, on `stadium_exit`, 40 boxes, seeds 101 to 103, off to on, in percent.
 
 | Class mix of a box | Data | Bad answers | Drifted, before the first commit | After it | Undrifted boxes |
 | --- | --- | --- | --- | --- | --- |
