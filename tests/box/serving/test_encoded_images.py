@@ -116,6 +116,7 @@ def test_file_whose_decoding_cannot_fit_in_the_deadline_is_refused_undecoded(ser
     assert "refused: deadline" in server.send_request(request).document["error"]
 
 
+ADOBE_JPEG = encode_image("JPEG", keep_rgb=True)
 TEXT_CHUNK = encode_chunk(b"zTXt", b"key\0\0" + zlib.compress(bytes(1_000_000)))
 
 
@@ -138,6 +139,7 @@ def decode_file(file, shape=SHAPE):
         pytest.param(JPEG[:20] + encode_segment(0xED, bytes(9000)) + JPEG[20:], JPEG, id="APP13"),
         pytest.param(JPEG[:20] + encode_segment(0xE0, bytes(9000)) + JPEG[20:], JPEG, id="APP0"),
         pytest.param(JPEG[:20] + b"\0\xff\xff" + JPEG[20:], JPEG, id="padding"),
+        pytest.param(ADOBE_JPEG, ADOBE_JPEG, id="colour transform"),
     ],
 )
 def test_decoder_gets_no_metadata(monkeypatch, file, expected):
@@ -173,6 +175,33 @@ def test_orientation_in_the_text_of_a_png_is_applied(method_name, is_compressed)
         getattr(text := PngImagePlugin.PngInfo(), method_name)(keyword, value, zip=is_compressed)
         file = encode_image("PNG", pnginfo=text)
         assert decode_file(file) == decode_image(file, SHAPE).tobytes() != decode_file(PNG)
+
+
+def test_orientation_may_be_a_long_integer_in_the_first_of_two_exif_segments():
+    exif = b"Exif\0\0MM\0*" + struct.pack(">IHHHIII", 8, 1, 0x0112, 4, 1, 6, 0)
+    file = JPEG[:2] + encode_segment(0xE1, exif) + encode_segment(0xE1, b"Exif\0\0more") + JPEG[2:]
+    assert decode_file(file) == decode_image(file, SHAPE).tobytes() != decode_file(JPEG)
+
+
+@pytest.mark.parametrize(
+    ("cheap_file", "costly_file"),
+    [
+        pytest.param(JPEG, JPEG.replace(b"\xff\xc0", b"\xff\xc2"), id="progressive"),
+        pytest.param(JPEG + bytes(2), JPEG + b"\xff\xda", id="scans"),
+        pytest.param(PNG + bytes(12), PNG[:-12] + encode_chunk(b"IDAT", b"") * 2, id="chunks"),
+    ],
+)
+def test_predicted_decoding_depends_on_the_structure_of_a_file(cheap_file, costly_file):
+    cheap, costly = EncodedImages(SHAPE), EncodedImages(SHAPE)
+    cheap.add_file(cheap_file)
+    costly.add_file(costly_file)
+    assert len(costly_file) == len(cheap_file)
+    assert costly.decode_s > cheap.decode_s
+
+
+def test_pixel_count_is_checked_before_admission():
+    with pytest.raises(InputError, match="8000x5000 pixels"):
+        EncodedImages(SHAPE).add_file(declare_png_size(8000, 5000))
 
 
 def test_orientation_in_xmp_is_found_after_a_segment_of_the_camera_vendor():

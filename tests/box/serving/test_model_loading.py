@@ -7,8 +7,11 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from mirabel.box.serving.models import ModelLoader
+from mirabel.box.serving.models import ModelLoader, _copy_base
+from mirabel.box.storage.models import get_base_path
+from mirabel.common.files import compute_digest
 from mirabel.learning.model.backbone import PreparedBackbone
+from mirabel.learning.model.model import InvalidModelError
 from mirabel.learning.model.spec import ModelSpec
 from mirabel.learning.reference import Perceptron
 from tests.support.serving import SPEC, create_images, encode_inference, run_server_process
@@ -63,6 +66,14 @@ def test_box_keeps_its_version_if_the_runtime_raises(tmp_path):
         reply = server.send_request(encode_inference(create_images(1)))
         assert reply.document["model_version"] == str(FAST_VERSION)
         server.serve_model(FAILING_VERSION + 1)
+
+
+def test_damaged_base_is_refused_and_deleted_so_that_the_agent_replaces_it(tmp_path):
+    path = get_base_path(tmp_path, digest := compute_digest(b"weights"))
+    path.write_bytes(b"damaged")
+    with pytest.raises(InvalidModelError, match="corrupt"):
+        _copy_base(tmp_path, digest)
+    assert not path.exists()
 
 
 @pytest.mark.parametrize(("utilization", "niceness"), [(0.1, 1), (0.5, 10)])

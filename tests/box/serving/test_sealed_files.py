@@ -5,7 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from mirabel.box.memory_files import create_memory_file
+from mirabel.box.memory_files import F_ADD_SEALS, F_SEAL_WRITE, create_memory_file
 from mirabel.box.serving import sealed_files
 from mirabel.box.serving.sealed_files import map_sealed_copy
 
@@ -51,6 +51,20 @@ def test_link_to_other_content_or_to_a_writable_copy_is_ignored(path):
         buffer, _ = map_sealed_copy(path)
         os.pwrite(writable.fileno(), b"damaged", 0)
         assert buffer[:] == b"weights"
+
+
+def test_link_to_a_copy_that_can_shrink_is_replaced(path):
+    inodes = list_mapped_inodes()
+    map_sealed_copy(path)
+    (link,) = path.parent.glob(f"mirabel-model-{os.geteuid()}-*")
+    with os.fdopen(create_memory_file("mirabel-model"), "wb", 0) as file:
+        file.write(b"weights")
+        fcntl.fcntl(file, F_ADD_SEALS, F_SEAL_WRITE)
+        link.unlink()
+        link.symlink_to(f"/proc/self/fd/{file.fileno()}")
+        _buffers = [map_sealed_copy(path) for _ in range(2)]
+        (inode,) = list_mapped_inodes() - inodes
+        assert int(inode) != os.fstat(file.fileno()).st_ino
 
 
 def test_stale_link_to_another_kind_of_descriptor_is_not_opened(path, monkeypatch):

@@ -71,6 +71,14 @@ def test_labels_alone_are_those_that_come_with_probabilities(server, client, is_
         np.testing.assert_array_equal(result.as_numpy(name), expected.as_numpy(name))
 
 
+def test_metrics_declare_their_types_and_have_cumulative_buckets(server, client):
+    infer_images(client, "doors")
+    assert server.read_metrics()["latency_seconds_bucket", "+Inf"] == 1
+    text = server.send_request(encode_request("/metrics")).body.decode()
+    for declaration in ("batches_total counter", "backlog_rows gauge", "latency_seconds histogram"):
+        assert f"# TYPE mirabel_box_{declaration}\n" in text
+
+
 def test_outputs_select_the_tasks_that_are_answered_and_can_be_labelled(server, client):
     result = infer_images(client, "_all", IMAGES[:1], ["hazards.label"], request_id="a")
     assert [output["name"] for output in result.get_response()["outputs"]] == ["hazards.label"]
