@@ -53,7 +53,7 @@ async def run_faults(options: argparse.Namespace, stage: str, schedule: FaultSch
     draw, names = random.Random(f"{options.seed} {stage}"), list(schedule.list_steps())
     if not (STAGES[stage].has_every_fault or options.every_fault or options.only):
         names = draw.sample(names, SAMPLED_STEP_COUNT)
-    names = [name for name in (*names, *schedule.list_model_steps()) if options.only in name]
+    names = [name for name in (*names, *schedule.list_common_steps()) if options.only in name]
     names *= options.repeats
     draw.shuffle(names)
     return await schedule.run_steps(names)

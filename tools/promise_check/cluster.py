@@ -22,8 +22,10 @@ from tools.promise_check.history import Command, Fault, History
 
 ROUND_PERIOD_S = 3.0
 RECOVERY_TIMEOUT_S = 45.0
+WORKER_COUNT = int(os.environ.get("MIRABEL_WORKER_COUNT") or 0)  # of each replica
 _CHUNK_BYTES = 256 << 10
 _EXECUTABLE = Path(sys.executable).with_name("mirabel")
+_WORKER_MODULE = "mirabel.coordinator.transport.worker"
 
 
 class RecoveryError(Exception):
@@ -50,6 +52,17 @@ def has_exited(pid: int) -> bool:
         return psutil.Process(pid).status() == psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return True
+
+
+def get_process_role(pid: int) -> str | None:
+    """Return "etcd" or "worker" for such a child of a replica."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        process = psutil.Process(pid)
+        if process.name() == "etcd":
+            return "etcd"
+        if _WORKER_MODULE in process.cmdline():
+            return "worker"
+    return None
 
 
 def copy_extents(source: str, target: str) -> None:
@@ -96,6 +109,20 @@ class Cluster:
     def list_node_ids(self, prefix: str = "") -> list[str]:
         self.get_node("coordinator-0")
         return [node_id for node_id in self._nodes if node_id.startswith(prefix)]
+
+    def list_pids(self, replica_id: str, *roles: str) -> list[int]:
+        """Return the processes with `roles`: "main", "etcd" or "worker". With none, return all."""
+        return [
+            pid
+            for index, pid in enumerate(self.get_node(replica_id)["pids"])
+            if not roles or (get_process_role(pid) if index else "main") in roles
+        ]
+
+    async def wait_for_workers(self, replica_id: str) -> None:
+        await wait_until(
+            lambda: len(self.list_pids(replica_id, "worker")) == WORKER_COUNT,
+            f"cluster.json lists {WORKER_COUNT} workers of {replica_id}",
+        )
 
     def list_files(self, node_id: str, pattern: str) -> list[Path]:
         """Return the matches in the node's `data_dir` and its second record. "floor" is a box's."""
@@ -152,6 +179,12 @@ class Cluster:
         self.history.faults.append(fault := Fault(node_id, kind, time.monotonic()))
         return fault
 
+    def kill_process(self, node_id: str, kind: str, pid: int) -> None:
+        """Kill a process that its node restarts."""
+        fault = self.begin_fault(node_id, kind)
+        send_signal([pid], signal.SIGKILL)
+        fault.end_s = time.monotonic()
+
     async def pause_processes(
         self, node_id: str, kind: str, pids: list[int], until: asyncio.Future | float
     ) -> None:
@@ -170,7 +203,7 @@ class Cluster:
         if kind == "terminate":
             send_signal(pids[:1], signal.SIGTERM)
         else:
-            send_signal(pids, signal.SIGKILL)
+            send_signal(pids[:1] if kind == "kill_main" else pids, signal.SIGKILL)
         await wait_until(lambda: all(map(has_exited, pids)), f"{node_id} exits")
         return fault
 

@@ -3,7 +3,6 @@
 import asyncio
 import itertools
 import random
-import signal
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -14,10 +13,11 @@ import safetensors.numpy
 from tools.promise_check import model
 from tools.promise_check.cluster import (
     ROUND_PERIOD_S,
+    WORKER_COUNT,
     Cluster,
     RecoveryError,
+    has_exited,
     replace_directory,
-    send_signal,
     wait_until,
 )
 from tools.promise_check.damage import BOX_FILES, REPLICA_FILES, damage_files
@@ -31,6 +31,7 @@ ISOLATION_SLOT_S = 1.0
 CANARY_BOX_ID = "box-0001"
 _CANARY_TAG = "group=canary"
 _DISKS = ("kept", "empty", "old")
+_API_ROLES = ("main", "worker")  # every process of a replica but its etcd member
 
 
 class FaultSchedule:
@@ -48,7 +49,7 @@ class FaultSchedule:
         steps = {
             "kill the leader": partial(self._restart_replicas, 1, "kept"),
             "terminate the leader": partial(self._restart_replicas, 1, "kept", "terminate"),
-            "pause the leader": partial(self._pause_replicas, 1, slice(None)),
+            "pause the leader": partial(self._pause_replicas, 1),
             "kill every replica, and boot a box": self._restart_every_replica,
             "freeze, kill the leader, resume": self._freeze_and_resume,
             "roll back while the leader is killed": self._roll_back,
@@ -60,9 +61,9 @@ class FaultSchedule:
                 "wipe a minority": partial(self._restart_replicas, count, "empty"),
                 "give a minority old disks": partial(self._restart_replicas, count, "old"),
                 "wipe every replica in turn": self._wipe_in_turn,
-                "pause a majority": partial(self._pause_replicas, count + 1, slice(None)),
-                "pause the leader but not its etcd": partial(self._pause_replicas, 1, slice(1)),
-                "pause the leader's etcd": partial(self._pause_replicas, 1, slice(1, None)),
+                "pause a majority": partial(self._pause_replicas, count + 1),
+                "pause the leader but not its etcd": partial(self._pause_replicas, 1, *_API_ROLES),
+                "pause the leader's etcd": partial(self._pause_replicas, 1, "etcd"),
                 "wipe a minority after a pause": self._wipe_after_pause,
                 "send commands to a paused replica": self._send_commands_to_paused_replica,
             }
@@ -71,23 +72,33 @@ class FaultSchedule:
                 steps[f"damage {kind}, cut off"] = partial(self._damage_and_cut_off, pattern)
         return steps
 
-    def list_model_steps(self) -> dict:
-        """Return the operator's procedures, which every stage runs."""
-        return {
+    def list_common_steps(self) -> dict:
+        """Return what every stage runs: the operator's procedures, and the faults of workers."""
+        steps = {
             "publish while the leader is killed": self._publish,
             "publish a canary, promote, roll back": self._publish_canary,
             "back up, lose every replica, restore": self._restore_backup,
         }
+        if WORKER_COUNT:
+            steps |= {
+                "kill a worker": self._kill_worker,
+                "pause a worker": self._pause_worker,
+                "pause a worker until it is replaced": partial(self._pause_worker, resumes=False),
+                "pause the workers' parent": partial(self._pause_replicas, 1, "main"),
+                "kill the workers' parent": partial(self._restart_replicas, 1, "kept", "kill_main"),
+            }
+        return steps
 
     async def run_steps(self, names: list[str]) -> None:
         await self._prepare_snapshots()
-        steps = self.list_steps() | self.list_model_steps()
+        steps = self.list_steps() | self.list_common_steps()
         await self._cluster.run_command("tag", CANARY_BOX_ID, _CANARY_TAG)
         async with asyncio.TaskGroup() as group:
             stopped = asyncio.Event()
             group.create_task(self._inject_box_faults(stopped))
             group.create_task(self._inject_trainer_faults(stopped))
             for name in names:
+                await asyncio.gather(*map(self._cluster.wait_for_workers, self._replica_ids))
                 self._cluster.history.steps.append((time.monotonic(), name))
                 await steps[name]()
                 await self._wait_for_commit()
@@ -155,15 +166,31 @@ class FaultSchedule:
         disks = dict.fromkeys(self._choose_replicas(count), disk)
         await self._restart_nodes(disks, self._random.choice((0, 0, 2)), kind)
 
-    async def _pause_replicas(self, count: int, processes: slice) -> None:
+    async def _pause_replicas(self, count: int, *roles: str) -> None:
         await self._wait_for_round_end()
         cluster = self._cluster
         await asyncio.gather(
             *(
-                cluster.pause_processes(item, "pause", cluster.get_node(item)["pids"][processes], 4)
+                cluster.pause_processes(item, "pause", cluster.list_pids(item, *roles), 4)
                 for item in self._choose_replicas(count)
             )
         )
+
+    async def _choose_worker(self) -> tuple[str, int]:
+        """Return a replica and the pid of one of its workers, during a round's last uploads."""
+        await self._wait_for_round_end(lead_s=0.15)
+        node_id = self._random.choice([self._client.leader_id, *self._replica_ids])
+        return node_id, self._random.choice(self._cluster.list_pids(node_id, "worker"))
+
+    async def _kill_worker(self) -> None:
+        node_id, pid = await self._choose_worker()
+        self._cluster.kill_process(node_id, "kill_worker", pid)
+
+    async def _pause_worker(self, resumes: bool = True) -> None:
+        node_id, pid = await self._choose_worker()
+        wait_for_exit = partial(wait_until, partial(has_exited, pid), "a hung worker is killed")
+        until = 4 if resumes else asyncio.create_task(wait_for_exit())
+        await self._cluster.pause_processes(node_id, "pause_worker", [pid], until)
 
     async def _wipe_in_turn(self) -> None:
         for node_id in self._replica_ids:
@@ -332,7 +359,7 @@ class FaultSchedule:
             await asyncio.gather(
                 *(
                     cluster.pause_processes(
-                        item, "pause", cluster.get_node(item)["pids"][:1], started
+                        item, "pause", cluster.list_pids(item, *_API_ROLES), started
                     )
                     for item in peer_ids
                 )
@@ -357,7 +384,7 @@ class FaultSchedule:
             version = client.version
             await wait_until(lambda: client.version > version + 1, "a majority commits rounds")
 
-        pids = cluster.get_node(node_id)["pids"][:1]
+        pids = cluster.list_pids(node_id, *_API_ROLES)
         await cluster.pause_processes(node_id, "pause", pids, asyncio.create_task(send_commands()))
         await self._wait_for_commit()
 
@@ -377,9 +404,7 @@ class FaultSchedule:
                         box["id"], f"pause_{kind}", [box[f"{kind}_pid"]], 2.0
                     )
                 elif pid := box[f"{kind}_pid"]:
-                    fault = cluster.begin_fault(box["id"], f"kill_{kind}")
-                    send_signal([pid], signal.SIGKILL)
-                    fault.end_s = time.monotonic()
+                    cluster.kill_process(box["id"], f"kill_{kind}", pid)
 
     async def _inject_trainer_faults(self, stopped: asyncio.Event) -> None:
         cluster = self._cluster

@@ -58,7 +58,7 @@ class Stall(Struct):
 
 class Fault(Struct):
     node_id: str
-    kind: str  # "kill", "terminate", "pause", or "pause_" or "kill_" and "agent" or "trainer"
+    kind: str  # "kill", "terminate", "pause", or "pause_" or "kill_" and the role of one process
     start_s: float
     end_s: float = NEVER_S  # the node runs and listens again
     disk: str = "kept"
