@@ -19,7 +19,7 @@ from tools.promise_check.mutations import MUTATIONS
 from tools.promise_check.recorder import Stage, record_run
 
 _TORCH = ("--model", TORCH_FACTORY, "--precision")
-_SCALES = ("--policy", "dpp,training.parameters=scales")
+_SCALES = ("training.parameters=scales",)
 STAGES = {
     "1": Stage(1),
     "3": Stage(has_every_fault=True),
@@ -28,8 +28,8 @@ STAGES = {
     "no-record": Stage(has_second_record=False, has_every_fault=True),
     "torch": Stage(options=(*_TORCH, "fp32")),
     "int8": Stage(options=(*_TORCH, "int8")),
-    "scales": Stage(options=(*_TORCH, "fp32", *_SCALES), has_second_record=False),
-    "scales-int8": Stage(options=(*_TORCH, "int8", *_SCALES)),
+    "scales": Stage(options=(*_TORCH, "fp32"), overrides=_SCALES, has_second_record=False),
+    "scales-int8": Stage(options=(*_TORCH, "int8"), overrides=_SCALES),
     "control": Stage(1),
 }
 # A stage without every fault gets this many, drawn from the seed.

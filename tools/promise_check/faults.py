@@ -73,11 +73,12 @@ class FaultSchedule:
         return steps
 
     def list_common_steps(self) -> dict:
-        """Return what every stage runs: the operator's procedures, and the faults of workers."""
+        """Return what every stage runs: the operator's procedures, a split, and the faults of workers."""
         steps = {
             "publish while the leader is killed": self._publish,
             "publish a canary, promote, roll back": self._publish_canary,
             "back up, lose every replica, restore": self._restore_backup,
+            "split a variant while the leader is killed": self._split_variant,
         }
         if WORKER_COUNT:
             steps |= {
@@ -255,6 +256,14 @@ class FaultSchedule:
         await asyncio.gather(
             self._cluster.run_command("rollback", version), self._restart_replicas(1, "kept")
         )
+
+    async def _split_variant(self) -> None:
+        client = self._client
+        client.is_splitting = True
+        await wait_until(lambda: client.large_variant, "the uploaders found a variant")
+        await asyncio.sleep(0.3)  # for each uploader to see the new round
+        client.is_splitting = False
+        await self._restart_replicas(1, "kept")
 
     def _write_model_file(self, drops_int8: bool = False) -> str:
         """Write version 1 with other biases in its heads, as a centrally trained model."""

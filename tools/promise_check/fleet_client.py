@@ -22,6 +22,7 @@ _HTTP_ERRORS = (aiohttp.ClientError, TimeoutError)
 # A replica spools a 2 MB update that is incomplete after 0.12 s. `was_spooled` confirms that.
 _BODY_PAUSE_S = 0.7
 _CERTAIN_DRIFT_SCORE = 20
+_SPLIT_CONTRIBUTOR_COUNT_MIN = 6
 
 
 class FleetClient:
@@ -40,6 +41,8 @@ class FleetClient:
         self.round = self.version = self.exported_version = 0
         self.round_end_s = 0.0
         self.all_ready_at_s = 0.0
+        self.is_splitting = False  # every uploader founds `large_variant`, or trains it
+        self.large_variant = 0  # one with enough contributors to split, or 0
 
     async def enroll_uploader(self, box_id: str) -> None:
         command = await self._cluster.run_command("enroll", box_id)
@@ -137,13 +140,18 @@ class FleetClient:
         while True:
             round_number, base_version = self.round, self.version
             lead_s = draw.choice((draw.uniform(0, ROUND_PERIOD_S), draw.gauss(0.05, 0.15)))
-            await asyncio.sleep(min(ROUND_PERIOD_S, self.round_end_s - lead_s - time.monotonic()))
             shared = random.Random(f"{self._seed} {round_number}")
             rank = shared.sample(model.UPLOADER_IDS, len(model.UPLOADER_IDS)).index(box_id)
             score = _CERTAIN_DRIFT_SCORE * (rank < shared.choices(range(4), (12, 1, 1, 1))[0])
+            variant = 0
+            if self.is_splitting:
+                variant, rank, lead_s = self.large_variant, 0, ROUND_PERIOD_S
+                score = 0 if variant else _CERTAIN_DRIFT_SCORE
+            await asyncio.sleep(min(ROUND_PERIOD_S, self.round_end_s - lead_s - time.monotonic()))
             payload = model.encode_marker_update(
-                template, box_id, round_number, base_version, draw.randint(6, 12), score
+                template, box_id, round_number, base_version, draw.randint(6, 12), score, variant
             )
+            self._history.trained_variants[blake3.blake3(payload).hexdigest()] = variant
             if score:
                 self._history.drift_claims.add((round_number, box_id))
             if rank < shared.choices((1, 2, len(model.UPLOADER_IDS)), (1, 1, 12))[0]:
@@ -251,6 +259,11 @@ class FleetClient:
             self.round, self.version = view.round, view.version
             self.round_end_s = now_s + fleet["remaining_s"]
             self.leader_id = status["leader_id"] or self.leader_id
+            counts = {
+                v.get("contributor_count", 0): v["variant"] for v in pointer.get("variants", ())
+            }
+            count = max(counts, default=0)
+            self.large_variant = counts[count] if count >= _SPLIT_CONTRIBUTOR_COUNT_MIN else 0
         return True
 
     async def _get_json(self, url: str) -> dict | list | None:

@@ -142,6 +142,7 @@ class History(Struct):
     downloads: list[Download] = []
     published: dict[str, str] = {}  # the content digest of each file that was given to `publish`
     drift_claims: set[tuple[int, str]] = set()  # the round and the box of each such update
+    trained_variants: dict[str, int] = {}  # by the digest of each of the check's updates
     stores: dict[str, Store] = {}
 
     def get_manifests(self) -> dict[int, Manifest]:

@@ -135,8 +135,10 @@ class BoxClient:
         row_count = draw.randint(2, 8) if draw.random() < 0.05 else 1
         phase = int((time.monotonic() - self._start_s) / _DRIFT_PHASE_S) % len(_DRIFTED_BOX_IDS)
         first_row = model.TRAFFIC_ROW_COUNT * (self._box_id in _DRIFTED_BOX_IDS[phase])
+        # A box reuses its parse of a binary request's JSON, unless that has an escape sequence.
+        number = next(self._numbers)
         request = Inference(
-            id=f'{self._box_id} "é" {next(self._numbers)}',
+            id=f"{self._box_id} é {number}" if number % 5 else f'{self._box_id} "é" {number}',
             box_id=self._box_id,
             task=draw.choices(model.TASKS, (6, 3, 1))[0],
             rows=draw.sample(range(first_row, first_row + model.TRAFFIC_ROW_COUNT), row_count),

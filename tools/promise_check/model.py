@@ -14,6 +14,7 @@ TORCH_FACTORY = "tools.promise_check.convnet:create_backbone"
 INT8_TENSOR = "int8.ranges"
 UPLOADER_IDS = tuple(f"uploader-{index}" for index in range(8))
 _MARKER_ROUND_COUNT = 48  # times the uploaders, this is the width of the first layer
+_FIRST_LAYER_NAMES = {"layers.0.weight", "1.weight"}  # of the perceptron and the PyTorch model
 _BUFFER_SUFFIXES = ("running_mean", "running_var", "batches_tracked", INT8_TENSOR, "base.digest")
 
 Weights = dict[str, np.ndarray]
@@ -95,14 +96,20 @@ def encode_marker_update(
     base_version: int,
     wrong_count: int,
     drift_score: int = 0,
+    variant: int = 0,
 ) -> bytes:
-    """Return a full-size update whose only nonzero value identifies `box_id` and the round."""
+    """Return a full-size update whose only nonzero marker identifies `box_id` and the round.
+
+    An update of a variant also moves the first layer, in one direction for each half of the boxes.
+    """
     names = [name for name in sorted(template) if not name.endswith(_BUFFER_SUFFIXES)]
     delta = {name: np.zeros_like(template[name]) for name in names}
     get_markers(delta)[get_marker_column(box_id, round_number)] = 1
+    for name in delta.keys() & _FIRST_LAYER_NAMES if variant else ():
+        delta[name].flat[-1 - UPLOADER_IDS.index(box_id) % 2] = 0.5
     count = len(TASKS)
     record = [[40] * count, [wrong_count] * count, [1 / count] * count, round_number, base_version]
-    record += [0, [drift_score] * count] if drift_score else []
+    record += [variant, [drift_score] * count] if drift_score or variant else []
     header = msgspec.msgpack.encode([record, False])
     prefix = struct.pack("<4sI", b"MRU1", len(header)) + header
     return b"".join([prefix, bytes(-len(prefix) % 64), *(item.data for item in delta.values())])

@@ -22,11 +22,14 @@ from tools.promise_check.history import History, Stall, Traffic
 from tools.promise_check.stores import read_stores
 
 Schedule = Callable[[FaultSchedule], Awaitable[None]]
+# Early commits are on in a deployment, but not for a whole model with the check's short period.
+_POLICY = "dpp,early_commits.enabled=true"
 
 
 class Stage(NamedTuple):
     replica_count: int = 3
     options: tuple[str, ...] = ()  # of `mirabel up`
+    overrides: tuple[str, ...] = ()  # of `_POLICY`
     has_second_record: bool = True
     has_every_fault: bool = False
 
@@ -43,7 +46,8 @@ async def record_run(
         await cluster.start(
             *("--boxes", 4, "--coordinators", replica_count, "--round-period", ROUND_PERIOD_S),
             *("--dataset", dataset_file, "--validation", validation_file, "--device", device),
-            *("--training-steps", 500, *stage.options),
+            *("--training-steps", 500, "--policy", ",".join((_POLICY, *stage.overrides))),
+            *stage.options,
         )
         if not stage.has_second_record:
             await cluster.remove_second_records()

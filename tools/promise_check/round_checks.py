@@ -134,16 +134,26 @@ def list_valid_rejections(history: History, manifest: Manifest, base: Export | N
     """Return the boxes that a committed round rejected for a reason that applies to them."""
     box_ids = []
     is_stable_unchanged = base is not None and base.digest == manifest["model_digest"]
+    uploads = (item for item in history.uploads if item.round == manifest["round"])
+    variants = {item.box_id: history.trained_variants[item.digest] for item in uploads}
+    counted_variants = {item["variant"] for item in manifest["updates"]}
+    created = {
+        v["variant"] for v in manifest["variants"] if v["created_version"] == manifest["version"]
+    }
     for item in manifest["rejected"]:
         box_id, reason = item["box_id"], item["reason"]
         peers = [other["box_id"] for other in manifest["rejected"] if other["reason"] == reason]
+        variant = variants.get(box_id, 0)
+        is_unchanged = variant not in counted_variants if variant else is_stable_unchanged
         if reason == "too_few_contributors":
-            own_count = len(set(peers) & set(model.UPLOADER_IDS))
-            is_valid = is_stable_unchanged and own_count < PUBLIC_CONTRIBUTOR_COUNT_MIN
+            own_count = sum(variants.get(peer) == variant for peer in peers)
+            is_valid = is_unchanged and own_count < PUBLIC_CONTRIBUTOR_COUNT_MIN
+        elif reason == "variant_evicted":
+            is_valid = variant in created
         elif (manifest["round"], box_id) in history.drift_claims:
             is_valid = reason in {"no_free_variant", *_STEP_REJECTION_REASONS}
         else:
-            is_valid = is_stable_unchanged and reason in _STEP_REJECTION_REASONS
+            is_valid = is_unchanged and reason in _STEP_REJECTION_REASONS
         box_ids += [box_id] * is_valid
     return box_ids
 
@@ -202,6 +212,12 @@ def check_manifests(history: History, exports: dict[int, Export], result: Result
             result.add_violation("P4 invalid_weights", f"round {number}: {task_weights}")
     own_count = sum(box_id in model.UPLOADER_IDS for box_id, _ in counted)
     result.figures["updates"] = f"{len(counted)} counted, {own_count} of them the check's own"
+    moved_count = sum(
+        history.trained_variants.get(item["digest"], 0) not in (0, item["variant"])
+        for manifest in history.get_manifests().values()
+        for item in manifest["updates"]
+    )
+    result.figures["splits"] = f"{moved_count} of the check's updates left their variant"
 
 
 def check_freezes(history: History, exports: dict[int, Export], result: Result) -> None:
