@@ -10,8 +10,8 @@ from mirabel.learning.model.model import load_model
 from tools.promise_check import model as checker_model
 from tools.promise_check.cluster import copy_extents
 from tools.promise_check.evidence import Export
-from tools.promise_check.history import Inference
-from tools.promise_check.serving_checks import matches_export
+from tools.promise_check.history import Inference, Stall
+from tools.promise_check.serving_checks import matches_export, measure_stalls
 
 
 def test_the_check_imports_nothing_from_the_product():
@@ -41,6 +41,12 @@ def test_an_answer_must_state_the_precision_of_its_model():
     assert not matches_export(answer, export)
     answer.precision = "int8"
     assert matches_export(answer, export)
+
+
+def test_simultaneous_stalls_of_several_cores_count_once():
+    request = Inference("", "box", "task", [0], True, sent_s=10, received_s=20, status=200)
+    stalls = [Stall("core", 17, 19, 1), *[Stall("core", 9, 13, 4)] * 8, Stall("client", 11, 14, 2)]
+    assert measure_stalls(request, stalls) == {"core": 4, "client": 2}
 
 
 def test_a_sparse_file_is_copied_exactly(tmp_path):

@@ -69,13 +69,20 @@ def is_exempt(request: Inference, outages: list[Fault]) -> bool:
 
 
 def measure_stalls(request: Inference, stalls: list[Stall]) -> Counter[str]:
-    """Return the time lost to each source. A slow client cannot make the box send a 504."""
+    """Return the time lost to each source. A slow client cannot make the box send a 504.
+
+    Simultaneous stalls of several cores count once.
+    """
     sources = ["core", request.box_id] + ["client"] * (request.status != 504)
     totals: Counter[str] = Counter()
-    for stall in stalls:
-        overlap_s = min(stall.end_s, request.received_s) - max(stall.start_s, request.sent_s)
+    counted_until_s: dict[str, float] = {}
+    stalls = [s for s in stalls if s.end_s > request.sent_s and s.start_s < request.received_s]
+    for stall in sorted(stalls, key=lambda item: item.start_s):
+        start_s = max(stall.start_s, counted_until_s.get(stall.source, request.sent_s))
+        overlap_s = min(stall.end_s, request.received_s, start_s + stall.duration_s) - start_s
         if overlap_s > 0 and stall.source.partition(":")[0] in sources:
-            totals[stall.source] += min(overlap_s, stall.duration_s)
+            totals[stall.source] += overlap_s
+            counted_until_s[stall.source] = start_s + overlap_s
     return totals
 
 
