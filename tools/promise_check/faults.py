@@ -73,7 +73,7 @@ class FaultSchedule:
         return steps
 
     def list_common_steps(self) -> dict:
-        """Return what every stage runs: the operator's procedures, a split, and the faults of workers."""
+        """Return what every stage runs: the operator's procedures, a split and worker faults."""
         steps = {
             "publish while the leader is killed": self._publish,
             "publish a canary, promote, roll back": self._publish_canary,
@@ -260,7 +260,7 @@ class FaultSchedule:
     async def _split_variant(self) -> None:
         client = self._client
         client.is_splitting = True
-        await wait_until(lambda: client.large_variant, "the uploaders found a variant")
+        await wait_until(client.find_large_variant, "the uploaders found a variant")
         await asyncio.sleep(0.3)  # for each uploader to see the new round
         client.is_splitting = False
         await self._restart_replicas(1, "kept")

@@ -6,6 +6,7 @@ import itertools
 import json
 import random
 import time
+from collections import Counter
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -41,8 +42,14 @@ class FleetClient:
         self.round = self.version = self.exported_version = 0
         self.round_end_s = 0.0
         self.all_ready_at_s = 0.0
-        self.is_splitting = False  # every uploader founds `large_variant`, or trains it
-        self.large_variant = 0  # one with enough contributors to split, or 0
+        self.is_splitting = False  # every uploader founds a large variant, or trains it
+
+    def find_large_variant(self) -> int:
+        """Return a variant that had enough updates to split in the last round, or 0."""
+        views = self._history.manifest_views[-len(self._urls) :]
+        manifest = max((view.manifests[-1] for view in views), key=lambda item: item["round"])
+        counts = Counter(item["variant"] for item in manifest["updates"])
+        return max((v for v in counts if counts[v] >= _SPLIT_CONTRIBUTOR_COUNT_MIN), default=0)
 
     async def enroll_uploader(self, box_id: str) -> None:
         command = await self._cluster.run_command("enroll", box_id)
@@ -145,7 +152,8 @@ class FleetClient:
             score = _CERTAIN_DRIFT_SCORE * (rank < shared.choices(range(4), (12, 1, 1, 1))[0])
             variant = 0
             if self.is_splitting:
-                variant, rank, lead_s = self.large_variant, 0, ROUND_PERIOD_S
+                await self.poll_manifests(round_number - 2)
+                variant, rank, lead_s = self.find_large_variant(), 0, ROUND_PERIOD_S
                 score = 0 if variant else _CERTAIN_DRIFT_SCORE
             await asyncio.sleep(min(ROUND_PERIOD_S, self.round_end_s - lead_s - time.monotonic()))
             payload = model.encode_marker_update(
@@ -259,11 +267,6 @@ class FleetClient:
             self.round, self.version = view.round, view.version
             self.round_end_s = now_s + fleet["remaining_s"]
             self.leader_id = status["leader_id"] or self.leader_id
-            counts = {
-                v.get("contributor_count", 0): v["variant"] for v in pointer.get("variants", ())
-            }
-            count = max(counts, default=0)
-            self.large_variant = counts[count] if count >= _SPLIT_CONTRIBUTOR_COUNT_MIN else 0
         return True
 
     async def _get_json(self, url: str) -> dict | list | None:
