@@ -314,6 +314,13 @@ def test_a_variant_keeps_a_task_unless_its_boxes_show_a_drift_there(tasks, is_re
     assert result.table.variants[0].error_rates == (0.4, 0.18, 0.02)
 
 
+@pytest.mark.parametrize("score", [0, 1])
+def test_boxes_that_report_no_tasks_as_in_0_2_0_keep_those_of_their_variant(score):
+    payloads = create_updates("left", 5, 1, score) | create_updates("right", 3, 1, score)
+    result = close_round(CLOSER, create_base({"task_indices": (2,)}), payloads)
+    assert [item.task_indices for item in result.table.variants] == [(2,), (2,)]
+
+
 def test_a_variant_is_for_the_tasks_on_which_many_of_its_founders_alarm():
     payloads = create_updates("rain", 6, score=20)
     for box_id, scores in (("rain0", (20, 20, 20)), ("rain1", (0, 20, 7)), ("rain2", (0, 20, 7))):

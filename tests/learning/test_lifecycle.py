@@ -22,9 +22,9 @@ def create_sketch(drift):
     return encode_sketch(np.random.default_rng(drift).standard_normal(SKETCH_BYTES))
 
 
-def create_summary(variant, drift):
-    record = TrainingRecord((50,), (20,), (1.0,), 50, 1, variant, (20 * bool(drift),))
-    return UpdateSummary(record, 1.0, create_sketch(drift) if drift else b"")
+def create_summary(variant, drift, score):
+    record = TrainingRecord((50,), (20,), (1.0,), 50, 1, variant, (score,))
+    return UpdateSummary(record, 1.0, create_sketch(drift) if score or variant else b"")
 
 
 class Lifecycle(RuleBasedStateMachine):
@@ -39,7 +39,8 @@ class Lifecycle(RuleBasedStateMachine):
             strategies.tuples(
                 strategies.integers(1, 4),  # its size
                 strategies.integers(0, VARIANT_COUNT_MAX),  # the variant that it trained
-                strategies.integers(0, 9),  # the drift that it alarms on, or 0
+                strategies.integers(0, 9),  # its drift
+                strategies.sampled_from([20, 20, 8, 0]),  # its score
             ),
             max_size=9,
         ),
@@ -78,6 +79,15 @@ class Lifecycle(RuleBasedStateMachine):
             for number in (STABLE, *(item.variant for item in offered)):
                 for contributor_ids in self.steps[number]:
                     assert len(contributor_ids) not in (1, 2) or box_id in contributor_ids
+
+    @rule(
+        variant=strategies.integers(1, VARIANT_COUNT_MAX),
+        sizes=strategies.lists(strategies.integers(1, 5), min_size=2, max_size=6),
+        zero_ids=strategies.sets(strategies.sampled_from(BOX_IDS), max_size=3),
+    )
+    def split_variant_without_an_alarm(self, variant, sizes, zero_ids):
+        groups = [(size, variant, drift, 0) for drift, size in enumerate(sizes)]
+        self.close_round(groups, zero_ids, refused=())
 
     @rule()
     def publish_canary(self):

@@ -87,7 +87,8 @@ def route_updates(
                 entry = _create_entry(number, version, contributor_ids)
             else:
                 entry = _update_entry(variants[number], version, contributor_ids, records)
-            entry = _add_drifted_tasks(entry, records)
+            parent_tasks = () if group.parent == STABLE else variants[group.parent].task_indices
+            entry = _add_drifted_tasks(entry, records, parent_tasks)
         is_public = entry is None or entry.private_box_ids is None
         is_small = 0 < len(contributor_ids) < PUBLIC_CONTRIBUTOR_COUNT_MIN
         if is_public and is_small and not updates.shares_small_steps:
@@ -172,10 +173,14 @@ def _update_entry(
     return replace(entry, error_rates=tuple(rates.round(3).tolist()), assigned_box_ids=frozenset())
 
 
-def _add_drifted_tasks(entry: Variant, records: Sequence[TrainingRecord]) -> Variant:
+def _add_drifted_tasks(
+    entry: Variant, records: Sequence[TrainingRecord], parent_tasks: tuple[int, ...]
+) -> Variant:
     """Add each task that has over a quarter of the evidence of the most drifted one."""
     tasks = range(len(records[0].example_counts))
     scores = np.sum([record.drift_scores or [0] * len(tasks) for record in records], 0, float)
-    scores += [CERTAIN_SCORE * sum(i in r.variant_task_indices for r in records) for i in tasks]
+    # A box or a replica that runs 0.2.0 omits `variant_task_indices`.
+    needed_tasks = [record.variant_task_indices or parent_tasks for record in records]
+    scores += [CERTAIN_SCORE * sum(task in item for item in needed_tasks) for task in tasks]
     drifted = {*entry.task_indices, *np.flatnonzero(4 * scores > scores.max()).tolist()}
     return replace(entry, task_indices=tuple(sorted(drifted)))
