@@ -152,6 +152,16 @@ def test_inputs_halfway_to_a_variant_s_conditions_change_nothing():
     assert box.run(30, [], (DAY + NIGHT) / 2 - 3) == 0
 
 
+def test_a_false_alarm_does_not_move_a_clean_camera_to_the_variant():
+    box = Box(create_offer(1), start_variant=1, tasks=(0, 1))
+    box.run(20, {0: [0.7, 0.1], 1: [0.0, 0.0]})
+    while box.selector.alarms.detectors[1].score < 10:
+        box.add_label(1, True, 5)
+    box.run(30, {0: [0.7, 0.1], 1: [0.0, 0.0]})
+    assert box.selector.stable_task_indices == (1,)
+    assert {trial.task_indices for trial in box.trials} == {(0,)}
+
+
 def test_new_conditions_that_are_nearest_to_a_variant_s_do_not_move_a_camera_back_and_forth():
     box = meet_night()
     box.tasks = ()
@@ -244,6 +254,20 @@ def test_a_box_with_no_compute_for_a_trial_moves_to_the_largest_variant():
     assert box.run(30, [0.7, 0.2, 0.2], has_compute=False) == 2
     assert box.run(60, [0.1, 0.2, 0.9], has_compute=False) == 2
     assert box.take_reasons() == ["untested"]
+
+
+def test_an_uncertain_alarm_waits_for_its_trial():
+    box = Box(create_offer(1))
+    box.wait_for_trial([1.0])
+    box.tasks = ()
+    assert box.run(30, [], has_compute=False) == 0
+
+
+def test_a_trial_ends_when_the_box_is_tagged_for_a_canary_of_the_same_version():
+    box = Box(create_offer(1))
+    box.wait_for_trial([1.0])
+    box.selector.start_model(ModelPointer(box.offer.version, ""), 0, box.now_s)
+    assert (box.run(10, [1.0], has_compute=False), box.selector.trial) == (0, None)
 
 
 def test_an_uncertain_alarm_moves_no_box_although_a_variant_would_win_on_its_rows():

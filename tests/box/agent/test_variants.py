@@ -5,6 +5,7 @@ import logging
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from mirabel.box.agent import model_planner
 from mirabel.learning.model.spec import TaskSpec
@@ -150,6 +151,15 @@ async def test_canary_with_a_new_task_is_binding_and_its_promotion_costs_no_down
     assert count_downloads(fleet) == (0, 1)
     fleet.add_version(fleet.pointers[0].digest)  # a rollback
     await box.wait_for_version(4)
+
+
+async def test_a_box_leaves_its_canary_when_its_tag_is_removed(box, fleet):
+    digest = fleet.add_file(fleet.model.serialize(fleet.model.initialize_weights(2)))
+    canary = VariantPointer(1, 2, digest, canary=True)
+    pointer = fleet.add_version(fleet.pointers[0].digest, variants=(canary,), assigned_variant=1)
+    await box.wait_for_version(2, variant=1)
+    fleet.pointers[-1] = replace(pointer, variants=(), assigned_variant=None)
+    await box.wait_for_version(2, variant=0)
 
 
 async def test_file_that_drops_a_task_is_never_announced(box, fleet, caplog):

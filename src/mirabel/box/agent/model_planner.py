@@ -54,7 +54,8 @@ class ModelPlanner:
         """Let the selector act on the installed model. To it, a canary is no variant at all."""
         pointer, installed = self.pointer, self.installed
         if pointer and installed and pointer.version == installed.version:
-            if self.is_on_canary:
+            # The pointer omits the installed canary once the box's tag is removed.
+            if self.is_on_canary or installed.variant not in pointer.models:
                 self.selector.start_model(ModelPointer(pointer.version, ""), STABLE, now_s)
             else:
                 self.selector.start_model(pointer, installed.variant, now_s)

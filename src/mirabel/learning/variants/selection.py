@@ -16,7 +16,7 @@ from mirabel.learning.model.examples import Examples
 from mirabel.learning.variants.alarms import TaskAlarms
 from mirabel.learning.variants.signatures import ALL_TASKS_CAMERA, SignatureMemory
 from mirabel.learning.variants.trials import TRIAL_ROW_COUNT, Trial, TrialResult
-from mirabel.scheduling.detection import ALARM_SCORE, SUSPECTED_SCORE
+from mirabel.scheduling.detection import ALARM_SCORE, CERTAIN_SCORE, SUSPECTED_SCORE
 
 _Z_SCORE_MIN = 1.7  # a model wins a trial with this paired statistic
 _JOINING_Z_SCORE_MIN = 1.0  # against the stable model, whose alarm is evidence too
@@ -107,7 +107,8 @@ class VariantSelector:
         """Record that the box serves `variant` of `pointer`. It is harmless to repeat this."""
         switch, kept = self._requested, pointer.list_kept_variants(self.version)
         is_other_model = variant != self.variant or variant not in kept
-        if pointer.version != self.version:
+        # A tag for a canary changes the models within a version.
+        if pointer.version != self.version or pointer.models.keys() != self._models.keys():
             self._requested, self.trial, self._tried_tasks = None, None, ()
             for memory in self._cameras.values():
                 memory.retain_models(kept)
@@ -152,11 +153,12 @@ class VariantSelector:
             self._onsets_s[task] = self.alarms.detectors[task].onset_s
         if self._requested is not None:
             return
-        if self.variant != STABLE and not self.task_indices.issuperset(alarmed):
-            switch = Switch(self.variant, self.task_indices.union(alarmed), "labels")
-            self._request_switch(switch, now_s)
+        # A move without a trial needs a certain alarm, since no trial may follow to undo it.
+        certain = {task for task in alarmed if self.alarms.detectors[task].score >= CERTAIN_SCORE}
+        if self.variant != STABLE and not certain <= self.task_indices:
+            self._request_switch(Switch(self.variant, self.task_indices | certain, "labels"), now_s)
         else:
-            self._plan_trial(now_s)
+            self._plan_trial(bool(certain), now_s)
 
     def record_trial(self, result: TrialResult, now_s: float) -> None:
         trial = result.trial
@@ -174,14 +176,15 @@ class VariantSelector:
             best = min(winners, key=lambda score: score.error_rate)
             self._request_variant(best.variant, trial, "labels", now_s)
 
-    def _plan_trial(self, now_s: float) -> None:
+    def _plan_trial(self, is_certain: bool, now_s: float) -> None:
         detectors, is_stable = self.alarms.detectors, self.variant == STABLE
-        tasks = tuple(task for task, item in enumerate(detectors) if item.score >= _TRIAL_SCORE_MIN)
+        served_tasks = range(len(detectors)) if is_stable else sorted(self.task_indices)
+        tasks = tuple(task for task in served_tasks if detectors[task].score >= _TRIAL_SCORE_MIN)
         is_due = now_s >= self._tried_at_s + _TRIAL_INTERVAL_S and self.trial is None
         is_due &= self._untried_label_count >= TRIAL_ROW_COUNT
         if tasks != self._tried_tasks:
             self._tried_tasks, self.trial, is_due = tasks, None, bool(tasks)
-        if self.trial and is_stable and now_s >= self._tried_at_s + _TRIAL_TIMEOUT_S:
+        if self.trial and is_stable and is_certain and now_s >= self._tried_at_s + _TRIAL_TIMEOUT_S:
             self._request_variant(self.trial.variants[0], self.trial, "untested", now_s)
         if not is_due:
             return
