@@ -21,7 +21,6 @@ only figures in one row are comparable. These seeds were also those of the tunin
 | Short updates have no say in a split | 0.00 on storm, two tilts and two drifts |
 | A trial of few rows does not choose among several winners | 0.00 on moving and six drifts |
 | A founder's suspected task gets an onset | Dusk +0.04, two cameras -0.02 |
-| Only a certain alarm moves a second camera | Dusk -0.81 ± 0.28, together with a wider list of a new variant's tasks |
 | A task joins a variant by its error over the gate's and the stable boxes' | Dusk +0.27, two cameras +0.34. Boxes now report the tasks that they need it for |
 | A drift is learned for five minutes | Not measured apart. Surging boxes stopped training after that time |
 | Trials at each doubling of an alarm's labels | Not measured apart. All trials now share one interval |
@@ -36,6 +35,7 @@ only figures in one row are comparable. These seeds were also those of the tunin
 | One standard error of margin in the detector | Dusk -1.4 ± 0.5, but 14 of 96 boxes left on the ordinary day, against 1 |
 | Dropping labels from before an alarm | Night +0.30, moving +0.38, dusk -0.15 |
 | The refit of heads | The other tasks lose 0.8 more on storm. With the residual net their worst round lost 3.7, against 2.7 |
+| Only a certain alarm moves a second camera, or a box without a trial | Dusk -0.81 ± 0.28, together with a wider list of a new variant's tasks, so we deleted it. [It is restored](#over-hours) |
 | A harmless variant answers clean cameras | Stadium -0.12 ± 0.10, so we deleted it. With the next optimiser it was +0.55 ± 0.26 (three synthetic runs), so we restored it |
 
 These gained at most 0.15 point, or less than their standard error, and stay for another reason:
@@ -77,6 +77,32 @@ but outside its range. A match now needs both.
 
 The convnet with scales changed by -0.04 on a drift that returns, and -1.0 ± 0.5 on two drifts (four runs,
 before the lower threshold for joining).
+
+## Over hours
+
+The workloads above last minutes, and hid three effects. The first two were measured on the selector alone,
+with an error rate in place of each model.
+
+**False alarms moved clean cameras.** In 2,900 labels, two hours of a quiet task, 3 of 16 clean cameras moved to their
+box's variant at a steady error of 20%, and 15 of 16 when it moved between 10% and 30%. Ten of 12 such cameras were still
+there after 30 minutes. With a certain alarm required, none moved. That costs `dusk` 0.09 ± 0.07 (six pairs, 16 boxes),
+and changed nothing on `moving_drift` and `drifts_end` (two pairs each).
+
+**A slow dawn kept a box on its variant**, and so kept its allowance of refusals. The variant's signature followed
+a dawn of an hour. If the new day differed a little from the last, it then ruled out every trial of the stable model
+(4 of 4 runs). That model is now tried every 15 minutes regardless, and 8 of 8 boxes had left 22 minutes after the dawn.
+
+**False alarms start early commits.** This is not solved. `ordinary_day` with 100 boxes and the perceptron, one
+seed, synthetic / Fashion-MNIST:
+
+| | Rounds | Commits | Bad answers | MB a box |
+| --- | --- | --- | --- | --- |
+| Early commits | 17 / 16 | 8 / 15 | 17.45 / 18.35 | 1.4 / 1.8 |
+| Without | 10 / 10 | 10 / 10 | 17.32 / 18.07 | 1.9 / 1.6 |
+| `frozen` | | | 17.51 / 18.05 | |
+
+With 300 detectors and the rule alone, an hour of the moving mix had 56 rounds, and the steady hour after it 36.
+Two steady hours had 31 and 34. So the extra rounds end with their cause.
 
 ## Not solved
 
@@ -123,7 +149,7 @@ drift by our definition, and any model may win on the rows that raised a false a
 | --- | --- | --- | --- |
 | release 0.2.0 | 1,636 | 70 | 136 |
 | after the redesign | 1,967 | 64 | 141 |
-| now | 1,635 | 56 | 108 |
+| after the deletions | 1,635 | 56 | 108 |
 
 The files are `learning/variants`, `aggregation/{closing,gate,head_refitting}.py`, `exchange/{variants,sketches}.py`
 and `scheduling/detection.py`. Branches include conditional expressions. That is a fifth fewer rules, not half.

@@ -234,6 +234,14 @@ def test_a_drift_without_a_signature_ends_after_two_ties():
     assert [box.run(40, [0.02, 0.02]) for _ in range(2)] == [1, 0]
 
 
+def test_the_stable_model_is_tried_every_15_minutes_although_the_signature_rules_it_out():
+    box = meet_night()
+    for error_rates, expected in (([0.9, 0.0], (1, 1)), ([0.0, 0.0], (0, 2))):
+        box.now_s, box.trials = box.now_s + 900, []
+        assert (box.run(70, error_rates, NIGHT), len(box.trials)) == expected
+    assert not box.selector.has_drift
+
+
 def test_a_model_that_is_a_little_worse_does_not_tie():
     box = Box(create_offer(1), start_variant=1)
     for _ in range(3):
@@ -273,7 +281,7 @@ def test_a_trial_ends_when_the_box_is_tagged_for_a_canary_of_the_same_version():
 def test_an_uncertain_alarm_moves_no_box_although_a_variant_would_win_on_its_rows():
     box = Box(create_offer(1))
     while not box.selector.alarms.list_tasks():
-        box.run(1, [1.0, 0.0])
+        assert box.run(1, [1.0, 0.0]) == 0
     box.tasks = ()
     assert (box.run(30, [1.0, 0.0]), box.trials) == (0, [])
 
@@ -347,6 +355,7 @@ def test_each_camera_follows_its_own_inputs(is_harmless):
         box.run(4, [], dict(enumerate(brightness)))
         assert (box.selector.task_indices, box.take_reasons()) == (expected, ["inputs"])
         assert set(box.selector.stable_task_indices) == {0, 1} - expected
+    assert box.selector.get_focus().onsets_s[0] < 150  # camera 0 keeps its labels
 
 
 def test_a_box_joins_a_variant_of_two_tasks_with_only_its_drifted_camera():
@@ -433,6 +442,20 @@ def test_a_variant_s_detector_expects_the_error_of_its_other_boxes():
     assert box.selector.alarms.list_tasks() == (0,)
 
 
+def test_a_box_that_errs_10_points_more_than_its_variant_s_others_raises_no_alarm():
+    box = Box(replace(create_offer(1), error_rates=(0.1,)), start_variant=1)
+    for index in range(400):
+        box.add_label(0, index % 5 == 0, 5, 1)
+    assert box.selector.alarms.list_tasks() == ()
+
+
+def test_a_trial_that_has_not_run_ends_with_its_alarm():
+    box = Box(create_offer(1))
+    box.wait_for_trial([1.0])
+    box.run(30, [0.0], has_compute=False)
+    assert box.selector.trial is None
+
+
 def test_a_drift_is_learned_from_its_alarm_until_the_box_leaves_its_variant():
     box, states = Box(), []
     for duration_s, variant, rates in (
@@ -509,6 +532,7 @@ def test_a_founder_moves_its_alarmed_tasks_too_and_no_task_that_the_version_lack
     box.run(10, [1])
     box.start_version(1, variants=(create_offer(1, task_indices=(0, 2)),))
     assert box.selector.task_indices == {0, 1}
+    assert box.selector.get_focus().variant_task_indices == (0, 1)
 
 
 def test_a_published_task_has_a_detector_once_it_is_offered():

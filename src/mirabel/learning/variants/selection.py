@@ -23,6 +23,8 @@ _JOINING_Z_SCORE_MIN = 1.0  # against the stable model, whose alarm is evidence 
 _TRIAL_SCORE_MIN = 9.0  # above an alarm's, since any model may win on the rows of a false one
 _TRIAL_TIMEOUT_S = 6.0
 _TRIAL_INTERVAL_S = 30.0
+# A variant's signature follows a slow end of its drift, so it cannot rule out a trial for good.
+_STABLE_TRIAL_INTERVAL_MAX_S = 900.0
 _STABLE_EXCESS_MAX = 0.03  # over its error before the drift, in a trial
 
 Reason = Literal["assigned", "inputs", "labels", "untested", "withdrawn"]
@@ -67,6 +69,7 @@ class VariantSelector:
     def _reset_trials(self, now_s: float) -> None:
         self._tied_variants = set[int]()  # with the served one, in the last routine trial
         self._beaten_variants = set[int]()  # those that lost any trial to it
+        self._stable_lost_at_s = now_s  # at a switch, or in a trial
         self._tried_tasks: tuple[int, ...] = ()  # whose present alarm has had a trial
         self._tried_at_s, self._untried_label_count = now_s, 0  # of drifted tasks, since then
 
@@ -171,6 +174,8 @@ class VariantSelector:
         self._beaten_variants |= {item.variant for item in scores if item.z_score <= -_Z_SCORE_MIN}
         tied = {item.variant for item in scores if item.z_score >= 0 and not self._tried_tasks}
         tied_twice, self._tied_variants = tied & self._tied_variants, tied
+        if STABLE in trial.variants and STABLE not in tied:
+            self._stable_lost_at_s = now_s
         z_score_min = _JOINING_Z_SCORE_MIN if self.variant == STABLE else _Z_SCORE_MIN
         if winners := [s for s in scores if s.z_score >= z_score_min or s.variant in tied_twice]:
             best = min(winners, key=lambda score: score.error_rate)
@@ -194,7 +199,8 @@ class VariantSelector:
         else:  # notice the end of a drift that has no signature, and join a variant of more boxes
             tasks, since_s = tuple(sorted(self.task_indices)), self._tried_at_s
             larger = self._list_other_variants(tasks, self._models[self.variant].contributor_count)
-            variants = [] if is_stable or self._list_confirmed_tasks() else [STABLE]
+            has_lost = now_s < self._stable_lost_at_s + _STABLE_TRIAL_INTERVAL_MAX_S
+            variants = [] if is_stable or (has_lost and self._list_confirmed_tasks()) else [STABLE]
             variants += [variant for variant in larger if variant not in self._beaten_variants]
         if variants:
             self.trial = Trial(self.version, tuple(variants), tasks, since_s, now_s)
