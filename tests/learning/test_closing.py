@@ -20,6 +20,7 @@ from mirabel.learning.exchange.updates import (
     replace_record,
 )
 from mirabel.learning.exchange.variants import Variant, VariantTable
+from mirabel.learning.model.spec import TaskSpec
 from mirabel.learning.policy.policies import get_policy
 from mirabel.learning.variants.clustering import cluster_sketches
 from tests.support.learning import (
@@ -321,6 +322,23 @@ def test_boxes_that_report_no_tasks_as_in_0_2_0_keep_those_of_their_variant(scor
     assert [item.task_indices for item in result.table.variants] == [(2,), (2,)]
 
 
+def test_a_variant_keeps_a_task_that_none_of_its_present_boxes_needs():
+    payloads = create_updates("rain", 3, 1)
+    payloads = {k: replace_record(item, variant_task_indices=(1,)) for k, item in payloads.items()}
+    result = close_round(CLOSER, create_base({"task_indices": (1, 2)}), payloads)
+    assert result.table.variants[0].task_indices == (1, 2)
+
+
+def test_the_stable_model_is_not_split_without_an_alarm():
+    payloads = create_updates("left", 5) | create_updates("right", 3)
+    assert close_round(CLOSER, create_base(), payloads).table.variants == ()
+
+
+def test_a_canary_s_tag_outranks_the_variant_that_the_box_founded():
+    table = create_base({"assigned_box_ids": frozenset({"box"})}, {"canary_tag": "depot=a"}).table
+    assert create_pointer(table, 9, "box", depot="a").assigned_variant == 2
+
+
 def test_a_variant_is_for_the_tasks_on_which_many_of_its_founders_alarm():
     payloads = create_updates("rain", 6, score=20)
     for box_id, scores in (("rain0", (20, 20, 20)), ("rain1", (0, 20, 7)), ("rain2", (0, 20, 7))):
@@ -388,6 +406,19 @@ def test_the_gate_s_reference_starts_again_with_new_data_and_at_a_rollback():
     assert other_gate.create_reference(zeros, best) == other_gate.create_reference(zeros, None)
     table = VariantTable(gate_reference=gate.check_accuracy(zeros, best, 0).reference)
     assert restore_table(table, table, 10).gate_reference == gate.create_reference(zeros, None)
+
+
+def test_the_gate_s_reference_starts_again_with_a_new_task_that_has_no_rows():
+    model = MODEL.replace_tasks((*MODEL.spec.tasks, TaskSpec("fourth", 2)))
+    gate = RoundCloser(model, get_policy("dpp"), create_data(300, 1)).gate
+    old = CLOSER.gate.create_reference(WEIGHTS)
+    assert len(gate.create_reference(model.initialize_weights(0), old).outcomes) == 4
+
+
+def test_the_refit_of_heads_runs_a_bounded_number_of_input_values(monkeypatch):
+    value_count = 100 * np.prod(MODEL.spec.input_shape)
+    monkeypatch.setattr("mirabel.learning.aggregation.gate._FEATURE_VALUE_COUNT_MAX", value_count)
+    assert 50 <= len(CLOSER.gate.compute_features(WEIGHTS, 0)) <= 100
 
 
 def test_a_variant_offers_an_error_rate_only_once_boxes_have_served_it():

@@ -83,7 +83,7 @@ def advance_version(base, result):
     return BaseVersion(base.version + 1, result.table, weights)
 
 
-def create_pointer(table, version, box_id):
+def create_pointer(table, version, box_id, **tags):
     """Return what the coordinators show `box_id` of a version with `table`."""
     key = BlobKey(0, "", "model")
     variants = tuple(
@@ -96,5 +96,5 @@ def create_pointer(table, version, box_id):
         for item in table.variants
     )
     return create_box_pointer(
-        StoredVersion(model=key, version=version, variants=variants), table, box_id, {}
+        StoredVersion(model=key, version=version, variants=variants), table, box_id, tags
     )
