@@ -193,3 +193,19 @@ The metered runs had these faults:
   that missed the limit of 15 s for a round.
 - The native failure is seed 531, in which throttled boxes resume from a pause in a surge. Only 0.4 s was stolen.
 - Two runs broke the rule against a collapse of throughput, for one window each.
+
+## The series before replay and worker processes
+
+| Options | Seeds | Requests | Commits | Runs with late requests | Late requests | Longest time to a decided round: median, worst |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--damage` | 7000-7199 | 6.4 million | 864 | 27 of 200 | 227 | 4.2 s, 15.1 s |
+| `--only etcd_log` | 4000-4015 | 420,000 | 116 | 1 of 16 | 1 | 4.1 s, 8.6 s |
+| `--only etcd_database` | 4016-4023 | 210,000 | 70 | 0 of 8 | 0 | 3.3 s, 4.9 s |
+| `--device native` | 500-539 | 1.1 million | 186 | 1 of 40 | 82 | 3.4 s, 9.4 s |
+
+A host that stops a vCPU for longer than a box's slack breaks P1. In the 27 runs, 0.8 to 27 s were stolen from
+each vCPU. In the native one, only 0.4 s was: throttled boxes resumed from a pause in a surge. Two runs also
+broke the rule against a collapse of throughput, for one window each.
+
+The series in docs/fault-injection.md came after both. Its hosts stole less time (a median of 1.2 s a run), so
+its fewer late requests are not all the scheduler's gain. The two `--only` rows were not repeated.
