@@ -5,8 +5,8 @@ data (W), in reading files and requests (I), in what the operator is told (O), i
 full size (N). Rows marked New were found while fixing those. [known-faults.md](known-faults.md) has the faults of 0.1.0.
 
 The last column says how the test was checked against the fault, and what is left. An empty cell means that the test
-was written with the fix. **Not fixed:** K10's etcd 3.6 and 3.7, N1, N3 and N4. **Partly fixed:** K8, S2, and V1's
-recovery. **Not reproduced:** W9's stall, the size of V3, and N1. The tests of K5, K6 and section V use new
+was written with the fix. **Not fixed:** K10's etcd 3.6 and 3.7. **Partly fixed:** K8, S2, V7, N1 to N3, and V1's
+recovery. **Not reproduced:** W9's stall and the size of V3. The tests of K5, K6 and section V use new
 interfaces, so they were checked by switching their rules off, and not against 0.2.0.
 
 | | Fault | Fix | Test | Evidence, and what is left |
@@ -19,7 +19,7 @@ interfaces, so they were checked by switching their rules off, and not against 0
 | K5 | A step of one or two boxes reached every box | Decided at every close, for the stable model too; a private variant never becomes public | [test_a_step_of_two_boxes_reaches_no_third](../tests/learning/test_closing.py), [TestLifecycle](../tests/learning/test_lifecycle.py) | Not run on 0.2.0. The fleet's size is the boxes that the replica knows of. Three contributors count as three even if one has little weight |
 | K6 | A restore expired every untrained variant | Variants no longer expire | [test_a_restore_keeps_the_variants_that_the_next_round_does_not_train](../tests/learning/test_closing.py) | Not run on 0.2.0 |
 | K7 | A signature from a restored copy of the fleet halted the original | The signature names the restore | [test_signature_from_a_restore_drill_does_not_halt_the_original_fleet](../tests/coordinator/test_witness.py) | Halts 0.2.0. Left: a signature that a 0.2.0 drill has already issued still counts, and the box keeps the drill's higher version until it is reset |
-| K8 | After `publish --force`, a rebooted 0.1.0 box refused everything, against the docs; `rollback` skipped the check | `rollback` has the check and `--force`. The refusal and the docs say what a reboot does | [test_a_rollback_to_tasks_that_an_old_box_cannot_load_needs_force](../tests/coordinator/api/test_publishing.py) | Fails on 0.2.0. Left: such a box still refuses after a reboot with no floor, since naming an older version to it could break P3. The 0.1.0 box itself was not run |
+| K8 | After `publish --force`, a rebooted 0.1.0 box refused everything, against the docs; `rollback` skipped the check | `rollback` has the check and `--force`. The refusal and the docs say what a reboot does | [test_a_rollback_to_tasks_that_an_old_box_cannot_load_needs_force](../tests/coordinator/api/test_publishing.py) | Fails on 0.2.0. Left: such a box still refuses after a reboot with no floor, since naming an older version to it could break P3. Two real 0.1.0 boxes behaved as the refusal says |
 | K9 | Every accept raised on conda-forge's Python | The listener has Linux's constant | [test_server_needs_no_constant_that_conda_forges_python_lacks](../tests/coordinator/api/test_transport.py) | Fails on 0.2.0. On conda-forge's Python 3.11, `up` hangs with 0.2.0 and is ready now |
 | K10 | etcd 3.6 and 3.7 were refused, and `install-etcd.sh` exited 0 beside them | The script installs an accepted etcd or fails, and `make` puts it first on `PATH` | [test_install_script_succeeds_only_with_an_accepted_etcd](../tests/coordinator/consensus/test_stores.py) | Fails on 0.2.0. **Left: 3.6 and 3.7 are still refused.** Neither could be installed to test: the conda-forge packages at hand end at 3.4.16, and Debian unstable at 3.5.30 |
 | W1 | A module that caches a tensor was served with the initial weights' cache | Every pass gets a fresh module | [test_every_version_is_served_and_trained_with_its_own_weights](../tests/learning/test_served_weights.py) | Seen failing on 0.2.0, also for closures and aliases. 15 timm architectures pass `benchmarks/models/architectures.py` |
@@ -73,14 +73,16 @@ interfaces, so they were checked by switching their rules off, and not against 0
 | V10 | Nothing showed an alarm | Log events, box metrics and report fields | [test_an_alarm_and_a_switch_are_logged_and_reported_with_no_trainer](../tests/box/agent/test_variants.py) | |
 | S1 | A JPEG overload fell to no answers | An image is admitted on its header, and decoded with its batch | [test_overload_of_images_keeps_the_decoder_busy_and_none_late](../tests/scheduling/test_inline_batches.py), [test_box_keeps_most_of_its_peak_and_recovers_in_time](../tests/harness/checks/test_throughput.py) | 1080p at 150, 300 and 600/s: 69, 13 and 0.5 answers/s on 0.2.0; 142, 132 and 123 now |
 | S2 | After a pause, new requests queued behind dead ones | Late connections stay out of the loop's queue, and are read at 320/s | [test_requests_that_arrive_after_a_pause_overtake_its_expired_connections](../tests/box/serving/test_lifecycle.py) | **Partly fixed.** Five throttled boxes on one core: 70-459 late and 0-1 lost, against 201-751 and 0-88 on 0.2.0. Seven saturate that core on both releases. Seed 531 itself was not rerun |
-| S3 | A crowded host recovered in 9-10 s | A stall is forgotten after 1.25 s, and timer lateness with a time constant of 0.8 s | [test_box_on_a_crowded_host_serves_in_full_two_seconds_after_the_crowding](../tests/scheduling/test_core.py), [test_box_that_is_stopped_periodically_is_on_time_after_a_second](../tests/scheduling/test_core.py) | The second test fails with the old memory of 6 s. Shown in virtual time and on one real server; the hog on 125 real boxes was not repeated |
+| S3 | A crowded host recovered in 9-10 s | A stall is forgotten after 1.25 s, and timer lateness with a time constant of 0.8 s | [test_crowded_host_sheds_quiet_boxes_first_and_recovers_within_a_second](../tests/scheduling/test_core.py), [test_box_that_is_stopped_periodically_is_on_time_after_a_second](../tests/scheduling/test_core.py) | The second test fails with the old memory of 6 s. Shown in virtual time and on one real server; the hog on 125 real boxes was not repeated |
 | S4 | 504 long before the deadline | A request that is predicted to miss runs last; it expires only if an idle device at full speed could not finish it | [test_request_is_not_given_up_on_a_prediction](../tests/scheduling/test_core.py) | Seen failing on 0.2.0 |
 | S5 | A light task had 13% refused | Only routes within 10% of the busiest one leave slack | [test_light_task_is_spared_beside_one_that_overloads_the_box](../tests/scheduling/test_core.py), [test_two_overloaded_tasks_get_similar_rates](../tests/scheduling/test_core.py) | Seen failing on 0.2.0. 0% refused; the tolerance is 15% again |
 | S6 | Each subset of `outputs` was remembered | Every request for several tasks is one route | [test_every_subset_of_the_tasks_is_one_route](../tests/scheduling/test_core.py) | Seen failing on 0.2.0 |
 | S7 | A label scanned every stored id | Sorted hashes per segment | [test_hash_index_finds_every_position](../tests/box/storage/test_frames.py) | benchmarks/box/stored_frames.py: 42 ms to 0.3 ms; opening 138 to 727 ms |
 | S8 | No way to give a box its cores | Native boxes get their own by default; `--cores-per-box` | [test_native_box_has_its_cores_to_itself](../tests/cli/test_up.py) | |
-| N1, N3 | | Left alone | | N1 did not appear in three closes by two replicas with 6,000 emulated boxes and no packet loss. N3 was not tried |
-| N2 | After every replica restarted, the round began its period again | Each replica saves the deadline by its own clock | [test_restart_keeps_the_deadline_but_leaves_time_to_upload](../tests/coordinator/test_deadline.py) | 6,000 emulated boxes: all counted, committed 36 s late (118 s before); the replicas still need 16 s to be ready while boxes reconnect |
+| N1 | Two busy replicas took each other for unreachable | A peer that the majority needs gets 6 s | [test_busy_peer.py](../tests/coordinator/test_busy_peer.py) | No close failed with 6,000 real boxes, but those of two replicas took 13.3 and 5.7 s |
+| N2 | After every replica restarted, the round began its period again | Each replica saves the deadline by its own clock | [test_restart_keeps_the_deadline_but_leaves_time_to_upload](../tests/coordinator/test_deadline.py) | 6,000 emulated boxes: all but 2 counted, 19-23 s late (118 s before). On a starved machine it was 32 s, and 17% missed the round |
+| N3 | When all boxes started at once, first downloads timed out | A queued download gets 10 s for its first chunk | [test_a_queued_download_waits_longer_for_its_first_chunk](../tests/wire/test_client.py) | No first download failed with 6,000 real boxes, but 2,068 repeated their first read of the version |
+| N4 | Most of a flood missed the round when the leader died | The grace is repeated while it brings updates, for up to 20 s | [test_round_timer.py](../tests/coordinator/test_round_timer.py) | 1,000 real boxes, three runs: all counted, 10-17 s after the round's end. 0.2.0 counted 727, 947 and 1,000 in 4-6 s |
 | New: `restart` after `restore` | In a running local cluster, the replicas restarted with their earlier configuration and began a new fleet at version 1 | `restart` reads the file again | [test_a_replica_that_is_restarted_after_a_restore_starts_from_the_backup](../tests/cli/test_maintain.py) | Found by the independent check; the test was seen failing on main before the fix, and not run on 0.2.0 |
 | New | With the second record, two replicas became ready while the only intact copy of the current model was on one that was down | A replica fetches the current version before it is ready, and waits while a silent peer may have it | [test_replicas_wait_for_the_last_copy_of_the_current_model](../tests/coordinator/test_replication.py) | Seen failing without the fix |
 | New | With labels later than the label store lasts (26 s at 250 frames/s; 10 s above 600/s), a box matched no label at all | One id in 24 is kept three times as long | [test_a_sample_of_the_labels_matches_when_they_come_later_than_the_memory_lasts](../tests/box/storage/test_recent_answers.py) | 85% of labels were unknown in a real run at twice a box's capacity. Past three times that delay it is still all of them |
