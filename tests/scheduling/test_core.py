@@ -257,6 +257,39 @@ def test_replay_gives_the_same_batches_however_late_the_server_wakes_up():
     np.testing.assert_array_equal(np.isnan(prompt.latencies_s), np.isnan(late.latencies_s))
 
 
+def test_replayed_batch_starts_after_its_newest_request_although_that_was_read_first():
+    core = create_server().core
+    for arrival_s in (0.01, 0.0):
+        assert core.submit(arrival_s, (0,), 1, arrival_s, arrival_s + DEADLINE_S, 0.02) is None
+    assert core.start_batch(0.02).start_s == 0.01
+
+
+def test_replayed_batches_in_line_do_not_overlap():
+    core = create_server(batch_rows_max=1).core
+    assert {core.submit(index, (0,), 1, 1.0, 1.0 + DEADLINE_S, 1.0) for index in range(2)} == {None}
+    core.start_batch(1.02)
+    core.finish_batch(0.01, 1.02)
+    assert core.start_batch(1.02).start_s == 1.01
+
+
+def test_stop_during_the_arithmetic_of_a_replayed_batch_widens_the_margin():
+    core = create_server().core
+    core.submit("request", (0,), 1, 0.0, DEADLINE_S, 0.0)
+    core.start_batch(0.0)
+    core.finish_batch(0.01, 0.05)
+    core.record_wake(0.05)
+    assert core.host.margin_s > 0.05
+
+
+def test_box_that_is_too_late_to_set_a_timer_sheds():
+    settings = ServingSettings(target_latency_ms=90)
+    core = ServingCore(settings, DEADLINE_S, LatencyModel(0.002, 0.001), lambda: 0.1)
+    core.host.crowded_wait_s = 0.002
+    for now_s in (0.0, 0.1, 0.2, 0.3):
+        core.record_wake(now_s)
+        assert core.check_arrival(now_s, now_s) == ("overload" if now_s > 0.1 else None)
+
+
 def test_replay_refuses_a_request_that_is_read_after_it_was_due():
     assert create_server().core.submit("request", (0,), 1, 0.0, 0.04, 0.039) == "deadline"
 

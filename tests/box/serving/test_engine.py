@@ -79,6 +79,20 @@ def test_replayed_batch_is_answered_outside_the_handler_and_before_any_sleep_or_
     assert engine.responder.send_answers.called
 
 
+def test_engine_does_not_sleep_before_it_has_answered_an_expired_request():
+    engine, _, _ = create_engine()
+    engine.core.expired.append(Mock())
+    assert engine.plan_wait(True, 0, 1.0, 1.0) == (1.0, False)
+
+
+def test_native_device_returns_to_the_input_between_two_batches():
+    engine, device, _ = create_engine()
+    now_s = time.monotonic()
+    engine.submit(Inference((0,), 40, now_s, now_s + 60, b"", False, None, None, True), now_s)
+    run_request(engine, device)
+    assert engine.pending_count == 1
+
+
 @pytest.mark.parametrize(
     ("kind", "cpu_s", "can_replay"),
     [("metered", 0.001, True), ("metered", 0.004, False), ("native", 0.0, False)],
