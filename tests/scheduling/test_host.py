@@ -46,3 +46,10 @@ def test_burst_of_stalls_is_not_taken_for_periodic_once_it_has_ended():
 def test_next_stall_is_expected_after_the_shortest_running_time():
     host = create_host([(0, 0.03), (0.1, 0.03), (0.14, 0.03), (0.24, 0.03), (0.34, 0.03)], 0.37)
     assert host.compute_margin(0.42, 0.37) == pytest.approx(0.036)
+
+
+@pytest.mark.parametrize(("lateness_s", "crowding"), [(0.004, 0.3), (0.1, 0.75)])
+def test_one_late_timer_after_an_idle_period_does_not_make_the_host_crowded(lateness_s, crowding):
+    host = HostModel(0.02, 0.15, True, lambda: 0.1)
+    host.crowded_wait_s = 0.002
+    assert host.record_lateness(lateness_s, 10.0) == pytest.approx(crowding)

@@ -19,3 +19,10 @@ def test_a_sample_of_the_labels_matches_when_they_come_later_than_the_memory_las
         kept_count += any(request.inputs for request in answers.find_requests(str(index - 2000)))
         assert answers.byte_count <= 1000 * 10_000
     assert 300 < kept_count < 500
+
+
+def test_requests_with_one_id_are_found_newest_first():
+    answers = RecentAnswers(1 << 20, 120)
+    requests = [AnsweredRequest("id", (0,), b"row", [answer], 1, 0) for answer in range(3)]
+    answers.add_requests(requests, 0.0)
+    assert answers.find_requests("id") == requests[::-1]

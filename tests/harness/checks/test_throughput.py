@@ -38,6 +38,7 @@ def test_box_keeps_most_of_its_peak_and_recovers_in_time(tmp_path, phases, fault
     ("fault", "expected"),
     [
         ({"kind": "offline", "box_indices": (1,)}, {"collapse": 1, "slow_recovery": 1}),
+        ({"kind": "offline", "time_s": 25, "end_s": 29}, {"collapse": 1, "slow_recovery": 1}),
         ({"kind": "offline"}, {}),
         ({"kind": "partition", "box_indices": (), "target": "coordinator"}, {}),
     ],
@@ -47,7 +48,7 @@ def test_restarted_box_may_refuse_only_until_it_can_reach_a_coordinator(tmp_path
     history.add_requests(np.arange(0, 5, 0.05))
     history.add_requests(np.arange(5, 30, 0.05), status=503)
     history.add_injection("crash", 4, 5)
-    history.add_injection(time_s=6, end_s=20, **fault)
+    history.add_injection(**{"time_s": 6, "end_s": 20} | fault)
     assert history.count_violations("P1") == expected
 
 
