@@ -98,6 +98,14 @@ A stall counts if it is on any core, and it may be the kernel's limit on real-ti
 - Under a CPU shortage, 13 of 16 cases have none late and 80% of the possible answers. The other three, with rows of 20 ms, answer 14, 6 and 0 a second;
   0.1.0 answered 9, 5 and 0 on another machine. One of their nine runs had a late request.
 
+## Whole scenarios on eight vCPUs
+
+**None of the [six runs](../docs/performance.md#whole-scenarios) was free of late requests.** One host withheld 29% of the time. In four other runs nearly all came in bursts
+120 s apart: at 44, 164, 284 and 404 s in one run, and at 173, 293 and 413 s in another. The phase differed between machines that had started together, and
+early commits did not move it, so we take it for a periodic task of the host. 0.2.0 was not run beside these. In two alternating pairs of 90 s on such a machine,
+before the fix above, it had fewer late requests: 153 and 53, against 366 and 218. Its margin grew in such a burst, and ours does not. These machines force OpenBLAS's AVX2
+kernels, and there a server saved only 8-15%.
+
 ## Why requests are late under faults
 
 | Chaos runs, four at a time on 8 vCPUs | With late requests | In a stall of a core | By the generator's lag | Others |
