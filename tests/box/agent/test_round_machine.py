@@ -149,6 +149,11 @@ def test_only_a_box_with_a_drift_uploads_in_a_short_round(
     assert effects == [StoreUpdate(key, b"update") if is_sent else UploadResult(6, "nothing_new")]
 
 
+def test_a_quiet_box_does_not_upload_when_its_first_round_is_shortened(machine):
+    machine.accept_directive(create_directive(12.0), 38.0)
+    assert machine.accept_checkpoint(create_checkpoint(), 39.0) == [UploadResult(5, "nothing_new")]
+
+
 @pytest.mark.parametrize(
     ("alarmed", "remaining_s", "is_urgent"),
     [((0,), 6.0, True), ((), 6.0, False), ((0,), 59.0, False)],
