@@ -66,13 +66,14 @@ class Target:
 class Fleet:
     """The fleet is frozen between measured rounds, so each starts when it is asked to."""
 
-    def __init__(self, cluster, config, connections, traffic):
+    def __init__(self, cluster, config, connections, traffic, checks_model):
         self.cluster = cluster
         self.operator = cluster.create_operator_client()
         self._model = load_model(config.fleet.model)
         self._aggregator = ModelAggregator(config)
         self._connections = connections
         self._traffic = traffic
+        self._checks_model = checks_model
 
     def start_boxes(self, window_s):
         """Have every box fetch its first model, and return the figures."""
@@ -133,6 +134,8 @@ class Fleet:
             update = counted.get(outcome.box_id)
             if outcome.refusal is None and (update is None or update.digest != outcome.digest):
                 raise ValueError(f"{outcome.box_id} has a receipt but was not counted")
+        if not self._checks_model:  # another checkout takes another step from the same updates
+            return
         model, aggregator = self._model, self._aggregator
         shared_update = self._traffic.create_shared_update(model)
         total = decode_update(model, shared_update)[1].copy()
@@ -227,7 +230,7 @@ def run_fleet(options, box_count, round_period_s, traffic, replica_count=3, has_
         connections = [stack.enter_context(_start_generator(shard, target)) for shard in shards]
         for connection in connections:
             connection.recv()
-        yield Fleet(cluster, config, connections, traffic)
+        yield Fleet(cluster, config, connections, traffic, options.checkout is None)
 
 
 @contextlib.contextmanager

@@ -3,10 +3,12 @@
     python -m benchmarks.rounds.versus_flower
 
 Flower is installed into an environment of its own. Both systems run unreported rounds first,
-because Flower's first rounds are several times slower than its later ones.
+because Flower's first rounds are several times slower than its later ones. `--checkout` adds the
+replicas of another checkout to the alternation.
 """
 
 import contextlib
+import copy
 import json
 import os
 import socket
@@ -90,11 +92,14 @@ def main():
     parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument("--flower-environment", type=Path, default=Path(".tools/flower"))
     options = parser.parse_args()
+    other, options.checkout = copy.copy(options), None
     systems = {
         "flower": measure_flower_rounds(options),
         "mirabel": measure_floods(options, options.boxes, options.rounds),
         "mirabel_tls": measure_floods(options, options.boxes, options.rounds, tls=True),
     }
+    if other.checkout:
+        systems["checkout_tls"] = measure_floods(other, options.boxes, options.rounds, tls=True)
     durations_s = {name: [] for name in systems}
     with contextlib.ExitStack() as stack:
         for rounds in systems.values():
