@@ -48,7 +48,7 @@ def create_tensors(kernels: Sequence[FloatArray]) -> Weights:
     directions = []
     for kernel in kernels:
         filters = kernel.reshape(len(kernel), -1) / np.maximum(_compute_norms(kernel), 1e-30)
-        directions.append(np.linalg.svd(filters, full_matrices=False).Vh[:RANK])
+        directions.append(np.linalg.svd(np.nan_to_num(filters), full_matrices=False).Vh[:RANK])
     return {
         COEFFICIENTS: np.zeros((sum(map(len, kernels)), RANK), np.float32),
         DIRECTIONS: _DIRECTION_NORM * np.concatenate(directions, axis=1, dtype=np.float32),

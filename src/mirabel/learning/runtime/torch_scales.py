@@ -182,8 +182,7 @@ class TorchScaledNetwork:
         self._anchor_deviation = torch.tensor(weights[ANCHOR_DEVIATION])
         self._low_rank = LowRankKernels(anchoring.kernel_names, weights)
         self._is_optimized = True
-        self._module: Any = None
-        self._kernels: dict[int, Any] = {}  # converted weights, by the `id` of the module's
+        self._kernels: dict[str, Any] = {}  # converted weights, by name
         self._normalizations: dict[int, tuple[Any, Any, float]] = {}  # by layer
 
     def run_forward(self, inputs: Array, gain: FloatArray, shift: FloatArray) -> ScaledPass:
@@ -191,21 +190,21 @@ class TorchScaledNetwork:
             try:
                 return self._run_forward(inputs, gain, shift)
             except (RuntimeError, TypeError):  # such as `view` of a channels-last tensor
-                self._is_optimized, self._module = False, None
+                self._is_optimized, self._kernels = False, {}
         return self._run_forward(inputs, gain, shift)
 
     def _run_forward(self, inputs: Array, gain: FloatArray, shift: FloatArray) -> ScaledPass:
-        if self._module is None or self._anchoring.trains_base:
-            self._module, self._kernels = self._source.create_module(self._weights), {}
-        parameters, kernels = {}, self._low_rank.compute_kernels(self._weights)
-        for name, tensor in self._module.named_parameters():
-            if name in kernels:
-                tensor.data = torch.from_numpy(kernels[name])
-                self._kernels.pop(id(tensor), None)
+        kernels = self._low_rank.compute_kernels(self._weights)
+        # A module may cache what it derives from its weights, so each pass needs a fresh one.
+        module = self._source.create_module({**self._weights, **kernels})
+        parameters, names = {}, {}
+        for name, tensor in module.named_parameters():
+            names[id(tensor)] = name
             is_trained = self._anchoring.trains_base and name not in self._source.buffer_names
             if tensor.requires_grad_(is_trained or name in kernels).requires_grad:
                 parameters[name] = tensor
-        indices = _index_layers(self._module, self._anchoring.layers)
+                self._kernels.pop(name, None)
+        indices = _index_layers(module, self._anchoring.layers)
         anchor_mean, anchor_deviation = self._anchor_mean, self._anchor_deviation
         leaves = [torch.tensor(values, requires_grad=True) for values in (gain, shift)]
         mean, deviation = anchor_mean.clone(), anchor_deviation.clone()
@@ -216,7 +215,7 @@ class TorchScaledNetwork:
         def run_call(call: _Call) -> Any:
             index = indices.get(id(call.get_argument("weight")))
             if self._is_optimized and call.function in _PRODUCTS and len(call.arguments) > 1:
-                call = self._optimize_product(call, use_bfloat16)
+                call = self._optimize_product(call, names.get(id(call.arguments[1])), use_bfloat16)
             if index is None:
                 return call.run()
             return self._scale_layer(index, call, len(inputs), *(part[index] for part in parts))
@@ -226,7 +225,7 @@ class TorchScaledNetwork:
             sdpa_kernel(SDPBackend.MATH),  # the fused kernel's backward pass is slower on a CPU
             _Interceptor(run_call),
         ):
-            features = self._source.call_module(self._module, inputs).float()
+            features = self._source.call_module(module, inputs).float()
         return ScaledPass(
             features.detach().numpy(),
             ((mean - anchor_mean) / anchor_deviation).numpy(),
@@ -241,24 +240,25 @@ class TorchScaledNetwork:
         results = torch.autograd.grad(
             features, targets, torch.from_numpy(gradient), materialize_grads=True
         )
-        gain, shift, *others = (result.detach().contiguous().numpy() for result in results)
+        gain, shift, *others = (item.detach().to_dense().contiguous().numpy() for item in results)
         gradients = dict(zip(tensors, others, strict=True))
         if self._anchoring.kernel_names:
             gradients = {COEFFICIENTS: self._low_rank.project_gradients(gradients)}
         return gain, shift, gradients
 
-    def _optimize_product(self, call: _Call, use_bfloat16: bool) -> _Call:
+    def _optimize_product(self, call: _Call, name: str | None, use_bfloat16: bool) -> _Call:
+        """`name` is that of the weight, if it is a parameter."""
         values, weight, *others = call.arguments
         # With a stride, the backward pass of a grouped convolution has no fast bfloat16 kernel.
         is_float32 = not use_bfloat16 or (
             np.max(call.get_argument("stride") or 1) > 1 and (call.get_argument("groups") or 1) > 1
         )
-        if isinstance(weight, torch.nn.Parameter):
-            if id(weight) not in self._kernels:
+        if name is not None:
+            if name not in self._kernels:
                 dtype = torch.float32 if is_float32 else torch.bfloat16
                 layout = torch.channels_last if weight.ndim == 4 else torch.contiguous_format
-                self._kernels[id(weight)] = weight.to(dtype, memory_format=layout)
-            weight = self._kernels[id(weight)]
+                self._kernels[name] = weight.to(dtype, memory_format=layout)
+            weight = self._kernels[name]
         return _Call(call.function, (values, weight, *others), call.keywords, is_float32)
 
     def _scale_layer(
