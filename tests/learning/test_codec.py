@@ -48,10 +48,18 @@ def test_two_default_rounds_fit_in_385_kb(distribution):
     assert max(measure_errors(model, vector, 2.5).values()) < 0.5
 
 
+def test_the_default_bits_keep_most_of_a_heavy_tailed_vector():
+    model, codec = load_model(REFERENCE_SPEC), get_policy("dpp").codec
+    # As in a real update, each element is the product of an input's and an output's factor.
+    factors = np.random.default_rng(0).standard_normal((2, model.parameter_count), np.float32)
+    for bits in (codec.update_bits, codec.delta_bits):
+        assert max(measure_errors(model, factors.prod(axis=0), bits).values()) < 0.6
+
+
 def test_small_tensors_keep_their_precision_at_the_fewest_bits():
     model = load_model(REFERENCE_SPEC)
     vector = np.random.default_rng(0).standard_normal(model.parameter_count, np.float32)
-    assert measure_errors(model, vector, 1.5)["heads.weight"] < 0.15
+    assert 0.05 < measure_errors(model, vector, 1.5)["heads.weight"] < 0.15
 
 
 def test_a_small_model_keeps_its_precision_at_the_fewest_bits():

@@ -36,6 +36,11 @@ def test_rounds_keep_their_period_without_an_onset(has_alarm):
     assert list_round_ends(has_alarm) == list(range(120, 1200, 120))
 
 
+def test_a_box_that_alarms_again_does_not_keep_older_alarms_in_the_window():
+    times_s = {0: (5, 40, 80), 1: (10,), 2: (100,)}
+    assert list_round_ends(lambda index, now_s: now_s in times_s.get(index, ()))[0] == 120
+
+
 def test_a_short_period_still_leaves_time_for_an_upload():
     rule = EarlyCommitRule(EarlyCommitSettings(), period_s=10)
     rule.observe_alarm("box-0", True, 0)

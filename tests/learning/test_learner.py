@@ -47,12 +47,15 @@ def test_an_update_is_deterministic_and_building_it_has_no_side_effect():
     assert first.build_update() == second.build_update() != checkpoint
 
 
-def test_the_uploaded_update_is_the_amplified_one():
+@pytest.mark.parametrize(
+    ("key", "ratio"), [("whitening.amplification", 1.4), ("extrapolation", 1.02)]
+)
+def test_the_uploaded_update_is_amplified_and_extrapolated(key, ratio):
     norms = []
-    for overrides in ({"training.whitening.amplification": 0}, {}):
+    for overrides in ({f"training.{key}": 0}, {}):
         run_steps(learner := create_learner(overrides=overrides))
         norms.append(np.linalg.norm(decode_update(MODEL, learner.build_update())[1]))
-    assert norms[1] > 1.4 * norms[0]
+    assert norms[1] > ratio * norms[0]
 
 
 def test_plain_steps_cost_the_list_price_and_whitened_steps_more():

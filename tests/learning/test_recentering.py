@@ -12,6 +12,7 @@ from mirabel.learning.runtime.torch_adapter import TorchBackbone
 from mirabel.learning.training.operations import OperationCounter
 from mirabel.learning.training.recentering import compute_recentering
 from mirabel.learning.training.restyling import Restyler
+from mirabel.learning.training.trajectory import Trajectory
 from mirabel.learning.variants.selection import TrainingFocus
 from mirabel.learning.variants.variant_learner import VariantLearner
 from mirabel.scheduling.costs import ComputeCosts
@@ -110,3 +111,12 @@ def test_an_alarm_on_the_stable_model_recenters_once_and_is_charged():
 )
 def test_nothing_is_recentered_otherwise(case):
     assert np.linalg.norm(train_after_onset(**case)[0]) < 1e-3
+
+
+def test_a_restart_discards_the_steps_from_before_the_drift():
+    trajectory = Trajectory(MODEL, WEIGHTS, extrapolation=0.5)
+    trajectory.weights["heads.bias"][:] += 1
+    trajectory.record_step()
+    trajectory.restart({})
+    assert trajectory.step_count == 0
+    assert not trajectory.compute_delta(lambda _: None).any()
