@@ -124,7 +124,7 @@ class RoundMachine:
             self._start_time_s = min(self._end_time_s, now_s)
         end_time_s = now_s + directive.remaining_s
         # After a boot or a freeze the box has not seen the start, and no round outlasts the period.
-        self._start_time_s = max(self._start_time_s, end_time_s - self._round_period_s)
+        self._start_time_s = max(self._start_time_s, min(end_time_s - self._round_period_s, now_s))
         if key == self.key and self._directive is not None:
             self._is_shortened |= end_time_s < self._end_time_s - GRACE_MAX_S
         effects = [] if key == self.key else self._start_round(key)
