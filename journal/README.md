@@ -73,6 +73,7 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 - [Believing etcd only where a majority agrees](confirmed-results.md)
 - [Replicas that answer heartbeats and cannot work](coordinator-health.md)
 - [A round's deadline after every replica restarts](deadline-after-restart.md)
+- [Closing a round on replicas that are short of CPU time](overloaded-rounds.md)
 - [The dashboard and the report](dashboard.md)
 
 ## Test tools
@@ -98,6 +99,7 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 ## Runs and reviews
 
 - [Fitting 1,000 boxes on 32 cores](full-size-runs.md)
+- [The whole fleet: 6,000 real boxes](whole-fleet.md)
 - [Faults on separate machines, and what the chaos runs found](machine-faults.md)
 - [An independent check of the promises](independent-promise-check.md)
 - [First use, and inputs that nothing was tuned to](first-use-review.md)

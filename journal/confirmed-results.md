@@ -49,6 +49,27 @@ two replicas of three on two busy vCPUs. Each cell has the two rounds of one run
 
 The last row is within the noise, so the interval stayed.
 
+Reads and writes are batched by time, so their number does not grow with the fleet. At 100 uploads a second on
+two replicas (`--boxes 1500 --round-period 45`, two runs each) a round took 50.4 and 51.6 s of CPU time, and 47.8 and
+47.8 s without confirmation. With 6,000 boxes, the store's and the peers' clients together held 6% of a profile's samples.
+
+### Round trips
+
+The real cost showed only with 60 ms and 1% loss between the replicas. A confirmed read on a follower took up
+to eleven round trips, since each of its five etcd reads asked a quorum. With 40 real boxes, five rounds each:
+
+| | Median upload, s | Commit after the round's end, s | From etcd's quorum to ready, s |
+| --- | --- | --- | --- |
+| At first | 2.6-3.4 | 4.2-5.9; 7.6 after the leader's crash | 7.3 |
+| With both changes below | 1.6-1.7, with 1,000 boxes | 2.8-3.7 | 4.7 |
+
+- A read at a given revision is local, unless the member has not applied that revision.
+- The log is recorded only if the result holds a write that the record does not cover. Before, any
+  write to any key forced it.
+
+The closer then also summed the variants at once instead of in turn, which took 0.5-0.7 s instead of 0.7-1.5.
+The receipt register's write is still confirmed, although only its read decides anything.
+
 ## Left as it is
 
 - An entry that nobody confirmed, such as a lease's, is in the log record after at most 0.5 s. If a

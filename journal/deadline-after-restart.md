@@ -23,3 +23,21 @@ each take 13 s eight at a time. In the second row the replicas' event loops were
 6,000 boxes reconnected, and the last upload arrived 21 s before the close. The first row is the price: a host
 too slow to take the remaining uploads at 100 a second commits without some of them, where a whole new period
 would have had them all. Those boxes have no receipt, so no promise is broken.
+
+## The estimate was replaced
+
+The allowance of 10 ms a box was too long on a fast host and too short on a slow one. Now the round ends no
+sooner than one report interval after the replicas are ready, and [the grace](overloaded-rounds.md) lasts
+while the backlog drains. Each row is one run of `power_cut` on 4 + 4 vCPUs, with no added delay.
+
+| Guest | Build | Counted | Commit, s late | Of which after the last receipt |
+| --- | --- | --- | --- | --- |
+| A | The estimate, one process | 6,000 | 36.9 | 21.6 |
+| A | The grace, one process | 5,998 | 22.9 | 3.4 |
+| B | The grace, 2 workers, a backlog of 48 uploads | 3,411; 2,882 | 26; 28 | |
+| B | A backlog of 512 | 4,501 | 30 | |
+| B | The backlog in bytes, and rarer probes | 4,977 | 32 | |
+| C | The same | 6,000 | 18.9 | 4.4 |
+
+On guest B the generator's four cores were full from the restart on. The price remains: a backlog that
+outlasts the grace's 20 s is left out of the round.
