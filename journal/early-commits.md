@@ -65,3 +65,7 @@ boxes, on seeds 1 to 4; synthetic / Fashion-MNIST:
 
 Ten real boxes, five of them drifted, went from 60% wrong to 40% and 30% in the two short rounds. The
 simulator had 38% and 31%.
+
+With links too slow for a short round (40 kbit/s up, 160 down), both short rounds were skipped and the
+third committed. Bad answers were 32.9% against 36.3% without early commits, on the first 600 s of
+synthetic `storm` with 14 boxes; one of four seeds was worse, by 1.6.

@@ -51,6 +51,13 @@ were run after the rule was chosen. Three commits, four seeds; synthetic / Fashi
 | A third of the image covered | 37.7 / 17.3 | 21.4 / 16.7 |
 | Negative images | 29.7 / 43.8 | 11.7 / 32.7 |
 
+The two large gains are on drifts that move the inputs' mean, as the bundled ones do. The other four
+range from a gain of 3.4 to a loss of 1.1.
+
+In the simulator, on the first 600 s of synthetic `storm` with 14 boxes and seeds 71 to 74, the perceptron
+had 19.3% bad answers. Without the restart and the re-centring it had 21.9%, and 20.0% without amplification,
+at the earlier extrapolation and stable step. Both were worse on every seed.
+
 ## Limits
 Applied twice, the change would add an offset as large as the drift's. A variant may already contain
 it, so only a box on the stable model applies it. It needs examples from before the drift.

@@ -40,6 +40,8 @@ the budget is met.
 Early commits can double the rate of rounds, so both directions now get 1.5 bits: 93 kB each for the
 perceptron. The rounding error of a real update goes from 14% of its norm to 28%, where a Gaussian
 vector's goes from 27% to 81%. The drifted error rose by 0.0 to 0.2 point, and by 0.2 with 1 bit up.
+A tensor whose elements all have a similar magnitude is rounded to zero. Local Adam in place of the whitened
+optimiser had 0.6 point more bad answers than with the old bits, on four seeds that ranged from -0.8 to 1.9.
 
 Rank 48 lost nothing in either direction, and rank 16 lost 0.4. Either would be smaller still, but
 release 0.2.0 could not read it.
