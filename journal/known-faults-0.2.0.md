@@ -72,8 +72,8 @@ interfaces, so they were checked by switching their rules off, and not against 0
 | V9 | Rounds were skipped over 4-6 rows of 500 | The shortest step is refused only if a paired test confirms the loss | [test_the_gate_refuses_a_loss_of_six_rows_in_500_only_if_it_is_no_noise](../tests/learning/test_aggregation.py) | |
 | V10 | Nothing showed an alarm | Log events, box metrics and report fields | [test_an_alarm_and_a_switch_are_logged_and_reported_with_no_trainer](../tests/box/agent/test_variants.py) | |
 | S1 | A JPEG overload fell to no answers | An image is admitted on its header, and decoded with its batch | [test_overload_of_images_keeps_the_decoder_busy_and_none_late](../tests/scheduling/test_inline_batches.py), [test_box_keeps_most_of_its_peak_and_recovers_in_time](../tests/harness/checks/test_throughput.py) | 1080p at 150, 300 and 600/s: 69, 13 and 0.5 answers/s on 0.2.0; 142, 132 and 123 now |
-| S2 | After a pause, new requests queued behind dead ones | Late connections stay out of the loop's queue, and are read at 320/s | [test_requests_that_arrive_after_a_pause_overtake_its_expired_connections](../tests/box/serving/test_lifecycle.py) | **Partly fixed.** Five throttled boxes on one core: 70-459 late and 0-1 lost, against 201-751 and 0-88 on 0.2.0. Seven saturate that core on both releases. Seed 531 itself was not rerun |
-| S3 | A crowded host recovered in 9-10 s | A stall is forgotten after 1.25 s, and timer lateness with a time constant of 0.8 s | [test_crowded_host_sheds_quiet_boxes_first_and_recovers_within_a_second](../tests/scheduling/test_core.py), [test_box_that_is_stopped_periodically_is_on_time_after_a_second](../tests/scheduling/test_core.py) | The second test fails with the old memory of 6 s. Shown in virtual time and on one real server; the hog on 125 real boxes was not repeated |
+| S2 | After a pause, new requests queued behind dead ones | Late connections stay out of the loop's queue, and are read at 320/s | [test_requests_that_arrive_after_a_pause_overtake_its_expired_connections](../tests/box/serving/test_lifecycle.py) | **Partly fixed.** Five throttled boxes on one core: 70-459 late and 0-1 lost, against 201-751 and 0-88 on 0.2.0. Seven saturate that core on both releases. Seed 531 has 166-237 late refusals (2,308 on 0.2.0, and 82 before replay), behind about 4,000 dead connections |
+| S3 | A crowded host recovered in 9-10 s | A stall is forgotten after 1.25 s, and a crowded host sheds load instead of widening its margins | [test_crowded_host_sheds_quiet_boxes_first_and_recovers_within_a_second](../tests/scheduling/test_core.py), [test_box_that_is_stopped_periodically_is_on_time_after_a_second](../tests/scheduling/test_core.py) | The second test fails with the old memory of 6 s. After a hog, 1,000 real boxes answered 94% in the next second, and then over 99% |
 | S4 | 504 long before the deadline | A request that is predicted to miss runs last; it expires only if an idle device at full speed could not finish it | [test_request_is_not_given_up_on_a_prediction](../tests/scheduling/test_core.py) | Seen failing on 0.2.0 |
 | S5 | A light task had 13% refused | Only routes within 10% of the busiest one leave slack | [test_light_task_is_spared_beside_one_that_overloads_the_box](../tests/scheduling/test_core.py), [test_two_overloaded_tasks_get_similar_rates](../tests/scheduling/test_core.py) | Seen failing on 0.2.0. 0% refused; the tolerance is 15% again |
 | S6 | Each subset of `outputs` was remembered | Every request for several tasks is one route | [test_every_subset_of_the_tasks_is_one_route](../tests/scheduling/test_core.py) | Seen failing on 0.2.0 |
