@@ -8,6 +8,7 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 - [Admission and the just-enough reservation](serving-scheduler.md)
 - [One serving core, and a box that is short of CPU time](serving-core.md)
 - [A scheduler that forgets, and images that are decoded after admission](short-memory.md)
+- [Replay of the metered device, and shedding on a crowded host](replay-and-shedding.md)
 - [Buying training time with refusals](refusal-budget.md)
 - [Why a real-time server still stalls](stalls.md)
 - [The server's request path, and 1,000 servers on 32 cores](serving-request-path.md)
