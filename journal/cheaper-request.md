@@ -87,4 +87,17 @@ ratio was 84-92%, and the peak 73-82% of the runtime. 0.1.0 reached 35.7 and 10.
 its other runs timed out in the search for a peak.
 
 Some requests are late in an overload. In two traced runs, which had none late, answers came closest to the deadline at the overload's onset,
-and when batches suddenly took 1.6 times their prediction with no load under way. Whether the longer batches add late requests was not measured.
+and when batches suddenly took 1.6 times their prediction with no load under way.
+
+**The longer batches added late requests, so they were removed.** A whole box served float32 at 96 px, offered 1.75 times the runtime's rate for
+8-14 s, with a rollback in two runs of three. The two limits alternated on the same cores.
+
+| Host | Full at | On time/s | Late | Runs with a late request |
+| --- | --- | --- | --- | --- |
+| EPYC | 7 rows or 33 ms | 180 | 251 of 148,501 | 25 of 34 |
+| | 15 ms | 178 | 104 of 133,292 | 11 of 32 |
+| Xeon | 7 rows or 33 ms | 102 | 20 of 27,766 | 8 of 12 |
+| | 15 ms | 97 | 2 of 29,183 | 1 of 12 |
+
+The remaining ones are nearly all in runs with a rollback, but on the EPYC none was at the swap itself. Most of those runs also answered
+about a fifth fewer frames. The cause was not found.

@@ -123,3 +123,9 @@ kernels, and there a server saved only 8-15%.
   the metered device, four of its stages (`scales-int8`, `1` and `int8` twice) had one unexplained reply: 72.1 ms against a timeout of 66.1, with a client's stall of 6 ms.
 - **Seed 531 is not fixed**: 166-237 late refusals, against 82 in one earlier run. Three boxes that share a core with four more, and are stopped half of the time, resume
   with about 4,000 connections in their listen queues. A new connection cannot be accepted before those, so the first 0.1-0.2 s of requests are late.
+
+## Shedding beside other work
+
+The limit cannot tell other servers from unrelated busy processes, whose load does not fall when a box sheds. Beside four of them on its core,
+an unprivileged box with a target answered 26-33 of 250 requests/s and 7-13 of 20, in two runs of 5 s. With pacing it answered 90-92 and 18-19.
+Beside two it answered 212 against 172, and beside one all. None was late, and service was full again within 2 s. This is not fixed.

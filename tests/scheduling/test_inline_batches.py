@@ -91,10 +91,3 @@ def test_stop_during_a_batch_widens_the_margin_and_does_not_slow_the_estimate():
         core.record_wake(start_s + 0.033)
         core.finish_batch(0.033, start_s + 0.033)
     assert (core.host.margin_s, core.latency.row_s) == pytest.approx((0.036, 0.002))
-
-
-@pytest.mark.parametrize(("row_s", "row_count"), [(0.004, 7), (0.01, 4)])
-def test_full_batch_has_several_rows_although_it_shows_no_overhead(row_s, row_count):
-    core = ServingCore(ServingSettings(), 0.15, LatencyModel(0.0, row_s))
-    assert {core.submit(index, (0,), 1, 0.0, 0.15, 0.0) for index in range(9)} == {None}
-    assert core.start_batch(0.0).row_count == row_count

@@ -76,7 +76,7 @@ class ServingCore(Generic[R]):
         self._deadline_s = self._timeout_min_s = deadline_s
         self._has_overhead = latency.calibrated_overhead_s >= max(OVERHEAD_MIN_S, latency.row_s)
 
-        self._plan = Plan[R](latency, settings.batch_rows_max, deadline_s)
+        self._plan = Plan[R](latency, settings.batch_rows_max)
         self._running: Batch[R] | None = None
         # How far greedy batching could be ahead. Refusals count as extra until it is used up.
         self._lead_s = 0.0

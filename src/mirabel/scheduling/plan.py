@@ -12,9 +12,6 @@ R = TypeVar("R")
 
 # A batch is full once its rows take so many times its overhead, or the time of waking up for it.
 _BATCH_OVERHEADS_MAX, OVERHEAD_MIN_S = 15, 0.001
-# A runtime gains more from a few rows than its fitted overhead shows. So a full batch has at least
-# this many, or else takes this part of the deadline.
-_FULL_ROWS_MIN, _FULL_FRACTION = 7, 0.22
 # A delayed plan is divided again with the first of these fractions of the margin that suffices.
 _MARGIN_FRACTIONS = (1.0, 0.5, 0.1)
 
@@ -40,13 +37,11 @@ class Batch(msgspec.Struct, Generic[R], gc=False):
 
 
 class Plan(Generic[R]):
-    def __init__(self, latency: LatencyModel, batch_rows_max: int, deadline_s: float) -> None:
+    def __init__(self, latency: LatencyModel, batch_rows_max: int) -> None:
         self.batches: list[Batch[R]] = []
         self.batch_rows_max = batch_rows_max
         self._latency = latency
-        rows_s = min(_FULL_ROWS_MIN * latency.calibrated_row_s, _FULL_FRACTION * deadline_s)
-        overhead_s = max(latency.calibrated_overhead_s, OVERHEAD_MIN_S)
-        self._full_s = max(_BATCH_OVERHEADS_MAX * overhead_s, rows_s)
+        self._full_s = _BATCH_OVERHEADS_MAX * max(latency.calibrated_overhead_s, OVERHEAD_MIN_S)
 
     def find_batch(self, row_count: int, finish_s: float) -> tuple[Batch[R], float]:
         """Return the last batch or else a new one, and `finish_s` delayed by the plan up to it."""
