@@ -61,3 +61,10 @@ its memory. So they gain nothing on three cores a replica. One round on 12 vCPUs
 `full_fleet --boxes 12000 --tls --compressed --workers 4`, with 12 Xeon vCPUs for two replicas and 8 for the generator,
 counted 9,208 and committed after 72 s; the goal was all, in 5 s. The busier replica's own process used 185 s of CPU time in
 about 200 s. Every report, and the verification and summing of every update, still pass through it. That is the next bottleneck.
+
+## The soak
+
+It ran on 8e34b1b, with two workers set in the fleet's plan, since the variable did not exist yet. The boxes were flat.
+A replica's descriptors rose in steps, from 574 to about 900, and its memory with them. We suspect the pools of connections
+between the workers, the replica and its peers: a burst enlarges them, and aiohttp reuses the oldest connection first, so that
+none stays idle long enough to expire. The largest burst would then bound them. That is not confirmed.
