@@ -64,7 +64,6 @@ def test_promises_hold_under_chaos(tmp_path, seed):
     assert not (tmp_path / "cluster" / "data").exists()
 
 
-@pytest.mark.untimed
 def test_ctrl_c_stops_the_demos_live_view_and_every_process(tmp_path):
     terminal, child_terminal = pty.openpty()
     screen = bytearray()
@@ -89,7 +88,6 @@ def test_ctrl_c_stops_the_demos_live_view_and_every_process(tmp_path):
     assert b"Traceback" not in screen
 
 
-@pytest.mark.untimed
 def test_no_process_survives_a_killed_runner_even_if_it_is_paused(tmp_path):
     scenario = create_scenario(
         create_event("pause", 0, 60, target="box"),
