@@ -25,6 +25,8 @@ docs/promises.md. Only its PyTorch model imports `mirabel`. The last section has
 | publishing.md | `publish`, `promote` and `rollback` commit exactly the named models, once; a canary goes by tag and is never trained | `publish_ignored`, `promote_ignored`, `unrequested_commit`, `canary_misassigned`, `counted_in_canary` |
 | runbook.md | A restore has the backup's models and credentials, and reuses no number | `restore_ignored`, `broken_chain`, `enroll_ignored` |
 | scheduling.md | No state sustains itself once its cause has gone | `collapse`, `stopped_serving` |
+| coordinator.md | A dead or hung worker is replaced; no receipt depends on one; workers die with their replica | `not_recovered`, the rules of P2 and P4 |
+| variants.md | A split counts each update once, in a copy of the variant that it trained, and discloses no small step | `weights_differ_from_manifest`, `receipt_dropped`, `private_model_disclosed` |
 
 Not covered: power loss (a kill keeps the page cache), partitions (a hung peer stands in for one), slow
 links, throttles, clock steps, full disks, TLS on a box's own port, mixed versions, an etcd member that
@@ -448,3 +450,59 @@ model, are the likeliest to be the product's own.
 One planted violation, `changed_without_update`, went unreported in the native `no-record` stage: the
 round that it chose left nothing to hide. It now takes a round that founded a variant, and the same record then
 gave 29 of 29, like the other three.
+
+## Workers, replay, templates and splits
+
+The author of this section wrote none of the product. The runs found no fault in it.
+
+**What the check did not reach**, and now does:
+
+| Gap | Change |
+| --- | --- |
+| Loopback replicas have no workers, and the partial pauses took every child of a replica for etcd | Processes are selected by role. With workers, each stage has five more faults, and each fault first waits until `cluster.json` lists every worker |
+| Every request id had an escape sequence, for which a box creates no template | Four ids in five have none. 56% of the requests are now eligible; the record cannot show how many matched a template |
+| No variant had the six contributors that a split needs | Eight uploaders found one, and move it in two directions while the leader is killed. It split in all 14 stages with a whole model |
+| A whole model has no early commits with a 3 s period | They are enabled. That gained little: in three stages that I examined, 1 of 69 commits came early |
+
+Low-rank kernels needed no change: 32 of the 40 stored models of one `scales` stage had nonzero coefficients. The check
+compares answers with the folded export, so it does not show that the folding is right. Load shedding needs a latency
+target, which these clusters lack, so it is not covered.
+
+**Rules.** No limit changed.
+
+- The rule that explains a late reply added up simultaneous stalls of different cores, and so credited a 154 ms request
+  with a stall of 256 ms. They now count once. The earlier sections' counts of explained replies used the laxer rule. A
+  stall of any core still counts, whether or not the server ran on it.
+- The check's uploaders had trained only the stable model. A rejection is now judged against the model that the update
+  trained, and `variant_evicted` is valid if that round gave the variant's number to a new one.
+
+**Trials**, at 23b5be8. With workers and `--seed 10101`, before the other changes, `3`, `scales-int8`, `control` and the
+native `tls` passed. My first split step looked for contributor counts in a replica's status, which has none. It timed
+out in the metered `5` and the native `scales`, although their manifests list the variants, and I stopped two more stages.
+The two reported `not_recovered` and `round_lost`. `scales` also ended before its last exports, and so reported
+`export_differs`, `variant_dropped` and 1,005 answers from a variant that a manifest lists but that was not yet
+exported. Those four stages started again, with the same seeds and the corrected step.
+
+**The final runs.** Each stage ran once with the finished check, and all 20 passed. They ran while the last fixes
+landed, so only seven are on the newest commit. An asterisk marks two workers per replica.
+
+| Commit | `--seed 10211` | `--seed 10212 --device native` |
+| --- | --- | --- |
+| 23b5be8 | `1`, `tls`, `torch`\*, `int8` | `1`\*, `5`, `scales`\*, `scales-int8` |
+| f3759b7 | `control`\* | `tls`\*, `torch`, `control` |
+| 470c85d | `scales` | |
+| e9beb08 | `3`\*, `no-record`, `5`\*, `scales-int8`\* | `3`, `no-record`\*, `int8`\* |
+
+| | Metered | Native |
+| --- | --- | --- |
+| Answers on time | 1,143,330 | 1,424,155 |
+| Late within a stall; beyond one | 635; 0 | 3; 0 |
+| The worst window, as a share of the peak or the offer | 75% | 99% |
+| Receipts held | 2,551 | 2,364 |
+| Damaged files of replicas; of boxes | 126; 54 | 156; 52 |
+| Private models, none disclosed | 166 | 467 |
+
+The stages at 23b5be8, and the metered `3` and `no-record`, ran on two AMD EPYC machines with eight vCPUs. One host
+withheld 24% to 34% of the requested CPU time and had 605 late replies; the other withheld 2% to 4% and had 33. The
+rest ran on eight of the 32 vCPUs of an Intel Xeon machine, beside other work, and had none. All four long stages
+reported 29 of 29 planted violations, both negative controls broke the required rules, and no node logged a traceback.
