@@ -28,7 +28,8 @@ def reset_torch_thread_count():
 
 
 def _fail_skip_in_ci(report):
-    if report.skipped and os.environ.get("CI"):
+    is_expected_failure = hasattr(report, "wasxfail")  # pytest reports it as skipped too
+    if report.skipped and not is_expected_failure and os.environ.get("CI"):
         report.outcome = "failed"
         report.longrepr = f"a test may not be skipped in CI: {report.longrepr}"
     return report
