@@ -10,7 +10,12 @@ from mirabel.cluster.operator_client import OperatorClient
 from mirabel.common.errors import InputError
 from mirabel.common.progress import print_step
 from mirabel.learning.datasets.array_datasets import encode_dataset
-from mirabel.learning.datasets.datasets import DatasetOptions, read_dataset
+from mirabel.learning.datasets.datasets import (
+    DatasetOptions,
+    align_labels,
+    list_labelled_tasks,
+    read_dataset,
+)
 from mirabel.learning.model.model_files import InvalidModelError, decode_tensors
 from mirabel.learning.model.spec import ModelSpec, TaskKind
 from mirabel.wire.operator import parse_tags
@@ -59,7 +64,11 @@ def replace_gate_data(
         known_tasks=spec.tasks,
         reads_only_known_tasks=True,
     )
-    content = bytes(encode_dataset(*read_dataset(path, options)))
+    file_spec, data = read_dataset(path, options)
+    # A replica that runs 0.3.0 cannot read a task with no label.
+    tasks = list_labelled_tasks(file_spec, data)
+    data = align_labels(tasks, file_spec.tasks, data)
+    content = bytes(encode_dataset(msgspec.structs.replace(file_spec, tasks=tasks), data))
     _check_size(path, len(content))
     print_step(f"Sending {len(content) / 1e6:.1f} MB")
     reply = client.send_with_failover("POST", "/v1/admin/gate-data", content, REPLY_TIMEOUT_S)

@@ -38,6 +38,9 @@ _NAMES_PREFIX = "classes"
 _INPUT_KEYS = ("images", "inputs")
 _DEFAULT_IMAGE_SHAPE = (28, 28)
 _CHANNEL_COUNTS = (3, 4)
+_LEVEL_TOLERANCE = 0.499  # of 255 levels; resizing in float32 or float16 overshoots by less
+_UNIT_PEAK_MAX = 1 + _LEVEL_TOLERANCE / 255
+_BYTE_PEAK_MIN = 16  # images from 0 to 255 with a lower maximum would all be black
 _CORRUPTION_ERRORS = (
     ValueError,
     EOFError,
@@ -64,9 +67,14 @@ def encode_dataset(spec: ModelSpec, data: LabelledData) -> memoryview:
 def write_archive(file: BinaryIO, spec: ModelSpec, data: LabelledData) -> None:
     """Write an archive in the lowest format that can hold `spec.tasks`."""
     is_plain = all(task.kind == "classification" and not task.class_names for task in spec.tasks)
+    # The reader converts `images` of any other type or shape.
+    shape = data.inputs.shape
+    is_image = data.inputs.dtype == np.uint8 and (
+        len(shape) == 3 or (len(shape) == 4 and shape[1] > 1 and shape[3] in _CHANNEL_COUNTS)
+    )
     arrays = {
         "format_version": np.array(1 if is_plain else 2),
-        "images" if spec.input_name == "image" else "inputs": data.inputs,
+        "images" if is_image and spec.input_name == "image" else "inputs": data.inputs,
     }
     for task, labels in zip(spec.tasks, data.labels, strict=True):
         if task.kind == "multi_label":
@@ -181,8 +189,6 @@ def _convert_task(
         label_max = (len(class_names) or CLASS_COUNT_MAX) - 1
         labels = _convert_integers(key, _decode_one_hot(array), row_count, label_max)
         class_count = len(class_names) or max(int(labels.max()) + 1, 2)
-    if labels.max() < 0:
-        raise InputError(f"{key} has no label")
     fields = {"name": name, "class_count": class_count, "kind": kind, "class_names": class_names}
     try:
         return msgspec.convert(fields, TaskSpec), labels
@@ -207,15 +213,29 @@ def _convert_images(images: Array) -> Array:
             "channels; store other tensors under the key inputs"
         )
     if images.dtype != np.uint8:
-        lowest, highest = images.min(), images.max()
-        if not 0 <= lowest <= highest <= 255:
-            raise InputError(
-                f"images has values from {lowest:g} to {highest:g}, expected 0 to 255 or 0.0 to "
-                "1.0; store normalised tensors under the key inputs"
-            )
-        is_unit_range = images.dtype.kind in "bf" and highest <= 1
-        images = np.rint(images * np.float32(255 if is_unit_range else 1))
+        images = np.rint(images * np.float32(_find_pixel_scale(images)))
     return np.ascontiguousarray(images, np.uint8)
+
+
+def _find_pixel_scale(images: Array) -> int:
+    """Return 255 or 1. A value may be outside its range by less than half a level."""
+    peaks = images.max(axis=tuple(range(1, images.ndim))).astype(np.float64)
+    lowest, highest = float(images.min()), float(peaks.max())
+    scale = 255 if images.dtype.kind in "bf" and highest <= _UNIT_PEAK_MAX else 1
+    if not -_LEVEL_TOLERANCE <= lowest * scale <= highest * scale <= 255 + _LEVEL_TOLERANCE:
+        raise InputError(
+            f"images has values from {lowest:g} to {highest:g}, expected 0 to 255 or 0.0 to "
+            "1.0; store normalised tensors under the key inputs"
+        )
+    if images.dtype.kind == "f" and scale == 1:
+        lowest_peak = peaks[peaks > 0].min()
+        is_unclear = highest < _BYTE_PEAK_MIN or lowest_peak <= _UNIT_PEAK_MAX
+        if is_unclear and any((row != np.rint(row)).any() for row in images):
+            raise InputError(
+                f"the rows of images have maxima from {lowest_peak:g} to {highest:g}, so their "
+                "range is ambiguous; clip them to 0.0 to 1.0, or save them as uint8"
+            )
+    return scale
 
 
 def _convert_inputs(inputs: Array) -> Array:

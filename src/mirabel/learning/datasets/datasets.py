@@ -35,6 +35,7 @@ class DatasetOptions:
     task_kinds: Mapping[str, TaskKind] = field(default_factory=dict)
     known_tasks: tuple[TaskSpec, ...] = ()  # their columns are read too, as their kinds
     reads_only_known_tasks: bool = False
+    directory_task_name: str | None = None  # the task of class directories, without `task_kinds`
     is_stored: bool = False  # a fleet has accepted the file, so its labels are not questioned
 
 
@@ -44,13 +45,14 @@ def read_dataset(
     """Read an `.npz` archive, a CSV file that lists images, or a directory of images."""
     options = options or DatasetOptions()
     try:
-        if path.is_dir() or path.suffix.lower() in TABLE_SUFFIXES:
+        if has_image_files(path):
             spec, data = read_image_dataset(
                 path,
                 options.image_shape or DEFAULT_IMAGE_SHAPE,
                 options.task_kinds,
                 options.known_tasks,
                 reads_other_columns=not (options.task_kinds or options.reads_only_known_tasks),
+                directory_task_name=options.directory_task_name,
             )
         elif path.suffix.lower() in (".xlsx", ".xls", ".ods"):
             raise InputError("a spreadsheet is not read; save it as a UTF-8 CSV file")
@@ -58,6 +60,14 @@ def read_dataset(
             raise InputError("--task selects columns of a CSV file; an .npz file names its tasks")
         else:
             spec, data = read_array_dataset(path)
+            for task, labels in zip(spec.tasks, data.labels, strict=True):
+                is_optional = options.reads_only_known_tasks or _find_task(
+                    task.name, options.known_tasks
+                )
+                if labels.max() < 0 and not is_optional:
+                    raise InputError(f"task {task.name} has no label")
+            if not list_labelled_tasks(spec, data):
+                raise InputError("the archive has no label")
         if options.image_shape not in (None, spec.input_shape):
             raise InputError(
                 f"inputs are {spec.input_datatype} {list(spec.input_shape)}, "
@@ -76,16 +86,20 @@ def read_dataset(
     return spec, data
 
 
-def read_dataset_for_model(path: Path, spec: ModelSpec, *, exact: bool = True) -> LabelledData:
+def read_dataset_for_model(
+    path: Path, spec: ModelSpec, *, exact: bool = True, required_tasks: Sequence[TaskSpec] = ()
+) -> LabelledData:
     """Read data for an existing model, such as its validation set, in the model's task order.
 
-    With `exact`, the file must have the model's tasks and no other class. Without it, what the
-    model lacks is dropped, and a task that the file lacks has no labels.
+    With `exact`, the file must have `required_tasks`, by default all of the model's, and no task or
+    class that the model lacks. Without it, those are dropped. A missing task has no labels.
     """
+    required_tasks = required_tasks or spec.tasks
     options = DatasetOptions(
         image_shape=spec.input_shape,
         known_tasks=spec.tasks,
         reads_only_known_tasks=True,
+        directory_task_name=required_tasks[0].name if len(required_tasks) == 1 else None,
         is_stored=not exact,
     )
     file_spec, data = read_dataset(path, options)
@@ -95,7 +109,7 @@ def read_dataset_for_model(path: Path, spec: ModelSpec, *, exact: bool = True) -
                 f"inputs are {file_spec.input_datatype}, expected {spec.input_datatype}"
             )
         if exact:
-            _check_same_tasks(spec, file_spec)
+            _check_same_tasks(spec, file_spec, required_tasks)
         return align_labels(spec.tasks, file_spec.tasks, data)
     except InputError as error:
         raise InputError(f"{path}: {error}") from None
@@ -104,6 +118,15 @@ def read_dataset_for_model(path: Path, spec: ModelSpec, *, exact: bool = True) -
 def write_dataset(path: Path, spec: ModelSpec, data: LabelledData) -> None:
     with open_replacement(path) as file:
         write_archive(file, spec, data)
+
+
+def list_labelled_tasks(spec: ModelSpec, data: LabelledData) -> tuple[TaskSpec, ...]:
+    return tuple(itertools.compress(spec.tasks, ((labels >= 0).any() for labels in data.labels)))
+
+
+def has_image_files(path: Path) -> bool:
+    """Return whether the dataset is read at any image size, which an archive is not."""
+    return path.is_dir() or path.suffix.lower() in TABLE_SUFFIXES
 
 
 def append_tasks(known: Sequence[TaskSpec], found: Sequence[TaskSpec]) -> tuple[TaskSpec, ...]:
@@ -164,9 +187,12 @@ def _check_known_tasks(options: DatasetOptions, spec: ModelSpec, data: LabelledD
                 raise InputError(f"{error}, and add classes_{task.name} to the archive") from None
 
 
-def _check_same_tasks(spec: ModelSpec, file_spec: ModelSpec) -> None:
+def _check_same_tasks(
+    spec: ModelSpec, file_spec: ModelSpec, required_tasks: Sequence[TaskSpec]
+) -> None:
     extended = append_tasks(spec.tasks, file_spec.tasks)
-    if not len(extended) == len(spec.tasks) == len(file_spec.tasks):
+    has_required = all(_find_task(task.name, file_spec.tasks) for task in required_tasks)
+    if len(extended) > len(spec.tasks) or not has_required:
         raise InputError(
             f"tasks are {', '.join(file_spec.task_names)}, expected {', '.join(spec.task_names)}"
         )

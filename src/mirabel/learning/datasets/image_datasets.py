@@ -11,7 +11,12 @@ from mirabel.common.cores import count_available_cores
 from mirabel.common.errors import InputError
 from mirabel.common.progress import print_step, report_progress
 from mirabel.learning.datasets.array_datasets import DATASET_BYTES_MAX
-from mirabel.learning.datasets.image_files import is_hidden, list_class_directories, locate_images
+from mirabel.learning.datasets.image_files import (
+    is_hidden,
+    is_split_name,
+    list_class_directories,
+    locate_images,
+)
 from mirabel.learning.datasets.images import (
     DATASET_FORMATS,
     decode_image,
@@ -36,14 +41,17 @@ def read_image_dataset(
     task_kinds: Mapping[str, TaskKind],
     known_tasks: Sequence[TaskSpec],
     reads_other_columns: bool,
+    directory_task_name: str | None,
 ) -> tuple[ModelSpec, LabelledData]:
     """Read the columns in `task_kinds`, those of `known_tasks` that exist, and perhaps the rest."""
     if not is_image_shape(input_shape):
         raise InputError(f"image files cannot give inputs of shape {list(input_shape)}")
     table_file = _find_table_file(path) if path.is_dir() else path
     if table_file is None:
-        names = [*task_kinds, *(task.name for task in known_tasks)]
-        directory, table = path, list_class_directories(path, names)
+        task_name = next(iter(task_kinds), directory_task_name)
+        directory, table = path, list_class_directories(path, task_name)
+        if task_name is None and known_tasks:
+            _check_directory_task(next(iter(table.columns)), known_tasks, reads_other_columns)
     else:
         directory, table = table_file.parent, read_label_table(table_file)
     kinds: dict[str, TaskKind | None] = dict.fromkeys(table.columns if reads_other_columns else ())
@@ -58,6 +66,16 @@ def read_image_dataset(
     files, labels = _merge_repeated_images(table, files, tasks, labels)
     inputs = _decode_files(files, input_shape)
     return ModelSpec(tasks, input_shape=input_shape), LabelledData(inputs, labels)
+
+
+def _check_directory_task(name: str, known_tasks: Sequence[TaskSpec], may_be_new: bool) -> None:
+    """A directory such as `train` could hold a new task or one of the model's."""
+    known_names = [task.name.lower() for task in known_tasks]
+    if name not in known_names and (is_split_name(name) or not may_be_new):
+        raise InputError(
+            f"the directory's name {name!r} is not a task of the model "
+            f"({', '.join(known_names)}); name its task with --task"
+        )
 
 
 def _find_table_file(directory: Path) -> Path | None:

@@ -3,7 +3,7 @@
 import os
 import re
 import unicodedata
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
@@ -30,7 +30,11 @@ def is_hidden(name: str) -> bool:
     return bool(_HIDDEN_PATTERN.fullmatch(name.lower()))
 
 
-def list_class_directories(directory: Path, task_names: Sequence[str]) -> LabelTable:
+def is_split_name(name: str) -> bool:
+    return bool(_SPLIT_PATTERN.search(name.lower()))
+
+
+def list_class_directories(directory: Path, task_name: str | None) -> LabelTable:
     """Return a row for each file, with its top directory as the class."""
     files: list[str] = []
     skipped: list[str] = []
@@ -46,7 +50,7 @@ def list_class_directories(directory: Path, task_names: Sequence[str]) -> LabelT
             f"{directory}: files that are not images, and are not read: {len(skipped):,}, "
             f"such as {skipped[0]}"
         )
-    name = task_names[0] if len(task_names) == 1 else directory.resolve().name
+    name = task_name or directory.resolve().name
     classes = [file.partition("/")[0] for file in files]
     return LabelTable(list(range(1, len(files) + 1)), files, {normalize_task_name(name): classes})
 
@@ -61,7 +65,7 @@ def _check_class_directories(directory: Path, paths: list[list[str]]) -> None:
     classes = sorted({parts[0] for parts in paths})
     # "train" can be a vehicle, so splits are several names that differ only in such a word.
     similar_names: dict[str, list[str]] = {}
-    for name in filter(lambda name: _SPLIT_PATTERN.search(name.lower()), classes):
+    for name in filter(is_split_name, classes):
         similar_names.setdefault(_SPLIT_PATTERN.sub("", name.lower()), []).append(name)
     for splits in (names for names in similar_names.values() if len(names) > 1):
         training = next((name for name in splits if "train" in name.lower()), splits[0])

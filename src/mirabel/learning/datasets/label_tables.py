@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from mirabel.common.errors import InputError
+from mirabel.common.progress import print_step
 from mirabel.learning.model.spec import normalize_class_name
 
 TABLE_BYTES_MAX = 64 << 20
@@ -24,6 +25,7 @@ _HEADER_SEARCH_LENGTH = 1 << 18
 _MISSING_VALUES = frozenset(["na", "n/a", "#n/a", "<na>", "nan", "null", "\\n", "-", "-1", "-1.0"])
 _INDEX_COLUMN_PATTERN = re.compile(r"(unnamed_[0-9]+)?")
 _IMAGE_TITLE_PATTERN = re.compile("file|image|img|path|name|photo|picture|frame|url")
+_PLAIN_IMAGE_TITLE_PATTERN = re.compile(rf"(({_IMAGE_TITLE_PATTERN.pattern}|id)s?[-_ ]?)+")
 _FILE_NAME_PATTERN = re.compile(r"[/\\]|[0-9]{2}|\.\w{2,4}$")
 
 _Row = tuple[int, list[str]]  # the first line's number, and the cells
@@ -90,7 +92,23 @@ def _split_header(text: str) -> tuple[list[str], int, list[_Row]]:
     if text.count(delimiter) > TABLE_CELL_COUNT_MAX:
         raise InputError(f"the file exceeds the limit of {TABLE_CELL_COUNT_MAX} cells")
     rows = _read_rows(text, delimiter)
+    _check_titles(rows[:header_index], rows[header_index], image_column)
     return rows[header_index][1], image_column, rows[header_index + 1 :]
+
+
+def _check_titles(titles: list[_Row], header: _Row, image_column: int) -> None:
+    """If a title is as wide as `header`, the latter could be a data row that has no image."""
+    header_line, names = header
+    if not _PLAIN_IMAGE_TITLE_PATTERN.fullmatch(names[image_column].lower()):
+        last_column = max(index for index, name in enumerate(names) if name)
+        for line_number, cells in titles:
+            if any(cells[last_column:]):
+                raise InputError(
+                    f"the header could be line {line_number} or line {header_line}; remove the "
+                    "title above the header, or the row with no image below it"
+                )
+    if titles:
+        print_step(f"The header is line {header_line}, and the lines above it are not read")
 
 
 def _find_header(rows: list[_Row]) -> tuple[int, int] | None:

@@ -13,6 +13,7 @@ from mirabel.learning.datasets.datasets import (
     DatasetOptions,
     align_labels,
     append_tasks,
+    list_labelled_tasks,
     read_dataset,
     read_dataset_for_model,
 )
@@ -100,7 +101,8 @@ def read_model_inputs(sources: ModelSources) -> ModelInputs:
                 heads.pop(name, None)
     training, validation = data, None
     if sources.validation is not None:
-        validation = read_dataset_for_model(sources.validation, model.spec)
+        tasks = list_labelled_tasks(model.spec, data) if data else ()
+        validation = read_dataset_for_model(sources.validation, model.spec, required_tasks=tasks)
     elif data is not None:
         is_held_out = _select_gate_rows(model.spec, data, heads, sources.seed)
         training, validation = data.select_rows(~is_held_out), data.select_rows(is_held_out)
@@ -194,6 +196,7 @@ def _read_spec_and_data(
         name, _, datatype = description.input
         spec = msgspec.structs.replace(spec, input_name=name, input_datatype=datatype)
     elif sources.validation is not None:
+        options = replace(options, directory_task_name=description.tasks[0].name)
         spec, _ = read_dataset(sources.validation, replace(options, reads_only_known_tasks=True))
     input_shape = options.image_shape or spec.input_shape
     return msgspec.structs.replace(spec, tasks=description.tasks, input_shape=input_shape), None

@@ -1,0 +1,129 @@
+"""A dataset is read as the user meant it, or is refused."""
+
+import numpy as np
+import pytest
+from PIL import Image
+
+from mirabel.common.errors import InputError
+from mirabel.learning.datasets.datasets import (
+    DatasetOptions,
+    read_dataset,
+    read_dataset_for_model,
+    write_dataset,
+)
+from mirabel.learning.fitting.initial_model import ModelSources, read_model_inputs
+from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.model.model import load_model
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
+
+PIXELS = np.arange(256, dtype=np.uint8).reshape(4, 8, 8)
+LABELS = np.array([0, 1, 0, 1])
+DOOR = TaskSpec("door", 2, class_names=("no", "yes"))
+SEAT = TaskSpec("seat", 2, class_names=("no", "yes"))
+
+
+def read_images(directory, images):
+    np.savez(directory / "data.npz", images=images, labels_door=LABELS)
+    return read_dataset(directory / "data.npz")[1].inputs
+
+
+@pytest.mark.parametrize(
+    "images",
+    [PIXELS / 255 + 3e-7, PIXELS / 255 - 1e-7, PIXELS + 2e-5, np.float16(PIXELS / 255 + 6e-4)],
+)
+def test_rounding_errors_do_not_change_the_range_of_float_images(tmp_path, images):
+    np.testing.assert_array_equal(read_images(tmp_path, images), PIXELS)
+
+
+@pytest.mark.parametrize("images", [PIXELS / 230, np.concatenate([PIXELS[:2] / 255, PIXELS[2:]])])
+def test_float_images_between_both_ranges_are_refused(tmp_path, images):
+    with pytest.raises(InputError, match="range is ambiguous"):
+        read_images(tmp_path, images)
+
+
+def test_dark_rows_among_resized_images_are_read(tmp_path):
+    images = PIXELS * np.array([0, 0.05, 0.9, 0.9])[:, None, None]
+    np.testing.assert_array_equal(read_images(tmp_path, images), np.rint(images))
+
+
+def write_class_directories(directory):
+    for name in ("no", "yes"):
+        (directory / name).mkdir(parents=True)
+        for index in range(6):
+            Image.new("L", (2, 2)).save(directory / name / f"{index}.png")
+    return directory
+
+
+def read_task_names(directory, known_tasks, task_name=None, is_gate_data=False):
+    options = DatasetOptions(
+        image_shape=(2, 2),
+        task_kinds={task_name: "classification"} if task_name else {},
+        known_tasks=known_tasks,
+        reads_only_known_tasks=is_gate_data,
+    )
+    return read_dataset(write_class_directories(directory), options)[0].task_names
+
+
+@pytest.mark.parametrize(
+    ("directory_name", "known_tasks", "task_name", "expected"),
+    [
+        ("ramp", (DOOR,), None, "ramp"),
+        ("Seat", (DOOR, SEAT), None, "seat"),
+        ("train", (DOOR,), "ramp", "ramp"),
+        ("train", (DOOR, SEAT), "seat", "seat"),
+    ],
+)
+def test_class_directories_are_the_task_that_the_user_named(
+    tmp_path, directory_name, known_tasks, task_name, expected
+):
+    assert read_task_names(tmp_path / directory_name, known_tasks, task_name) == (expected,)
+
+
+@pytest.mark.parametrize(
+    ("path", "is_gate_data"), [("ramp/train", False), ("ramp/valid", True), ("ramp", True)]
+)
+def test_class_directories_of_an_unclear_task_are_refused(tmp_path, path, is_gate_data):
+    with pytest.raises(InputError, match="--task"):
+        read_task_names(tmp_path / path, (DOOR,), is_gate_data=is_gate_data)
+
+
+def test_a_validation_directory_has_the_task_of_the_dataset(tmp_path):
+    model = load_model(ModelSpec((DOOR,), input_shape=(2, 2)))
+    (tmp_path / "model").write_bytes(model.serialize(model.initialize_weights(0)))
+    sources = ModelSources(
+        weights_file=tmp_path / "model",
+        dataset=write_class_directories(tmp_path / "train"),
+        dataset_options=DatasetOptions(task_kinds={"ramp": "classification"}),
+        validation=write_class_directories(tmp_path / "valid"),
+    )
+    inputs = read_model_inputs(sources)
+    assert inputs.model.spec.task_names == ("door", "ramp")
+    assert [len(inputs.validation.get_labelled_rows(index)) for index in (0, 1)] == [0, 12]
+
+
+@pytest.mark.parametrize(
+    ("inputs", "door_labels"),
+    [
+        (PIXELS, np.full(4, -1)),
+        (PIXELS[..., None], LABELS),
+        (PIXELS.reshape(4, 4, 2, 8), LABELS),
+        (PIXELS / np.float32(255), LABELS),
+    ],
+)
+def test_a_model_reads_the_gate_file_that_was_written_for_it(tmp_path, inputs, door_labels):
+    datatype = "UINT8" if inputs.dtype == np.uint8 else "FP32"
+    spec = ModelSpec((DOOR, SEAT), input_shape=inputs.shape[1:], input_datatype=datatype)
+    write_dataset(tmp_path / "gate.npz", spec, LabelledData(inputs, (door_labels, LABELS)))
+    data = read_dataset_for_model(tmp_path / "gate.npz", spec)
+    np.testing.assert_array_equal(data.inputs, inputs, strict=True)
+    np.testing.assert_array_equal(data.labels, (door_labels, LABELS))
+
+
+@pytest.mark.parametrize(
+    ("title", "cell"), [("source", "no image"), ("cam01", "missing"), ("", "missing")]
+)
+def test_a_first_row_without_an_image_does_not_become_the_header(tmp_path, title, cell):
+    rows = f"{title},crowding,light\n{cell},unclear,dusk\nno/0.png,low,day\nno/1.png,high,night\n"
+    (write_class_directories(tmp_path) / "labels.csv").write_text(rows)
+    with pytest.raises(InputError, match="line 1 or line 2"):
+        read_dataset(tmp_path, DatasetOptions(image_shape=(2, 2)))
