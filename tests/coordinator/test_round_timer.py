@@ -3,58 +3,139 @@
 import asyncio
 import bisect
 import math
+from dataclasses import dataclass
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
+from mirabel.coordinator.failovers import FailoverTracker
+from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.protocol.head import HeadView
+from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.round_timer import RoundTimer
 from tests.support.protocol_simulation.event_loop import VirtualTimeLoop
 
 PERIOD_S = 120.0
+NEVER = (math.inf, math.inf)
 
 
+def get_time_s():
+    """Every time in this file is relative to the round's end."""
+    return asyncio.get_running_loop().time() - PERIOD_S
+
+
+def is_within(interval_s):
+    return interval_s[0] <= get_time_s() < interval_s[1]
+
+
+@dataclass
 class ScheduledUploads:
-    """Uploads that are all in flight, and are stored at `times_s` after the round's end."""
+    """One replica's uploads, which are all in flight from `start_s`, and stored at `times_s`."""
 
+    times_s: tuple = ()
+    start_s: float = -math.inf
+    backlog_s: tuple = NEVER
+    silence_s: tuple = NEVER  # the closer gets no heartbeat
+    worker_failure_s: float = math.inf
     fenced_round = 0
 
-    def __init__(self, times_s):
-        self._times_s = sorted(times_s)
-
     def list_entries(self, round_number):
-        return range(bisect.bisect(self._times_s, asyncio.get_running_loop().time() - PERIOD_S))
+        return range(bisect.bisect(self.times_s, get_time_s()))
 
     @property
     def has_uploads_in_flight(self):
-        return len(self.list_entries(1)) < len(self._times_s)
+        return get_time_s() >= self.start_s and len(self.list_entries(1)) < len(self.times_s)
 
 
-async def measure_close_delay_s(times_s):
-    view, uploads = HeadView(), ScheduledUploads(times_s)
-    view.observe_head(SimpleNamespace(sequence=1, round=1, frozen=False, remaining_s=PERIOD_S))
-    closed = asyncio.Event()
+class ScheduledNode:
+    """The closer `a` of three replicas. The metadata store has no leader during `election_s`."""
 
-    async def close_round(head):
-        closed.set()
+    waiting_reason = None
+    leader_id = "a"
 
-    node = SimpleNamespace(
-        config=SimpleNamespace(id="a", fleet=SimpleNamespace(round_period_s=PERIOD_S)),
-        replica=SimpleNamespace(
-            view=view, uploads=uploads, rounds=SimpleNamespace(close_round=close_round)
-        ),
-        ingest=uploads,
-        peers=SimpleNamespace(states={}),
-        exchange_heartbeats=None,
-        waiting_reason=None,
-        leader_id="a",
-        collect_heartbeats=lambda: {"a": None},
-    )
-    timer = asyncio.create_task(RoundTimer(node).close_rounds())
-    await asyncio.wait_for(closed.wait(), 2 * PERIOD_S)
-    timer.cancel()
-    return -view.get_remaining_s()
+    def __init__(self, election_s=NEVER, read_timeout_s=1.0, **schedules):
+        self._schedules = dict.fromkeys("abc", ScheduledUploads()) | schedules
+        self._election_s, self._read_timeout_s = election_s, read_timeout_s
+        self.is_closed = asyncio.Event()
+        self.config = SimpleNamespace(id="a", fleet=SimpleNamespace(round_period_s=PERIOD_S))
+        self.ingest = self._schedules["a"]
+        self.failovers = FailoverTracker("a")
+        self.replica = SimpleNamespace(
+            view=HeadView(), uploads=self.ingest, rounds=self, count_receipts=self.count_receipts
+        )
+        states = {key: SimpleNamespace(heartbeat=None, answered_at=-math.inf) for key in "bc"}
+        self.peers = SimpleNamespace(states=states)
+
+    async def count_receipts(self, round_number):
+        if is_within(self._election_s):
+            await asyncio.sleep(
+                min(self._read_timeout_s, self._election_s[1] - get_time_s() + 0.01)
+            )
+        if is_within(self._election_s):
+            raise UnavailableError("the metadata store has no leader")
+        return sum(len(item.list_entries(round_number)) for item in self._schedules.values())
+
+    async def close_round(self, head):
+        await self.count_receipts(head.round)
+        self.is_closed.set()
+
+    def create_heartbeat(self, replica_id):
+        schedule = self._schedules[replica_id]
+        age_s = self.failovers.get_age_s() if replica_id == "a" else math.inf
+        if get_time_s() >= schedule.worker_failure_s:
+            age_s = get_time_s() - schedule.worker_failure_s
+        uploading_ids = {key for key, item in self._schedules.items() if item.has_uploads_in_flight}
+        return Heartbeat(
+            status=SimpleNamespace(ready=True, waiting_reason=None, fault=None),
+            is_recovered=True,
+            head=None,
+            remaining_s=0.0,
+            fenced_round=0,
+            is_closing=False,
+            has_uploads_in_flight=schedule.has_uploads_in_flight,
+            guidance=None,
+            has_upload_backlog=is_within(schedule.backlog_s),
+            uploading_peer_ids=() if replica_id == "a" else tuple(uploading_ids - {replica_id}),
+            failure_age_s=age_s,
+        )
+
+    def collect_heartbeats(self):
+        peers = {key: state.heartbeat for key, state in self.peers.states.items()}
+        return {"a": self.create_heartbeat("a")} | peers
+
+    async def exchange_heartbeats(self, peer_id):
+        state = self.peers.states[peer_id]
+        if is_within(self._schedules[peer_id].silence_s):
+            await asyncio.sleep(1.5)
+            state.heartbeat = None
+        else:
+            state.heartbeat = self.create_heartbeat(peer_id)
+            state.answered_at = asyncio.get_running_loop().time()
+        return state.heartbeat
+
+    async def send_heartbeats(self, peer_id):
+        while True:
+            await self.exchange_heartbeats(peer_id)
+            self.failovers.observe_heartbeats(self.collect_heartbeats())
+            await asyncio.sleep(0.25)
+
+
+def measure_close_delay_s(**options):
+    async def run_timer():
+        node = ScheduledNode(**options)
+        head = SimpleNamespace(sequence=1, round=1, frozen=False, remaining_s=PERIOD_S)
+        node.replica.view.observe_head(head)
+        coroutines = (RoundTimer(node).close_rounds(), *map(node.send_heartbeats, "bc"))
+        async with asyncio.TaskGroup() as group:
+            tasks = list(map(group.create_task, coroutines))
+            await asyncio.wait_for(node.is_closed.wait(), 2 * PERIOD_S)
+            for task in tasks:
+                task.cancel()
+        return get_time_s()
+
+    with asyncio.Runner(loop_factory=lambda: VirtualTimeLoop(lambda: 0.0)) as runner:
+        return runner.run(run_timer())
 
 
 @pytest.mark.parametrize(
@@ -67,6 +148,51 @@ async def measure_close_delay_s(times_s):
         pytest.param([math.inf], 2, id="only a silent upload"),
     ],
 )
-def test_the_grace_lasts_while_it_gains_updates(times_s, expected_s):
-    with asyncio.Runner(loop_factory=lambda: VirtualTimeLoop(lambda: 0.0)) as runner:
-        assert runner.run(measure_close_delay_s(times_s)) == pytest.approx(expected_s, abs=0.1)
+@pytest.mark.parametrize("replica_id", ["a", "b"])
+def test_the_grace_lasts_while_it_gains_updates(times_s, expected_s, replica_id):
+    delay_s = measure_close_delay_s(**{replica_id: ScheduledUploads(times_s)})
+    assert delay_s == pytest.approx(expected_s, abs=0.1)
+
+
+@pytest.mark.parametrize("silence_s", [(-9, math.inf), (-5, math.inf), (-0.1, math.inf), (-4, -1)])
+def test_the_round_waits_for_the_boxes_of_a_silent_replica(silence_s):
+    moved = ScheduledUploads([6.5] * 100, start_s=6)
+    assert 6.5 <= measure_close_delay_s(b=ScheduledUploads(silence_s=silence_s), c=moved) < 10
+
+
+def test_the_round_waits_for_the_boxes_of_another_replicas_failed_worker():
+    moved = ScheduledUploads([6.5] * 100, start_s=6, worker_failure_s=-2)
+    assert 6.5 <= measure_close_delay_s(b=moved) < 10
+
+
+@pytest.mark.parametrize(("stored_s", "expected_s"), [(13, 13), (math.inf, 20)])
+def test_a_second_transfer_is_no_straggler(stored_s, expected_s):
+    delay_s = measure_close_delay_s(
+        a=ScheduledUploads([-1] * 1000 + [stored_s]), b=ScheduledUploads(silence_s=(-30, math.inf))
+    )
+    assert delay_s == pytest.approx(expected_s, abs=0.1)
+
+
+def test_a_replica_that_every_box_has_left_delays_no_round():
+    assert measure_close_delay_s(b=ScheduledUploads(silence_s=(-30, math.inf))) < 0.1
+
+
+@pytest.mark.parametrize("read_timeout_s", [1, 6])
+@pytest.mark.parametrize("start_s", [-1, 5], ids=["uploads wait", "boxes back off"])
+def test_an_election_does_not_use_up_the_grace(read_timeout_s, start_s):
+    uploads = ScheduledUploads(np.linspace(5.5, 7, 150), start_s)
+    assert (
+        7
+        <= measure_close_delay_s(a=uploads, election_s=(-1, 3), read_timeout_s=read_timeout_s)
+        < 12
+    )
+
+
+def test_a_stall_of_the_replicas_does_not_use_up_the_grace():
+    uploads = ScheduledUploads(np.linspace(5, 7, 150), backlog_s=(-1, 5))
+    assert measure_close_delay_s(b=uploads) == pytest.approx(7, abs=0.1)
+
+
+def test_the_round_waits_for_a_replica_that_only_another_peer_reaches():
+    uploads = ScheduledUploads(np.linspace(-4, 5, 100), silence_s=(-math.inf, math.inf))
+    assert measure_close_delay_s(b=uploads) == pytest.approx(5, abs=0.1)

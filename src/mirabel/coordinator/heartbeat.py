@@ -1,5 +1,7 @@
 """The soft state that every pair of replicas exchanges several times a second."""
 
+import math
+
 from mirabel.common.structs import Message
 from mirabel.coordinator.protocol.records import Head
 from mirabel.scheduling.demand import TaskGuidance
@@ -21,3 +23,6 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     close_error: str | None = None  # why its attempts to close the open round keep failing
     missing_data: str | None = None  # what the next close needs and no reachable replica has
     settings_checksums: bytes = b""
+    has_upload_backlog: bool = False  # uploads wait for the replicas, and not for their own links
+    uploading_peer_ids: tuple[str, ...] = ()  # its peers that accept uploads and have one in flight
+    failure_age_s: float = math.inf  # since it last saw a replica or one of its own workers fail

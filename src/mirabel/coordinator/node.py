@@ -14,6 +14,7 @@ from mirabel.coordinator.api.ingest import Ingest
 from mirabel.coordinator.api.peer_client import PeerClient
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.consensus.membership import Membership
+from mirabel.coordinator.failovers import FailoverTracker, accepts_uploads
 from mirabel.coordinator.guidance import GuidanceService
 from mirabel.coordinator.health import Heartbeats, find_blocked_reason
 from mirabel.coordinator.heartbeat import Heartbeat
@@ -51,7 +52,8 @@ class Node:
             )
             for name in ("uploads", "blobs")
         }
-        self.frontend = Frontend(config)
+        self.failovers = FailoverTracker(config.id)
+        self.frontend = Frontend(config, self.failovers.record_failure)
         self.peers = PeerClient(config, self.secret, self.frontend, self.get_disk_fault)
         self.monitor = FleetMonitor(config.id, config.fleet, self.registry.entries)
         self.replica = self._create_replica()
@@ -170,6 +172,15 @@ class Node:
             close_error=self.close_failures.get_lasting_failure(),
             missing_data=self.replica.base_failures.get_lasting_failure(),
             settings_checksums=self.guidance.mismatches.settings_checksums,
+            has_upload_backlog=self.ingest.has_backlog,
+            uploading_peer_ids=tuple(
+                peer_id
+                for peer_id, state in self.peers.states.items()
+                if (last := state.heartbeat)
+                and last.has_uploads_in_flight
+                and accepts_uploads(last)
+            ),
+            failure_age_s=self.failovers.get_age_s(),
         )
 
     def observe_heartbeat(self, heartbeat: Heartbeat) -> None:
@@ -232,7 +243,9 @@ class Node:
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     def _update_health(self) -> None:
-        reason = find_blocked_reason(self.collect_heartbeats(), self.config.id)
+        heartbeats = self.collect_heartbeats()
+        self.failovers.observe_heartbeats(heartbeats)
+        reason = find_blocked_reason(heartbeats, self.config.id)
         if reason and not self._blocked_reason and not self.replica.waiting_reason:
             logger.warning("rounds_blocked", extra={"reason": reason})
         self._blocked_reason = reason

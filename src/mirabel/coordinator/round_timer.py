@@ -5,19 +5,14 @@ import logging
 
 from mirabel.common.backoff import generate_backoffs
 from mirabel.common.errors import InputError
+from mirabel.coordinator.grace import Grace
 from mirabel.coordinator.health import is_close_overdue, select_closer
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import Head
-from mirabel.scheduling.upload_timing import get_grace_limit_s, get_grace_s
 
 logger = logging.getLogger(__name__)
 
-GRACE_POLL_INTERVAL_S = 0.02
-# A grace period that brought more than this fraction of the round's updates is repeated.
-GRACE_GAIN_FRACTION_MIN = 0.01
-# Boxes that were uploading to a replica that fell silent need this long to reach another.
-BOX_FAILOVER_S = 3.0
 CHECK_INTERVAL_S = 0.25
 RETRY_INTERVAL_S = 0.05
 # A close that raised is likely to raise again, and its gate delays the operator's commands.
@@ -28,8 +23,7 @@ class RoundTimer:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._view = node.replica.view
-        self._grace_s = get_grace_s(node.config.fleet.round_period_s)
-        self._grace_limit_s = get_grace_limit_s(node.config.fleet.round_period_s)
+        self._grace = Grace(node)
 
     async def close_rounds(self) -> None:
         """Close each round when it is due, forever."""
@@ -51,13 +45,13 @@ class RoundTimer:
                 await asyncio.sleep(min(remaining_s, CHECK_INTERVAL_S))
                 continue
             if self._should_close():
-                await self._wait_for_uploads(head)
-            if self._should_close():  # the leader may have changed during the grace period
-                try:
-                    await self._close_round(head)
-                except Exception as error:  # a close may stop at any point, so nothing is corrupt
-                    self._record_failure(head, error)
-                    await asyncio.sleep(next(backoffs_s))
+                await self._grace.wait_for_uploads(head.round, lambda: self._is_fenced(head))
+                if self._should_close():  # the leader may have changed during the grace period
+                    try:
+                        await self._close_round(head)
+                    except Exception as error:  # a close may stop anywhere, so nothing is corrupt
+                        self._record_failure(head, error)
+                        await asyncio.sleep(next(backoffs_s))
             await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _close_round(self, head: Head) -> None:
@@ -94,43 +88,4 @@ class RoundTimer:
         heartbeats = node.collect_heartbeats()
         return select_closer(heartbeats, node.leader_id) == node.config.id or is_close_overdue(
             heartbeats, self._view.get_remaining_s()
-        )
-
-    async def _wait_for_uploads(self, head: Head) -> None:
-        """Wait for a backlog that is draining, but only one grace period for stragglers."""
-        uploads = self._node.replica.uploads
-        count = len(uploads.list_entries(head.round))
-        while (remaining_s := self._view.get_remaining_s() + self._grace_limit_s) > 0:
-            if await self._wait_until_idle(head, min(self._grace_s, remaining_s)):
-                return
-            previous_count, count = count, len(uploads.list_entries(head.round))
-            if count - previous_count <= GRACE_GAIN_FRACTION_MIN * count:
-                return
-
-    async def _wait_until_idle(self, head: Head, duration_s: float) -> bool:
-        """Return true once no replica has an upload in flight, or false after `duration_s`."""
-        deadline = asyncio.get_running_loop().time() + duration_s
-        while self._view.head is head and not self._is_fenced(head):
-            timeout_s = deadline - asyncio.get_running_loop().time()
-            if timeout_s <= 0:
-                return False
-            probe = asyncio.create_task(self._has_uploads_in_flight())
-            try:
-                await asyncio.wait([probe], timeout=timeout_s)
-                if not probe.done() or not probe.result():
-                    return probe.done()
-            finally:
-                probe.cancel()
-            await asyncio.sleep(GRACE_POLL_INTERVAL_S)
-        return True
-
-    async def _has_uploads_in_flight(self) -> bool:
-        node = self._node
-        if node.ingest.has_uploads_in_flight:
-            return True
-        earliest = asyncio.get_running_loop().time() - BOX_FAILOVER_S
-        peer_ids = [key for key, state in node.peers.states.items() if state.answered_at > earliest]
-        replies = await asyncio.gather(*map(node.exchange_heartbeats, peer_ids))
-        return node.ingest.has_uploads_in_flight or any(
-            reply is None or reply.has_uploads_in_flight for reply in replies
         )

@@ -24,7 +24,12 @@ class Checker:
         self.head = None
         self.manifests = {}
         self.receipts = {}  # the payload, by round and box
+        self._refused_entries = set()
         self._committed_keys = {}
+
+    def observe_refusal(self, entry):
+        self._refused_entries.add(entry)
+        self._check_refusal(entry)
 
     def observe_receipt(self, round_number, box_id, payload):
         first_payload = self.receipts.setdefault((round_number, box_id), payload)
@@ -66,12 +71,18 @@ class Checker:
             )
         for (round_number, box_id), payload in self.receipts.items():
             self._check_receipt(round_number, box_id, payload)
+        for entry in self._refused_entries:
+            self._check_refusal(entry)
 
     def has_converged(self):
         expected = {key.file_name for key in self._committed_keys}
         # The blobs of an attempt to close the open round stay until that round is decided.
         return all(
-            {name for name in machine.blob_disk.cached if int(name.split("-")[0]) < self.head.round}
+            {
+                name
+                for name in machine.blob_disk.cached
+                if name in expected or int(name.split("-")[0]) < self.head.round
+            }
             == expected
             for machine in self._machines
         )
@@ -129,6 +140,13 @@ class Checker:
         else:
             counted = [(item.box_id, item.digest) for item in manifest.updates]
             require((box_id, compute_digest(payload)) in counted, f"{name} was not counted")
+
+    def _check_refusal(self, entry):
+        if manifest := self.manifests.get(entry.round):
+            require(
+                all(item.digest != entry.digest for item in manifest.updates),
+                f"a refused update of {entry.box_id} was counted in round {entry.round}",
+            )
 
     def _require_majority(self, name, has_copy):
         count = sum(machine.has_lost_data or has_copy(machine) for machine in self._machines)

@@ -1,7 +1,6 @@
 """One simulated run: a phase with faults, then a healthy one in which the fleet must converge."""
 
 import asyncio
-import contextlib
 import logging
 from collections import Counter
 from random import Random
@@ -193,8 +192,13 @@ class World:
                     raise UnavailableError(str(error)) from None
 
         machine = self.random.choice(list(self.machines.values()))
-        with contextlib.suppress(UnavailableError, UploadRefusedError):
+        try:
             await self.call_replica(None, machine, "upload", handle_upload)
+        except UnavailableError:
+            pass
+        except UploadRefusedError:
+            self.checker.observe_refusal(entry)
+        else:
             self.checker.observe_receipt(entry.round, entry.box_id, payload)
 
     def _cancel_tasks(self, loop):

@@ -6,6 +6,7 @@ are read, verified and stored on a majority in the order of their completion.
 
 import asyncio
 import contextlib
+import math
 from collections import Counter
 from collections.abc import AsyncIterator, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -37,6 +38,8 @@ REQUESTS_PER_BOX_MAX = 16
 RETRY_WINDOW_S = 1.0
 # A fenced upload waits this long for the manifest, which may list an earlier attempt.
 DECISION_TIMEOUT_S = 5.0
+# Uploads that wait this long without a break for a disk, a peer or etcd are a backlog.
+PROCESSING_DURATION_MAX_S = 0.5
 
 
 class UploadClaim(NamedTuple):
@@ -63,11 +66,32 @@ class Ingest:
         self._has_released_memory = asyncio.Event()
         self._request_counts: Counter[str] = Counter()
         self._retries_expected_until = 0.0
+        self._processing_count = 0  # of the requests that are not waiting for their own bodies
+        self._processing_since = math.inf
 
     @property
     def has_uploads_in_flight(self) -> bool:
         now = asyncio.get_running_loop().time()
-        return bool(self._request_counts) or now < self._retries_expected_until
+        return bool(self._request_counts) or now < self._retries_expected_until or self.has_backlog
+
+    @property
+    def has_backlog(self) -> bool:
+        """Whether uploads are waiting for the replicas, and not for their own links."""
+        duration_s = asyncio.get_running_loop().time() - self._processing_since
+        return duration_s > PROCESSING_DURATION_MAX_S or self._frontend.has_backlog
+
+    @contextlib.contextmanager
+    def _change_processing_count(self, change: int) -> Iterator[None]:
+        def add_count(count: int) -> None:
+            self._processing_count += count
+            since = min(self._processing_since, asyncio.get_running_loop().time())
+            self._processing_since = since if self._processing_count else math.inf
+
+        add_count(change)
+        try:
+            yield
+        finally:
+            add_count(-change)
 
     @contextlib.contextmanager
     def track_request(self, box_id: str) -> Iterator[None]:
@@ -77,7 +101,8 @@ class Ingest:
             )
         self._request_counts[box_id] += 1
         try:
-            yield
+            with self._change_processing_count(1):
+                yield
         except (UnavailableError, MetadataUnavailableError, OSError):
             self._retries_expected_until = asyncio.get_running_loop().time() + RETRY_WINDOW_S
             raise
@@ -134,7 +159,8 @@ class Ingest:
                 raise RequestError(416, "wrong_offset", message)
             try:
                 if offset < claim.size:
-                    await self._frontend.save_body(request, file.path, offset, is_from_box=True)
+                    with self._change_processing_count(-1):
+                        await self._frontend.save_body(request, file.path, offset, is_from_box=True)
             except OSError as error:
                 if not isinstance(error, ConnectionError | TimeoutError):
                     spool.discard_file(file)  # it would keep a full disk full until the close

@@ -77,6 +77,14 @@ class ReceiptRegister:
             raise UnavailableError(f"round {round_number} is already decided")
         return self._digests
 
+    async def read_digests(self, round_number: int) -> Mapping[str, str]:
+        """Return each registered digest's prefix by box, or nothing once a later round has one."""
+        try:
+            await self._read_batches()
+        except MetadataUnavailableError as error:
+            raise UnavailableError(f"the metadata store is unavailable: {error}") from None
+        return self._digests if self._round == round_number else {}
+
     def _is_settled(self, round_number: int, box_id: str | None = None) -> bool:
         if self._round != round_number:
             return self._round > round_number
@@ -133,7 +141,8 @@ class ReceiptRegister:
         for key, entry in entries.items():
             page = msgspec.msgpack.decode(entry.value, type=_Page)
             batches = (*page.batches[:-1], replace(page.batches[-1], revision=entry.revision))
-            if key.startswith(self._own_prefix):
+            # A concurrent read may already have applied a later revision.
+            if key.startswith(self._own_prefix) and entry.revision > self._revision:
                 self._own_pages[key] = replace(page, batches=batches)
             unread |= {item.revision: (page.round, item) for item in batches}
         for revision, (round_number, batch) in sorted(unread.items()):

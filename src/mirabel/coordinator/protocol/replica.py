@@ -256,8 +256,11 @@ class Replica:
         try:
             await self.replicas.write_majority(Append(entry), payload)
         except NoQuorumError as error:
-            if error.refusal_codes.count("conflict") >= self.replicas.majority:
-                raise _create_conflict_error(entry.round, entry.box_id) from None
+            # Only the register makes a conflict final: without it, the close may count any copy.
+            if "conflict" in error.refusal_codes:
+                registered = await self._receipts.read_digests(entry.round)
+                if not entry.digest.startswith(registered.get(entry.box_id, "")):
+                    raise _create_conflict_error(entry.round, entry.box_id) from None
             # A fence is not final for the box: a copy from an earlier attempt may be counted.
             raise
         if entry.digest in self.uploads.get_uploads(entry.round, entry.box_id):
@@ -276,6 +279,10 @@ class Replica:
             raise _create_conflict_error(round_number, box_id)
         if result == "sealed":
             raise RoundFencedError(f"round {round_number} is closing")
+
+    async def count_receipts(self, round_number: int) -> int:
+        """Return the number of the open round's receipts, from every replica."""
+        return len(await self._receipts.read_digests(round_number))
 
     async def get_upload_status(self, round_number: int, box_id: str) -> UploadStatus:
         """Return the manifest's verdict, or for an undecided round what this replica holds."""

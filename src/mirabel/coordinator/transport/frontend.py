@@ -5,12 +5,14 @@ import contextlib
 import functools
 import itertools
 import logging
+import math
 import os
 import socket
 import subprocess
 import sys
 import tempfile
-from collections.abc import AsyncIterator, Mapping, Sequence
+import time
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -23,6 +25,7 @@ from mirabel.common.files import Bytes
 from mirabel.common.processes import exit_with_parent
 from mirabel.coordinator.api.bodies import DEFERRED_BODY, DEFERRED_BODY_HEADER, DeferredBody
 from mirabel.coordinator.config import CoordinatorConfig, WorkerCount
+from mirabel.coordinator.failovers import PAUSE_DURATION_MAX_S
 from mirabel.coordinator.transport import worker
 from mirabel.coordinator.transport.channel import Channel
 from mirabel.coordinator.transport.listener import (
@@ -40,6 +43,8 @@ logger = logging.getLogger(__name__)
 DEFAULT_WORKER_COUNT_MAX = 4
 WORKER_COUNT_VARIABLE = "MIRABEL_WORKER_COUNT"
 PING_INTERVAL_S = 1.0
+PINGS_PER_INTERVAL = 10  # a round must not close before a worker's hang or backlog is noticed
+BACKLOG_DURATION_MIN_S = 0.1
 # Intervals are counted, rather than time, so that a pause of the whole replica kills no worker.
 MISSED_INTERVAL_COUNT_MAX = 10
 START_INTERVAL_COUNT_MAX = 60
@@ -65,8 +70,9 @@ def choose_worker_count(config: CoordinatorConfig) -> int:
 class Frontend:
     """`save_body` and `post_file` are those of `Transfers`, run in whichever process is needed."""
 
-    def __init__(self, config: CoordinatorConfig) -> None:
+    def __init__(self, config: CoordinatorConfig, on_worker_failure: Callable[[], None]) -> None:
         self._config = config
+        self._on_worker_failure = on_worker_failure
         self._worker_count = choose_worker_count(config)
         self.transfers = Transfers(
             create_replica_context(config.tls.ca_file) if config.tls else None
@@ -74,6 +80,15 @@ class Frontend:
         self._channels: dict[int, Channel] = {}  # of the running workers, by index
         self._post_counter = itertools.count()
         self._tls_descriptors: list[int] = []
+        # By worker: since when it has had uploads in its queue, or has owed the reply to a ping.
+        self._busy_times_s = [math.inf] * self._worker_count
+
+    @property
+    def has_backlog(self) -> bool:
+        """Whether uploads wait for their turn, or may wait in a worker that does not answer."""
+        worker_duration_s = time.monotonic() - min(self._busy_times_s, default=math.inf)
+        own_duration_s = self.transfers.upload_turns.get_busy_duration_s()
+        return max(worker_duration_s, own_duration_s) > BACKLOG_DURATION_MIN_S
 
     @contextlib.asynccontextmanager
     async def serve(self, application: web.Application) -> AsyncIterator[None]:
@@ -154,6 +169,7 @@ class Frontend:
                     with contextlib.suppress(ProcessLookupError):
                         process.kill()
                     status = await process.wait()
+            self._on_worker_failure()
             logger.error(
                 "worker_failed", extra={"index": index, "reason": reason, "status": status}
             )
@@ -184,7 +200,7 @@ class Frontend:
         channel = Channel(*await asyncio.open_unix_connection(sock=channel_socket))
         self._channels[index] = channel
         receiving = asyncio.create_task(channel.receive_results())
-        pinging = asyncio.create_task(_wait_for_hang(channel))
+        pinging = asyncio.create_task(self._wait_for_hang(index, channel))
         try:
             await asyncio.wait([receiving, pinging], return_when=asyncio.FIRST_COMPLETED)
             return "exited" if receiving.done() else "hung"
@@ -194,23 +210,28 @@ class Frontend:
             receiving.cancel()
             await asyncio.gather(receiving, pinging, return_exceptions=True)
 
+    async def _wait_for_hang(self, index: int, channel: Channel) -> None:
+        interval_count = START_INTERVAL_COUNT_MAX
 
-async def _wait_for_hang(channel: Channel) -> None:
-    interval_count = START_INTERVAL_COUNT_MAX
+        async def send_pings() -> None:
+            nonlocal interval_count
+            await channel.call("answer_ping")  # the first reply ends the worker's start
+            while True:
+                interval_count = MISSED_INTERVAL_COUNT_MAX
+                await asyncio.sleep(PING_INTERVAL_S / PINGS_PER_INTERVAL)
+                sent_s = time.monotonic()
+                self._busy_times_s[index] = min(self._busy_times_s[index], sent_s)
+                busy_s = await channel.call("answer_ping")
+                self._busy_times_s[index] = time.monotonic() - busy_s if busy_s else math.inf
+                if time.monotonic() - sent_s > PAUSE_DURATION_MAX_S:
+                    self._on_worker_failure()
 
-    async def send_pings() -> None:
-        nonlocal interval_count
-        while True:
-            await channel.call("answer_ping")
-            interval_count = MISSED_INTERVAL_COUNT_MAX
-            await asyncio.sleep(PING_INTERVAL_S)
-
-    async with asyncio.TaskGroup() as tasks:
-        pinging = tasks.create_task(send_pings())
-        while interval_count > 0:
-            interval_count -= 1
-            await asyncio.sleep(PING_INTERVAL_S)
-        pinging.cancel()
+        async with asyncio.TaskGroup() as tasks:
+            pinging = tasks.create_task(send_pings())
+            while interval_count > 0:
+                interval_count -= 1
+                await asyncio.sleep(PING_INTERVAL_S)
+            pinging.cancel()
 
 
 @web.middleware

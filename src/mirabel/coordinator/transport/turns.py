@@ -5,6 +5,7 @@ import contextlib
 import heapq
 import itertools
 import math
+import time
 from collections.abc import Iterator
 
 
@@ -21,8 +22,15 @@ class TurnQueue:
         self._waiters: list[tuple[float, int, asyncio.Future[None]]] = []  # a heap
         self._sequence = itertools.count()
         self._is_scheduled = False
+        self._last_empty_time_s = 0.0
+
+    def get_busy_duration_s(self) -> float:
+        """Return for how long there has always been a caller that waits."""
+        return time.monotonic() - self._last_empty_time_s if self._waiters else 0.0
 
     async def wait_for_turn(self, rank: float) -> None:
+        if not self._waiters:
+            self._last_empty_time_s = time.monotonic()
         waiter = asyncio.get_running_loop().create_future()
         heapq.heappush(self._waiters, (rank, next(self._sequence), waiter))
         self._schedule_turns()

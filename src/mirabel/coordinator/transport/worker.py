@@ -85,8 +85,9 @@ class Worker:
         )
         return application
 
-    async def answer_ping(self) -> None:
-        pass
+    async def answer_ping(self) -> float:
+        """Return for how long uploads have been queueing here."""
+        return self._transfers.upload_turns.get_busy_duration_s()
 
     async def release_memory(self) -> None:
         gc.collect()

@@ -1,0 +1,46 @@
+"""When boxes last had to leave a replica or a worker, which the round's grace must allow for."""
+
+import asyncio
+import math
+
+from mirabel.coordinator.health import Heartbeats
+from mirabel.coordinator.heartbeat import Heartbeat
+
+# A box's request times out after 2 s, so a shorter pause than this moves no box.
+PAUSE_DURATION_MAX_S = 1.5
+
+
+def accepts_uploads(heartbeat: Heartbeat | None) -> bool:
+    return heartbeat is not None and heartbeat.status.ready and heartbeat.status.fault is None
+
+
+class FailoverTracker:
+    """This replica's own observations. A lasting failure counts only when it begins."""
+
+    def __init__(self, own_id: str) -> None:
+        self._own_id = own_id
+        self._accepting_ids: set[str] = set()
+        self._observed_at: float | None = None  # `None` until this replica first accepts uploads
+        self._failed_at = -math.inf
+
+    def get_age_s(self) -> float:
+        """Return the time since the latest failure, which is infinite if there was none."""
+        return asyncio.get_running_loop().time() - self._failed_at
+
+    def record_failure(self) -> None:
+        self._failed_at = asyncio.get_running_loop().time()
+
+    def observe_heartbeats(self, heartbeats: Heartbeats) -> None:
+        """Call this several times a second: a longer interval counts as a pause of this process."""
+        now = asyncio.get_running_loop().time()
+        previous_ids = self._accepting_ids
+        self._accepting_ids = {key for key, item in heartbeats.items() if accepts_uploads(item)}
+        if previous_ids - self._accepting_ids:
+            self.record_failure()
+        if self._own_id in self._accepting_ids:
+            # If no other replica could serve them either, boxes are waiting for their next probe.
+            if self._observed_at is not None and (
+                self._own_id not in previous_ids or now - self._observed_at > PAUSE_DURATION_MAX_S
+            ):
+                self.record_failure()
+            self._observed_at = now

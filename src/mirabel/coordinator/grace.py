@@ -1,0 +1,115 @@
+"""How long after a round's end the closer waits for uploads that were sent on time."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+
+from mirabel.coordinator.failovers import PAUSE_DURATION_MAX_S, accepts_uploads
+from mirabel.coordinator.heartbeat import Heartbeat
+from mirabel.coordinator.node import Node
+from mirabel.coordinator.protocol.messages import UnavailableError
+from mirabel.scheduling.report_timing import get_report_interval_s
+from mirabel.scheduling.upload_timing import get_grace_limit_s, get_grace_s
+
+GRACE_POLL_INTERVAL_S = 0.02
+# A grace period that brought more than this fraction of the round's updates is repeated.
+GRACE_GAIN_FRACTION_MIN = 0.01
+# A box asks for the next round within 4.6 s of a round's end. That report times out after 2 s on a
+# silent replica, and the box then connects to another.
+BOX_FAILOVER_S = 8.0
+# A replica that answers more slowly may have been paused, and have uploads that it has yet to read.
+PROMPT_REPLY_DURATION_MAX_S = 0.1
+
+
+class Grace:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._view = node.replica.view
+        self._period_s = node.config.fleet.round_period_s
+
+    async def wait_for_uploads(self, round_number: int, is_fenced: Callable[[], bool]) -> None:
+        """Wait for a backlog or a failover, but only one grace period for boxes' slow links."""
+        remaining_s = self._view.get_remaining_s() + get_grace_limit_s(self._period_s)
+        if remaining_s <= 0 or is_fenced():
+            return
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(remaining_s):
+                count = await self._count_receipts(round_number)
+                while not is_fenced():
+                    is_idle, had_backlog = await self._wait_until_idle(is_fenced)
+                    if is_idle:
+                        return
+                    previous_count, count = count, await self._count_receipts(round_number)
+                    has_gain = count - previous_count > GRACE_GAIN_FRACTION_MIN * count
+                    # After a failure, an upload in flight may be a box's second transfer.
+                    had_failure = self._get_failure_time_s() > -self._period_s
+                    if not (has_gain or had_backlog or had_failure):
+                        return
+
+    async def _count_receipts(self, round_number: int) -> int:
+        """Wait for the metadata store. No upload can finish without it either."""
+        loop = asyncio.get_running_loop()
+        started_at = loop.time()
+        while True:
+            try:
+                count = await self._node.replica.count_receipts(round_number)
+            except UnavailableError:
+                self._node.failovers.record_failure()
+                await asyncio.sleep(GRACE_POLL_INTERVAL_S)
+                continue
+            if loop.time() - started_at > PAUSE_DURATION_MAX_S:
+                self._node.failovers.record_failure()
+            return count
+
+    async def _wait_until_idle(self, is_fenced: Callable[[], bool]) -> tuple[bool, bool]:
+        """Wait one grace period at most.
+
+        Return whether no upload remains to wait for, and whether any replica had a backlog.
+        """
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + get_grace_s(self._period_s)
+        was_idle = had_backlog = False
+        while not is_fenced():
+            if (started_at := loop.time()) >= deadline:
+                return False, had_backlog
+            heartbeats = await self._refresh_heartbeats()
+            is_prompt = loop.time() - started_at <= PROMPT_REPLY_DURATION_MAX_S
+            had_backlog |= any(
+                item.has_upload_backlog and accepts_uploads(item) for item in heartbeats.values()
+            )
+            is_idle = not (_has_uploads_in_flight(heartbeats) or self._is_failover_running())
+            if is_idle and (is_prompt or was_idle):
+                break
+            was_idle = is_idle
+            await asyncio.sleep(GRACE_POLL_INTERVAL_S)
+        return True, had_backlog
+
+    async def _refresh_heartbeats(self) -> dict[str, Heartbeat]:
+        """Return a new heartbeat of each replica that answers."""
+        node = self._node
+        peer_ids = [key for key, state in node.peers.states.items() if state.heartbeat]
+        await asyncio.gather(*map(node.exchange_heartbeats, peer_ids))
+        heartbeats = node.collect_heartbeats()
+        node.failovers.observe_heartbeats(heartbeats)
+        return {key: item for key, item in heartbeats.items() if item}
+
+    def _get_failure_time_s(self) -> float:
+        """Return the time of the latest failure that any replica saw, from the round's end."""
+        heartbeats = filter(None, self._node.collect_heartbeats().values())
+        return -self._view.get_remaining_s() - min(item.failure_age_s for item in heartbeats)
+
+    def _is_failover_running(self) -> bool:
+        """A box that waits for a failed replica is in flight on no other."""
+        failure_time_s = self._get_failure_time_s()
+        report_time_s = min(
+            failure_time_s + get_report_interval_s(self._period_s), max(failure_time_s, 0.0)
+        )
+        return -self._view.get_remaining_s() < report_time_s + BOX_FAILOVER_S
+
+
+def _has_uploads_in_flight(heartbeats: dict[str, Heartbeat]) -> bool:
+    """A replica that the closer cannot reach may still issue receipts with another one's help."""
+    return any(
+        item.has_uploads_in_flight or not heartbeats.keys() >= set(item.uploading_peer_ids)
+        for item in heartbeats.values()
+    )
