@@ -105,3 +105,28 @@ def test_only_a_device_that_needs_little_cpu_time_is_replayed(kind, cpu_s, can_r
         Mock(), [Inference((0,), 1, 0.0, 0.15, b"", False, None, None, True)], 0.009, 0.0
     )
     assert device.can_replay == can_replay
+
+
+def test_change_of_runtime_waits_for_a_running_probe(monkeypatch):
+    monkeypatch.setattr("mirabel.box.serving.engine.create_probe", Mock())
+    engine, device, _ = create_engine()
+    device.take_completion.return_value = None
+    request = Inference((0,), 1, 1.0, 1.001, b"", False, None, None, True)
+    assert engine.submit(request, 1.0) == "deadline"
+    engine.run_batches(1.0, float("inf"))
+    assert device.start_batch.called
+    engine.next_loaded = Mock()
+    assert engine.is_changing_runtime()
+    assert not engine.can_swap_model()
+    device.take_completion.return_value = Completion(Mock(), 0.003, 1.003, 0.0)
+    engine.run_batches(1.003, -float("inf"))
+    assert engine.can_swap_model()
+
+
+@pytest.mark.parametrize(("next_version", "can_swap"), [(1, True), (2, False)])
+def test_pinned_request_delays_only_a_change_of_version(next_version, can_swap):
+    engine, _, _ = create_engine()
+    assert engine.submit(Inference((0,), 1, 1.0, 1.15, b"", True, None, None, True), 1.0) is None
+    loaded, engine.loaded.version = engine.loaded, 1
+    engine.next_loaded = Mock(version=next_version, model=loaded.model, prepared=loaded.prepared)
+    assert engine.can_swap_model() == can_swap

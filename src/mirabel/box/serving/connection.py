@@ -1,6 +1,7 @@
 """Client connections: timestamped reads, replies in request order, backpressure and limits."""
 
 import contextlib
+import functools
 import logging
 import math
 import select
@@ -8,6 +9,7 @@ import socket
 import ssl
 import time
 from collections.abc import Callable
+from typing import Concatenate, ParamSpec
 
 from mirabel.box.serving.arrival import ANCILLARY_BYTES, ArrivalClock
 from mirabel.box.serving.event_loop import EventLoop
@@ -35,6 +37,33 @@ _EVICTION_IDLE_MIN_S = 0.25
 # Takes the connection, the body, the arrival time and the current time. It may raise `HttpError`.
 Handler = Callable[["Connection", Body, float, float], Reply | Job]
 
+P = ParamSpec("P")
+
+
+class _JobPlaceholder:
+    """Keeps the position of a job's reply, so that a later refusal cannot take it."""
+
+    content: bytes | None = None
+
+
+_JOB_PLACEHOLDER = _JobPlaceholder()
+
+
+def _close_on_exception(
+    method: Callable[Concatenate["Connection", P], None],
+) -> Callable[Concatenate["Connection", P], None]:
+    """Confine an exception in `method`, which the main loop calls, to its connection."""
+
+    @functools.wraps(method)
+    def call_method(connection: "Connection", /, *args: P.args, **kwargs: P.kwargs) -> None:
+        try:
+            method(connection, *args, **kwargs)
+        except Exception:
+            logger.exception("connection_failed")
+            connection.close()
+
+    return call_method
+
 
 class Connection:
     def __init__(self, pool: "ConnectionPool", client: socket.socket) -> None:
@@ -43,7 +72,9 @@ class Connection:
         self._tls = TlsSession(pool.tls_context) if pool.tls_context else None
         self._reader = RequestReader(pool.heads)
         self._replies: list[Reply] = []
-        self._output = b""  # accepted for sending, and not yet taken by the kernel
+        self._versioned_reply_ids: set[int] = set()  # of those that are complete and name a version
+        self._output = bytearray()  # accepted for sending, and not yet taken by the kernel
+        self._resumes_after_output = False  # `_resume` runs once the kernel has taken `_output`
         self._buffered_bytes = 0
         self._is_paused = False  # input is left unread until `_resume` runs
         self._is_closing = False  # no further request will be parsed
@@ -51,22 +82,22 @@ class Connection:
         self._has_input_ended = self._is_shut_down = self._is_closed = False
         self._accepted_at_s = time.monotonic()
         self._read_at_s = -math.inf
-        self._transfer_started_at_s = math.inf
+        self._transfer_started_at_s = math.inf  # of the incomplete request, or of the shutdown
         self._unread_since_s: float | None = None  # set if the last read left data behind
         self._arrivals_s = (0.0, 0.0)  # of the last read: its earlier requests, and its last one
 
+    @_close_on_exception
     def handle_events(self, mask: int) -> None:
-        try:
-            if (not self._output or self._send_queued_output()) and not self._is_paused:
-                self._read_input(mask)
-            elif mask & select.EPOLLIN and self._unread_since_s is None:
-                self._unread_since_s = max(self._read_at_s, self._pool.loop.unread_since_s)
-        except Exception:
-            logger.exception("connection_failed")
-            self.close()
+        if (not self._output or self._send_queued_output()) and not self._is_paused:
+            self._read_input(mask)
+        elif mask & select.EPOLLIN and self._unread_since_s is None:
+            self._unread_since_s = max(self._read_at_s, self._pool.loop.unread_since_s)
 
     def _read_input(self, mask: int) -> None:
         pool = self._pool
+        if self._tls is not None and self._tls.has_input_ended and not self._is_closing:
+            self._is_closing = True
+            self.flush()
         try:
             data, ancillary, _, _ = self._socket.recvmsg(_READ_BYTES, ANCILLARY_BYTES)
         except BlockingIOError:
@@ -92,12 +123,14 @@ class Connection:
             arrival_s = pool.loop.unread_since_s
         if self._tls is not None:
             data = self._decrypt_input(self._tls, data)
+            if self._is_closed:
+                return
         if is_drained and not self._replies and (request := self._reader.match_request(data)):
             self._unread_since_s = None
             reply = self._call_handler(request[0], request[1], arrival_s, now_s)
             if type(reply) is bytes:
-                self._send_output(reply if self._tls is None else self._tls.encrypt(reply))
-            elif reply is not None:
+                self._send_plaintext(reply)
+            else:
                 self._replies.append(reply)
             return
         # The kernel stamps only the newest bytes of a read. Pipelined requests before them get the
@@ -114,9 +147,16 @@ class Connection:
             reply.content = content
             return False
         del self._replies[0]
-        self._send_output(content if self._tls is None else self._tls.encrypt(content))
+        self._send_plaintext(content)
         return True
 
+    def delay_swap_for(self, reply: Reply) -> None:
+        """Keep the served version, which the complete `reply` names, until `reply` is sent."""
+        if self._replies and not self._is_closed:
+            self._versioned_reply_ids.add(id(reply))
+            self._pool.swap_delaying_connections.add(self)
+
+    @_close_on_exception
     def flush(self) -> None:
         """Send the replies that are complete and not behind an incomplete one."""
         replies = self._replies
@@ -126,6 +166,10 @@ class Connection:
             if content is None:
                 break
             contents.append(content)
+        if self._versioned_reply_ids:
+            self._versioned_reply_ids.difference_update(map(id, replies[: len(contents)]))
+            if not self._versioned_reply_ids:
+                self._pool.swap_delaying_connections.discard(self)
         del replies[: len(contents)]
         if self._is_closed:
             return
@@ -133,8 +177,7 @@ class Connection:
         if contents:
             if is_finished:
                 contents[-1] = mark_last_reply(contents[-1])
-            data = b"".join(contents)
-            self._send_output(data if self._tls is None else self._tls.encrypt(data))
+            self._send_plaintext(b"".join(contents))
         if is_finished:
             self._shut_down()
 
@@ -151,7 +194,7 @@ class Connection:
 
     def close_if_idle(self, since_s: float) -> bool:
         """Return whether the connection has had no request since `since_s`, and so was closed."""
-        if self._replies or self._is_paused or max(self.get_idle_order()) > since_s:
+        if self._replies or self._output or self._is_paused or max(self.get_idle_order()) > since_s:
             return False
         with contextlib.suppress(OSError):
             if self._socket.recv(1, socket.MSG_PEEK):
@@ -161,7 +204,8 @@ class Connection:
 
     def check_timeouts(self, now_s: float) -> None:
         settings = self._pool.settings
-        if now_s - self._transfer_started_at_s > settings.transfer_timeout_s:
+        started_at_s = self._pool.blocked_connections.get(self, self._transfer_started_at_s)
+        if now_s - started_at_s > settings.transfer_timeout_s:
             if self._is_closing or self._output:
                 self.close()
                 return
@@ -173,15 +217,15 @@ class Connection:
     def close(self) -> None:
         if not self._is_closed:
             self._is_closed = self._is_closing = self._is_paused = True
-            self._output = b""
+            self._pool.unsent_bytes -= len(self._output)
+            self._output.clear()
+            self._replies.clear()
             self._discard_input()
             self._pool.remove_connection(self, self._socket.fileno())
             self._socket.close()
 
-    def _call_handler(
-        self, handler: Handler, body: Body, arrival_s: float, now_s: float
-    ) -> Reply | None:
-        """Return None if the request became a job. Later requests then wait for its end."""
+    def _call_handler(self, handler: Handler, body: Body, arrival_s: float, now_s: float) -> Reply:
+        """If the request becomes a job, pause the connection until its end."""
         try:
             result = handler(self, body, arrival_s, now_s)
         except Exception as error:
@@ -190,20 +234,28 @@ class Connection:
             return result
         reply = self._pool.jobs.start_job(result, self._finish_job)
         self._is_paused = reply is None
-        return reply
+        return _JOB_PLACEHOLDER if reply is None else reply
 
     def _finish_job(self, reply: Reply) -> None:
-        self._replies.append(reply)
+        if self._is_closed:
+            return
+        self._replies[self._replies.index(_JOB_PLACEHOLDER)] = reply
         self._is_closing |= not self._keeps_alive
         self._resume()
 
     def _decrypt_input(self, tls: TlsSession, data: bytes) -> bytes:
+        was_in_handshake = bool(tls.handshake_bytes)
         try:
             plaintext = tls.decrypt(data)
         except ssl.SSLError:
             self._send_output(tls.take_output())
             self.close()
             return b""
+        if was_in_handshake and not tls.handshake_bytes:
+            self._transfer_started_at_s = math.inf
+            self._account_input()
+        if tls.has_input_ended:  # the next read ends the connection, after these requests
+            self._pool.loop.rearm(self._socket.fileno())
         if handshake := tls.take_output():
             self._pool.waited_on_at_s = self._read_at_s
             self._send_output(handshake)
@@ -218,9 +270,9 @@ class Connection:
                     is_last = not reader.buffer
                     self._transfer_started_at_s, self._keeps_alive = math.inf, head.keep_alive
                     reply = self._call_handler(handler, body, self._arrivals_s[is_last], now_s)
-                    if reply is None:
-                        break
                     replies.append(reply)
+                    if reply is _JOB_PLACEHOLDER:
+                        break
                     self._is_closing = not head.keep_alive
                     if is_last:
                         break
@@ -238,26 +290,34 @@ class Connection:
             self._is_closing = True
         if self._is_closing or (replies and isinstance(replies[0], bytes)):
             self.flush()
-        if len(self._reader.buffer) != self._buffered_bytes:
+        if self._count_input_bytes() != self._buffered_bytes:
             self._account_input()
             self._pool.limit_buffered_bytes()
 
     def _wait_for_input(self, now_s: float) -> None:
-        if self._reader.is_incomplete:
+        if self._reader.is_incomplete or self._count_input_bytes():
             self._transfer_started_at_s = min(self._transfer_started_at_s, now_s)
             self._pool.waited_on_at_s = now_s
         if self._reader.needs_continue:
             self._reader.needs_continue = False
             self._replies.append(CONTINUE_REPLY)
 
+    @_close_on_exception
     def _resume(self) -> None:
-        if not self._is_closed:
+        if self._output:
+            self._resumes_after_output = True
+            self.flush()
+        elif not self._is_closed:
             self._is_paused = False
             self._pool.loop.rearm(self._socket.fileno())
             self._handle_requests(time.monotonic())
 
+    def _count_input_bytes(self) -> int:
+        handshake_bytes = self._tls.handshake_bytes if self._tls and not self._is_closing else 0
+        return self._reader.count_bytes() + handshake_bytes
+
     def _account_input(self) -> None:
-        pool, byte_count = self._pool, len(self._reader.buffer)
+        pool, byte_count = self._pool, self._count_input_bytes()
         pool.buffered_bytes += byte_count - self._buffered_bytes
         if byte_count <= self._buffered_bytes:
             pool.receiving_connections.pop(self, None)
@@ -269,29 +329,47 @@ class Connection:
         self._reader = RequestReader(self._pool.heads)
         self._account_input()
 
+    def _send_plaintext(self, data: bytes) -> None:
+        if self._tls is not None:
+            try:
+                data = self._tls.encrypt(data)
+            except ssl.SSLError:  # such as in the middle of a handshake message from the client
+                self.close()
+        self._send_output(data)
+
     def _send_output(self, data: bytes) -> None:
-        """Send or queue `data`. No input is read while output is queued, which bounds it."""
+        """Send or queue `data`. No request is parsed while output is queued."""
+        sent_bytes = 0 if self._output else self._write_socket(data)
+        if sent_bytes < len(data) and not self._is_closed:
+            self._output += memoryview(data)[sent_bytes:]
+            self._pool.unsent_bytes += len(data) - sent_bytes
+            self._pool.blocked_connections.setdefault(self, time.monotonic())
+            self._pool.limit_unsent_bytes()
+
+    def _write_socket(self, data: Body) -> int:
+        """Return how many bytes the kernel took. An error closes the connection."""
         try:
-            sent_bytes = 0 if self._output else self._socket.send(data)
+            return self._socket.send(data)
         except BlockingIOError:
-            sent_bytes = 0
+            return 0
         except OSError:
             self.close()
-            return
-        if sent_bytes < len(data):
-            self._output += data[sent_bytes:]
-            self._pool.blocked_connections.add(self)
-            self._transfer_started_at_s = min(self._transfer_started_at_s, time.monotonic())
+            return 0
 
     def _send_queued_output(self) -> bool:
         """Return whether the kernel has taken all of it."""
-        data, self._output = self._output, b""
-        self._send_output(data)
+        sent_bytes = self._write_socket(self._output)
+        del self._output[:sent_bytes]
+        self._pool.unsent_bytes -= sent_bytes
         if self._output or self._is_closed:
             return False
-        self._pool.blocked_connections.discard(self)
-        self._transfer_started_at_s = math.inf
+        del self._pool.blocked_connections[self]
+        if self._transfer_started_at_s < math.inf:  # the rest of the request was not being read
+            self._transfer_started_at_s = time.monotonic()
         self._pool.loop.rearm(self._socket.fileno())
+        if self._resumes_after_output:
+            self._resumes_after_output = False
+            self._pool.loop.defer(self._resume)
         self.flush()
         return True
 
@@ -333,12 +411,15 @@ class ConnectionPool:
         self.settings = settings
         self.tls_context = tls_context
         self.connections: set[Connection] = set()
-        self.blocked_connections: set[Connection] = set()  # with replies not yet in the kernel
+        # Those with output that the kernel has not taken, and since when, the oldest first.
+        self.blocked_connections: dict[Connection, float] = {}
+        # Those in which a reply that names the served version is behind an incomplete one.
+        self.swap_delaying_connections: set[Connection] = set()
         # Those that buffer a part of a request, the oldest request first.
         self.receiving_connections: dict[Connection, None] = {}
         self._eviction_order: list[Connection] = []  # the next to be evicted is last
         self._sorted_at_s = -math.inf
-        self.buffered_bytes = 0
+        self.buffered_bytes = self.unsent_bytes = 0
         # The last time at which a client could not continue until the server read or wrote.
         self.waited_on_at_s = -math.inf
 
@@ -348,6 +429,12 @@ class ConnectionPool:
             limit = f"buffered_bytes_max={self.settings.buffered_bytes_max}"
             error = HttpError(503, f"refused: memory (incomplete requests exceed {limit})")
             next(iter(self.receiving_connections)).refuse(error)
+
+    def limit_unsent_bytes(self) -> None:
+        """Close the connections that have been blocked for longest. One reply may be larger."""
+        blocked = self.blocked_connections
+        while self.unsent_bytes > self.settings.buffered_bytes_max and len(blocked) > 1:
+            next(iter(blocked)).close()
 
     def evict_connection(self) -> bool:
         """Close the connection that has been idle for longest. Return False if none is idle."""
@@ -367,7 +454,8 @@ class ConnectionPool:
     def remove_connection(self, connection: Connection, descriptor: int) -> None:
         self.loop.unregister(descriptor)
         self.connections.discard(connection)
-        self.blocked_connections.discard(connection)
+        self.blocked_connections.pop(connection, None)
+        self.swap_delaying_connections.discard(connection)
 
     def add_connection(self, client: socket.socket) -> Connection:
         client.setblocking(False)

@@ -36,6 +36,7 @@ class InferenceEngine:
         self.loaded: LoadedModel | None = None
         self.next_loaded: LoadedModel | None = None  # replaces `loaded` at `swap_model`
         self.closed_reason: str | None = "no_model"  # why every request is refused
+        self.is_swap_overdue = False  # nothing is admitted until `swap_model`
         self.pending_count = 0
         self._device = device
         self._shared_state = shared_state
@@ -59,14 +60,16 @@ class InferenceEngine:
 
     def can_swap_model(self) -> bool:
         """Return whether no admitted request depends on the current version."""
+        if self._running is not None or self._finished:  # a probe is a batch with no request
+            return False
         if self._needs_empty_queue():
             return not self.pending_count
-        return self._running is None and not (self._finished or self._pinned_count)
+        return not (self._pinned_count and self.is_changing_version())
 
     def swap_model(self) -> None:
         if self.next_loaded and self.core:
             previous, loaded = self.loaded, self.next_loaded
-            self.loaded, self.next_loaded = loaded, None
+            self.loaded, self.next_loaded, self.is_swap_overdue = loaded, None, False
             self.core.stable_task_indices = loaded.stable_task_indices
             if previous and previous.prepared is loaded.prepared:
                 return  # only the stable model's cameras have changed
@@ -89,7 +92,8 @@ class InferenceEngine:
     def submit(self, request: Inference, now_s: float) -> str | None:
         """Admit `request`, or return why not."""
         core, task_indices, row_count = self.core, request.task_indices, request.row_count
-        if self.closed_reason or not core or (self.next_loaded and self._needs_empty_queue()):
+        is_swapping = self.next_loaded and (self.is_swap_overdue or self._needs_empty_queue())
+        if self.closed_reason or not core or is_swapping:
             return self.count_refusal(self.closed_reason or "no_model", task_indices, row_count)
         decode_s = request.images.decode_s * get_cpu_slowdown() if request.images else 0.0
         if decode_s and self._device.is_metered:  # the CPU decodes while that device works
@@ -194,6 +198,10 @@ class InferenceEngine:
             details = {"cause": cause, "margin_ms": round(1000 * self.core.host.margin_s)}
             logger.warning("deadline_missed", extra=details)
         return cause
+
+    def is_changing_version(self) -> bool:
+        loaded, next_loaded = self.loaded, self.next_loaded
+        return next_loaded is not None and (loaded is None or loaded.version != next_loaded.version)
 
     def is_changing_runtime(self) -> bool:
         """Return whether the next model runs at another speed than the latency model predicts."""

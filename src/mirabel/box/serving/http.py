@@ -214,6 +214,10 @@ class RequestReader(Generic[H]):
         """Whether `read_request` returned None only because it had done one step's work."""
         return self._chunks is not None and self._scanned_bytes < len(self.buffer)
 
+    def count_bytes(self) -> int:
+        """Return the size of the input that is held. Parsed chunks are held twice."""
+        return len(self.buffer) + (len(self._chunks[1].body) if self._chunks else 0)
+
     def match_request(self, data: bytes) -> tuple[H, bytes] | None:
         """Return the route and body if `data` is exactly one plain request with a known head.
 

@@ -86,9 +86,11 @@ class InferenceEndpoint:
     def check_version(self, version: str) -> None:
         """Raise unless a request that is admitted now can be answered by `version`."""
         newest = self._engine.next_loaded or self._engine.loaded
-        if newest is None or newest is not self._engine.loaded or version != str(newest.version):
+        if newest is None or version != str(newest.version):
             current = newest.version if newest else "none"
             raise HttpError(404, f"version {version[:32]!r} is not served; the newest is {current}")
+        if self._engine.is_changing_version():
+            raise HttpError(404, f"version {version!r} is not served yet; its swap is pending")
 
     def handle_request(
         self,
@@ -142,6 +144,7 @@ class InferenceEndpoint:
                         AnsweredRequest(request_id, tasks, rows, labels, version, variant)
                     )
             if not exchange.connection.send_reply(exchange, content):
+                exchange.connection.delay_swap_for(exchange)
                 pipelines.add(exchange.connection)
             first_pair += len(labels)
         for connection in pipelines:

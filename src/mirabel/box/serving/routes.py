@@ -72,7 +72,8 @@ class Router:
         try:
             return self._find_handler(head)
         except HttpError as error:
-            return _create_handler(head, error.encode_reply)
+            reply = error.encode_reply()  # the traceback of `error` refers to the request's body
+            return _create_handler(head, lambda: reply)
 
     def _find_handler(self, head: RequestHead) -> Handler:
         path = head.path.removesuffix("/")
@@ -95,7 +96,8 @@ class Router:
             route = InferenceRoute(head, name, json_bytes, version)
             return functools.partial(self._inference.handle_request, route)
         _check_method(head, "GET", "HEAD")
-        return _create_handler(head, functools.partial(self._describe_model, name, version, action))
+        describe = functools.partial(self._describe_model, name, version, action)
+        return _create_handler(head, describe, names_version=action is None)
 
     def _check_credential(self, head: RequestHead) -> None:
         if not self._needs_credential:
@@ -166,13 +168,19 @@ class Router:
             yield "lazy_batching", "1 while batches start as late as is safe.", core.is_lazy
 
 
-def _create_handler(head: RequestHead, create_reply: Callable[[], bytes]) -> Handler:
+def _create_handler(
+    head: RequestHead, create_reply: Callable[[], bytes], names_version: bool = False
+) -> Handler:
     def handle_request(connection: Connection, body: Body, arrival_s: float, now_s: float) -> bytes:
         try:
             reply = create_reply()
         except HttpError as error:
             reply = error.encode_reply()
-        return reply[: reply.index(b"\r\n\r\n") + 4] if head.method == "HEAD" else reply
+        if head.method == "HEAD":
+            return reply[: reply.index(b"\r\n\r\n") + 4]
+        if names_version:
+            connection.delay_swap_for(reply)
+        return reply
 
     return handle_request
 

@@ -253,6 +253,11 @@ class _Server:
             return
         for connection in unsent:
             connection.close()
+        if self._pool.swap_delaying_connections:
+            # The requests ahead of those replies run next. If new ones keep replacing them,
+            # admission stops, so that the pipelines drain within one deadline.
+            self._engine.is_swap_overdue = now_s > self._swap_by_s + _SWAP_TIMEOUT_S
+            return
         self._swap_by_s = math.inf
         if self._engine.next_loaded and self._engine.is_changing_runtime():
             self._start_calibration(self._engine.next_loaded)

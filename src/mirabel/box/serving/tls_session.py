@@ -11,19 +11,35 @@ class TlsSession:
         self._incoming = ssl.MemoryBIO()
         self._outgoing = ssl.MemoryBIO()
         self._session = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
+        self.has_input_ended = False  # by close_notify, after which OpenSSL consumes nothing
+        self.handshake_bytes = 0  # received so far, or 0 once the handshake is complete
+        self._is_established = False
 
     def decrypt(self, ciphertext: bytes) -> bytes:
         """Return the available plaintext or raise `ssl.SSLError`. Send `take_output()` next."""
-        self._incoming.write(ciphertext)
         records = []
-        with contextlib.suppress(ssl.SSLWantReadError, ssl.SSLZeroReturnError):
-            while record := self._session.read(_RECORD_BYTES_MAX):
-                records.append(record)
+        for part in _split_records(ciphertext):
+            self._incoming.write(part)
+            try:
+                while record := self._session.read(_RECORD_BYTES_MAX):
+                    records.append(record)
+            except ssl.SSLWantReadError:
+                continue
+            except ssl.SSLZeroReturnError:
+                pass
+            self.has_input_ended = True
+            break
+        self._is_established = self._is_established or bool(records or self._session.version())
+        self.handshake_bytes = 0 if self._is_established else self.handshake_bytes + len(ciphertext)
         return b"".join(records)
 
     def encrypt(self, plaintext: bytes) -> bytes:
-        self._session.write(plaintext)
-        return self.take_output()
+        """Return the ciphertext or raise `ssl.SSLError`."""
+        records = []
+        for part in _split_records(plaintext):
+            self._session.write(part)
+            records.append(self.take_output())
+        return b"".join(records)
 
     def take_output(self) -> bytes:
         """Return the handshake messages and alerts that are waiting to be sent."""
@@ -34,3 +50,9 @@ class TlsSession:
         with contextlib.suppress(ssl.SSLError):
             self._session.unwrap()
         return self.take_output()
+
+
+def _split_records(data: bytes) -> list[bytes]:
+    """A `MemoryBIO` keeps the memory of its largest content, so it gets one record at a time."""
+    starts = range(0, len(data), _RECORD_BYTES_MAX)
+    return [data[start : start + _RECORD_BYTES_MAX] for start in starts]
