@@ -14,6 +14,7 @@ from mirabel.learning.datasets.datasets import read_dataset
 from mirabel.learning.fitting import initial_model, initial_training
 from mirabel.learning.fitting.initial_training import train_initial_model
 from mirabel.learning.model.model import HEAD_WEIGHT, load_model
+from mirabel.learning.model.model_files import encode_model
 from tests.support.commands import invoke_command
 from tests.support.learning import SMALL_SPEC, create_data, load_small_model
 
@@ -153,7 +154,8 @@ def test_fit_describes_a_plain_file_that_has_heads(tmp_path, dataset_file, model
     safetensors.numpy.save_file(safetensors.numpy.load_file(model_file), plain_file)
     options = ("--weights", plain_file, "--dataset", dataset_file, "--model", SMALL_SPEC.factory)
     invoke_command("fit", *options, "-o", output_file)
-    assert output_file.read_bytes() == model_file.read_bytes()
+    weights = safetensors.numpy.load_file(model_file)
+    assert output_file.read_bytes() == encode_model(SMALL_SPEC, weights, states_input=True)
 
 
 def test_refitted_head_is_compared_with_the_old_one(tmp_path, dataset_file, model_file):

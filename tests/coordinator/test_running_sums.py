@@ -14,7 +14,9 @@ from mirabel.coordinator.storage.segments import UploadEntry
 from mirabel.learning.exchange.updates import TrainingRecord, encode_update
 from mirabel.learning.exchange.variants import Variant, VariantTable
 from mirabel.learning.model.model import load_model
+from mirabel.learning.model.scales import STATISTIC_LIMITS
 from mirabel.wire.fleet import FleetSettings
+from tests.support.anchored_fleets import create_anchored_model
 from tests.support.clusters import SMALL_SPEC
 
 BOX_COUNT = 60
@@ -117,6 +119,32 @@ def test_a_huge_update_does_not_drown_the_others_in_rounding_error(tmp_path, sca
     assert (
         count_reads(create_aggregator(tmp_path, "dpp"), payloads, payloads, payloads) == BOX_COUNT
     )
+
+
+def test_an_update_of_only_statistics_does_not_drown_the_others_in_rounding_error(tmp_path):
+    model, weights = create_anchored_model(0)
+    (tmp_path / "model").write_bytes(model.serialize(weights))
+    fleet = FleetSettings(fleet_id="test", model=model.spec)
+    aggregator = ModelAggregator(
+        SimpleNamespace(fleet=fleet, initial_model_file=tmp_path / "model", validation_file=None)
+    )
+    architecture, payloads = Architecture(None, model.anchoring), {}
+    deltas = np.random.default_rng(0).normal(0, 0.01, (11, model.parameter_count)).astype("f4")
+    for name in model.parameter_slices.keys() - STATISTIC_LIMITS.keys():
+        deltas[0, model.parameter_slices[name]] = 0
+    for index, delta in enumerate(deltas):
+        record = TrainingRecord((100 if index else 2**40,), (10,), (1.0,), 10)
+        payloads[key := f"box-{index}"] = payload = encode_update(model, record, delta)
+        summary = aggregator.summarize_update(architecture, payload)
+        entry = UploadEntry(1, key, compute_digest(payload), len(payload), summary)
+        aggregator.presum_update(architecture, entry, payload)
+    terms = [SumTerm(key, compute_digest(item), (1.0,)) for key, item in payloads.items()]
+    zeros = aggregator.sum_updates(architecture, [])
+    partial_sum, remaining = aggregator.reduce_terms(Sum(1, terms)) or (zeros, terms)
+    items = [(payloads[term.box_id], term.coefficients[0]) for term in remaining]
+    sums = [partial_sum, aggregator.sum_updates(architecture, items)]
+    total = np.frombuffer(aggregator.add_sums(architecture, sums), np.float32)
+    np.testing.assert_allclose(total, deltas.sum(axis=0), atol=1e-5)
 
 
 def test_each_variant_has_a_sum_of_its_own(tmp_path):

@@ -78,7 +78,7 @@ def _create_files(
     """Return the model's spec, version 1's file and the gate's file."""
     if sources.dataset is None and sources.weights_file is None:
         return _prepare_demonstration(sources, print_line)
-    model, weights, validation, _ = create_model(sources, print_line)
+    model, weights, validation, *_ = create_model(sources, print_line)
     model_file, validation_file = directory / "model.safetensors", directory / "validation.npz"
     model_file.write_bytes(model.serialize(weights))
     if not validation:

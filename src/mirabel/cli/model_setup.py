@@ -39,6 +39,7 @@ class CreatedModel(NamedTuple):
     weights: Weights
     validation: LabelledData | None
     is_unchanged: bool  # from the model in the weights file
+    has_stated_input: bool  # in the weights file
 
 
 def parse_dataset_options(
@@ -78,7 +79,9 @@ def create_model(sources: ModelSources, print_line: Callable[[str], None]) -> Cr
     for line in _describe_result(prepared, inputs.validation, assessment):
         print_line(line)
     acceptance.require_force(assessment.defects, sources.force)
-    return CreatedModel(inputs.model, weights, inputs.validation, is_unchanged)
+    return CreatedModel(
+        inputs.model, weights, inputs.validation, is_unchanged, inputs.has_stated_input
+    )
 
 
 def describe_dataset(path: Path, spec: ModelSpec, data: LabelledData) -> Iterator[str]:

@@ -13,6 +13,7 @@ from mirabel.common.files import Bytes, compute_digest, write_atomically
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.protocol.aggregator import RoundBase
 from mirabel.coordinator.protocol.messages import Sum, SumTerm
+from mirabel.coordinator.protocol.publishing import merge_tasks
 from mirabel.coordinator.protocol.records import Architecture, Tasks
 from mirabel.coordinator.running_sums import RunningSums
 from mirabel.coordinator.storage.segments import UploadEntry
@@ -29,9 +30,15 @@ from mirabel.learning.exchange.variants import STABLE, GateReference
 from mirabel.learning.fitting.anchoring import anchor_model
 from mirabel.learning.model.base_weights import ModelFiles, split_model
 from mirabel.learning.model.examples import LabelledData
-from mirabel.learning.model.model import InvalidModelError, Model, load_model
+from mirabel.learning.model.model import (
+    MODEL_GROWTH_BYTES_MAX,
+    InvalidModelError,
+    Model,
+    load_model,
+)
 from mirabel.learning.model.model_files import decode_description, decode_tensors
-from mirabel.learning.model.quality import Assessment, assess_model
+from mirabel.learning.model.quality import Assessment
+from mirabel.learning.model.replacement import assess_replacement
 from mirabel.learning.model.scales import Anchoring
 from mirabel.learning.policy.policies import get_policy
 
@@ -128,8 +135,7 @@ class ModelAggregator:
         if converted.anchoring and not may_anchor:
             converted, weights = plain, converted.fold_weights(weights)
             note = "Boxes train all parameters, since a box or a replica runs 0.2.0 or older"
-        if model is converted is plain:
-            return ModelFiles(content), note
+        # This drops the metadata that `fit` adds, with which release 0.1.0 cannot load a file.
         return split_model(converted, weights), note
 
     def measure_stable_model(self, base: RoundBase) -> GateReference:
@@ -139,19 +145,25 @@ class ModelAggregator:
             return gate.create_reference(weights, base.details.table.gate_reference)
 
     def compare_model(self, base: RoundBase, files: ModelFiles) -> Assessment:
+        bytes_max = self._model.file_bytes + MODEL_GROWTH_BYTES_MAX
+        if (byte_count := max(len(content or b"") for content in files)) > bytes_max:
+            raise InvalidModelError(
+                f"the model has {byte_count:,} bytes, and boxes download at most {bytes_max:,}"
+            )
         architecture = self.read_architecture(files.content)
         model = self.get_model(*architecture)
         weights = files.decode_weights(model)
         with self._gate_lock:
-            gate = self._load_closer(architecture, base.known_tasks).gate
-            if defect := gate.check_finite(weights).defect:
-                raise InvalidModelError(f"the model cannot serve: {defect}")
-            data = gate.get_data()
-        if len(data) == 0:
-            return Assessment({}, {}, [])
+            verdict = self._load_closer(architecture, base.known_tasks).gate.check_finite(weights)
+            if verdict.defect:
+                raise InvalidModelError(f"the model cannot serve: {verdict.defect}")
+            # The model's own gate omits the rows of any class that the model removes.
+            tasks = merge_tasks(base.details.tasks, architecture.tasks)
+            closer = self._load_closer(architecture._replace(tasks=tasks), base.known_tasks)
+            data = closer.gate.get_data()
         stable_model = self.get_model(*base.details.architecture)
         stable = stable_model.prepare(self._decode_base(base).weights[STABLE])
-        return assess_model(model.prepare(weights), data, stable)
+        return assess_replacement(model.prepare(weights), stable, data)
 
     def plan_round(self, base: RoundBase, summaries: Mapping[str, bytes]) -> RoundPlan:
         decoded = {box_id: _SUMMARY_DECODER.decode(item) for box_id, item in summaries.items()}
@@ -166,8 +178,9 @@ class ModelAggregator:
     def presum_update(self, architecture: Architecture, entry: UploadEntry, payload: Bytes) -> None:
         record, delta = decode_update(self.get_model(*architecture), payload)
         group, score = self._scorer.get_group(record), self._scorer.compute_score(record)
-        key, norm = (entry.box_id, entry.digest), _SUMMARY_DECODER.decode(entry.summary).norm
-        self._running_sums.add_update(entry.round, group, key, delta, score, norm)
+        key, summary = (entry.box_id, entry.digest), _SUMMARY_DECODER.decode(entry.summary)
+        norms = (summary.norm, summary.statistics_norm)
+        self._running_sums.add_update(entry.round, group, key, delta, score, norms)
 
     def list_presummed(self, round_number: int) -> tuple[str, ...]:
         sums = self._running_sums

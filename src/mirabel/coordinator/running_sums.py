@@ -36,7 +36,7 @@ class Reduction(NamedTuple):
 @dataclass
 class _Group:
     total: FloatArray
-    members: dict[UpdateKey, tuple[float, float]] = field(default_factory=dict)  # score and norm
+    members: dict[UpdateKey, tuple[float, ...]] = field(default_factory=dict)  # score and norms
 
 
 class RunningSums:
@@ -59,7 +59,7 @@ class RunningSums:
         key: UpdateKey,
         delta: FloatArray,
         score: float,
-        norm: float,
+        norms: tuple[float, float],  # of the parameters, and of the running statistics
     ) -> None:
         """An update of a later round empties the sums first. One of an earlier round is ignored."""
         with self._lock, np.errstate(over="ignore", invalid="ignore"):
@@ -73,7 +73,7 @@ class RunningSums:
                 group = self._groups[group_key] = _Group(np.zeros_like(delta))
             if key not in group.members:
                 group.total += np.multiply(delta, np.float32(score), out=self._term)
-                group.members[key] = (score, norm)
+                group.members[key] = (score, *norms)
 
     def release_sums(self, round_number: int) -> None:
         """Free the round's memory. Another attempt to close it reads the updates from disk."""
@@ -103,7 +103,8 @@ def _fit_group(
     group: _Group, coefficients: Mapping[UpdateKey, float]
 ) -> tuple[float, dict[UpdateKey, float]] | None:
     """Return the factor of the group's sum and the residuals, if that saves reads."""
-    scores, norms = np.array(list(group.members.values())).T
+    members = np.array(list(group.members.values()))
+    scores, norms = members[:, 0], members[:, 1:]
     values = np.array([coefficients.get(key, 0.0) for key in group.members])
     if not (is_scored := scores > 0).any():
         return None
@@ -112,7 +113,7 @@ def _fit_group(
     has_residual = np.abs(residuals) > RESIDUAL_RATIO_MIN * np.abs(values)
     if (
         has_residual.sum() >= sum(key in coefficients for key in group.members)
-        or factor * scores @ norms > CANCELLATION_RATIO_MAX * np.abs(values) @ norms
+        or (factor * scores @ norms > CANCELLATION_RATIO_MAX * np.abs(values) @ norms).any()
         or not np.isfinite(group.total).all()
     ):
         return None

@@ -7,13 +7,10 @@ from mirabel.box.agent.model_planner import DeltaChain, ModelPlanner
 from mirabel.box.storage.models import ModelFile, ModelStore
 from mirabel.common.files import Bytes, compute_digest
 from mirabel.learning.exchange.deltas import apply_delta
-from mirabel.learning.model.model import InvalidModelError
+from mirabel.learning.model.model import MODEL_GROWTH_BYTES_MAX, InvalidModelError
 from mirabel.wire.client import RefusedError, UnavailableError
 
 logger = logging.getLogger(__name__)
-
-# A published model may exceed version 1 by this much, with its appended tasks and classes.
-MODEL_GROWTH_BYTES_MAX = 64 << 20
 
 
 class ModelDownloader:

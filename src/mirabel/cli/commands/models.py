@@ -43,7 +43,8 @@ def fit_model(
     from mirabel.common.files import write_atomically
     from mirabel.learning.datasets.datasets import write_dataset
     from mirabel.learning.fitting.initial_model import ModelSources
-    from mirabel.learning.model.model_files import FP32_METADATA, encode_model
+    from mirabel.learning.model.backbone import INT8_RANGES
+    from mirabel.learning.model.model_files import FP32_METADATA, INT8_METADATA, encode_model
 
     if dataset is None and weights is None:
         raise InputError("pass --dataset, --weights or both")
@@ -71,7 +72,13 @@ def fit_model(
             "--refit-heads to learn from it, or --force to write the same model"
         )
     metadata = FP32_METADATA if precision == "fp32" else None
-    write_atomically(output_file, encode_model(created.model.spec, created.weights, None, metadata))
+    if precision and INT8_RANGES in created.weights:
+        metadata = INT8_METADATA
+    is_input_known = any((dataset, validation, image_size, created.has_stated_input))
+    content = encode_model(
+        created.model.spec, created.weights, None, metadata, states_input=is_input_known
+    )
+    write_atomically(output_file, content)
     print(f"Wrote {output_file}")
     if validation_output and created.validation:
         write_dataset(validation_output, created.model.spec, created.validation)

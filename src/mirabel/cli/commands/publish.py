@@ -21,7 +21,8 @@ ForceOption = Annotated[
     bool,
     typer.Option(
         "--force",
-        help="Accept a model that is near chance, worse than the stable one, or too new for a box.",
+        help="Accept a model that is near chance or too new for a box, or that loses accuracy, "
+        "a task, a class or the precision of the stable one.",
     ),
 ]
 

@@ -16,7 +16,12 @@ from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.operations import CheckChange, ModelChange
 from mirabel.coordinator.protocol.records import Architecture, Tasks
 from mirabel.learning.exchange.variants import STABLE
-from mirabel.learning.model.model_files import NEWEST_FORMAT, describe_model
+from mirabel.learning.model.model_files import (
+    INT8_METADATA,
+    NEWEST_FORMAT,
+    decode_metadata,
+    describe_model,
+)
 from mirabel.wire.operator import parse_tags
 from mirabel.wire.publishing import BODY_BYTES_MAX, GateData, Publication
 
@@ -48,11 +53,12 @@ class PublishingRoutes:
         head, _ = await self._replica.head_store.read_existing_head()
         tasks = (await self._replica.versions.read_details(head.current)).tasks
         content = await asyncio.to_thread(self._node.aggregator.add_task_metadata, tasks, content)
+        metadata = await asyncio.to_thread(decode_metadata, content)
         note = await self._replica.operations.publish_model(
             content,
             tag,
             parse_precondition(request),
-            self._create_check(request),
+            self._create_check(request, allows_int8=INT8_METADATA.items() <= metadata.items()),
             may_anchor=not self._list_boxes_below(NEWEST_FORMAT),
         )
         return await self._describe_publication("publish", tag, note)
@@ -106,13 +112,18 @@ class PublishingRoutes:
         )
         return create_json_reply(publication)
 
-    def _create_check(self, request: web.Request) -> CheckChange:
+    def _create_check(self, request: web.Request, allows_int8: bool = True) -> CheckChange:
         is_forced = parse_parameter("force", request.query.get("force", "false"), bool)
-        return functools.partial(self._check_change, is_forced)
+        return functools.partial(self._check_change, is_forced, allows_int8)
 
-    def _check_change(self, is_forced: bool, change: ModelChange) -> None:
+    def _check_change(self, is_forced: bool, allows_int8: bool, change: ModelChange) -> None:
         """One refusal lists every cause, because `force` overrides them all."""
         causes = list(change.defects)
+        if change.adopts_int8 and not allows_int8:
+            causes.append(
+                "the model is in INT8 and the stable model in float32 (choose either with "
+                "`mirabel fit --precision`)"
+            )
         old_format, new_format = map(self._get_required_format, (change.old, change.new))
         # A box that cannot load the stable model either is no worse off.
         box_ids = self._list_boxes_below(new_format) - self._list_boxes_below(old_format)

@@ -48,7 +48,8 @@ class ModelChange(NamedTuple):
     old: Architecture
     new: Architecture
     canary_tag: str | None = None
-    defects: Sequence[str] = ()  # as in `Assessment`
+    defects: Sequence[str] = ()  # these two are as in `Assessment`
+    adopts_int8: bool = False
 
 
 CheckChange = Callable[[ModelChange], None]  # may raise `CommandRefusedError`
@@ -253,8 +254,14 @@ class Operations:
             new = await plan_version(head, blobs)
             change = ModelChange(old, new.details.architecture)
             if candidate := new.candidate:
-                defects = candidate.assessment.defects
-                change = ModelChange(old, candidate.architecture, new.canary_tag, defects)
+                assessment = candidate.assessment
+                change = ModelChange(
+                    old,
+                    candidate.architecture,
+                    new.canary_tag,
+                    assessment.defects,
+                    assessment.adopts_int8,
+                )
                 catalog = replace(catalog, known_tasks=candidate.known_tasks)
             check_change(change)
             version = create_version(head, blobs, new.models, new.details)

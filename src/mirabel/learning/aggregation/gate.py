@@ -1,6 +1,7 @@
 """The check that a candidate model passes before it is committed."""
 
 import hashlib
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from mirabel.learning.exchange.variants import GateReference
 from mirabel.learning.model.backbone import Array, FloatArray, Weights
 from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.model.factories import create_probe_inputs
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import NO_LABEL
 from mirabel.learning.variants.trials import compute_z_score
@@ -62,8 +64,9 @@ class ValidationGate:
 
     def compute_features(self, weights: Weights, task: int) -> FloatArray:
         prepared = self._model.prepare(weights, self._thread_count)
-        inputs = self._inputs[self._rows[self._task_indices == task]]
-        inputs = inputs[:: 1 + inputs.size // _FEATURE_VALUE_COUNT_MAX]
+        count_max = _FEATURE_VALUE_COUNT_MAX // math.prod(self._model.spec.input_shape)
+        rows = self._rows[self._task_indices == task]
+        inputs = self._inputs[_sample_rows(rows, len(self._inputs), max(count_max, 1))]
         batches = (inputs[i : i + _BATCH_SIZE] for i in range(0, len(inputs), _BATCH_SIZE))
         empty = np.empty((0, self._model.feature_count), np.float32)
         return np.concatenate([empty, *map(prepared.compute_features, batches)])
@@ -74,7 +77,13 @@ class ValidationGate:
             if not np.isfinite(weights[name]).all():
                 return Verdict(f"tensor {name} is not finite")
         shape = (model.task_count, *model.spec.input_shape)
-        inputs = np.random.default_rng(0).integers(256, size=shape).astype(model.input_dtype)
+        inputs: Array
+        if model.spec.input_datatype == "UINT8":
+            inputs = np.random.default_rng(0).integers(256, size=shape).astype(np.uint8)
+        elif len(self._inputs):  # only the data shows the range of float inputs
+            inputs = np.resize(self._inputs[: model.task_count], shape)
+        else:
+            inputs = create_probe_inputs(model.spec, model.task_count)
         with np.errstate(all="ignore"):
             prediction = model.predict(weights, inputs, np.arange(model.task_count))
         is_finite = np.isfinite(prediction.probabilities).all()
@@ -140,11 +149,15 @@ class ValidationGate:
         parts: list[Array] = [np.empty((3, 0), np.int64)]
         for task_index, labels in enumerate(validation.labels[: self._model.task_count]):
             rows = np.flatnonzero(self._model.can_train(labels, np.full(len(labels), task_index)))
-            # Evenly spaced rows stay representative if the file is sorted by class.
-            count = min(len(rows), ROWS_PER_TASK_MAX)
-            rows = rows[np.arange(count) * len(rows) // max(count, 1)]
-            parts.append(np.array([rows, np.full(count, task_index), labels[rows]], np.int64))
+            rows = _sample_rows(rows, len(labels), ROWS_PER_TASK_MAX)
+            parts.append(np.array([rows, np.full(len(rows), task_index), labels[rows]], np.int64))
         columns = np.concatenate(parts, axis=1)
         rows, self._task_indices, self._labels = columns[:, columns[0].argsort(kind="stable")]
         distinct_rows, self._rows = np.unique(rows, return_inverse=True)
         self._inputs = validation.inputs[distinct_rows]
+
+
+def _sample_rows(rows: Array, total_row_count: int, count_max: int) -> Array:
+    """Return a sorted random sample. All tasks rank rows alike, so their samples overlap."""
+    ranks = np.random.default_rng(0).permutation(total_row_count)
+    return np.sort(rows[ranks[rows].argsort()[:count_max]])

@@ -13,6 +13,7 @@ from mirabel.learning.datasets.datasets import (
     DatasetOptions,
     align_labels,
     append_tasks,
+    has_image_files,
     list_labelled_tasks,
     read_dataset,
     read_dataset_for_model,
@@ -77,6 +78,7 @@ class ModelInputs:
     heads_by_task: dict[str, Head]  # those that are kept
     previous: tuple[Model, Weights] | None  # the weights file's, if it is a model file
     unused_tensor_names: list[str]
+    has_stated_input: bool
     int8_ranges: Array | None
     precision: Precision | None  # None keeps `int8_ranges`, or their absence
 
@@ -129,6 +131,9 @@ def read_model_inputs(sources: ModelSources) -> ModelInputs:
         heads_by_task=heads,
         previous=previous if checkpoint and checkpoint.description else None,
         unused_tensor_names=unused_names,
+        has_stated_input=bool(
+            checkpoint and checkpoint.description and checkpoint.description.input
+        ),
         int8_ranges=int8_ranges,
         precision=precision,
     )
@@ -180,6 +185,12 @@ def _read_spec_and_data(
     options = sources.dataset_options
     if description is not None:
         image_shape = options.image_shape or (description.input and description.input.shape)
+        first_dataset = sources.dataset or sources.validation
+        if image_shape is None and first_dataset and has_image_files(first_dataset):
+            raise InputError(
+                f"{sources.weights_file} does not state the size of its input; pass the "
+                "--image-size with which the model was made"
+            )
         options = replace(options, known_tasks=description.tasks, image_shape=image_shape)
     if sources.dataset is not None:
         spec, data = read_dataset(sources.dataset, options)

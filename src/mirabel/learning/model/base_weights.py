@@ -49,4 +49,6 @@ def export_model(content: bytes, read_base: Callable[[str], bytes]) -> bytes:
         del weights[model_files.BASE_DIGEST]
     name, shape, datatype = description.input
     spec = ModelSpec(description.tasks, input_name=name, input_shape=shape, input_datatype=datatype)
-    return model_files.encode_model(spec, fold_scales(description.anchoring, weights))
+    return model_files.encode_model(
+        spec, fold_scales(description.anchoring, weights), states_input=True
+    )

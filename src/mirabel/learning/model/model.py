@@ -30,6 +30,8 @@ from mirabel.learning.model.spec import ModelSpec, TaskSpec, find_task_conflict
 
 # More threads than this gain little on a batch of a few frames.
 RUNTIME_THREAD_COUNT_MAX = 8
+# Boxes download no file that exceeds version 1, in one unanchored file, by more than this.
+MODEL_GROWTH_BYTES_MAX = 64 << 20
 
 _BUILT_IN_FACTORY_PREFIX = "mirabel.learning.reference:"
 
@@ -216,7 +218,13 @@ class Model(TaskHeads):
                 raise InvalidModelError("it describes other tasks or classes")
             if actual.anchoring != expected.anchoring:
                 raise InvalidModelError("it has other scaled layers")
-            if actual.input != expected.input:
+            _, shape, datatype = actual.input or model_files.get_input_type(self.spec)
+            if (shape, datatype) != (self.spec.input_shape, self.spec.input_datatype):
+                raise InvalidModelError(
+                    f"it is for inputs of {datatype} {list(shape)}, expected "
+                    f"{self.spec.input_datatype} {list(self.spec.input_shape)}"
+                )
+            if expected.input not in (None, actual.input):
                 raise InvalidModelError(f"it is for {actual.input}, expected {expected.input}")
             weights = model_files.decode_tensors(buffer)
             if (base_digest := model_files.get_base_digest(weights)) is not None:

@@ -2,7 +2,8 @@
 
 Format 1 lists each task's class count. Format 2 adds kinds, class names and the input. Format 3
 adds the scaled layers of an anchored model. A model is written in the lowest format that can hold
-it, so that every release rebuilds the same bytes from a delta.
+it, so that every release rebuilds the same bytes from a delta. A format 1 file that `fit` or
+`export` encodes may also state its input, in a field that older releases ignore.
 """
 
 import math
@@ -25,6 +26,8 @@ NEWEST_FORMAT = 3
 HEADER_BYTES_MAX = 64 << 20
 # `fit` adds this on request, so that a new fleet does not try INT8. No version has it.
 FP32_METADATA = {"mirabel.precision": "fp32"}
+# `fit` adds this if `--precision` led to INT8, so that `publish` may change a fleet's precision.
+INT8_METADATA = {"mirabel.precision": "int8"}
 # In format 3, a file with this tensor holds only the parameters. The tensor is the digest of the
 # base file, which has the others, and it passes unchanged from each version to the next.
 BASE_DIGEST = "base.digest"
@@ -58,12 +61,13 @@ class InputType(NamedTuple):
 
 class ModelDescription(NamedTuple):
     tasks: tuple[TaskSpec, ...]
-    input: InputType | None  # None in format 1
+    input: InputType | None  # format 1 need not state it
     anchoring: Anchoring | None = None
 
 
-class _Format1(msgspec.Struct, tag_field="format", tag=1):
+class _Format1(msgspec.Struct, tag_field="format", tag=1, omit_defaults=True):
     tasks: dict[Identifier, int]
+    input: InputType | None = None
 
 
 class _Format2(msgspec.Struct, tag_field="format", tag=2):
@@ -88,9 +92,11 @@ def describe_model(spec: ModelSpec, anchoring: Anchoring | None = None) -> Model
         task.class_count > 1 and task == TaskSpec(task.name, task.class_count) for task in tasks
     ):
         return ModelDescription(tasks, None)
-    return ModelDescription(
-        tasks, InputType(spec.input_name, spec.input_shape, spec.input_datatype), anchoring
-    )
+    return ModelDescription(tasks, get_input_type(spec), anchoring)
+
+
+def get_input_type(spec: ModelSpec) -> InputType:
+    return InputType(spec.input_name, spec.input_shape, spec.input_datatype)
 
 
 def encode_model(
@@ -98,10 +104,15 @@ def encode_model(
     weights: Weights,
     anchoring: Anchoring | None = None,
     metadata: Mapping[str, str] | None = None,
+    *,
+    states_input: bool = False,
 ) -> bytes:
     """Without `metadata`, equal specs and weights give equal bytes."""
     tasks, input_type, _ = describe_model(spec, anchoring)
-    description: _Format1 | _Format2 = _Format1({task.name: task.class_count for task in tasks})
+    description: _Format1 | _Format2 = _Format1(
+        {task.name: task.class_count for task in tasks},
+        get_input_type(spec) if states_input else None,
+    )
     if input_type is not None:
         description = (
             _Format3(tasks, input_type, anchoring) if anchoring else _Format2(tasks, input_type)
@@ -135,7 +146,7 @@ def decode_description(buffer: Bytes | mmap) -> ModelDescription | None:
             anchoring = description.anchoring if isinstance(description, _Format3) else None
             return ModelDescription(description.tasks, description.input, anchoring)
         tasks = [{"name": name, "class_count": count} for name, count in description.tasks.items()]
-        return ModelDescription(msgspec.convert(tasks, Tasks), None)
+        return ModelDescription(msgspec.convert(tasks, Tasks), description.input)
     except (msgspec.DecodeError, RecursionError) as error:
         raise InvalidModelError(
             f"the metadata is not of model format 1, 2 or 3: {str(error)[:200]}"

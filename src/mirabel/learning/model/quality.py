@@ -30,6 +30,7 @@ class Assessment(NamedTuple):
     accuracies: dict[str, float]
     previous_accuracies: dict[str, float]
     defects: list[str]  # each is a reason to require `--force`
+    adopts_int8: bool = False  # it is in INT8, and replaces a fleet's model in float32
 
 
 def assess_model(
