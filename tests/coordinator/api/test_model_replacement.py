@@ -11,7 +11,6 @@ from mirabel.learning.fitting.anchoring import anchor_model
 from mirabel.learning.fitting.precision import choose_precision
 from mirabel.learning.model.base_weights import export_model
 from mirabel.learning.model.model import Model
-from mirabel.learning.model.model_files import encode_model
 from mirabel.learning.model.spec import ModelSpec, TaskSpec
 from mirabel.learning.policy.settings import TrainingSettings
 from mirabel.learning.runtime.torch_adapter import TorchBackbone
@@ -134,10 +133,13 @@ def test_fit_does_not_guess_the_image_size_of_a_model_file(tmp_path):
     assert "rows of UINT8 [8, 8, 3]" in fit_model(tmp_path, *options)
 
 
-async def test_a_model_that_boxes_cannot_download_is_always_refused(replica, tmp_path):
-    model, _ = write_model(replica, "wider", TaskSpec("routes", 4096))
-    metadata = {"notes": " " * ((64 << 20) - 10_000)}
-    content = encode_model(model.spec, model.initialize_weights(0), None, metadata)
-    (tmp_path / "large").write_bytes(content)
-    with pytest.raises(OperationError, match="boxes download at most"):
-        await run_command(replica, "publish", tmp_path / "large", "--force")
+def create_wide_backbone(spec):
+    return TorchBackbone(lambda: PooledConvolution(3, 4200, 1), spec)
+
+
+async def test_a_model_that_boxes_cannot_download_is_always_refused(tmp_path):
+    spec = replace(SPEC, factory=f"{__name__}:create_wide_backbone")
+    async with run_embedded_replica(tmp_path, spec=spec) as replica:
+        _, path = write_model(replica, "large", TaskSpec("routes", 4096))
+        with pytest.raises(OperationError, match="boxes download at most"):
+            await run_command(replica, "publish", path, "--force")
