@@ -6,6 +6,7 @@ segments that determine the pixels, and the orientation.
 """
 
 import contextlib
+import itertools
 import math
 import re
 import struct
@@ -18,18 +19,14 @@ import numpy as np
 from PIL import Image, JpegImagePlugin, PngImagePlugin, TiffImagePlugin  # noqa: F401
 
 from mirabel.common.errors import InputError
+from mirabel.learning.datasets import jpeg
 from mirabel.learning.datasets.images import check_pixel_count, decode_image, open_image
 
 PIXEL_COUNT_MAX = 1 << 25  # 8K UHD fits
 
 _JPEG_SEGMENT_COUNT_MAX = 256
-_JPEG_PADDING_BYTES_MAX = 512  # before a marker
 _JPEG_TABLE_BYTES_MAX = 8192
-_JPEG_SEGMENT = re.compile(rb"\xff([\xc0-\xcf\xda-\xfe])(..)", re.DOTALL)
-_START_OF_SCAN, _APP0, _APP1, _APP14 = 0xDA, 0xE0, 0xE1, 0xEE
-_START_OF_FRAME = {*range(0xC0, 0xD0), 0xDE} - {0xC4, 0xC8, 0xCC}
 _XMP_SEGMENT_START = b"http://ns.adobe.com/xap/1.0/\0"
-_BASELINE_FRAMES = (0xC0, 0xC1)
 _COLOUR_SEGMENT_BYTES_MAX = 16  # a longer APP0 or APP14 holds a thumbnail
 
 _PNG_CHUNK_COUNT_MAX = 4096
@@ -69,7 +66,7 @@ class EncodedImages:
 
     def add_file(self, content: bytes) -> None:
         if content.startswith(b"\xff\xd8\xff"):
-            file = _strip_jpeg(memoryview(content))
+            file = _strip_jpeg(memoryview(content), self._input_shape)
         elif content.startswith(_PNG_START) and len(content) >= _PNG_HEADER.size:
             file = _strip_png(memoryview(content))
         else:
@@ -89,31 +86,37 @@ class EncodedImages:
         return b"".join(rows)
 
 
-def _strip_jpeg(content: memoryview) -> _StrippedFile:
-    file, end, byte_ns = _StrippedFile([content[:2]]), 2, 0
-    for _ in range(_JPEG_SEGMENT_COUNT_MAX):
-        if not (segment := _JPEG_SEGMENT.search(content, end, end + _JPEG_PADDING_BYTES_MAX)):
-            raise InputError("the JPEG's header is truncated or damaged")
-        marker, end = segment[1][0], segment.start(2) + max(int.from_bytes(segment[2]), 2)
-        start, data = segment.start(), content[segment.end() : end]
-        if marker == _START_OF_SCAN:
+def _strip_jpeg(content: memoryview, input_shape: tuple[int, ...]) -> _StrippedFile:
+    file, byte_ns = _StrippedFile([content[:2]]), 0
+    segments = itertools.islice(jpeg.generate_segments(content), _JPEG_SEGMENT_COUNT_MAX)
+    for marker, start, end in segments:
+        data = content[start + jpeg.SEGMENT_HEADER_BYTES : end]
+        if marker == jpeg.START_OF_SCAN:
             break
-        if marker < _APP0 or (marker in (_APP0, _APP14) and len(data) <= _COLOUR_SEGMENT_BYTES_MAX):
+        if marker < jpeg.APP0 or (
+            marker in (jpeg.APP0, jpeg.APP14) and len(data) <= _COLOUR_SEGMENT_BYTES_MAX
+        ):
             file.parts.append(content[start:end])
-        if marker in _START_OF_FRAME:
+        if marker in jpeg.START_OF_FRAME:
+            if marker not in jpeg.HUFFMAN_DCT_FRAMES:  # a few bytes of those can take a second
+                raise InputError(
+                    "the JPEG is lossless, hierarchical or arithmetic-coded, "
+                    "expected baseline or progressive"
+                )
             file.height, file.width = int.from_bytes(data[1:3]), int.from_bytes(data[3:5])
-            byte_ns = 10 if marker in _BASELINE_FRAMES else 40
-        elif marker == _APP1 and bytes(data[:6]) == b"Exif\0\0":
+            byte_ns = 10 if marker in jpeg.BASELINE_FRAMES else 40
+        elif marker == jpeg.APP1 and bytes(data[:6]) == b"Exif\0\0":
             file.exif = file.exif or bytes(data)
-        elif marker == _APP1 and bytes(data[: len(_XMP_SEGMENT_START)]) == _XMP_SEGMENT_START:
+        elif marker == jpeg.APP1 and bytes(data[: len(_XMP_SEGMENT_START)]) == _XMP_SEGMENT_START:
             file.xmp = bytes(data)
-    if marker != _START_OF_SCAN or sum(map(len, file.parts)) > _JPEG_TABLE_BYTES_MAX:
+    if marker != jpeg.START_OF_SCAN or sum(map(len, file.parts)) > _JPEG_TABLE_BYTES_MAX:
         raise InputError("the image has too many segments or tables")
     file.parts.append(content[start:])
     # Each scan visits every block. `bytes.count` would take a tenth of the decoding time.
     scans = np.frombuffer(file.parts[-1], np.uint8)
-    scan_count = int(np.count_nonzero((scans[:-1] == 0xFF) & (scans[1:] == _START_OF_SCAN)))
+    scan_count = int(np.count_nonzero((scans[:-1] == 0xFF) & (scans[1:] == jpeg.START_OF_SCAN)))
     file.decode_ns = byte_ns * len(scans) + 0.5 * file.width * file.height * (1 + scan_count)
+    file.decode_ns += 8 * math.prod(jpeg.compute_reduced_size(file.width, file.height, input_shape))
     return file
 
 

@@ -2,14 +2,15 @@
 
 import contextlib
 import io
-import math
 import re
 import warnings
 
 import numpy as np
 from PIL import Image, ImageOps
+from PIL.JpegImagePlugin import JpegImageFile
 
 from mirabel.common.errors import InputError
+from mirabel.learning.datasets.jpeg import decode_jpeg
 from mirabel.learning.model.backbone import Array
 
 IMAGE_PIXEL_COUNT_MAX = 64_000_000
@@ -17,8 +18,6 @@ IMAGE_PIXEL_COUNT_MAX = 64_000_000
 REQUEST_FORMATS = ("JPEG", "PNG")
 DATASET_FORMATS = (*REQUEST_FORMATS, "WEBP", "BMP", "TIFF", "GIF")
 
-# A JPEG may be decoded this much smaller than the input, so 16:9 frames reach 160x90 for 96 px.
-_DRAFT_FRACTION = 0.9
 _16_BIT_PEAK_MIN = 1 << 12  # lower values would use 16 of the model's 256 levels at most
 _16_BIT_PATTERN = re.compile(";16[BLN]")  # Pillow's raw modes, by byte order
 _MODES_BY_CHANNELS = {(): "L", (1,): "L", (3,): "RGB", (4,): "RGBA"}
@@ -63,8 +62,8 @@ def decode_image(content: bytes | memoryview | Image.Image, input_shape: tuple[i
     height, width = input_shape[:2]
     mode = _MODES_BY_CHANNELS[input_shape[2:]]
     try:
-        # A JPEG is decoded at 1/2, 1/4 or 1/8 of its size where that suffices.
-        image.draft(mode, (math.ceil(_DRAFT_FRACTION * max(height, width)),) * 2)
+        if isinstance(image, JpegImageFile):
+            image = decode_jpeg(image, input_shape, mode)
         # Pillow opens 16-bit colour in an 8-bit mode.
         is_deep = image.mode[0] in "IF" or _16_BIT_PATTERN.search(str(getattr(image, "tile", "")))
         image.load()

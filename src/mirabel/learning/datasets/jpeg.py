@@ -1,0 +1,87 @@
+"""Decode a JPEG file, and reject it if its pixel data is damaged.
+
+libjpeg reports missing or corrupt data as a warning and invents the pixels. Pillow discards those
+warnings, so simplejpeg decodes instead, to the same pixels.
+"""
+
+import math
+import re
+from collections.abc import Iterator
+
+import simplejpeg
+from PIL import Image
+from PIL.JpegImagePlugin import JpegImageFile
+
+from mirabel.common.errors import InputError
+
+START_OF_SCAN, APP0, APP1, APP14 = 0xDA, 0xE0, 0xE1, 0xEE
+START_OF_FRAME = {*range(0xC0, 0xD0), 0xDE} - {0xC4, 0xC8, 0xCC}
+BASELINE_FRAMES = (0xC0, 0xC1)
+HUFFMAN_DCT_FRAMES = (*BASELINE_FRAMES, 0xC2)
+SEGMENT_HEADER_BYTES = 4
+
+_DCT_FRAMES = (*HUFFMAN_DCT_FRAMES, 0xC9, 0xCA)  # libjpeg can reduce no others
+# A JPEG may be decoded this much smaller than the input, so 16:9 frames reach 160x90 for 96 px.
+_REDUCED_FRACTION_MIN = 0.9
+_PADDING_BYTES_MAX = 512  # before a marker
+_SEGMENT = re.compile(rb"\xff([\xc0-\xcf\xda-\xfe])(..)", re.DOTALL)
+_JFIF_SEGMENT = b"\xff\xe0\0\x10JFIF\0\1\1\0\0\1\0\1\0\0"
+_BASELINE_SCAN_PARAMETERS = b"\0\x3f\0"
+
+
+def generate_segments(
+    content: memoryview, padding_bytes_max: int = _PADDING_BYTES_MAX
+) -> Iterator[tuple[int, int, int]]:
+    """Yield the marker, start and end of each segment, up to the header of the first scan."""
+    marker, end = 0, 2
+    while marker != START_OF_SCAN:
+        if not (segment := _SEGMENT.search(content, end, end + padding_bytes_max)):
+            raise InputError("the JPEG's header is truncated or damaged")
+        marker, end = segment[1][0], segment.start(2) + max(int.from_bytes(segment[2]), 2)
+        yield marker, segment.start(), end
+
+
+def compute_reduced_size(width: int, height: int, input_shape: tuple[int, ...]) -> tuple[int, int]:
+    """Return the size at the smallest scale of 1/8, 1/4, 1/2 and 1 that `input_shape` allows."""
+    ratio = min(width, height) // math.ceil(_REDUCED_FRACTION_MIN * max(input_shape[:2]))
+    divisor = next((divisor for divisor in (8, 4, 2) if divisor <= ratio), 1)
+    return math.ceil(width / divisor), math.ceil(height / divisor)
+
+
+def decode_jpeg(header: JpegImageFile, input_shape: tuple[int, ...], mode: str) -> Image.Image:
+    """Return the image that Pillow has opened as `header`, reduced for `input_shape` and `mode`."""
+    assert header.fp is not None
+    header.fp.seek(0)
+    content, frame_marker = _normalize_header(memoryview(header.fp.read()))
+    size = header.size
+    if frame_marker in _DCT_FRAMES:
+        size = compute_reduced_size(*size, input_shape)
+    if (header.mode, mode) != ("RGB", "L") or frame_marker not in _DCT_FRAMES:
+        mode = header.mode
+    try:
+        pixels = simplejpeg.decode_jpeg(
+            content, "GRAY" if mode == "L" else mode, min_width=size[0], min_height=size[1]
+        )
+    except ValueError as error:
+        raise InputError(f"the JPEG is truncated, damaged or unsupported: {error}") from None
+    raw_mode = "CMYK;I" if mode == "CMYK" else mode  # Adobe's files hold inverted values
+    image = Image.frombytes(mode, (pixels.shape[1], pixels.shape[0]), pixels.data, "raw", raw_mode)
+    image.info = header.info
+    return image
+
+
+def _normalize_header(content: memoryview) -> tuple[bytes, int]:
+    """Return the file and its frame marker, without harmless flaws that libjpeg warns of."""
+    parts: list[bytes | memoryview] = [content[:2]]
+    frame_marker = 0
+    for marker, start, end in generate_segments(content, len(content)):
+        segment = content[start:end]
+        if marker in START_OF_FRAME:
+            frame_marker = marker
+        if marker == START_OF_SCAN and frame_marker in BASELINE_FRAMES:
+            parts += segment[: -len(_BASELINE_SCAN_PARAMETERS)], _BASELINE_SCAN_PARAMETERS
+        elif marker < APP0 or marker == APP14:
+            parts.append(segment)
+        elif marker == APP0 and bytes(segment).startswith(b"JFIF\0", SEGMENT_HEADER_BYTES):
+            parts.append(_JFIF_SEGMENT)
+    return b"".join([*parts, content[end:]]), frame_marker
