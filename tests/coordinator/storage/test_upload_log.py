@@ -123,3 +123,18 @@ async def test_corruption_after_the_boot_is_detected_on_reading(tmp_path):
     path.write_bytes(path.read_bytes().replace(b"intact", b"broken"))
     with pytest.raises(CorruptDataError, match=path.name):
         read_payloads(log)
+
+
+async def test_a_cancelled_append_is_dropped_unless_another_caller_waits_for_it(tmp_path):
+    log = load_log(tmp_path)
+    cancelled = asyncio.create_task(append_payloads(log, PAYLOADS))
+    repeated = asyncio.create_task(append_payloads(log, {"box-1": PAYLOADS["box-1"]}))
+    for _ in range(3):
+        await asyncio.sleep(0)
+    cancelled.cancel()
+    await asyncio.wait([cancelled])
+    writer = asyncio.create_task(log.write_groups())
+    await repeated
+    await log.fence_round(1)
+    writer.cancel()
+    assert read_payloads(log) == {"box-1": PAYLOADS["box-1"]}

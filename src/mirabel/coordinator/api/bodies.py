@@ -2,6 +2,7 @@
 
 import asyncio
 import io
+from collections.abc import AsyncIterator
 from typing import NamedTuple
 
 from aiohttp import web
@@ -38,10 +39,16 @@ async def read_large_body(request: web.Request, bytes_max: int) -> bytes:
     get_content_length(request, bytes_max)
     content = io.BytesIO()
     request.content.set_read_chunk_size(READ_CHUNK_BYTES)
+    async for chunk in iterate_body(request):
+        content.write(chunk)
+    return content.getvalue()
+
+
+async def iterate_body(request: web.Request) -> AsyncIterator[bytes]:
     while not request.content.at_eof():
         async with asyncio.timeout(STALL_TIMEOUT_S):
-            content.write(await request.content.readany())
-    return content.getvalue()
+            chunk = await request.content.readany()
+        yield chunk
 
 
 def get_content_length(request: web.Request, bytes_max: int) -> int:

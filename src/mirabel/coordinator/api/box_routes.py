@@ -175,6 +175,8 @@ class BoxRoutes:
             _check_owner(identity, claim.box_id)
             with node.ingest.track_request(claim.box_id):
                 node.check_ready()
+                if node.peers.states and (fault := node.get_disk_fault()):
+                    raise UnavailableError(f"{node.config.id} takes no uploads: {fault}")
                 await self._confirm_identity(identity)
                 await node.ingest.receive_upload(request, claim)
         except EXPECTED_ERRORS as error:

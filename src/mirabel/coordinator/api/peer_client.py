@@ -44,7 +44,7 @@ HEARTBEAT_TIMEOUT_S = 1.5
 # Where no other replica can take a peer's part in a majority, suspecting it early gains nothing,
 # and suspecting a busy one wrongly refuses every box and aborts the close.
 REQUIRED_PEER_TIMEOUT_S = 6.0
-# This one applies only to a peer that answers heartbeats and not the call.
+# This one applies only to a peer that answers heartbeats, and to a call that moves no bytes.
 CALL_TIMEOUT_S = 60.0
 
 _LENGTH = struct.Struct("<I")
@@ -117,10 +117,12 @@ class PeerClient:
     async def call(
         self, replica_id: str, request: Request, payload: Bytes = b""
     ) -> tuple[Reply, Bytes]:
-        async with self._bound_call(replica_id):
+        async with self._bound_call(replica_id) as restart_timeout:
             if isinstance(request, Append):
                 return await self._send_append(replica_id, request, payload), b""
-            return await self._post_frame(replica_id, CALL_PATH, request, payload, Reply)
+            return await self._post_frame(
+                replica_id, CALL_PATH, request, payload, Reply, restart_timeout
+            )
 
     async def fetch_last_reports(self, replica_id: str) -> AgedReports:
         async with self._bound_call(replica_id):
@@ -161,25 +163,36 @@ class PeerClient:
         return result.reply
 
     @contextlib.asynccontextmanager
-    async def _bound_call(self, replica_id: str) -> AsyncIterator[None]:
+    async def _bound_call(self, replica_id: str) -> AsyncIterator[Callable[[], None]]:
         state = self.states[replica_id]
         timeout = asyncio.timeout(CALL_TIMEOUT_S)
+
+        def restart_timeout() -> None:
+            if timeout in state.call_timeouts and not timeout.expired():
+                timeout.reschedule(asyncio.get_running_loop().time() + CALL_TIMEOUT_S)
+
         try:
             async with timeout:
                 state.call_timeouts.add(timeout)
-                yield
+                yield restart_timeout
         except TimeoutError:
             raise UnavailableError(f"{replica_id} did not answer in time") from None
         finally:
             state.call_timeouts.discard(timeout)
 
     async def _post_frame(
-        self, replica_id: str, path: str, message: object, payload: Bytes, reply_type: Any
+        self,
+        replica_id: str,
+        path: str,
+        message: object,
+        payload: Bytes,
+        reply_type: Any,
+        on_progress: Callable[[], None] = lambda: None,
     ) -> tuple[Any, Bytes]:
         url, prefix = self.states[replica_id].url + path, encode_frame_header(message)
         with _convert_errors(replica_id):
             response = await self._frontend.transfers.post_content(
-                url, self._headers, prefix, payload
+                url, self._headers, prefix, payload, on_progress
             )
             return _decode_response(*response, reply_type)
 

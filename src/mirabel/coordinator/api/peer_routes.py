@@ -24,6 +24,7 @@ from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import Append, RefusalError, Request, StoreBlob
 from mirabel.coordinator.storage.spool import read_spooled
+from mirabel.coordinator.transport.connections import cancel_on_disconnect
 from mirabel.security.credentials import verify_authorization
 from mirabel.wire.boxes import ErrorReply
 
@@ -52,6 +53,7 @@ class PeerRoutes:
 
     async def _post_appends(self, request: web.Request) -> web.Response:
         self._verify_replica(request)
+        cancel_on_disconnect()  # only the sender's reservation bounds the payload's memory
         size = get_content_length(request, FRAME_BYTES_MAX)
         if not size:
             raise RequestError(400, "wrong_size", "the frame is empty")

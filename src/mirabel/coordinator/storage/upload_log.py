@@ -65,6 +65,7 @@ class UploadLog:
         # By round, box and digest. Only recovery can give one box two digests.
         self._uploads: dict[int, dict[str, dict[str, StoredUpload]]] = defaultdict(dict)
         self._pending: dict[tuple[int, str], _Append] = {}
+        self._group: list[_Append] = []  # the pending appends that are being written
         self._has_pending = asyncio.Event()
         self._segment: _Segment | None = None
         self._file_rounds: dict[str, int] = {}
@@ -133,8 +134,15 @@ class UploadLog:
         append = _Append(entry, payload, asyncio.get_running_loop().create_future())
         self._pending[key] = append
         self._has_pending.set()
-        if error := await asyncio.shield(append.result):
-            raise error
+        try:
+            if error := await asyncio.shield(append.result):
+                raise error
+        except asyncio.CancelledError:
+            # Other replicas have stored it. On a slow disk, such payloads would keep accumulating.
+            if not append.result.done() and all(item is not append for item in self._group):
+                del self._pending[key]
+                append.result.set_result(None)
+            raise
 
     async def fence_round(self, round_number: int) -> None:
         """Return once the fence is durable and no append up to `round_number` is in progress."""
@@ -165,7 +173,10 @@ class UploadLog:
         """Write the queued appends forever, with one fsync for each group."""
         while True:
             await self._has_pending.wait()
-            await self._commit_group(self._select_group())
+            self._group = self._select_group()
+            if self._group:
+                await self._commit_group(self._group)
+                self._group = []
             if not self._pending:
                 self._has_pending.clear()
 

@@ -31,7 +31,6 @@ from mirabel.coordinator.transport.channel import Channel
 from mirabel.coordinator.transport.listener import (
     LISTEN_BACKLOG,
     open_sockets,
-    run_application,
     serve_sockets,
 )
 from mirabel.coordinator.transport.transfers import Transfers
@@ -111,12 +110,10 @@ class Frontend:
             own_socket = stack.enter_context(socket.socket(socket.AF_UNIX))
             own_socket.bind("")  # the kernel chooses an abstract address
             address = own_socket.getsockname().decode()
-            server = await asyncio.get_running_loop().create_unix_server(
-                await stack.enter_async_context(run_application(application)),
-                sock=own_socket,
-                backlog=LISTEN_BACKLOG,
+            own_socket.listen(LISTEN_BACKLOG)
+            await stack.enter_async_context(
+                serve_sockets(application, [own_socket], None, is_public=False)
             )
-            stack.callback(server.close)
             # These outlive a worker, so its new connections wait for its successor.
             socket_groups = [
                 stack.enter_context(open_sockets(config.host, config.port, reuse_port=True))

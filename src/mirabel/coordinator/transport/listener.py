@@ -4,18 +4,27 @@ import asyncio
 import contextlib
 import logging
 import math
+import os
 import resource
 import select
 import socket
 import ssl
-import weakref
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+import struct
+from collections.abc import AsyncIterator, Iterator, Sequence
 from typing import Any, cast
 
 import aiofastnet
 import uvloop
 from aiohttp import hdrs, web
+from aiohttp.http import HttpProcessingError
 
+from mirabel.coordinator.transport.connections import (
+    ANONYMOUS_BYTES_MAX,
+    Connection,
+    ConnectionSet,
+    track_request,
+)
+from mirabel.coordinator.transport.transfers import WRITE_TIMEOUT_S
 from mirabel.coordinator.transport.turns import TurnQueue
 from mirabel.security.tls import REPLICA_PROTOCOL_NAME
 
@@ -39,6 +48,7 @@ REPLICA_TLS_BUFFER_BYTES = 192 << 10
 # Without this limit the kernel keeps a copy of the model for each download in progress.
 KERNEL_UNSENT_BYTES_MAX = 256 << 10
 TCP_NOTSENT_LOWAT = 25  # from linux/tcp.h; conda-forge's `socket` module lacks the constant
+_PEER_CREDENTIALS = struct.Struct("iII")  # the process, user and group ids
 _WILDCARD_HOSTS = ("", "0.0.0.0", "::")
 
 
@@ -75,8 +85,11 @@ async def run_application(
 ) -> AsyncIterator[web.Server]:
     """Yield the factory of the application's protocols."""
     application.on_response_prepare.append(_remove_optional_headers)
+    application.middlewares.insert(0, track_request)
+    logger.addFilter(_is_server_error)
     runner = web.AppRunner(
         application,
+        logger=logger,
         access_log=None,
         keepalive_timeout=KEEPALIVE_TIMEOUT_S,
         shutdown_timeout=SHUTDOWN_TIMEOUT_S,
@@ -96,11 +109,20 @@ async def serve_sockets(
     sockets: Sequence[socket.socket],
     context: ssl.SSLContext | None,
     process_count: int = 1,
+    *,
+    is_public: bool = True,
 ) -> AsyncIterator[None]:
-    """Each of `process_count` processes on the port takes an equal share of the connections."""
+    """Each of `process_count` processes on the port takes an equal share of the limits.
+
+    A socket that is not public has none: its clients are the workers, which have applied them.
+    """
     # Connections beyond the limit are closed at once, so that the stores can still open files.
     descriptor_count, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
-    listener = _Listener(context, min(CONNECTIONS_MAX, descriptor_count * 7 // 8) // process_count)
+    count_max = min(CONNECTIONS_MAX, descriptor_count * 7 // 8) // process_count
+    limits = (
+        (count_max, ANONYMOUS_BYTES_MAX // process_count) if is_public else (math.inf, math.inf)
+    )
+    listener = _Listener(context, *limits)
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(listener.abort_connections)
         server = await stack.enter_async_context(
@@ -114,12 +136,14 @@ async def serve_sockets(
 
 
 class _Listener:
-    def __init__(self, context: ssl.SSLContext | None, count_max: int) -> None:
+    def __init__(
+        self, context: ssl.SSLContext | None, count_max: float, anonymous_bytes_max: float
+    ) -> None:
         self._loop = asyncio.get_running_loop()
         self._context = context
         self._count_max = count_max
         self._starts: set[asyncio.Task[None]] = set()
-        self._transports = weakref.WeakSet[asyncio.Transport]()
+        self._clients = ConnectionSet(anonymous_bytes_max)
         self._handshake_turns = TurnQueue(1)
 
     def watch_socket(self, listening_socket: socket.socket, server: web.Server) -> None:
@@ -129,12 +153,11 @@ class _Listener:
     async def abort_connections(self) -> None:
         for task in self._starts:
             task.cancel()
-        for transport in list(self._transports):
-            transport.abort()
+        for connection in list(self._clients.connections):
+            connection.abort()
         await asyncio.gather(asyncio.sleep(0), *self._starts, return_exceptions=True)
 
     def _accept_connections(self, listening_socket: socket.socket, server: web.Server) -> None:
-        count_max = self._count_max - len(server.connections)
         for _ in range(ACCEPTS_PER_ITERATION_MAX):
             try:
                 peer_socket, _ = listening_socket.accept()
@@ -148,22 +171,29 @@ class _Listener:
                     ACCEPT_RETRY_INTERVAL_S, self.watch_socket, listening_socket, server
                 )
                 return
-            if len(self._starts) < count_max:
-                task = self._loop.create_task(self._start_connection(peer_socket, server))
-                self._starts.add(task)
-                task.add_done_callback(self._starts.remove)
-            else:
+            if _is_other_user(peer_socket) or (
+                len(self._clients.connections) >= self._count_max
+                and not self._clients.evict_connection()
+            ):
                 peer_socket.close()
+                continue
+            connection = Connection(self._clients, server)
+            task = self._loop.create_task(self._start_connection(peer_socket, connection))
+            connection.task = task
+            self._starts.add(task)
+            task.add_done_callback(self._starts.remove)
 
-    async def _start_connection(
-        self, peer_socket: socket.socket, create_protocol: Callable[[], asyncio.Protocol]
-    ) -> None:
+    async def _start_connection(self, peer_socket: socket.socket, connection: Connection) -> None:
         # Any client can cause these errors at will, so they are not logged.
         with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-            stack.enter_context(peer_socket)
+            stack.callback(self._clients.remove_connection, connection)
+            socket_stack = stack.enter_context(contextlib.ExitStack())
+            socket_stack.enter_context(peer_socket)
             peer_socket.setblocking(False)
-            peer_socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES_MAX)
+            if peer_socket.family != socket.AF_UNIX:
+                _limit_unsent_data(peer_socket)
             tls_options: dict[str, Any] = {}
+            buffer_bytes = 0
             if self._context is not None:
                 is_replica = await self._wait_for_handshake_turn(peer_socket)
                 buffer_bytes = REPLICA_TLS_BUFFER_BYTES if is_replica else TLS_BUFFER_BYTES
@@ -173,11 +203,12 @@ class _Listener:
                     "ssl_incoming_bio_size": buffer_bytes,
                     "ssl_outgoing_bio_size": buffer_bytes,
                 }
-            stack.pop_all()  # the transport closes the socket
-            transport, _ = await aiofastnet.connect_accepted_socket(
-                self._loop, create_protocol, peer_socket, **tls_options
+            connection.reserve_buffers(2 * buffer_bytes)
+            socket_stack.pop_all()  # the transport closes the socket
+            await aiofastnet.connect_accepted_socket(
+                self._loop, lambda: connection, peer_socket, **tls_options
             )
-            self._transports.add(transport)
+            stack.pop_all()
 
     async def _wait_for_handshake_turn(self, peer_socket: socket.socket) -> bool:
         """Return whether the client claims to be a replica.
@@ -201,6 +232,26 @@ class _Listener:
         if poller.poll(0):
             raise ConnectionResetError("the client closed the connection before the handshake")
         return is_replica
+
+
+def _limit_unsent_data(peer_socket: socket.socket) -> None:
+    peer_socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES_MAX)
+    # This also ends a connection whose client reads nothing, whichever reply it is blocking.
+    peer_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * WRITE_TIMEOUT_S))
+
+
+def _is_other_user(peer_socket: socket.socket) -> bool:
+    """An abstract Unix socket has no permissions, so any local user can connect to it."""
+    if peer_socket.family != socket.AF_UNIX:
+        return False
+    content = peer_socket.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _PEER_CREDENTIALS.size)
+    user_id: int = _PEER_CREDENTIALS.unpack(content)[1]
+    return user_id != os.geteuid()
+
+
+def _is_server_error(record: logging.LogRecord) -> bool:
+    """aiohttp logs a traceback for each malformed request, which any client can send."""
+    return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
 
 
 def _ignore_connection_errors(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:

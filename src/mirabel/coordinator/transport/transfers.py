@@ -6,10 +6,11 @@ instead of all being late. A transfer between replicas takes none.
 
 import asyncio
 import contextlib
+import io
 import socket
 import ssl
 import time
-from collections.abc import AsyncIterator, Iterator, Mapping
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -40,7 +41,9 @@ RECEIVE_BUFFER_BYTES = 256 << 10
 WRITE_CHUNK_BYTES = 512 << 10
 # A download is cut if one chunk takes this long. The box resumes it.
 WRITE_TIMEOUT_S = 120.0
-CLIENT_KEEPALIVE_S = 240.0
+# aiohttp reuses the connection that has been idle longest, so a pool shrinks only to the number of
+# requests in this time. It is also shorter than a reboot, after which every pooled one is stale.
+CLIENT_KEEPALIVE_S = 2.0
 
 
 def create_session(connector: aiohttp.BaseConnector) -> aiohttp.ClientSession:
@@ -98,7 +101,8 @@ class Transfers:
                 with self.upload_turns.track_backlog(
                     BACKLOG_BYTES_MAX // UNWRITTEN_CHUNK_COUNT_MAX
                 ):
-                    await loop.run_in_executor(executor, _write_chunk, path, offset, chunk)
+                    async with asyncio.timeout(STALL_TIMEOUT_S):
+                        await loop.run_in_executor(executor, _write_chunk, path, offset, chunk)
                 offset += len(chunk)
                 del chunk  # thousands of uploads may be waiting for their next one
         finally:
@@ -112,13 +116,20 @@ class Transfers:
         return await self.post_content(url, headers, prefix, content)
 
     async def post_content(
-        self, url: str, headers: Mapping[str, str], prefix: bytes, content: Bytes
+        self,
+        url: str,
+        headers: Mapping[str, str],
+        prefix: bytes,
+        content: Bytes,
+        on_progress: Callable[[], None] = lambda: None,
     ) -> tuple[int, bytes]:
         """Send `prefix` and `content` to a peer. Return the status and body, or raise `OSError`."""
 
         async def generate_body() -> AsyncIterator[Bytes]:
             yield prefix
-            yield content
+            for offset in range(0, len(content), WRITE_CHUNK_BYTES):
+                yield memoryview(content)[offset : offset + WRITE_CHUNK_BYTES]
+                on_progress()
 
         try:
             async with self._peer_session.post(
@@ -127,7 +138,11 @@ class Transfers:
                 headers={**headers, hdrs.CONTENT_LENGTH: str(len(prefix) + len(content))},
                 allow_redirects=False,
             ) as response:
-                return response.status, await response.read()
+                body = io.BytesIO()
+                async for chunk in response.content.iter_any():
+                    body.write(chunk)
+                    on_progress()
+                return response.status, body.getvalue()
         except aiohttp.ClientError as error:
             raise ConnectionError(str(error)) from None
 

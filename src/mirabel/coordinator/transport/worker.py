@@ -30,10 +30,11 @@ from yarl import URL
 from mirabel.common.allocator import keep_freed_memory, release_free_memory
 from mirabel.common.logs import configure_logging
 from mirabel.common.structs import Message
-from mirabel.coordinator.api.bodies import DEFERRED_BODY_HEADER
+from mirabel.coordinator.api.bodies import DEFERRED_BODY_HEADER, iterate_body
 from mirabel.coordinator.api.replies import RequestError, convert_errors
 from mirabel.coordinator.memory import reduce_garbage_collection
 from mirabel.coordinator.transport.channel import Channel
+from mirabel.coordinator.transport.connections import cancel_on_disconnect
 from mirabel.coordinator.transport.listener import create_event_loop, serve_sockets
 from mirabel.coordinator.transport.transfers import (
     CLIENT_KEEPALIVE_S,
@@ -109,6 +110,7 @@ class Worker:
             return await self._relay_head(request, backlog)
 
     async def _relay_append(self, request: web.Request) -> web.StreamResponse:
+        cancel_on_disconnect()
         return await self._relay_head(request, contextlib.ExitStack())
 
     async def _relay_head(
@@ -128,7 +130,7 @@ class Worker:
     async def _relay_request(self, request: web.Request) -> web.StreamResponse:
         content = request.content
         is_whole = content.is_eof() and hdrs.TRANSFER_ENCODING not in request.headers
-        body = content.read_nowait() or None if is_whole else content.iter_any()
+        body = content.read_nowait() or None if is_whole else iterate_body(request)
         async with self._call_replica(request, _copy_headers(request.headers), body) as reply:
             return await _relay_reply(request, reply)
 

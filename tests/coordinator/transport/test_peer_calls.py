@@ -1,0 +1,89 @@
+"""The connections and timeouts of calls between replicas."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from mirabel.coordinator.api import peer_client
+from mirabel.coordinator.api.peer_client import APPEND_PATH, PeerClient, encode_frame_header
+from mirabel.coordinator.protocol.messages import Append, ReadBlob, Reply
+from mirabel.coordinator.storage.blobs import BlobKey
+from mirabel.coordinator.storage.segments import UploadEntry
+from mirabel.coordinator.storage.upload_log import UploadLog
+from mirabel.coordinator.transport.transfers import Transfers
+from mirabel.security.credentials import generate_secret
+from tests.support.coordinators import run_embedded_replica
+from tests.support.replicas import create_configs
+from tests.support.waiting import wait_until_async
+
+
+@pytest.mark.parametrize("does_stall", [False, True])
+async def test_a_call_times_out_only_without_progress(tmp_path, monkeypatch, does_stall):
+    async def send_slowly(request):
+        response = web.StreamResponse()
+        await response.prepare(request)
+        await response.write(encode_frame_header(Reply(incarnations={})))
+        for _ in range(150):
+            await response.write(b"x")
+            await asyncio.sleep(3 if does_stall else 0.02)
+        return response
+
+    monkeypatch.setattr(peer_client, "CALL_TIMEOUT_S", 2.0)
+    async with RawTestServer(send_slowly) as server, contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback((transfers := Transfers(None)).close)
+        config, _ = create_configs(tmp_path, SimpleNamespace(reserve_port=lambda: server.port), 2)
+        client = PeerClient(config, generate_secret(), SimpleNamespace(transfers=transfers), None)
+        call = client.call("replica-1", ReadBlob(BlobKey(1, "0" * 64, "dataset")))
+        (result,) = await asyncio.gather(call, return_exceptions=True)
+    if does_stall:
+        assert str(result) == "replica-1 did not answer in time"
+    else:
+        assert result == (Reply(incarnations={}), b"x" * 150)
+
+
+async def test_the_connections_of_a_burst_expire_although_heartbeats_continue():
+    """They would keep their descriptors, and each would fail one call after the peer's reboot."""
+    barrier, transports = asyncio.Barrier(100), []
+
+    async def record_transport(request):
+        transports.append(request.transport)
+        if request.path == "/burst":
+            await barrier.wait()
+        return web.Response()
+
+    def post_content(path):
+        return transfers.post_content(str(server.make_url(path)), {}, b"frame", b"")
+
+    async with RawTestServer(record_transport) as server, contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback((transfers := Transfers(None)).close)
+        await asyncio.gather(*(post_content("/burst") for _ in range(100)))
+        for _ in range(16):
+            await asyncio.sleep(0.25)
+            await post_content("/heartbeat")
+        assert sum(not transport.is_closing() for transport in set(transports)) <= 16
+
+
+@pytest.mark.parametrize("worker_count", [0, 1])
+async def test_an_append_is_cancelled_when_its_sender_leaves(tmp_path, monkeypatch, worker_count):
+    tasks = []
+
+    async def wait_for_disk(*_):
+        tasks.append(asyncio.current_task())
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(UploadLog, "append_upload", wait_for_disk)
+    async with run_embedded_replica(tmp_path, worker_count=worker_count) as replica:
+        upload = replica.create_upload("box-a")
+        entry = UploadEntry(1, "box-a", upload.digest, len(upload.payload), b"")
+        frame = encode_frame_header([Append(entry)]) + upload.payload
+        call = asyncio.create_task(
+            replica.send_request("POST", APPEND_PATH, "peer", "replica", data=frame)
+        )
+        await wait_until_async(lambda: tasks)
+        call.cancel()
+        await asyncio.wait(tasks, timeout=8)
+        assert tasks[0].cancelled()
