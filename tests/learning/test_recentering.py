@@ -16,6 +16,7 @@ from mirabel.learning.training.trajectory import Trajectory
 from mirabel.learning.variants.selection import TrainingFocus
 from mirabel.learning.variants.variant_learner import VariantLearner
 from mirabel.scheduling.costs import ComputeCosts
+from mirabel.scheduling.demand import TaskGuidance
 from tests.support.learning import SMALL_SPEC, create_data, load_small_model, serve_examples
 
 MODEL = load_small_model()
@@ -111,6 +112,24 @@ def test_an_alarm_on_the_stable_model_recenters_once_and_is_charged():
 )
 def test_nothing_is_recentered_otherwise(case):
     assert np.linalg.norm(train_after_onset(**case)[0]) < 1e-3
+
+
+def test_a_recentered_update_records_the_task_weights_of_its_remaining_steps():
+    learner = VariantLearner(MODEL, get_policy("dpp"), ComputeCosts(), 0)
+    learner.start_round(WEIGHTS, 1, 0)
+    old = serve_examples(MODEL, WEIGHTS, create_data(16, 0), 1)
+    learner.add_examples(old, 0.0)
+    for _ in range(3):
+        learner.run_step(learner.plan_step(0.5))
+    learner.set_guidance(TaskGuidance((0.1, 0.7, 0.2), (1.0, 1.0, 1.0)))
+    learner.add_examples(replace(old, inputs=apply_drift(old.inputs)), 2.0)
+    learner.set_focus(TrainingFocus((0, 20, 0), (-np.inf, 1.0, -np.inf)))
+    step = learner.plan_step(3.0)
+    update_without_steps = learner.build_update()
+    learner.run_step(step)
+    record, _ = decode_update(MODEL, learner.build_update())
+    assert (record.step_count, record.task_weights) == (1, (0.1, 0.7, 0.2))
+    assert update_without_steps is None
 
 
 def test_a_restart_discards_the_steps_from_before_the_drift():

@@ -89,6 +89,38 @@ def test_restarted_trainer_counts_no_label_of_an_earlier_round(tmp_path, trainer
     assert inspect_update(MODEL, checkpoint.payload).record.example_counts == (0, 30, 0)
 
 
+def append_labels(data_dir, round_number):
+    """Append 30 labels of the second task."""
+    examples = serve_examples(MODEL, MODEL.initialize_weights(1), create_data(30, seed=2), 1)
+    with contextlib.closing(LabelLogWriter(data_dir, 1 << 20)) as writer:
+        writer.append_record(LabelRecord(time.time(), examples, round=round_number))
+
+
+@pytest.mark.parametrize(
+    ("arrival_round", "label_round", "step_round", "expected_count"),
+    [
+        pytest.param(1, 2, 2, 30, id="rebooted_after_the_upload"),
+        pytest.param(2, 3, 3, 30, id="after_the_stop"),
+        pytest.param(2, 2, 3, 30, id="no_compute_in_their_round"),
+        pytest.param(3, 2, 3, 30, id="read_after_their_round"),
+        pytest.param(2, 2, 4, 0, id="no_compute_for_two_rounds"),
+    ],
+)
+def test_labels_outlast_one_round_with_no_step(
+    tmp_path, trainer, channel, job, arrival_round, label_round, step_round, expected_count
+):
+    for round_number in range(1, step_round + 1):
+        job = msgspec.structs.replace(job, key=RoundKey(round_number, 1))
+        trainer.accept_job(job, 0.0)
+        if round_number == arrival_round:
+            append_labels(tmp_path, label_round)
+            trainer.accept_job(job, 0.0)
+    ((_, (_, payload)),) = collect_checkpoints(trainer, channel, [0, 100])
+    counts = inspect_update(MODEL, payload).record.example_counts if payload else (0, 0, 0)
+    # An earlier trainer may have uploaded the first task's labels, which belong to round 1.
+    assert counts == (0, expected_count, 0)
+
+
 def test_label_of_an_appended_class_is_trained_on_once_the_model_has_it(
     tmp_path, trainer, channel, job
 ):

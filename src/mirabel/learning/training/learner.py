@@ -45,6 +45,11 @@ class _Round:
     scale_gradients: ScaleGradients | None = None  # created by the first step
     has_measured_drift: bool = False
 
+    def restart_steps(self, shifts: Weights) -> None:
+        """As `Trajectory.restart`. The examples still count, once another step has run."""
+        self.trajectory.restart(shifts)
+        self.task_weight_sums[:] = 0
+
 
 class LocalLearner:
     """Turns examples and idle compute into one update per round. Deterministic for a seed."""
@@ -64,11 +69,16 @@ class LocalLearner:
         self._round: _Round | None = None
         self._sample_credit = 0.0  # new labels earn it and steps spend it
         # An example counts toward the round of the first step after its arrival.
-        self._pending_counts = np.zeros((2, model.task_count), np.int64)
+        self._pending_counts: dict[int, Array] = {}  # as `_Round.counts`, by `round_number`
         self.new_drift_task_index: int | None = None  # whose drift the base model has not learned
 
-    def add_examples(self, examples: Examples, now_s: float, *, is_counted: bool = True) -> None:
-        """Without `is_counted`, the examples are trained on but add no weight to an update."""
+    def add_examples(
+        self, examples: Examples, now_s: float, *, is_counted: bool = True, round_number: int = 0
+    ) -> None:
+        """Without `is_counted`, the examples are trained on but add no weight to an update.
+
+        `round_number` is the key for `expire_counts`.
+        """
         model = self._model
         examples = examples.select_rows(model.can_train(examples.labels, examples.task_indices))
         if not self._settings.enabled or len(examples) == 0:
@@ -79,19 +89,23 @@ class LocalLearner:
         if not is_counted:
             return
         tasks, task_count = examples.task_indices, self._model.task_count
-        self._pending_counts[0] += np.bincount(tasks, minlength=task_count)
-        self._pending_counts[1] += np.bincount(tasks[examples.is_wrong], minlength=task_count)
+        counts = self._pending_counts.setdefault(round_number, np.zeros((2, task_count), np.int64))
+        counts[0] += np.bincount(tasks, minlength=task_count)
+        counts[1] += np.bincount(tasks[examples.is_wrong], minlength=task_count)
+
+    def expire_counts(self, round_min: int) -> None:
+        """Examples of rounds before `round_min` that no step has followed add no weight."""
+        pending = self._pending_counts
+        self._pending_counts = {key: pending[key] for key in pending if key >= round_min}
 
     def start_round(self, base_weights: Weights, base_version: int) -> None:
         """Train from `base_weights`, which must stay valid until the next call returns."""
-        model, previous = self._model, self._round
-        if previous and previous.trajectory.step_count == 0:
-            self._pending_counts[:] = 0  # they describe a model that is no longer the base
-        self._round = previous = None  # frees two copies of the model before the next are made
+        model = self._model
+        self._round = None  # frees two copies of the model before the next are made
         self._optimizer.start_round()
         extrapolation = 0.0 if model.anchoring else self._settings.extrapolation
         trajectory = Trajectory(model, base_weights, extrapolation)
-        counts = np.zeros_like(self._pending_counts)
+        counts = np.zeros((2, model.task_count), np.int64)
         self._round = _Round(base_version, trajectory, counts, np.zeros(model.task_count))
 
     def discard_examples(self, task_index: int, before_s: float) -> None:
@@ -99,9 +113,9 @@ class LocalLearner:
         has_discarded = self._store.discard_examples(task_index, before_s)
         if has_discarded and self._model.trains_scales and (state := self._round):
             # The running statistics describe the old conditions, and the learning rate has decayed.
-            pending_counts = self._pending_counts + state.counts
-            self.start_round(state.trajectory.base_weights, state.base_version)
-            self._pending_counts = pending_counts
+            self._optimizer.start_round()
+            state.restart_steps({})
+            state.scale_gradients = None
 
     def set_guidance(self, guidance: TaskGuidance) -> None:
         """Train on each task in proportion to its labels times its weight over the fleet's labels.
@@ -148,8 +162,8 @@ class LocalLearner:
         self._uncharged_operations.add_operations(element_count=trajectory.record_step())
         self._sample_credit -= max(self._settings.batch_size, len(step.batch.labels))
         self._round.task_weight_sums += self._task_weights
-        self._round.counts += self._pending_counts
-        self._pending_counts[:] = 0
+        self._round.counts += sum(self._pending_counts.values())
+        self._pending_counts.clear()
 
     def build_update(self) -> bytes | None:
         """Encode the progress so far, with no side effect. `None` if no new label was used."""
@@ -157,9 +171,9 @@ class LocalLearner:
             return None
         trajectory = self._round.trajectory
         example_counts, wrong_counts = map(tuple, self._round.counts.tolist())
-        if not any(example_counts):
+        if not any(example_counts) or trajectory.step_count == 0:
             return None
-        mean_weights = np.minimum(self._round.task_weight_sums / max(trajectory.step_count, 1), 1)
+        mean_weights = self._round.task_weight_sums / trajectory.step_count
         record = TrainingRecord(
             example_counts,
             wrong_counts,
@@ -182,7 +196,7 @@ class LocalLearner:
             return 0.0
         trajectory, counter = state.trajectory, self._uncharged_operations
         others = self._store.read_other_inputs(slots, task_index)
-        trajectory.restart(
+        state.restart_steps(
             compute_recentering(model, trajectory.base_weights, change, others, counter)
         )
         counter.add_operations(element_count=3 * model.parameter_count)

@@ -67,7 +67,9 @@ class VariantLearner:
         if self._adapter is not None:
             self._adapter.start_model(base_weights, version, variant)
 
-    def add_examples(self, examples: Examples, now_s: float, *, is_counted: bool = True) -> None:
+    def add_examples(
+        self, examples: Examples, now_s: float, *, is_counted: bool = True, round_number: int = 0
+    ) -> None:
         """Without `is_counted`, the examples are only trained on, as in `LocalLearner`."""
         model = self._model
         if self._adapter is not None and is_counted:
@@ -76,7 +78,15 @@ class VariantLearner:
         if self._is_enabled:
             self._trial_rows.add_examples(examples, now_s)
         is_trained = ~np.isin(examples.task_indices, self._list_excluded_tasks())
-        self._learner.add_examples(examples.select_rows(is_trained), now_s, is_counted=is_counted)
+        self._learner.add_examples(
+            examples.select_rows(is_trained),
+            now_s,
+            is_counted=is_counted,
+            round_number=round_number,
+        )
+
+    def expire_counts(self, round_min: int) -> None:
+        self._learner.expire_counts(round_min)
 
     def set_focus(self, focus: TrainingFocus) -> None:
         """Drop the labels from before a drift, which would teach what the box no longer sees."""
