@@ -18,6 +18,7 @@ from mirabel.wire.boxes import (
     OFFSET_HEADER,
     Directive,
     ErrorReply,
+    Health,
     ModelPointer,
     Receipt,
     Report,
@@ -132,7 +133,7 @@ class FakeReplica:
     def __init__(self, fleet):
         self.fleet = fleet
         self.url = None
-        # Or "hung", "unavailable", "disconnect", "overloaded" or "drop_receipt".
+        # Or "hung", "unavailable", "disconnect", "overloaded", "drop_receipt" or "other_secret".
         self.mode = "healthy"
         self.cut_after_bytes = None  # closes the connection this far into each transfer
         self.upload_delay_s = 0.0
@@ -150,8 +151,9 @@ class FakeReplica:
         if self.mode in ("unavailable", "disconnect"):
             return create_error(503, "unavailable")
         if path == "/v1/health":
-            return web.Response(status=503 if self.mode == "overloaded" else 200)
-        if request.headers.get("Authorization") != f"Bearer {fleet.credential}":
+            return create_reply(Health(), 503 if self.mode == "overloaded" else 200)
+        is_signed = request.headers.get("Authorization") == f"Bearer {fleet.credential}"
+        if not is_signed or self.mode == "other_secret":
             return create_error(401, "unauthenticated")
         if path == "/v1/reports":
             return await self._handle_report(request)

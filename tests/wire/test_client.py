@@ -28,6 +28,7 @@ pytestmark = pytest.mark.cluster
 
 PAYLOAD = bytes(range(256)) * 4000
 UPLOAD = Upload(1, BOX_ID, 1, compute_digest(PAYLOAD), PAYLOAD)
+REPORT = Report(BOX_ID, DemandReport(1, 1, 1.0, *[(0, 0, 0)] * 5), 1, 0.0, 0.0)
 
 
 @pytest.fixture
@@ -51,11 +52,10 @@ async def test_client_fails_over_and_stays_with_the_healthy_replica(fleet, clien
 
 async def test_reports_return_to_the_first_replica_once_it_answers(fleet, client, monkeypatch):
     monkeypatch.setattr("mirabel.wire.client.REBALANCE_INTERVAL_S", 0.0)
-    report = Report(BOX_ID, DemandReport(1, 1, 1.0, *[(0, 0, 0)] * 5), 1, 0.0, 0.0)
     current_urls = []
     for mode in ("unavailable", "unavailable", "healthy"):
         fleet.replicas[0].mode = mode
-        await client.send_report(report)
+        await client.send_report(REPORT)
         current_urls.append(client.current_url)
     assert current_urls == [fleet.urls[1], fleet.urls[1], fleet.urls[0]]
 
@@ -68,10 +68,34 @@ async def test_request_fails_when_no_replica_is_available(fleet, client):
 
 
 async def test_refusal_is_not_retried(fleet, client):
-    client.credential = "revoked"
     with pytest.raises(RefusedError) as raised:
-        await client.upload_update(UPLOAD)
-    assert (raised.value.status, len(fleet.list_paths("/"))) == (401, 1)
+        await client.upload_update(UPLOAD._replace(round=9))
+    assert (raised.value.status, len(fleet.list_paths("/"))) == (409, 1)
+
+
+REQUESTS = {
+    "report": lambda client: client.send_report(REPORT),
+    "read": lambda client: client.read_current_model(),
+    "upload": lambda client: client.upload_update(UPLOAD),
+}
+
+
+@pytest.mark.parametrize("kind", REQUESTS)
+async def test_a_credential_that_a_majority_refuses_is_not_retried(fleet, client, kind):
+    client.credential = "revoked"
+    with pytest.raises(RefusedError, match="HTTP 401"):
+        await REQUESTS[kind](client)
+    assert [len(replica.paths) for replica in fleet.replicas] == [1, 1, 0]
+
+
+@pytest.mark.parametrize("kind", REQUESTS)
+async def test_one_replica_that_refuses_the_credential_is_left(fleet, client, monkeypatch, kind):
+    monkeypatch.setattr("mirabel.wire.client.REBALANCE_INTERVAL_S", 0.0)
+    fleet.replicas[0].mode = "other_secret"
+    for _ in range(2):
+        (result,) = await asyncio.gather(REQUESTS[kind](client), return_exceptions=True)
+        assert not isinstance(result, Exception)
+        assert client.current_url != fleet.urls[0]
 
 
 async def test_cut_download_resumes_without_repeating_bytes(fleet, client):

@@ -10,7 +10,7 @@ import threading
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Annotated, TypeVar
@@ -63,6 +63,10 @@ class ReplicaUnavailableError(OperationError):
         self.request_sent = request_sent
 
 
+class CredentialRefusedError(ReplicaUnavailableError):
+    """A replica answered 401. Unless a majority does, it may be one with another secret."""
+
+
 class OperatorClient:
     """Fails over between the replicas until `timeout_s` has passed."""
 
@@ -96,7 +100,15 @@ class OperatorClient:
 
         urls = self.config.coordinator_urls
         with ThreadPoolExecutor(len(urls)) as executor:
-            return dict(zip(urls, executor.map(get_status, urls), strict=True))
+            statuses = dict(zip(urls, executor.map(get_status, urls), strict=True))
+        self._check_credential(statuses.values())
+        return statuses
+
+    def _check_credential(self, outcomes: Iterable[object]) -> None:
+        """Raise if a majority has refused the credential. Each replica has at most one outcome."""
+        refusals = [item for item in outcomes if isinstance(item, CredentialRefusedError)]
+        if 2 * len(refusals) > len(self.config.coordinator_urls):
+            raise OperationError(str(refusals[0]))
 
     def list_manifests(
         self, after_round: int | None = 0, limit: int = sys.maxsize, since_s: float | None = None
@@ -221,6 +233,7 @@ class OperatorClient:
                     return self.send_request(urls.pop(0), method, path, body, reply_timeout_s)
                 except ReplicaUnavailableError as error:
                     errors.append(error)
+                    self._check_credential(errors)
             if time.monotonic() > deadline or not any(error.request_sent for error in errors):
                 raise OperationError(f"no coordinator succeeded: {'; '.join(map(str, errors))}")
             time.sleep(_RETRY_INTERVAL_S)
@@ -274,6 +287,7 @@ class OperatorClient:
             if not isinstance(outcome, ReplicaUnavailableError) or not (urls or pending_count):
                 raise outcome
             errors.append(outcome)
+            self._check_credential(errors)
 
     def _open_reply(
         self,
@@ -297,6 +311,8 @@ def _convert_errors(url: str) -> Iterator[None]:
         yield
     except urllib.error.HTTPError as error:
         message = f"{url}: {_describe_failure(error)}"
+        if error.code == http.client.UNAUTHORIZED:
+            raise CredentialRefusedError(message, request_sent=True) from None
         if error.code < 500:
             raise OperationError(message) from None
         raise ReplicaUnavailableError(message, request_sent=True) from None

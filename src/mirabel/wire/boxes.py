@@ -8,11 +8,13 @@ Every request carries `Authorization: Bearer <credential>`. Bodies are JSON unle
     GET  /v1/deltas/{digest}             bytes that rebuild model `digest` from its base; Range
     PUT  /v1/rounds/{round}/updates/{box_id}    update bytes -> Receipt
     GET  /v1/rounds/{round}/updates/{box_id}    UploadStatus
+    GET  /v1/health                      Health; it needs no credential
 
 A PUT carries `DIGEST_HEADER` and `BASE_VERSION_HEADER`. To resume a cut transfer, read
 `UploadStatus.received_bytes` from the same replica and send the rest with `OFFSET_HEADER`.
 Failures carry an `ErrorReply`. After a 4xx status the same request will never succeed, except 416
-(wrong offset); after a 5xx status or a timeout, retry the same bytes on any replica.
+(wrong offset), 408, 429, and a 401 from a minority of the replicas. After those, a 5xx status or a
+timeout, retry the same bytes on any replica.
 """
 
 from typing import Annotated, Literal
@@ -104,6 +106,12 @@ class UploadStatus(Message, frozen=True):
     digest: Digest | None = None
     received_bytes: int = 0
     reason: str | None = None
+
+
+class Health(Message, frozen=True):
+    ready: bool = True
+    # Whether an upload that makes no progress may be waiting for its turn. 0.3.0 does not say.
+    has_upload_backlog: bool = True
 
 
 class ErrorReply(Message, frozen=True):

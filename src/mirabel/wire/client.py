@@ -8,6 +8,7 @@ import socket
 import ssl
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from dataclasses import dataclass, field
 from http import HTTPStatus
 from typing import Any, NamedTuple, TypeVar
 
@@ -22,18 +23,19 @@ from mirabel.wire.boxes import (
     OFFSET_HEADER,
     Directive,
     ErrorReply,
+    Health,
     ModelPointer,
     Receipt,
     Report,
     UploadStatus,
 )
+from mirabel.wire.upload_connection import UploadBody, UploadConnection
 
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
 REPLY_BYTES_MAX = 1 << 16
-CHUNK_BYTES = 1 << 18
 # A TLS handshake costs as many bytes as three reports, so an idle connection stays open.
 KEEPALIVE_S = 240.0
 # After a failover, a client tries its first replica this often, to rebalance the load.
@@ -44,12 +46,21 @@ TIMEOUT_FACTOR_MAX = 8
 QUEUED_DOWNLOAD_TIMEOUT_FACTOR = 5
 # A replica needs this long to notice a cut connection and record what it has received.
 RESUME_DELAY_S = 0.02
+# An upload returns this often to a replica that has a part of it, unless that part grows.
+RETURN_COUNT_MAX = 3
+# A replica shows received bytes up to 2 s late. A connection that has moved none for this multiple
+# of the timeout, although the replica answers on another, is dead.
+DEAD_CONNECTION_TIMEOUT_FACTOR = 1.5
 
 _NO_TIMEOUT = aiohttp.ClientTimeout()
 
 
 class UnavailableError(Exception):
     """No replica answered, or the outcome is unknown. The same request may succeed later."""
+
+
+class _ReplicaFailedError(UnavailableError):
+    """A replica answered that it cannot serve the request, so the link is not at fault."""
 
 
 class RefusedError(Exception):
@@ -67,6 +78,27 @@ class Upload(NamedTuple):
     base_version: int
     digest: str
     payload: Bytes
+
+
+@dataclass
+class _Attempt:
+    """The state of one upload on one replica, across its connections."""
+
+    url: str
+    task: asyncio.Task[None] | None = None
+    connection: UploadConnection = field(default_factory=UploadConnection)
+    offset: int = 0
+    may_resume: bool = True
+    return_count: int = 0
+    is_unauthorized: bool = False
+
+    @property
+    def is_running(self) -> bool:
+        return self.task is not None and not self.task.done()
+
+    @property
+    def is_resumable(self) -> bool:
+        return self.may_resume and self.connection.was_opened
 
 
 def create_session(
@@ -145,7 +177,7 @@ class CoordinatorClient:
         if self._replica_index and time.monotonic() > self._failover_time_s + REBALANCE_INTERVAL_S:
             self._failover_time_s = time.monotonic()
             # Concurrent transfers stay on the current replica until the first one has answered.
-            with contextlib.suppress(UnavailableError):
+            with contextlib.suppress(UnavailableError, RefusedError):
                 directive = await post_report(self.urls[0])
                 self._replica_index = 0
                 return directive
@@ -184,21 +216,26 @@ class CoordinatorClient:
     async def upload_update(self, upload: Upload, expected_s: float = 0.0) -> Receipt:
         """Retry `upload` until it gets a receipt or a `RefusedError`. The caller sets a timeout.
 
-        Once an attempt has taken longer than `expected_s`, its replica's health is probed. If the
-        probe fails, another replica gets an attempt too. The first one continues, since an
+        Once an attempt stalls or takes longer than `expected_s`, its replica's health is probed. If
+        the probe fails, another replica gets an attempt too. The first one continues, since an
         overloaded replica may be about to answer it.
         """
         self.upload_start_time_s = time.monotonic()
         outcome: asyncio.Future[Receipt] = asyncio.get_running_loop().create_future()
-        attempts: dict[str, asyncio.Task[None]] = {}
+        attempts = {url: _Attempt(url) for url in self.urls}
 
-        async def run_attempt(url: str) -> None:
+        async def run_attempt(attempt: _Attempt) -> None:
             try:
-                receipt = await self._upload_to_replica(url, upload)
+                receipt = await self._upload_to_replica(attempt, upload)
             except UnavailableError as error:
                 logger.debug("upload_attempt_failed", extra={"error": str(error)})
-                self._record_failure(url)
+                attempt.may_resume &= not isinstance(error, _ReplicaFailedError)
+                self._record_failure(attempt.url)
             except Exception as error:
+                if isinstance(error, RefusedError) and error.status == HTTPStatus.UNAUTHORIZED:
+                    attempt.is_unauthorized, attempt.may_resume = True, False
+                    if 2 * sum(item.is_unauthorized for item in attempts.values()) <= len(attempts):
+                        return
                 if not outcome.done():
                     outcome.set_exception(error)
             else:
@@ -206,14 +243,12 @@ class CoordinatorClient:
                     outcome.set_result(receipt)
 
         async def start_attempts() -> None:
+            latest = attempts[self.current_url]
             for backoff_s in generate_backoffs(0.02, 0.5):
-                url = self.current_url
-                is_running = url in attempts and not attempts[url].done()
-                # During an outage, a probe costs far fewer bytes than a refused update.
-                if not is_running and (self.is_connected or await self._check_health(url)):
-                    attempts[url] = asyncio.create_task(run_attempt(url))
-                if url in attempts:
-                    await self._wait_while_healthy(url, attempts[url], expected_s)
+                if attempt := await self._select_attempt(attempts[self.current_url], latest):
+                    if not attempt.is_running:
+                        attempt.task = asyncio.create_task(run_attempt(attempt))
+                    await self._wait_while_healthy(latest := attempt, upload, expected_s)
                 # Thousands of boxes that probe twice a second would slow a replica's recovery.
                 factor = (time.monotonic() - self.upload_start_time_s) / self._base_timeout_s
                 factor = 1 if self.is_connected else min(max(factor, 1), TIMEOUT_FACTOR_MAX)
@@ -223,10 +258,15 @@ class CoordinatorClient:
         try:
             return await outcome
         finally:
-            for task in (starter, *attempts.values()):
-                task.cancel()
+            starter.cancel()
+            for attempt in attempts.values():
+                if attempt.task is not None:
+                    attempt.task.cancel()
+                    attempt.connection.abort()
 
-    async def put_update(self, url: str, upload: Upload, offset: int = 0) -> Receipt:
+    async def put_update(
+        self, url: str, upload: Upload, offset: int = 0, connection: UploadConnection | None = None
+    ) -> Receipt:
         """Make one attempt on the replica at `url`. The caller sets a timeout."""
         headers = {
             DIGEST_HEADER: upload.digest,
@@ -235,64 +275,134 @@ class CoordinatorClient:
         }
         if offset:
             headers[OFFSET_HEADER] = str(offset)
-        async with self._request(
-            "PUT",
-            url + _get_upload_path(upload),
-            headers,
-            timeout=aiohttp.ClientTimeout(connect=self._timeout_s),
-            data=_split_chunks(memoryview(upload.payload)[offset:]),
-            middlewares=(_prevent_automatic_retry,),
-        ) as response:
-            receipt = msgspec.json.decode(await _read_reply(response), type=Receipt)
+        connection = connection or UploadConnection()
+        try:
+            async with self._request(
+                "PUT",
+                url + _get_upload_path(upload),
+                headers,
+                timeout=aiohttp.ClientTimeout(connect=self._timeout_s),
+                data=UploadBody(memoryview(upload.payload)[offset:], connection),
+                middlewares=(_prevent_automatic_retry,),
+            ) as response:
+                receipt = msgspec.json.decode(await _read_reply(response), type=Receipt)
+        finally:
+            connection.detach_transport()
         if receipt != Receipt(upload.round, upload.box_id, upload.digest):
-            raise UnavailableError(f"{url} sent a receipt for another update: {receipt}")
+            raise _ReplicaFailedError(f"{url} sent a receipt for another update: {receipt}")
         self._failure_count = 0
         return receipt
 
-    async def _upload_to_replica(self, url: str, upload: Upload) -> Receipt:
+    async def _select_attempt(self, current: _Attempt, latest: _Attempt) -> _Attempt | None:
+        """Return the attempt to run or watch next. `current` is that on the current replica."""
+        may_return = (
+            latest is not current and latest.is_resumable and latest.return_count < RETURN_COUNT_MAX
+        )
+        if current.is_unauthorized:
+            self.fail_over_from(current.url)
+            return None
+        if current.is_running or (self.is_connected and not may_return):
+            return current
+        # During an outage, a probe costs far fewer bytes than a refused update.
+        started_s = time.monotonic()
+        if not await self._check_health(current.url):
+            return None
+        if may_return:
+            # The link works again. If it was at fault, the latest replica answers about as fast.
+            timeout_s = self._base_timeout_s / 8 + 3 * (time.monotonic() - started_s)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(timeout_s):
+                    if await self._check_health(latest.url):
+                        latest.return_count += not latest.is_running
+                        self._replica_index = self.urls.index(latest.url)
+                        return latest
+        return current
+
+    async def _upload_to_replica(self, attempt: _Attempt, upload: Upload) -> Receipt:
         """Resume after each cut connection, for as long as the replica gains bytes."""
-        offset = 0
+        if attempt.is_resumable:
+            await self._advance_offset(attempt, upload)
+        else:
+            attempt.offset = 0
         while True:
+            attempt.may_resume = True
             try:
-                return await self.put_update(url, upload, offset)
+                return await self.put_update(
+                    attempt.url, upload, attempt.offset, attempt.connection
+                )
             except RefusedError as error:
-                if error.status != HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE or offset == 0:
+                if error.status != HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE or not attempt.offset:
                     raise
-                raise UnavailableError(f"{url} has dropped the partial upload") from None
+                raise _ReplicaFailedError(f"{attempt.url} has dropped the partial upload") from None
             except UnavailableError as error:
-                # A timeout or a 5xx status blames the replica, not the link.
-                if not isinstance(error.__cause__, aiohttp.ClientError):
+                if isinstance(error, _ReplicaFailedError) or not attempt.is_resumable:
                     raise
                 await asyncio.sleep(RESUME_DELAY_S)
-                if (received_bytes := await self._read_received_bytes(url, upload)) <= offset:
+                if not await self._advance_offset(attempt, upload):
                     raise
-                offset = received_bytes
+
+    async def _advance_offset(self, attempt: _Attempt, upload: Upload) -> bool:
+        """Return whether the replica has gained bytes since the previous call."""
+        previous_offset = attempt.offset
+        attempt.offset = await self._read_received_bytes(attempt.url, upload)
+        attempt.may_resume = attempt.offset > 0
+        if attempt.offset > previous_offset:
+            attempt.return_count = 0
+        return attempt.offset > previous_offset
 
     async def _wait_while_healthy(
-        self, url: str, attempt: asyncio.Task[None], expected_s: float
+        self, attempt: _Attempt, upload: Upload, expected_s: float
     ) -> None:
-        # Socket buffers hide an upload's progress, so no timeout on the PUT itself can tell a
-        # slow link from a hung replica. A request on a second connection can.
-        while True:
-            # Each probe may cost an overloaded replica a handshake, so the intervals double.
-            age_s = time.monotonic() - self.upload_start_time_s
-            wait_s = max(expected_s, age_s) + self._base_timeout_s / 2
-            await asyncio.wait([attempt], timeout=wait_s)
-            if attempt.done() or not await self._check_health(url):
+        # No timeout on the PUT itself can tell a queue from a hung replica or a dead connection.
+        # A request on a second connection can.
+        stall_timeout_s = self._base_timeout_s / 2
+        dead_timeout_s = DEAD_CONNECTION_TIMEOUT_FACTOR * self._base_timeout_s
+        previous_counts = None
+        while await self._wait_for_probe_time(attempt, stall_timeout_s, expected_s):
+            if not (health := await self._check_health(attempt.url)):
                 return
+            progress, counts = attempt.connection.read_progress(), None
+            if progress.acknowledged_bytes and not health.has_upload_backlog:
+                with contextlib.suppress(UnavailableError):
+                    received_bytes = await self._read_received_bytes(attempt.url, upload)
+                    counts = (attempt.connection.read_progress().acknowledged_bytes, received_bytes)
+            if progress.silence_s > dead_timeout_s or (counts and counts == previous_counts):
+                attempt.connection.abort()
+            previous_counts = counts
+            # Each probe may cost an overloaded replica a handshake, so the intervals double.
+            stall_timeout_s = dead_timeout_s if counts else 2 * stall_timeout_s
 
-    async def _check_health(self, url: str) -> bool:
+    async def _wait_for_probe_time(
+        self, attempt: _Attempt, stall_timeout_s: float, expected_s: float
+    ) -> bool:
+        """Return `False` once the attempt ends, or stalls on a replica that the client has left."""
+        progress_time_s = now_s = time.monotonic()
+        margin_s = self._base_timeout_s / 2
+        overdue_time_s = now_s + max(expected_s, now_s - self.upload_start_time_s) + margin_s
+        acknowledged_bytes = attempt.connection.read_progress().acknowledged_bytes
+        while attempt.task and not (await asyncio.wait([attempt.task], timeout=margin_s / 4))[0]:
+            now_s, previous_bytes = time.monotonic(), acknowledged_bytes
+            acknowledged_bytes = attempt.connection.read_progress().acknowledged_bytes
+            if acknowledged_bytes != previous_bytes:
+                progress_time_s = now_s
+            if attempt.url != self.current_url and now_s >= progress_time_s + margin_s:
+                break
+            if now_s >= min(overdue_time_s, progress_time_s + stall_timeout_s):
+                return True
+        return False
+
+    async def _check_health(self, url: str) -> Health | None:
         try:
-            async with self._request("GET", f"{url}/v1/health") as response:
-                await _read_reply(response)
+            return await self._get(f"{url}/v1/health", Health)
         except (UnavailableError, RefusedError):
             self._record_failure(url)
-            return False
-        return True
+            return None
 
     async def _read_received_bytes(self, url: str, upload: Upload) -> int:
-        with contextlib.suppress(UnavailableError, RefusedError):
+        with contextlib.suppress(RefusedError):
             status = await self._get(url + _get_upload_path(upload), UploadStatus)
+            if status.digest == upload.digest and status.state != "partial":
+                return len(upload.payload)  # only the receipt was lost
             if status.digest in (None, upload.digest):
                 return min(status.received_bytes, len(upload.payload))
         return 0
@@ -319,12 +429,23 @@ class CoordinatorClient:
             raise UnavailableError(f"GET {url}: timeout") from None
 
     async def _try_replicas(self, send: Callable[[str], Awaitable[T]]) -> T:
-        """Call `send` on each replica in turn. A 404 is final only if no replica has the item."""
+        """Call `send` on each replica in turn. A 404 is final only if no replica has the item.
+
+        One replica may have another secret, so a 401 is final only once a majority has given it.
+        """
         errors: list[Exception] = []
+        unauthorized_count = 0
         for url in self.urls[self._replica_index :] + self.urls[: self._replica_index]:
             try:
                 result = await send(url)
             except RefusedError as error:
+                if error.status == HTTPStatus.UNAUTHORIZED:
+                    unauthorized_count += 1
+                    if 2 * unauthorized_count > len(self.urls):
+                        raise
+                    self._record_failure(url)
+                    errors.append(UnavailableError(f"{url}: {error}"))
+                    continue
                 if error.status != HTTPStatus.NOT_FOUND:
                     raise
                 errors.append(error)
@@ -377,12 +498,6 @@ def _get_upload_path(upload: Upload) -> str:
     return f"/v1/rounds/{upload.round}/updates/{upload.box_id}"
 
 
-async def _split_chunks(content: memoryview) -> AsyncIterator[memoryview]:
-    """Bound what the transport copies into its write buffer."""
-    for offset in range(0, len(content), CHUNK_BYTES):
-        yield content[offset : offset + CHUNK_BYTES]
-
-
 async def _prevent_automatic_retry(
     request: aiohttp.ClientRequest, handler: aiohttp.ClientHandlerType
 ) -> aiohttp.ClientResponse:
@@ -421,4 +536,7 @@ async def _read_error(response: aiohttp.ClientResponse) -> Exception:
     is_transient = response.status in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
     if 400 <= response.status < 500 and not is_transient:
         return RefusedError(response.status, reply)
-    return UnavailableError(f"{response.url}: HTTP {response.status} {reply.code}: {reply.error}")
+    kind = (
+        UnavailableError if response.status == HTTPStatus.REQUEST_TIMEOUT else _ReplicaFailedError
+    )
+    return kind(f"{response.url}: HTTP {response.status} {reply.code}: {reply.error}")

@@ -123,6 +123,11 @@ class Ingest:
         if not await self._check_claim(claim):
             return
         head = self._replica.view.get_head()
+        # A box whose receipt was lost resumes at the end, and the spool no longer has its file.
+        if claim.offset == claim.size and await self._replica.has_receipt(
+            claim.round, claim.box_id, claim.digest
+        ):
+            return
         try:
             await self._receive_body(request, claim)
             await self._replica.register_receipt(claim.round, claim.box_id, claim.digest)

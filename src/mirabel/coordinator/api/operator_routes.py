@@ -15,6 +15,7 @@ from mirabel.coordinator.api.replies import (
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.mismatches import LISTED_ID_COUNT_MAX
 from mirabel.coordinator.node import Node
+from mirabel.wire.boxes import Health
 
 MANIFEST_PAGE_BYTES = 4 << 20  # a page ends with the manifest that reaches this size
 
@@ -46,7 +47,7 @@ class OperatorRoutes:
         self._node.check_ready()
         if status.fault:
             raise RequestError(503, "replica_fault", f"{status.id}: {status.fault}")
-        return create_json_reply({"ready": True})
+        return create_json_reply(Health(has_upload_backlog=self._node.ingest.has_backlog))
 
     async def _get_status(self, request: web.Request) -> web.Response:
         # The status matters most without a quorum. This error follows the signature check.

@@ -280,6 +280,10 @@ class Replica:
         if result == "sealed":
             raise RoundFencedError(f"round {round_number} is closing")
 
+    async def has_receipt(self, round_number: int, box_id: str, digest: str) -> bool:
+        prefix = (await self._receipts.read_digests(round_number)).get(box_id)
+        return prefix is not None and digest.startswith(prefix)
+
     async def count_receipts(self, round_number: int) -> int:
         """Return the number of the open round's receipts, from every replica."""
         return len(await self._receipts.read_digests(round_number))
