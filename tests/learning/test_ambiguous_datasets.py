@@ -54,6 +54,17 @@ def write_class_directories(directory):
     return directory
 
 
+@pytest.mark.parametrize("shape", [(2, 2), (2, 2, 4)])
+def test_a_dataset_whose_16_bit_images_all_have_14_bits_is_refused(tmp_path, shape):
+    options = DatasetOptions(image_shape=shape)
+    Image.new("L", (2, 2), 255).save(write_class_directories(tmp_path) / "no/white.png")
+    Image.new("I;16", (2, 2), 16_383).save(tmp_path / "no/dark.png")
+    with pytest.raises(InputError, match="14-bit"):
+        read_dataset(tmp_path, options)
+    Image.new("I;16", (2, 2), 60_000).save(tmp_path / "no/bright.png")
+    assert len(read_dataset(tmp_path, options)[1]) == 15
+
+
 def read_task_names(directory, known_tasks, task_name=None, is_gate_data=False):
     options = DatasetOptions(
         image_shape=(2, 2),

@@ -163,7 +163,8 @@ def test_rounding_keeps_the_sum_of_taps_once_statistics_have_followed_a_dark_dri
     ranges = next(model.backbone.generate_int8_candidates(weights, FRAMES)).ranges
     frames, module = FRAMES // 16, model.backbone.create_module(weights).train()
     module.normalization.momentum = 1.0
-    model.backbone.call_module(module, frames)  # writes the statistics to `weights`
+    model.backbone.call_module(module, frames)
+    weights = {**weights, **{name: tensor.numpy() for name, tensor in module.named_buffers()}}
     calibration = msgspec.json.decode(ranges.tobytes(), type=Calibration)
     format_1 = msgspec.json.encode(msgspec.structs.replace(calibration, format_version=1))
     nearest_error = measure_error(model, weights, np.frombuffer(format_1, np.uint8), frames)

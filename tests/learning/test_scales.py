@@ -240,7 +240,8 @@ def test_a_pass_of_fedavg_adam_reads_the_base_weights_of_the_latest_step(monkeyp
             "dpp",
             True,
             True,
-            "Boxes train scales, shifts and heads: 1,334 values for 1,870 parameters",
+            "Boxes train scales, shifts, heads and low-rank coefficients: 1,334 values "
+            "for 1,870 parameters",
         ),
         ("dpp", False, True, "Boxes train all 1,870 parameters"),
         ("dpp", True, False, "Boxes train all 1,870 parameters, since the anchors of scales need"),

@@ -72,6 +72,9 @@ def create_model(sources: ModelSources, print_line: Callable[[str], None]) -> Cr
     for line in _describe_inputs(sources, inputs):
         print_line(line)
     acceptance.require_force(acceptance.find_data_defects(inputs), sources.force)
+    initial_weights = inputs.backbone_weights or inputs.model.initialize_weights(sources.seed)
+    defects = acceptance.find_training_defects(inputs.model, initial_weights)
+    acceptance.require_force(defects, sources.force)
     weights = create_weights(sources, inputs, print_line)
     prepared = inputs.model.prepare(weights)
     is_unchanged = acceptance.is_unchanged(inputs, weights)

@@ -20,6 +20,7 @@ from mirabel.learning.datasets.image_files import (
 from mirabel.learning.datasets.images import (
     DATASET_FORMATS,
     decode_image,
+    has_deep_pixels,
     is_image_shape,
     open_image,
 )
@@ -33,6 +34,7 @@ IMAGE_FILE_BYTES_MAX = 64 << 20
 TABLE_SUFFIXES = (".csv", ".tsv", ".txt")
 
 _DECODING_BATCH_SIZE = 256
+_14_BIT_LEVEL_MAX = 63  # of 255. One such image may be dark, so only a whole dataset is refused
 
 
 def read_image_dataset(
@@ -122,13 +124,17 @@ def _decode_files(files: list[Path], input_shape: tuple[int, ...]) -> Array:
             f"limit is {DATASET_BYTES_MAX}; use fewer or a smaller --image-size"
         )
     inputs = np.empty((len(files), *input_shape), np.uint8)
+    deep_peaks: list[int] = []  # the brightest level of each 16-bit image
 
     def decode_file(row: int) -> None:
         try:
             if files[row].stat().st_size > IMAGE_FILE_BYTES_MAX:
                 raise InputError(f"the file exceeds the limit of {IMAGE_FILE_BYTES_MAX} bytes")
             image = open_image(files[row].read_bytes(), formats=DATASET_FORMATS)
+            is_deep = has_deep_pixels(image)
             inputs[row] = decode_image(image, input_shape)
+            if is_deep:
+                deep_peaks.append(int(np.atleast_3d(inputs[row])[..., :3].max()))
         except (InputError, OSError) as error:
             raise InputError(f"{str(files[row])!r}: {error}") from None
 
@@ -139,4 +145,9 @@ def _decode_files(files: list[Path], input_shape: tuple[int, ...]) -> Array:
         for start in range(0, len(files), _DECODING_BATCH_SIZE):
             rows = range(start, min(start + _DECODING_BATCH_SIZE, len(files)))
             advance(len(list(executor.map(decode_file, rows))))
+    if 0 < max(deep_peaks, default=0) <= _14_BIT_LEVEL_MAX:
+        raise InputError(
+            f"none of the {len(deep_peaks):,} 16-bit images exceeds a quarter of the range, as "
+            "from a 14-bit camera; scale their values to 0-65535, or save them with 8 bits"
+        )
     return inputs

@@ -52,6 +52,12 @@ def check_pixel_count(width: int, height: int, pixel_count_max: int) -> None:
         raise InputError(f"the image has {width}x{height} pixels, the limit is {pixel_count_max}")
 
 
+def has_deep_pixels(image: Image.Image) -> bool:
+    """Return whether an image that is not yet loaded has over 8 bits per channel."""
+    # Pillow opens 16-bit colour in an 8-bit mode.
+    return image.mode[0] in "IF" or bool(_16_BIT_PATTERN.search(str(getattr(image, "tile", ""))))
+
+
 def decode_image(content: bytes | memoryview | Image.Image, input_shape: tuple[int, ...]) -> Array:
     """Return UINT8 pixels of `input_shape`, or raise `InputError`.
 
@@ -64,8 +70,7 @@ def decode_image(content: bytes | memoryview | Image.Image, input_shape: tuple[i
     try:
         if isinstance(image, JpegImageFile):
             image = decode_jpeg(image, input_shape, mode)
-        # Pillow opens 16-bit colour in an 8-bit mode.
-        is_deep = image.mode[0] in "IF" or _16_BIT_PATTERN.search(str(getattr(image, "tile", "")))
+        is_deep = has_deep_pixels(image)
         image.load()
         with contextlib.suppress(Exception):  # malformed EXIF has no orientation, as in a viewer
             image.getexif()

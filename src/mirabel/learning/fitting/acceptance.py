@@ -8,7 +8,8 @@ from mirabel.common.errors import InputError
 from mirabel.common.progress import print_step
 from mirabel.learning.fitting.initial_model import ModelInputs
 from mirabel.learning.model.backbone import Weights
-from mirabel.learning.model.model import PreparedModel
+from mirabel.learning.model.factories import create_probe_inputs
+from mirabel.learning.model.model import Model, PreparedModel
 from mirabel.learning.model.quality import CHANCE_LABEL_COUNT_MIN, Assessment, assess_model
 
 _LISTED_COUNT_MAX = 8
@@ -49,6 +50,16 @@ def assess_new_model(inputs: ModelInputs, prepared: PreparedModel) -> Assessment
         sample = inputs.training.select_rows(is_assessed)
         assessment.defects.extend(assess_model(prepared, sample).defects)
     return assessment
+
+
+def find_training_defects(model: Model, weights: Weights) -> Iterator[str]:
+    """Run one backward pass, as a box would."""
+    inputs = create_probe_inputs(model.spec, 2)
+    try:
+        features, run_backward = model.backbone.run_forward(weights, inputs, False)
+        run_backward(np.ones_like(features))
+    except RuntimeError as error:
+        yield f"boxes cannot train {model.spec.factory}: {str(error)[:400]}"
 
 
 def find_data_defects(inputs: ModelInputs) -> Iterator[str]:

@@ -47,8 +47,13 @@ def anchor_model(
             raise InputError(f"training.parameters = 'scales': {error}") from None
         return AnchoredModel(model, weights, f"{note}, since {error}" if trains_scales else note)
     if trains_scales:
+        parts = (
+            ", heads and low-rank coefficients"
+            if low_rank.COEFFICIENTS in weights
+            else " and heads"
+        )
         note = (
-            f"Boxes train scales, shifts and heads: {anchored.parameter_count:,} values "
+            f"Boxes train scales, shifts{parts}: {anchored.parameter_count:,} values "
             f"for {model.parameter_count:,} parameters"
         )
     return AnchoredModel(anchored, weights, note)

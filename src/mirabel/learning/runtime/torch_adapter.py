@@ -1,9 +1,9 @@
 """A PyTorch module as a backbone. It needs the `torch` extra."""
 
+import contextlib
 import functools
 import logging
 import threading
-import warnings
 import weakref
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
@@ -31,6 +31,7 @@ try:
     from mirabel.learning.runtime.int8_calibration import generate_candidates
     from mirabel.learning.runtime.onnx_int8 import create_int8_session
     from mirabel.learning.runtime.onnx_runtime import OnnxGraph, OnnxSession
+    from mirabel.learning.runtime.torch_constants import compute_constant_digests
     from mirabel.learning.runtime.torch_export import export_module
     from mirabel.learning.runtime.torch_training import (
         CALL_COUNT_PER_MODULE,
@@ -41,10 +42,6 @@ except ImportError as error:
     raise InputError(f"TorchBackbone needs {error.name}: pip install 'mirabel[torch]'") from None
 
 logger = logging.getLogger(__name__)
-
-# Served weights are views of a read-only mapping. Modules run in evaluation mode there, which
-# writes to no tensor.
-warnings.filterwarnings("ignore", "The given NumPy array is not writable", module=r"mirabel\.")
 
 _ROUNDING_ERROR = 1e-5  # relative, after the sums of a few layers in float32
 _BLOCK_SIDE = 8
@@ -68,9 +65,10 @@ class TorchBackbone:
         self._input_scale = 1 / 255 if spec.input_datatype == "UINT8" else 1.0
         self._export_lock = threading.Lock()
         self._export: OnnxGraph | str | None = None  # a string says why there is no graph
+        self._constant_digests: list[bytes] = []  # of the module that was exported
         module = self._create_seeded_module(0)
         _check_module(module, spec)
-        weights = {name: array.copy() for name, array in torch_modules.get_arrays(module).items()}
+        weights = _copy_weights(module)
         self._weights_by_seed = {0: weights}  # saves the first caller a second module
         self._parameter_names = [
             name for name, tensor in module.named_parameters() if tensor.requires_grad
@@ -94,17 +92,24 @@ class TorchBackbone:
             for alias, tensor in saved_tensors.items()
             if (name := names.get(id(tensor), alias)) != alias
         }
-        self._template, self.feature_count = self._probe_module(module)
+        self._template, self.feature_count = self._probe_module(module, weights)
+        # What the factory's modules have in common. Copies of a template share nothing.
+        self._shared_modules: list[Any] = []
+        self._shared_tensor_names: list[str] = []
+        if self._template is None:
+            self._record_shared_state(module, self._create_seeded_module(0))
 
     def initialize_weights(self, seed: int) -> Weights:
-        return self._weights_by_seed.pop(seed, None) or torch_modules.get_arrays(
+        return self._weights_by_seed.pop(seed, None) or _copy_weights(
             self._create_seeded_module(seed)
         )
 
     def create_module(self, weights: Weights) -> Any:
-        """Return a fresh module in evaluation mode. Its tensors may be views of `weights`."""
+        """Return a fresh module in evaluation mode, with copies of `weights`."""
         if self._template is None:
-            return torch_modules.rebuild_module(lambda: self._create_seeded_module(0), weights)
+            module = self._create_seeded_module(0)
+            torch_modules.unshare_tensors(module, self._shared_tensor_names)
+            return torch_modules.rebuild_module(lambda: module, weights)
         return torch_modules.copy_template(self._template, weights)
 
     def call_module(self, module: Any, inputs: Array) -> Any:
@@ -115,7 +120,7 @@ class TorchBackbone:
     def compute_features(self, weights: Weights, inputs: Array) -> FloatArray:
         module = self.create_module(weights)
         features = self._run_module(module, inputs)
-        torch_modules.release_module(module)
+        torch_modules.release_module(module, self._shared_modules)
         return features
 
     def run_forward(self, weights: Weights, inputs: Array, update_buffers: bool) -> ForwardPass:
@@ -162,36 +167,63 @@ class TorchBackbone:
         if not isinstance(graph, str):
             yield from generate_candidates(graph, weights, self._scale_inputs(inputs))
 
-    def _probe_module(self, module: Any) -> tuple[Any, int]:
+    def _probe_module(self, module: Any, initial_weights: Weights) -> tuple[Any, int]:
         """Return a template, or `None` if its copies differ from `module`, and the feature count.
 
         A copy misses what reaches a tensor through a closure or an alias. Only other weights than
-        the initial ones show that, so this modifies `module`.
+        the initial ones show that, so `module` holds others until this returns.
         """
-        weights = _perturb_weights(torch_modules.get_arrays(module))
+        weights = _perturb_weights(initial_weights)
         inputs = create_probe_inputs(self._spec, 2)
         try:
             template = torch_modules.create_template(module)
-            actual = self._run_module(torch_modules.copy_template(template, weights), inputs)
+            copy = torch_modules.copy_template(template, weights)
+            actual, digests = self._run_module(copy, inputs), self._compute_constant_digests(copy)
         except Exception:  # a fault of the module itself is raised again below
-            template, actual = None, np.empty(0, np.float32)
+            template, actual, digests = None, np.empty(0, np.float32), []
         try:
             expected = self._run_module(
                 torch_modules.rebuild_module(lambda: module, weights), inputs
             )
+            # The features miss a tensor that only other inputs than the probe's bring into play.
+            if digests != self._compute_constant_digests(module):
+                template = None
         except (RuntimeError, ValueError, TypeError, AttributeError, IndexError) as error:
             raise InputError(
                 f"model {self._spec.factory!r} must map float32 {list(inputs.shape)} to one tensor "
                 f"of features, but raised {type(error).__name__}: {error}"
             ) from None
+        finally:  # the user's program may share these tensors
+            with contextlib.suppress(RuntimeError):  # the same tensor stopped the load above
+                torch_modules.rebuild_module(lambda: module, initial_weights)
         return template if are_features_close(actual, expected) else None, expected.shape[-1]
+
+    def _record_shared_state(self, module: Any, other: Any) -> None:
+        for name, child in torch_modules.find_shared_modules(module, other).items():
+            if torch_modules.get_tensors(child):
+                raise InputError(
+                    f"model {self._spec.factory!r}: its modules share the submodule {name!r}, "
+                    "which has tensors; create a new one in each call of create_module"
+                )
+            self._shared_modules.append(child)
+        self._shared_tensor_names = torch_modules.find_shared_tensors(module, other)
+
+    def _compute_constant_digests(self, module: Any) -> list[bytes]:
+        inputs = create_probe_inputs(self._spec, 2)
+        return compute_constant_digests(module, lambda: self._run_module(module, inputs))
+
+    def _identify_constants(self, weights: Weights) -> list[bytes]:
+        module = self.create_module(weights)
+        digests = self._compute_constant_digests(module)
+        torch_modules.release_module(module, self._shared_modules)
+        return digests
 
     def _prepare_module(self, weights: Weights, thread_count: int, reason: str) -> PreparedBackbone:
         logger.warning("serving_with_pytorch", extra={"onnx_export_error": reason})
         torch.set_num_threads(thread_count)
         module = self.create_module(weights)
         run_module = functools.partial(self._run_module, module)
-        weakref.finalize(run_module, torch_modules.release_module, module)
+        weakref.finalize(run_module, torch_modules.release_module, module, self._shared_modules)
         run_module(create_probe_inputs(self._spec, 1))  # fills its caches before threads share it
         return PreparedBackbone(functools.partial(_run_in_passes, run_module), "pytorch")
 
@@ -203,6 +235,8 @@ class TorchBackbone:
         A trace keeps as a constant what the module reads through `.data`, and may miss an
         in-place write through a view, so a graph that suits one version need not suit the next.
         """
+        if self._constant_digests and self._constant_digests != self._identify_constants(weights):
+            raise ValueError("the exported graph has constants of another version")
         inputs = _create_block_inputs(self._spec)
         session, precision = None, "fp32"
         if INT8_RANGES in weights:
@@ -234,6 +268,7 @@ class TorchBackbone:
             graph = export_module(self.create_module(weights), self._scale_inputs(inputs[:2]))
             session = graph.create_session(weights, 1, is_optimized=False)
             self._check_session(session, weights, inputs)
+            self._constant_digests = self._identify_constants(weights)
         except Exception as error:  # the exporter and the runtime share no narrower base class
             return _describe_error(error)
         return graph
@@ -286,6 +321,10 @@ def _check_module(module: Any, spec: ModelSpec) -> None:
                 f"model {spec.factory!r}: tensor {name!r} is uninitialised, bfloat16 or not on "
                 "the CPU; run a lazy module once, and return module.float().cpu()"
             )
+
+
+def _copy_weights(module: Any) -> dict[str, Array]:
+    return {name: array.copy() for name, array in torch_modules.get_arrays(module).items()}
 
 
 def _create_block_inputs(spec: ModelSpec) -> Array:

@@ -6,7 +6,7 @@ hook would not do: some libraries apply the activation inside the normalisation 
 
 import functools
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
@@ -25,6 +25,7 @@ from mirabel.learning.model.scales import (
     ScaledLayer,
     ScaledPass,
 )
+from mirabel.learning.runtime.torch_modules import flatten_values
 
 _PRODUCTS = (functional.linear, functional.conv1d, functional.conv2d, functional.conv3d)
 _ARGUMENT_NAMES: dict[Any, tuple[str, ...]] = {
@@ -107,8 +108,8 @@ def find_scaled_layers(
     def record_call(call: _Call) -> Any:
         output = call.run()
         # Reading a shape is not a use. An assignment to a slice, which returns `None`, is one.
-        if output is None or any(map(torch.is_tensor, _flatten_values([output]))):
-            values = _flatten_values([*call.arguments, *call.keywords.values()])
+        if output is None or any(map(torch.is_tensor, flatten_values([output]))):
+            values = flatten_values([*call.arguments, *call.keywords.values()])
             use_counts.update(names[id(value)] for value in values if id(value) in names)
         weight_name, bias_name = (names.get(id(call.get_argument(n))) for n in ("weight", "bias"))
         if weight_name is None or bias_name is None:
@@ -182,12 +183,17 @@ class TorchScaledNetwork:
         self._anchor_deviation = torch.tensor(weights[ANCHOR_DEVIATION])
         self._low_rank = LowRankKernels(anchoring.kernel_names, weights)
         self._is_optimized = True
+        self._is_backward_checked = False
         self._kernels: dict[str, Any] = {}  # converted weights, by name
         self._normalizations: dict[int, tuple[Any, Any, float]] = {}  # by layer
 
     def run_forward(self, inputs: Array, gain: FloatArray, shift: FloatArray) -> ScaledPass:
         if self._is_optimized:
             try:
+                if not self._is_backward_checked:
+                    trial = self._run_forward(inputs[:2], gain, shift)
+                    trial.backward(np.ones_like(trial.features))
+                    self._is_backward_checked = True
                 return self._run_forward(inputs, gain, shift)
             except (RuntimeError, TypeError):  # such as `view` of a channels-last tensor
                 self._is_optimized, self._kernels = False, {}
@@ -216,9 +222,12 @@ class TorchScaledNetwork:
             index = indices.get(id(call.get_argument("weight")))
             if self._is_optimized and call.function in _PRODUCTS and len(call.arguments) > 1:
                 call = self._optimize_product(call, names.get(id(call.arguments[1])), use_bfloat16)
-            if index is None:
-                return call.run()
-            return self._scale_layer(index, call, len(inputs), *(part[index] for part in parts))
+            # These hooks override those of activation checkpointing, whose recomputation in the
+            # backward pass would run the layers without their scales.
+            with torch.autograd.graph.saved_tensors_hooks(torch.Tensor.detach, lambda saved: saved):
+                if index is None:
+                    return call.run()
+                return self._scale_layer(index, call, len(inputs), *(part[index] for part in parts))
 
         with (
             torch.autocast("cpu", torch.bfloat16, use_bfloat16),
@@ -319,8 +328,3 @@ def _index_layers(module: Any, layers: Collection[ScaledLayer]) -> dict[int, int
     """Return each layer's index by the `id` of its weight."""
     tensors = dict(module.named_parameters())
     return {id(tensors[layer.weight_name]): index for index, layer in enumerate(layers)}
-
-
-def _flatten_values(values: Sequence[Any]) -> Iterator[Any]:
-    for value in values:
-        yield from _flatten_values(value) if isinstance(value, list | tuple) else (value,)
