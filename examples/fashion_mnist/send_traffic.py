@@ -8,6 +8,7 @@ import json
 import time
 import urllib.error
 import urllib.request
+import uuid
 from pathlib import Path
 
 import numpy as np
@@ -15,6 +16,7 @@ import numpy as np
 TASK = "stop_crowding"  # in the Fashion-MNIST dataset file, the ten articles
 ROWS_PER_REQUEST = 4
 REQUEST_INTERVAL_S = 0.02
+LABEL_ATTEMPT_COUNT = 3
 
 
 def post_json(url: str, document: dict) -> dict:
@@ -33,6 +35,19 @@ def classify_images(box_url: str, request_id: str, images: np.ndarray) -> tuple[
     return int(reply["model_version"]), outputs["label"]
 
 
+def post_label(box_url: str, label: dict) -> bool:
+    """Post the label again while the box's disk is slow or full. Return false if it stays so."""
+    for _ in range(LABEL_ATTEMPT_COUNT):
+        try:
+            if "dropped" not in post_json(f"{box_url}/v1/labels", {"labels": [label]}):
+                return True
+        except urllib.error.HTTPError as error:
+            if error.code not in (503, 504):
+                raise
+        time.sleep(1)
+    return False
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--data-dir", type=Path, required=True, help="as given to `mirabel up`")
@@ -49,7 +64,7 @@ def main() -> None:
         if time.monotonic() > end_s:
             break
         time.sleep(REQUEST_INTERVAL_S)
-        url, request_id = boxes[index % len(boxes)]["url"], f"request-{index}"
+        url, request_id = boxes[index % len(boxes)]["url"], str(uuid.uuid4())
         rows = slice(index * ROWS_PER_REQUEST, (index + 1) * ROWS_PER_REQUEST)
         try:
             version, answers = classify_images(url, request_id, images[rows])
@@ -58,7 +73,8 @@ def main() -> None:
             continue
         results_by_version.setdefault(version, []).extend(labels[rows] == answers)
         label = {"id": request_id, "label": labels[rows].tolist()}
-        post_json(f"{url}/v1/labels", {"labels": [label]})
+        if not post_label(url, label):
+            print(f"{request_id}: the box did not confirm the label")
 
     for version, results in sorted(results_by_version.items()):
         print(f"version {version}: {np.mean(results):.0%} of {len(results)} correct")

@@ -4,6 +4,7 @@ Every few seconds it prints, for each model that answered, the share of right an
 """
 
 import argparse
+import contextlib
 import csv
 import itertools
 import json
@@ -19,6 +20,7 @@ from pathlib import Path
 COUNT_TASK = "count"
 DEADLINE_S = 0.150
 REPORT_INTERVAL_S = 10
+LABEL_ATTEMPT_COUNT = 3
 
 lock = threading.Lock()
 outcomes: Counter[str] = Counter()
@@ -38,6 +40,17 @@ def infer_all_tasks(box_url: str, frame_id: str, jpeg: bytes) -> dict:
     header = json.dumps({"id": frame_id, "inputs": [entry]}).encode()
     headers = {"Inference-Header-Content-Length": str(len(header))}
     return post(f"{box_url}/v2/models/_all/infer", header + tensor, headers)
+
+
+def post_labels(box_url: str, entries: list[dict]) -> bool:
+    """Post the labels again while the box's disk is slow or full. Return false if it stays so."""
+    body = json.dumps({"labels": entries}).encode()
+    for _ in range(LABEL_ATTEMPT_COUNT):
+        with contextlib.suppress(OSError):
+            if "dropped" not in post(f"{box_url}/v1/labels", body, {}):
+                return True
+        time.sleep(1)
+    return False
 
 
 def check_answers(reply: dict, labels: dict, class_names: dict[str, list[str]]) -> dict[str, bool]:
@@ -90,9 +103,7 @@ def run_camera(
         if generator.random() >= arguments.label_fraction:
             continue
         entries = [{"id": frame_id, "task": task, "label": labels[task]} for task in checks]
-        try:
-            post(f"{box['url']}/v1/labels", json.dumps({"labels": entries}).encode(), {})
-        except OSError:
+        if not post_labels(box["url"], entries):
             with lock:
                 outcomes["with labels not taken"] += 1
 

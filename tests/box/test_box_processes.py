@@ -202,9 +202,11 @@ async def test_adapted_answers_say_so_and_never_wait_for_the_trainer(box, fleet)
     box.config = msgspec.structs.replace(box.config, fleet=settings)
     await box.start()
     images = create_images(32)
+    request_ids = []
 
     async def request_labels():
-        _, reply = await box.infer(images, id="frames")
+        request_ids.append(str(len(request_ids)))
+        _, reply = await box.infer(images, id=request_ids[-1])
         labels = next(output["data"] for output in reply["outputs"] if output["name"] == "label")
         return int(reply["model_version"]), reply["parameters"].get("adapted"), labels
 
@@ -214,7 +216,7 @@ async def test_adapted_answers_say_so_and_never_wait_for_the_trainer(box, fleet)
     expected = (1, True, [rare_label] * 32)
     async with asyncio.timeout(20):
         while await request_labels() != expected:
-            body = {"labels": [{"id": "frames", "label": expected[2]}]}
+            body = {"labels": [{"id": request_ids[-1], "label": expected[2]}]}
             await box.session.post("/v1/labels", json=body)
             await asyncio.sleep(0.1)
 

@@ -18,6 +18,7 @@ from typing import NamedTuple
 import numpy as np
 
 from mirabel.box.frame_samples import FrameSamples
+from mirabel.box.storage.label_log import LogPosition
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import TASK_COUNT_MAX
@@ -30,6 +31,7 @@ from mirabel.scheduling.meter import IdleAccount
 RING_ROW_COUNT = 4096
 RING_BYTES_MAX = 256 << 20
 SWAP_COUNT_MAX = 32
+LABEL_FLUSH_COUNT_MAX = 128
 
 _PATH_BYTES_MAX = 4096
 _RECORD_HEADER = struct.Struct("II")  # checksum and length
@@ -38,6 +40,8 @@ _VERSION_FORMAT = struct.Struct("qqQ")  # version, variant and a mask of tasks; 
 _HEADS_FORMAT = struct.Struct("qqq")  # version, variant and column count; the values follow
 _LABEL_FORMAT = struct.Struct("=qq?qb")  # the fields of `Examples` that follow the inputs
 _SWAP_FORMAT = struct.Struct("dqq")
+_POSITION_FORMAT = struct.Struct("qq")
+_FLUSH_FORMAT = struct.Struct("dqq")
 _READ_ATTEMPT_COUNT = 100
 
 
@@ -56,6 +60,13 @@ class Swap(NamedTuple):
     time_s: float
     version: int
     variant: int
+
+
+class LabelFlush(NamedTuple):
+    """At `time_s`, the agent observed the labels that the log holds before `end`."""
+
+    time_s: float
+    end: LogPosition
 
 
 def _allocate_counters(count: int) -> "memoryview[int]":
@@ -171,6 +182,8 @@ class SharedState:
         self.drift_alarms = _allocate_counters(TASK_COUNT_MAX)  # 1 while a task alarms
         self.alarm_count = _allocate_counters(1)
         self.switch_counts = _allocate_counters(len(SWITCH_REASONS))
+        self.label_round = _allocate_counters(1)  # the `round` of the next `LabelRecord`
+        self._label_flushes = _Record(b"", LABEL_FLUSH_COUNT_MAX * _FLUSH_FORMAT.size)
 
         # The trainer writes these.
         self._training_us = _allocate_counters(1)
@@ -195,6 +208,7 @@ class SharedState:
             _SWAP_FORMAT.pack(self.booted_at_s, 0, 0), SWAP_COUNT_MAX * _SWAP_FORMAT.size
         )
         self._device = _Record(_DEVICE_FORMAT.pack(0, 0, 0, 0), _DEVICE_FORMAT.size)
+        self._label_log_end = _Record(_POSITION_FORMAT.pack(0, 0), _POSITION_FORMAT.size)
         self._examples = _ExampleRing(model)
         self.frame_samples = FrameSamples(model)
 
@@ -293,7 +307,27 @@ class SharedState:
         """Remove and return the oldest examples, possibly none. Only one process may call this."""
         return self._examples.read_rows(bytes_max)
 
+    def record_label_flush(self, now_s: float) -> None:
+        """Release the stored labels to the trainer. Call this before `read_examples`."""
+        end, flushes = (
+            _POSITION_FORMAT.unpack(self._label_log_end.read()),
+            self.list_label_flushes(),
+        )
+        if not flushes or end > flushes[-1].end:
+            content = self._label_flushes.read() + _FLUSH_FORMAT.pack(now_s, *end)
+            self._label_flushes.write(content[-LABEL_FLUSH_COUNT_MAX * _FLUSH_FORMAT.size :])
+
+    def list_label_flushes(self) -> list[LabelFlush]:
+        """Return the latest that had new labels, oldest first. The boot is one."""
+        return [
+            LabelFlush(time_s, LogPosition(*end))
+            for time_s, *end in _FLUSH_FORMAT.iter_unpack(self._label_flushes.read())
+        ]
+
     # Called in the server.
+
+    def set_label_log_end(self, position: LogPosition) -> None:
+        self._label_log_end.write(_POSITION_FORMAT.pack(*position))
 
     def acknowledge_wake(self) -> None:
         """Clear the eventfd. The supervisor restarts a server whose loop stops calling this."""
@@ -334,7 +368,7 @@ class SharedState:
         version: int,
         variant: int = 0,
     ) -> bool:
-        """Count the label of one answer, and queue it for training. Return False if that is full.
+        """Count a stored label, and queue it for the drift alarms. Return False if that is full.
 
         `version` and `variant` name the model that answered.
         """

@@ -17,6 +17,7 @@ from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.serving.server import create_listener, run_server
 from mirabel.box.shared_state import SharedState
+from mirabel.box.storage.label_log import find_log_end
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.trainer import run_trainer
 from mirabel.common.errors import OperationError
@@ -184,6 +185,8 @@ def _run_children(
         stack.callback(agent.stop, STOP_TIMEOUT_S)
         stack.callback(shared_state.set_serving_version, 0)
         stack.callback(server.stop, STOP_TIMEOUT_S)
+        shared_state.set_label_log_end(find_log_end(config.data_dir))
+        shared_state.record_label_flush(time.monotonic())
         gc.freeze()
         server.start()
         listener.close()

@@ -67,12 +67,12 @@ def test_triton_client_gets_answers_and_labels_train_the_resized_frames(server, 
     tensor = triton.InferInput("encoded_image", shape, "BYTES")
     tensor.set_data_from_numpy(np.array(files, object).reshape(shape))
     with triton.InferenceServerClient(f"127.0.0.1:{server.port}") as client:
-        result = client.infer("doors", [tensor], request_id="frames")
+        result = client.infer("doors", [tensor], request_id=f"frames-{shape}")
 
     rows = np.stack([decode_image(file, SHAPE) for file in files])
     expected = server.predict_probabilities(1, rows, task_index=1)
     np.testing.assert_allclose(result.as_numpy("probabilities"), expected, atol=1e-5)
-    labels = {"labels": [{"id": "frames", "label": [0, 1, 2]}]}
+    labels = {"labels": [{"id": f"frames-{shape}", "label": [0, 1, 2]}]}
     assert server.send_request(encode_request("/v1/labels", labels)).document["accepted"] == 1
     np.testing.assert_array_equal(server.shared_state.read_examples().inputs, rows)
 

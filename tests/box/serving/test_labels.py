@@ -1,15 +1,19 @@
 import time
 
+import msgspec
 import numpy as np
 import pytest
 
+from mirabel.learning.model.spec import TaskSpec
 from mirabel.security.label_credentials import generate_label_credential
 from tests.support.serving import (
+    SPEC,
     create_images,
     encode_inference,
     encode_request,
     run_server_process,
 )
+from tests.support.waiting import wait_until
 
 
 def post_labels(server, *entries, headers=()):
@@ -182,3 +186,43 @@ def test_unlabelled_request_expires(tmp_path):
         server.send_request(encode_inference(create_images(1), id="a"))
         time.sleep(0.4)
         assert post_labels(server, ("a", 1)).document == {"accepted": 0, "unknown": 1}
+
+
+def test_id_that_repeats_long_after_its_eviction_is_ambiguous(tmp_path):
+    first, second = create_images(2)[:, None]
+    with run_server_process(tmp_path, label_store_bytes_max=20_000) as server:
+        client = server.connect()
+        for request_id in ("17", "gone", *(f"other-{index}" for index in range(200))):
+            client.send_request(encode_inference(first, id=request_id))
+        client.send_request(encode_inference(second, id="17"))
+        reply = post_labels(server, ("17", 1), ("gone", 1), ("other-199", 1))
+        assert reply.document == {"accepted": 1, "unknown": 1, "ambiguous": 1}
+
+
+@pytest.mark.parametrize("options", [{}, {"stored_frames": {}, "label_store_bytes_max": 1}])
+def test_retried_frame_is_labelled_once(tmp_path, options):
+    with run_server_process(tmp_path, **options) as server:
+        accepted_counts = []
+        for _ in range(3):
+            server.send_request(encode_inference(create_images(1), id="a"))
+            accepted_counts.append(post_labels(server, ("a", 1)).document["accepted"])
+        assert accepted_counts == [1, 0, 0]
+
+
+def test_mask_may_have_any_length_that_its_task_has_had(tmp_path):
+    spec = msgspec.structs.replace(SPEC, tasks=(TaskSpec("crowding", 2, kind="multi_label"),))
+    with run_server_process(tmp_path, spec=spec) as server:
+        larger = server.model.replace_tasks((TaskSpec("crowding", 3, kind="multi_label"),))
+        (tmp_path / "larger").write_bytes(larger.serialize(larger.initialize_weights(0)))
+        server.send_request(encode_inference(create_images(1), id="before"))
+        server.shared_state.announce_model(2, tmp_path / "larger")
+        wait_until(lambda: server.shared_state.get_serving_version() == 2)
+        server.send_request(encode_inference(create_images(1), id="during"))
+        assert post_labels(server, ("before", [False, True])).status == 200
+
+        server.serve_model(3)
+        server.send_request(encode_inference(create_images(1), id="after"))
+        for label in ([0, 1], [0, 1, 0], [True], [True] * 4):
+            assert post_labels(server, ("after", label)).status == 400
+        post_labels(server, ("after", [True, True]), ("during", [False, False, True]))
+        assert server.shared_state.read_examples().labels.tolist() == [0b10, 0b11, 0b100]

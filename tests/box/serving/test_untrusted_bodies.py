@@ -79,8 +79,9 @@ def list_steps(request):
     model, answers = load_model(SPEC), RecentAnswers(1 << 20, 60)
     if head.path == LABELS_PATH:
         answers.add_requests([AnsweredRequest("answered", (0,), b"rows", [0, 0], 1, 0)], 0.0)
-        endpoint = labels.LabelEndpoint(lambda: dict(enumerate(SPEC.tasks)), answers, None, Mock())
-        job = endpoint.handle_request(head, None, body, 0, 0)
+        tasks = dict(enumerate(SPEC.tasks))
+        endpoint = labels.LabelEndpoint(lambda: tasks, {}, answers, None, Mock(), Mock())
+        job = Mock(steps=endpoint.apply_labels(head, body, labels.LabelReply(None, 0.0)))
     else:
         engine = Mock(loaded=None, **{"check_arrival.return_value": None})
         engine.submit.return_value = None

@@ -3,6 +3,7 @@ import os
 import signal
 import threading
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -144,7 +145,7 @@ def test_boot_at_1970_does_not_expire_the_frames(tmp_path, is_set_before_reboot)
     clock.wall_s = 1e9 + 3600
     if is_set_before_reboot:
         store.delete_segments()
-    for expected in ([0, 1], [1] if is_set_before_reboot else [], []):
+    for expected in ([0, 1], [1], []):
         assert list_kept_numbers(open_store(tmp_path, clock, expiry_s=7200), 2) == expected
         clock.advance(3600)
 
@@ -190,8 +191,8 @@ def test_store_opens_once_a_full_disk_has_space(tmp_path):
     assert queue.submit(lambda store: True).result() is None
     has_space.set()
     assert queue.submit(lambda store: list_kept_numbers(store, 1)).result() == []
-    queue.add_requests([create_request(0)])
-    assert queue.submit(lambda store: list_kept_numbers(store, 1)).result() == [0]
+    queue.add_requests([create_request(1)])
+    assert queue.submit(lambda store: list_kept_numbers(store, 2)).result() == [1]
 
 
 def test_hash_index_finds_every_position():
@@ -223,3 +224,91 @@ def test_store_is_emptied_after_an_id_could_not_be_recorded(tmp_path, monkeypatc
     assert queue.submit(lambda store: list_kept_numbers(store, 3)).result() == [0]
     queue.add_requests([create_request(1)] * 2)
     assert queue.submit(lambda store: list_kept_numbers(store, 3)).result() == []
+
+
+@pytest.mark.parametrize("unset_time_s", [10.0, 946_684_800.0], ids=["1970", "2000"])
+def test_frames_of_a_boot_with_an_unset_clock_expire_with_the_next_boot(tmp_path, unset_time_s):
+    clock = Clock()
+    clock.wall_s = unset_time_s
+    open_store(tmp_path, clock, expiry_s=7200).add_requests([create_request(0)])
+    clock.wall_s = 2e9
+    for expected in ([0], [0], []):
+        assert list_kept_numbers(open_store(tmp_path, clock, expiry_s=7200), 1) == expected
+        clock.advance(3600)
+
+
+def test_boot_whose_clock_is_years_ahead_expires_no_frame(tmp_path):
+    clock = Clock()
+    open_store(tmp_path, clock, expiry_s=7200).add_requests([create_request(0)])
+    for clock.wall_s, expected in ((2e9, [0]), (1e9 + 3600, [0]), (1e9 + 7200, [])):
+        assert list_kept_numbers(open_store(tmp_path, clock, expiry_s=7200), 1) == expected
+
+
+def fail_appends(patch, error_number):
+    """Make appends fail, and on a read-only disk also creations and deletions."""
+    open_path = Path.open
+
+    def raise_error(*_, **__):
+        raise OSError(error_number, os.strerror(error_number))
+
+    def open_for_reading(path, mode="r", **options):
+        return open_path(path, mode, **options) if mode in ("r", "rb") else raise_error()
+
+    patch.setattr(Path, "open", open_for_reading)
+    if error_number == errno.EROFS:
+        patch.setattr(Path, "touch", raise_error)
+        patch.setattr(Path, "unlink", raise_error)
+
+
+def test_frames_whose_ids_repeated_on_a_read_only_disk_are_deleted_later(tmp_path, monkeypatch):
+    for number in range(2):
+        open_store(tmp_path).add_requests([create_request(number)])
+    queue = frame_queue.FrameQueue(lambda: open_store(tmp_path), lambda: None)
+    assert queue.submit(lambda store: True).result()
+    with monkeypatch.context() as patch:
+        fail_appends(patch, errno.EROFS)
+        for _ in range(5):
+            queue.add_requests([AnsweredRequest("1", (0,), bytes(ROW_BYTES), [0], 1, 0)])
+            assert queue.submit(lambda store: True).result() is None
+    assert queue.submit(lambda store: True).result()
+    store = open_store(tmp_path)
+    assert not any(map(store.read_rows, store.find_answers(["1"]).get("1", [])))
+
+
+@pytest.mark.parametrize("is_restarted_while_full", [False, True])
+def test_frames_survive_a_full_disk_unless_ids_are_lost(
+    tmp_path, monkeypatch, is_restarted_while_full
+):
+    queue = frame_queue.FrameQueue(lambda: open_store(tmp_path), lambda: None)
+    queue.add_requests([create_request(0)])
+    assert queue.submit(lambda store: True).result()
+    with monkeypatch.context() as patch:
+        fail_appends(patch, errno.ENOSPC)
+        queue.add_requests([create_request(1)])
+        assert queue.submit(lambda store: True).result() is None
+    if not is_restarted_while_full:
+        assert queue.submit(lambda store: True).result()
+    assert list_kept_numbers(open_store(tmp_path), 2) == ([] if is_restarted_while_full else [0, 1])
+
+
+def test_label_that_the_awaited_version_may_allow_is_refused_until_then(tmp_path):
+    with run_server_process(tmp_path, stored_frames={}) as server:
+        server.send_request(encode_inference(create_images(1), id="a"))
+        stop_server(server)
+    with run_server_process(tmp_path, version=0, stored_frames={}) as server:
+        for entry in (("a", "crowding", 5), ("a", "seats", 0)):
+            assert post_labels(server, entry)["error"].startswith("refused: no_model")
+        assert post_labels(server, ("a", "crowding", 4))["accepted"] == 1
+
+
+def test_damaged_row_count_loses_only_its_label(tmp_path):
+    with run_server_process(tmp_path, stored_frames={}) as server:
+        for request_id in "ab":
+            server.send_request(encode_inference(create_images(1), id=request_id))
+        stop_server(server)
+    (index,) = (tmp_path / "frames").glob("*.index")
+    content = bytearray(index.read_bytes())
+    content[16 + 10] ^= 2  # the first record follows a header of 16 bytes
+    index.write_bytes(content)
+    with run_server_process(tmp_path, stored_frames={}) as server:
+        assert post_labels(server, ("a", None, 1), ("b", None, 1)) == {"accepted": 1, "unknown": 1}

@@ -55,7 +55,7 @@ def test_record_of_the_first_release_is_read_and_counts_in_no_round(tmp_path):
     (tmp_path / "labels").mkdir()
     content = struct.pack("<II", len(body), zlib.crc32(body)) + body
     (tmp_path / "labels" / "000000000001").write_bytes(content)
-    ((wall_time_s, examples, round_number),) = LabelLogReader(tmp_path).read_records()
+    ((wall_time_s, examples, round_number, _),) = LabelLogReader(tmp_path).read_records()
     assert (wall_time_s, round_number) == (5.0, 0)
     assert (examples.is_wrong.tolist(), examples.variants.tolist()) == ([False, True], [0, 0])
 

@@ -1,7 +1,6 @@
 """The agent's process: connects the reporter, the installer, the uploader and the trainer."""
 
 import asyncio
-import functools
 import logging
 import random
 import signal
@@ -16,7 +15,6 @@ from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.drift_recorder import DriftRecorder
 from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.agent.installer import ModelInstaller
-from mirabel.box.agent.label_saver import LabelSaver
 from mirabel.box.agent.reporter import Reporter
 from mirabel.box.agent.swap_recorder import SwapRecorder
 from mirabel.box.agent.traffic import TrafficMeter
@@ -40,6 +38,8 @@ from mirabel.wire.fleet import compute_settings_checksums
 
 logger = logging.getLogger(__name__)
 
+_EXAMPLE_BYTES_MAX = 4 << 20  # bounds each copy from the server's ring
+
 
 class Agent:
     def __init__(
@@ -61,7 +61,7 @@ class Agent:
         self._reporter = Reporter(
             context, self._create_report, self._accept_directive, lambda: self._machine.is_urgent
         )
-        self._labels = LabelSaver(config, context.shared_state)
+        self._observed_label_count = 0
         self._swaps = SwapRecorder(config.data_dir, context.shared_state)
         self._selector = self._installer.planner.selector
         self._drift = DriftRecorder(self._selector, context.shared_state)
@@ -83,7 +83,8 @@ class Agent:
             while True:
                 self._observe_frames()
                 elapsed_s = time.monotonic() - self._flush_time_s
-                if is_flush_due(period_s, self._labels.count_waiting_labels(), elapsed_s):
+                label_count = sum(self._context.shared_state.labelled) - self._observed_label_count
+                if is_flush_due(period_s, label_count, elapsed_s):
                     self._flush_state()
                 else:
                     self._review_choice(time.monotonic())
@@ -99,14 +100,18 @@ class Agent:
             await self._save_usage()
 
     def _flush_state(self) -> None:
-        """Save new labels, wake the trainer with its job, and count the traffic.
+        """Observe new labels, wake the trainer with its job, and count the traffic.
 
         A wake-up with cold caches costs more than this work, so it mostly follows a directive or a
         checkpoint, for which the agent is awake already.
         """
         self._flush_time_s = now_s = time.monotonic()
-        observe_labels = functools.partial(self._selector.observe_labels, now_s=now_s)
-        self._labels.save_labels(self._machine.get_label_round(now_s), observe_labels)
+        state = self._context.shared_state
+        state.label_round[0] = self._machine.get_label_round(now_s)
+        self._observed_label_count = sum(state.labelled)
+        state.record_label_flush(now_s)
+        while examples := state.read_examples(_EXAMPLE_BYTES_MAX):
+            self._selector.observe_labels(examples, now_s)
         self._review_choice(now_s)
         self._channel.send_job(self._machine.get_job())
         self._count_traffic()

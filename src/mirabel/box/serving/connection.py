@@ -8,7 +8,7 @@ import select
 import socket
 import ssl
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Concatenate, ParamSpec
 
 from mirabel.box.serving.arrival import ANCILLARY_BYTES, ArrivalClock
@@ -187,6 +187,10 @@ class Connection:
         self._is_closing = True
         self._discard_input()
         self.flush()
+
+    def get_replies(self) -> Sequence[Reply]:
+        """Return the unsent replies, in request order."""
+        return self._replies
 
     def get_idle_order(self) -> tuple[float, float]:
         """Sort connections that were never used first, and then the least recently used."""

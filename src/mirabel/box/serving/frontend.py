@@ -14,6 +14,8 @@ from mirabel.box.serving.event_loop import EventLoop
 from mirabel.box.serving.http import HeadCache
 from mirabel.box.serving.inference import InferenceEndpoint
 from mirabel.box.serving.jobs import JobRunner
+from mirabel.box.serving.label_queue import LabelQueue
+from mirabel.box.serving.label_requests import LabelRequests
 from mirabel.box.serving.labels import LabelEndpoint
 from mirabel.box.serving.routes import Router
 from mirabel.box.shared_state import SharedState
@@ -45,16 +47,34 @@ class HttpFrontend:
         engine.responder = inference = InferenceEndpoint(
             model, engine, answers, frames, deadline_s, row_count_max
         )
-        labels = LabelEndpoint(inference.get_tasks, answers, frames, shared_state)
-        router = Router(settings, listener, shared_state, engine, inference, labels)
-        heads = HeadCache(router.route_request, settings.header_bytes_max)
         self.jobs = JobRunner(engine.get_slack_s, settings.buffered_bytes_max)
+        label_queue = LabelQueue(config, model, shared_state)
+        labels = LabelEndpoint(
+            inference.get_tasks,
+            inference.class_counts_min,
+            answers,
+            frames,
+            shared_state,
+            label_queue,
+        )
+        self.label_requests = LabelRequests(labels, self.jobs, settings.buffered_bytes_max)
+        router = Router(settings, listener, shared_state, engine, inference, self.label_requests)
+        heads = HeadCache(router.route_request, settings.header_bytes_max)
         self.pool = ConnectionPool(loop, clock, heads, self.jobs, settings, tls_context)
         self.acceptor = Acceptor(listener, self.pool, deadline_s)
 
+    def run_jobs(self) -> float:
+        """Advance the label requests and the jobs. Return when to call this again."""
+        labels_at_s = self.label_requests.poll_requests()
+        if not self.jobs.job_count:
+            return labels_at_s
+        jobs_at_s, job_count = self.jobs.run_jobs(), self.jobs.job_count
+        labels_at_s = self.label_requests.poll_requests()
+        return min(jobs_at_s, labels_at_s) if self.jobs.job_count == job_count else -math.inf
+
     def has_unfinished_work(self) -> bool:
         """Return whether an exit now would lose a reply, a label or a stored frame."""
-        is_writing = self._frames is not None and self._frames.is_busy
+        is_writing = self.label_requests.is_busy or (self._frames and self._frames.is_busy)
         is_reading = self.jobs.job_count or self.acceptor.resume_at_s < math.inf
         return bool(self.pool.blocked_connections or is_reading or is_writing)
 

@@ -71,12 +71,16 @@ class InferenceEndpoint:
         self.row_count_max = row_count_max
         self._decoders: dict[str, RequestDecoder] = {}
         self._tasks: dict[int, TaskSpec] = {}
+        # The fewest classes that each task has had, in version 1 or since the start.
+        self.class_counts_min = {i: task.class_count for i, task in enumerate(model.spec.tasks)}
 
     def get_tasks(self) -> dict[int, TaskSpec]:
         """Return every task that was served since the start, with the most classes that it had."""
         for index, task in enumerate(self.get_model().spec.tasks):
             if task.class_count >= self._tasks.get(index, task).class_count:
                 self._tasks[index] = task
+            if task.class_count <= self.class_counts_min.get(index, task.class_count):
+                self.class_counts_min[index] = task.class_count
         return self._tasks
 
     def get_model(self) -> Model:

@@ -1,15 +1,18 @@
-"""The `/v1/labels` route: match each label to its answer, and queue the example for training."""
+"""The `/v1/labels` route: match each label to its answer, and store the example for training."""
 
 import reprlib
+from collections import OrderedDict
 from collections.abc import Callable, Iterator, Mapping
 
 import msgspec
 
-from mirabel.box.serving.connection import Connection
 from mirabel.box.serving.http import Body, HttpError, RequestHead, decompress_body, encode_reply
 from mirabel.box.serving.inputs import JSON_STEP_BYTES, decode_json, predict_scan_duration
-from mirabel.box.serving.jobs import Job, Reply, Steps, wait_for
+from mirabel.box.serving.jobs import Steps, wait_for
+from mirabel.box.serving.label_queue import LabelQueue, LabelWrite
+from mirabel.box.serving.label_replies import TIMEOUT_REPLY, LabelReply
 from mirabel.box.serving.protocol import RequestId
+from mirabel.box.serving.refusals import REFUSAL_REASONS
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.frame_queue import FrameQueue
 from mirabel.box.storage.frames import StoredAnswer
@@ -21,8 +24,8 @@ from mirabel.box.storage.recent_answers import (
 from mirabel.learning.model.spec import TaskSpec
 
 _LOOKUP_COUNT = 256  # ids per search of the stored frames
-# A step with a duration waits for the jobs before it, so it sees their marks and their rows.
-_EXCLUSIVE_STEP_S = 1e-9
+# After a timeout, the repeat of a stored label is `accepted` for so many labels, then `unknown`.
+_UNREPORTED_COUNT_MAX = 16_384
 
 _Answer = AnsweredRequest | StoredAnswer
 
@@ -42,23 +45,32 @@ _VALUE_DECODER = msgspec.json.Decoder(int | str | list[bool | int | str | list[b
 
 
 class LabelEndpoint:
+    """A label is `accepted` by exactly one reply, and only once it is on the disk."""
+
     def __init__(
         self,
         get_tasks: Callable[[], Mapping[int, TaskSpec]],
+        class_counts_min: Mapping[int, int],
         answers: RecentAnswers,
         frames: FrameQueue | None,
         shared_state: SharedState,
+        queue: LabelQueue,
     ) -> None:
         self.counts = {"accepted": 0, "unknown": 0, "ambiguous": 0, "dropped": 0}
         self._get_tasks = get_tasks
+        self._class_counts_min = class_counts_min
         self._answers = answers
         self._frames = frames
         self._shared_state = shared_state
+        self._queue = queue
+        # By id and task: the writes that are waiting, or that no reply has reported.
+        self._writes: OrderedDict[tuple[str, int], LabelWrite] = OrderedDict()
+        # These leave `_writes` between two requests, since a search may precede their marks.
+        self._reported_keys: list[tuple[str, int]] = []
 
-    def handle_request(
-        self, head: RequestHead, connection: Connection, body: Body, arrival_s: float, now_s: float
-    ) -> Job:
-        return Job(self._apply_labels(head, body), len(body))
+    @property
+    def is_writing(self) -> bool:
+        return self._queue.is_busy
 
     def read_gauges(self) -> Iterator[tuple[str, str, float]]:
         yield "label_store_bytes", "Requests that await a label.", self._answers.byte_count
@@ -67,14 +79,22 @@ class LabelEndpoint:
             yield "stored_requests", "Requests stored since the start.", store.stored_count
             yield "unstored_requests", "Those of which only the id was.", store.skipped_count
 
-    def _apply_labels(self, head: RequestHead, body: Body) -> Steps[Reply]:
-        """Check every label before applying any, so that an error leaves nothing half done."""
+    def apply_labels(self, head: RequestHead, body: Body, reply: LabelReply) -> Steps[LabelReply]:
+        """Fill in the counts and the writes of `reply`. Only one call may be in progress.
+
+        It checks every label before it applies any, so that an error leaves nothing half done.
+        """
+        while self._reported_keys:
+            self._writes.pop(self._reported_keys.pop(), None)
+        while len(self._writes) > _UNREPORTED_COUNT_MAX:
+            self._writes.popitem(last=False)
         body = yield from decompress_body(head, body)
-        yield predict_scan_duration(len(body)) + _EXCLUSIVE_STEP_S
+        yield predict_scan_duration(len(body))
         entries = decode_json(_REQUEST_DECODER, body, "labels").labels
-        counts, tasks = dict.fromkeys(self.counts, 0), self._get_tasks()
+        counts, tasks = reply.counts, self._get_tasks()
+        has_model = bool(self._shared_state.get_serving_version())
         task_indices = {task.name: index for index, task in tasks.items()}
-        matches: dict[tuple[str, int], tuple[_Answer, list[list[int]]]] = {}
+        matches: dict[tuple[str, int], tuple[_Answer | LabelWrite, list[list[int]]]] = {}
         entries.reverse()
         while entries:  # a part at a time, which also frees them in small steps
             part = [entries.pop() for _ in range(min(len(entries), _LOOKUP_COUNT))]
@@ -82,49 +102,115 @@ class LabelEndpoint:
             for entry in part:
                 yield 0.0
                 if entry.task is not None and entry.task not in task_indices:
+                    _require_model(has_model)
                     name = reprlib.repr(entry.task)
                     raise _create_error(entry, f"task {name} is not one of {list(task_indices)}")
+                if answers_by_id is None:
+                    counts["dropped"] += 1
+                    continue
                 task_index = task_indices.get(entry.task or "")
-                match = yield from self._match_label(answers_by_id[entry.id], task_index)
-                if isinstance(match, str) or match[0] not in tasks:
-                    counts[match if isinstance(match, str) else "unknown"] += 1
+                match = yield from self._match_label(entry.id, answers_by_id[entry.id], task_index)
+                if isinstance(match, str):
+                    counts[match] += 1
                     continue
                 task_index, answer = match
-                labels = _encode_labels(entry, tasks[task_index], answer.row_count)
+                if task_index not in tasks:
+                    _require_model(has_model)
+                    counts["unknown"] += 1
+                    continue
+                try:
+                    count_min = self._class_counts_min.get(task_index)
+                    labels = _encode_labels(entry, tasks[task_index], count_min, answer.row_count)
+                except HttpError:
+                    if not (yield from self._is_verified(answer, task_index)):
+                        counts["unknown"] += 1
+                        continue
+                    _require_model(has_model)
+                    raise
                 matches.setdefault((entry.id, task_index), (answer, []))[1].append(labels)
         for (request_id, task_index), (answer, (labels, *repeats)) in matches.items():
             yield 0.0
             if any(other != labels for other in repeats):
                 counts["ambiguous"] += 1 + len(repeats)
                 continue
-            outcome = yield from self._apply_label(request_id, task_index, answer, labels)
-            counts[outcome] += 1
-            counts["unknown" if outcome == "accepted" else outcome] += len(repeats)
-        if self._frames and matches:
-            yield self._frames.submit(lambda store: None)  # the marks precede the reply
+            write = yield from self._apply_label(request_id, task_index, answer, labels)
+            if isinstance(write, str):
+                counts[write] += 1 + len(repeats)
+                continue
+            writes = reply.writes if write.labels == labels else reply.conflicting_writes
+            writes.append((write, 1 + len(repeats)))
+            reply.waiting_writes.append(write)
+        return reply
+
+    def poll_writes(self) -> None:
+        """Count the labels that have reached the disk, and mark their answers."""
+        marks, writes = [], self._queue.poll_writes()
+        for write in writes:
+            key, inputs, write.inputs = (write.request_id, write.task_index), write.inputs, b""
+            if write.state in ("failed", "uncertain"):
+                self._writes.pop(key, None)
+                continue
+            marks.append(key)
+            self._answers.mark_labelled(*key)
+            row_bytes = len(inputs) // write.row_count
+            for row, label in enumerate(write.labels if write.state == "stored" else ()):
+                self._shared_state.record_label(
+                    inputs[row * row_bytes : (row + 1) * row_bytes],
+                    write.task_index,
+                    label,
+                    write.is_wrong[row],
+                    write.version,
+                    write.variant,
+                )
+        if any(write.state == "stored" for write in writes):
+            self._shared_state.set_label_log_end(self._queue.log_end)
+        if self._frames and marks:
+            self._frames.mark_labelled(marks)
+
+    def report_labels(self, reply: LabelReply) -> bytes:
+        """Return the content of `reply`, all of whose writes have ended."""
+        if any(write.state == "uncertain" for write, _ in reply.writes):
+            return TIMEOUT_REPLY
+        counts = reply.counts
+        for write, entry_count in reply.writes + reply.conflicting_writes:
+            counts["unknown" if write.state in ("stored", "duplicate") else "dropped"] += (
+                entry_count
+            )
+        for write, _ in reply.writes:
+            if write.state == "stored" and not write.is_reported:
+                write.is_reported = True
+                self._reported_keys.append((write.request_id, write.task_index))
+                counts["accepted"] += 1
+                counts["unknown"] -= 1
         for name, count in counts.items():
             self.counts[name] += count
-        fields = {name: n for name, n in counts.items() if n or name in ("accepted", "unknown")}
-        return encode_reply(fields)
+        return encode_reply({"accepted": 0, "unknown": 0, **+counts})
 
-    def _find_answers(self, request_ids: set[str]) -> Steps[dict[str, dict[int, list[_Answer]]]]:
-        """Return the answers by id and task, newest first, from memory and then from the disk."""
-        # No step ends between these two searches, so they cover the same requests.
+    def _find_answers(
+        self, request_ids: set[str]
+    ) -> Steps[dict[str, dict[int, list[_Answer]]] | None]:
+        """Return the answers by id and task, newest first, or None if the stored frames fail."""
+        # No step ends between these searches, so they cover the same requests.
         recent = {request_id: self._answers.find_requests(request_id) for request_id in request_ids}
-        stored: dict[str, list[StoredAnswer]] = {}
+        evicted = self._answers.find_evicted_tasks(list(request_ids))
+        stored: dict[str, list[StoredAnswer]] | None = {}
         if self._frames:
             future = self._frames.submit(lambda store: store.find_answers(list(request_ids)))
-            stored = (yield from wait_for(future)) or {}
+            stored = yield from wait_for(future)
+        if stored is None:
+            return None
         found = {}
         for request_id, requests in recent.items():
             yield 0.0
+            for task_index in evicted.get(request_id, ()):
+                requests.append(AnsweredRequest(request_id, (task_index,), b"", [], 0, 0))
             found[request_id] = _merge_answers(requests, stored.get(request_id, []))
         return found
 
     def _match_label(
-        self, answers_by_task: dict[int, list[_Answer]], task_index: int | None
-    ) -> Steps[tuple[int, _Answer] | str]:
-        """Return the task and its newest answer, or how the label is counted.
+        self, request_id: str, answers_by_task: dict[int, list[_Answer]], task_index: int | None
+    ) -> Steps[tuple[int, _Answer | LabelWrite] | str]:
+        """Return the task and its newest answer or earlier write, or how the label is counted.
 
         An id may repeat, as in a client's retry, only if all of its frames are known to be equal.
         """
@@ -144,7 +230,17 @@ class LabelEndpoint:
             for answer in earlier:
                 if (yield from self._read_rows(answer, task_index))[0] != inputs:
                     return "ambiguous"
-        return "unknown" if newest.labelled_tasks >> task_index & 1 else (task_index, newest)
+        if write := self._writes.get((request_id, task_index)):
+            return task_index, write
+        if any(answer.labelled_tasks >> task_index & 1 for answer in (newest, *earlier)):
+            return "unknown"
+        return (task_index, newest) if newest.row_count else "unknown"
+
+    def _is_verified(self, answer: _Answer | LabelWrite, task_index: int) -> Steps[bool]:
+        """A stored answer's task and row count may be damaged, unless its checksum holds."""
+        if not isinstance(answer, StoredAnswer):
+            return True
+        return bool((yield from self._read_rows(answer, task_index))[0])
 
     def _read_rows(
         self, answer: _Answer, task_index: int
@@ -157,27 +253,22 @@ class LabelEndpoint:
         return (future and (yield from wait_for(future))) or (b"", [])
 
     def _apply_label(
-        self, request_id: str, task_index: int, answer: _Answer, labels: list[int]
-    ) -> Steps[str]:
-        """Return how the label is counted. Only `accepted` consumes the answer."""
-        content, answers = yield from self._read_rows(answer, task_index)
-        if not content:
+        self, request_id: str, task_index: int, answer: _Answer | LabelWrite, labels: list[int]
+    ) -> Steps[LabelWrite | str]:
+        """Return the write that decides how the label is counted, or how it is counted."""
+        if isinstance(answer, LabelWrite):
+            return answer
+        inputs, answers = yield from self._read_rows(answer, task_index)
+        if not inputs:
             return "unknown"
-        if not self._shared_state.can_record_labels(len(labels)):
+        is_wrong = list(map(self._get_tasks()[task_index].is_wrong, answers, labels))
+        write = LabelWrite(
+            request_id, task_index, inputs, labels, is_wrong, answer.version, answer.variant
+        )
+        if not self._queue.add_write(write):
             return "dropped"
-        if isinstance(answer, AnsweredRequest):
-            answer.labelled_tasks |= 1 << task_index
-        if self._frames:
-            self._frames.submit(lambda store: store.mark_labelled(request_id, task_index))
-        task, row_bytes = self._get_tasks()[task_index], len(content) // len(labels)
-        for row, label in enumerate(labels):
-            is_wrong = task.is_wrong(answers[row], label)
-            inputs = content[row * row_bytes : (row + 1) * row_bytes]
-            self._shared_state.record_label(
-                inputs, task_index, label, is_wrong, answer.version, answer.variant
-            )
-            yield 0.0
-        return "accepted"
+        self._writes[request_id, task_index] = write
+        return write
 
 
 def _merge_answers(
@@ -198,7 +289,9 @@ def _merge_answers(
     return merged
 
 
-def _encode_labels(entry: _Label, task: TaskSpec, row_count: int) -> list[int]:
+def _encode_labels(
+    entry: _Label, task: TaskSpec, class_count_min: int | None, row_count: int
+) -> list[int]:
     """Return one label per row. A request of one row may omit the outer list."""
     if len(entry.label) > JSON_STEP_BYTES:
         raise _create_error(entry, f"the label exceeds {JSON_STEP_BYTES} bytes")
@@ -210,9 +303,15 @@ def _encode_labels(entry: _Label, task: TaskSpec, row_count: int) -> list[int]:
         values = value if is_per_row else [value]
         if len(values) != row_count:
             raise ValueError(f"{len(values)} labels for {row_count} rows")
-        return [task.encode_label(item) for item in values]
+        return [task.encode_label(item, class_count_min) for item in values]
     except ValueError as error:
         raise _create_error(entry, str(error)) from None
+
+
+def _require_model(has_model: bool) -> None:
+    """The version that a booted box waits for may add a label's task or class."""
+    if not has_model:
+        raise HttpError(503, f"refused: no_model ({REFUSAL_REASONS['no_model']})")
 
 
 def _create_error(entry: _Label, problem: str) -> HttpError:

@@ -16,7 +16,7 @@ from mirabel.box.serving.connection import Connection, Handler
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.http import Body, HttpError, RequestHead, encode_head, encode_reply
 from mirabel.box.serving.inference import InferenceEndpoint, InferenceRoute
-from mirabel.box.serving.labels import LabelEndpoint
+from mirabel.box.serving.label_requests import LabelRequests
 from mirabel.box.serving.metrics import CONTENT_TYPE, generate_metrics
 from mirabel.box.serving.outputs import ALL_TASKS, list_outputs
 from mirabel.box.serving.protocol import ENCODED_INPUT, JSON_LENGTH_HEADER, accepts_encoded_images
@@ -44,7 +44,7 @@ class Router:
         shared_state: SharedState,
         engine: InferenceEngine,
         inference: InferenceEndpoint,
-        labels: LabelEndpoint,
+        labels: LabelRequests,
     ) -> None:
         self._shared_state = shared_state
         self._engine = engine
@@ -152,14 +152,16 @@ class Router:
     def _describe_metrics(self) -> bytes:
         names = [task.name for task in self._inference.get_tasks().values()]
         state, counters = self._shared_state, self._engine.counters
-        lines = generate_metrics(names, state, counters, self._labels.counts, self._read_gauges())
+        lines = generate_metrics(
+            names, state, counters, self._labels.endpoint.counts, self._read_gauges()
+        )
         body = "".join(lines).encode()
         return encode_head(200, len(body), CONTENT_TYPE) + body
 
     def _read_gauges(self) -> Iterator[tuple[str, str, float]]:
         version = self._shared_state.get_serving_version()
         yield "model_version", "The version that answers, or 0.", version
-        yield from self._labels.read_gauges()
+        yield from self._labels.endpoint.read_gauges()
         if core := self._engine.core:
             latency = core.latency
             yield "batch_overhead_seconds", "Estimated time per batch.", latency.overhead_s

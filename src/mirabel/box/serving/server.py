@@ -171,7 +171,7 @@ class _Server:
         engine, pool, loop = self._engine, self._pool, self._loop
         acceptor = self._frontend.acceptor
         while True:
-            jobs_at_s = self._jobs.run_jobs()
+            jobs_at_s = self._frontend.run_jobs()
             now_s = time.monotonic()
             prompt_until_s = pool.waited_on_at_s + _PROMPT_READ_S
             wake_at_s, defers_input = engine.plan_wait(
@@ -248,6 +248,7 @@ class _Server:
         """Swap between batches, once every reply of the old version is in the kernel."""
         if self._engine.core is None or not self._engine.can_swap_model():
             return
+        self._frontend.label_requests.poll_requests(is_swapping=True)
         unsent = list(self._pool.blocked_connections)
         if unsent and now_s < self._swap_by_s:
             return

@@ -1,6 +1,8 @@
 """Run a `FrameStore` in a thread, so that no request waits for the disk."""
 
 import logging
+import math
+import time
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -19,12 +21,19 @@ T = TypeVar("T")
 # their ids too.
 _QUEUED_BYTES_MAX = 32 << 20
 _QUEUED_COUNT_MAX = 100_000
+_SYNC_INTERVAL_S = 1.0
+_DELETION_INTERVAL_MIN_S = 0.1  # a draining server asks more often, and must find the queue idle
+# After writes have failed for this long the store is emptied, since it may be what fills the disk.
+_FAILURE_TIMEOUT_S = 600.0
+
+_Marks = list[tuple[str, int]]  # as for `FrameStore.mark_labelled`
 
 
 class FrameQueue:
     """Only the event loop may call these methods.
 
-    An id that could not be recorded might repeat a stored one, so the store is then emptied.
+    Ids wait in memory while the disk is full. An id that is lost might repeat a stored one, so the
+    store is then emptied.
     """
 
     def __init__(self, create_store: Callable[[], FrameStore], wake: Callable[[], None]) -> None:
@@ -33,13 +42,18 @@ class FrameQueue:
         self._executor = ThreadPoolExecutor(max_workers=1)
         self._create_store = create_store
         self._store: FrameStore | None = None
-        self._requests: deque[AnsweredRequest] = deque()
+        self._requests: deque[AnsweredRequest | _Marks] = deque()
         self._writing: Future[object] | None = None
         # Each of these has one writer: the loop the first of a pair, and the thread the second.
         self._added_bytes = self._removed_bytes = 0
         self._lost_count = self._handled_lost_count = 0
         self._submitted_count = self._done_count = 0
-        self._is_failing = False
+        self._deleted_at_s = -math.inf
+        # Only the thread uses these.
+        self._failed_at_s = math.inf
+        self._synced_at_s = -math.inf
+        self._must_delete_all = False
+        self._frameless_count = 0  # of the next requests, only the ids are written
         self.submit(lambda store: None)
 
     @property
@@ -57,18 +71,20 @@ class FrameQueue:
                 self._lost_count += 1
                 continue
             is_full = self._added_bytes - self._removed_bytes > _QUEUED_BYTES_MAX
-            # A copy, because the memory's eviction clears the inputs of `request`.
             copy = msgspec.structs.replace(request, inputs=b"" if is_full else request.inputs)
             self._added_bytes += len(copy.inputs)
             self._requests.append(copy)
-        writing = self._writing
-        if self._requests and (writing is None or writing.running() or writing.done()):
-            self._submitted_count += 1
-            self._writing = self._executor.submit(self._run_operation, lambda store: None)
+        self._start_writing()
+
+    def mark_labelled(self, marks: _Marks) -> None:
+        self._requests.append(marks)
+        self._start_writing()
 
     def delete_expired(self) -> None:
-        if self._store:
-            self._executor.submit(self._store.delete_segments)
+        """Also retry what has failed, and sync what was written."""
+        if (now_s := time.monotonic()) - self._deleted_at_s >= _DELETION_INTERVAL_MIN_S:
+            self._deleted_at_s = now_s
+            self._start_writing()
 
     def submit(self, operation: Callable[[FrameStore], T]) -> Future[T | None]:
         """Run `operation` after writing what was added. If the disk fails, give None."""
@@ -77,25 +93,56 @@ class FrameQueue:
         future.add_done_callback(lambda _: self._wake())
         return future
 
+    def _start_writing(self) -> None:
+        if self._writing is None or self._writing.running() or self._writing.done():
+            self._submitted_count += 1
+            self._writing = self._executor.submit(self._run_operation, lambda store: None)
+
     def _run_operation(self, operation: Callable[[FrameStore], T]) -> T | None:
-        requests = [self._requests.popleft() for _ in range(len(self._requests))]
-        byte_count = sum(len(request.inputs) for request in requests)
+        now_s = time.monotonic()
         try:
             store = self._store = self._store or self._create_store()
-            if self._is_failing or self._handled_lost_count != self._lost_count:
-                self._handled_lost_count = self._lost_count
+            lost_count, request_count = self._lost_count, len(self._requests)
+            if self._handled_lost_count != lost_count or self._must_delete_all:
                 store.delete_all()
-                requests = [msgspec.structs.replace(request, inputs=b"") for request in requests]
-            store.delete_segments()
-            store.add_requests(requests)
+                self._handled_lost_count, self._must_delete_all = lost_count, False
+                self._frameless_count = request_count  # a lost id may repeat one of these
+            try:
+                self._write_requests(store, request_count)
+            except OSError as error:
+                self._record_failure(error, now_s)
+                self._must_delete_all = now_s - self._failed_at_s > _FAILURE_TIMEOUT_S
+                if self._requests:
+                    store.mark_incomplete()
+                return None
+            if now_s - self._synced_at_s >= _SYNC_INTERVAL_S or self._failed_at_s < math.inf:
+                store.sync_files()
+                self._synced_at_s = time.monotonic()
             result = operation(store)
         except Exception as error:
-            if not self._is_failing:
-                logger.warning("stored_frames_failed", extra={"error": str(error)})
-            self._is_failing = True
+            self._record_failure(error, now_s)
+            self._must_delete_all |= bool(self._store or self._requests)
             return None
         finally:
-            self._removed_bytes += byte_count
             self._done_count += 1
-        self._is_failing = False
+        self._failed_at_s = math.inf
         return result
+
+    def _write_requests(self, store: FrameStore, request_count: int) -> None:
+        store.delete_segments()
+        for _ in range(request_count):
+            if isinstance(request := self._requests[0], AnsweredRequest):
+                byte_count = len(request.inputs)
+                if self._frameless_count:
+                    request = msgspec.structs.replace(request, inputs=b"")
+                store.add_requests([request])
+                self._removed_bytes += byte_count
+            else:
+                store.mark_labelled(request)
+            self._requests.popleft()
+            self._frameless_count = max(self._frameless_count - 1, 0)
+
+    def _record_failure(self, error: Exception, now_s: float) -> None:
+        if self._failed_at_s == math.inf:
+            self._failed_at_s = now_s
+            logger.warning("stored_frames_failed", extra={"error": str(error)})

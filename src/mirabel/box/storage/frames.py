@@ -3,7 +3,7 @@
 The store is a directory of numbered segments, each an index of fixed-size records and a data file.
 Both are only appended to, and a segment is deleted whole, so nothing is written twice. Every
 answered id gets a record, even if its frame is not kept: otherwise a label could reach another
-frame with the same id. As in the label log, nothing is fsynced, and checksums expose a torn write.
+frame with the same id. No answer waits for an fsync, and checksums expose a torn write.
 """
 
 import contextlib
@@ -24,6 +24,7 @@ import numpy as np
 
 from mirabel.box.storage.hash_index import HashIndex
 from mirabel.box.storage.recent_answers import ANSWER_COUNT_MAX_PER_ID, AnsweredRequest
+from mirabel.common.files import sync_directory
 from mirabel.common.structs import PositiveFloat, PositiveInt, Settings
 
 logger = logging.getLogger(__name__)
@@ -38,6 +39,8 @@ _RECORD = struct.Struct("<QBbHqqqI")
 _RECORD_CHARGE_BYTES = 256
 _BURST_S = 60.0  # of `write_bytes_per_s_max`
 _CLOCK_STEP_MIN_S = 60.0  # a smaller change of the wall clock is not worth a write
+# An age so far beyond `expiry_s` more likely means a clock that was unset then, or is wrong now.
+_EXCESS_AGE_MAX_S = 90 * 86_400.0
 
 
 class FrameSettings(Settings, frozen=True):
@@ -125,12 +128,16 @@ class FrameStore:
     ) -> None:
         self._directory = data_dir / "frames"
         self._settings = settings
+        self._age_max_s = settings.expiry_s + _EXCESS_AGE_MAX_S
         self._row_bytes = row_bytes
         self._read_wall_clock = read_wall_clock
         self._read_monotonic_clock = read_monotonic_clock
         self._allowed_bytes = _BURST_S * settings.write_bytes_per_s_max
         self._allowed_at_s = read_monotonic_clock()
         self._open_segment: _Segment | None = None
+        self._unsynced_paths: set[Path] = set()
+        self._incomplete_path = self._directory / "incomplete"
+        self._is_incomplete = False
         self.stored_count = self.skipped_count = 0  # requests
         try:
             paths = sorted(self._directory.glob("[0-9]" * 12 + ".index"))
@@ -142,6 +149,9 @@ class FrameStore:
         self._directory.mkdir(mode=0o700, exist_ok=True)
         for path in set(self._directory.glob("*.data")) - {s.data_path for s in self._segments}:
             path.unlink()
+        if self._incomplete_path.exists():
+            self.delete_all()
+            self._incomplete_path.unlink()
         self.delete_segments()
 
     def count_bytes(self) -> int:
@@ -184,9 +194,10 @@ class FrameStore:
                             marks[request_id] |= 1 << record.task_index
         return found
 
-    def mark_labelled(self, request_id: str, task_index: int) -> None:
-        mark = Record(_hash_id(request_id), task_index)
-        self._append_records(self._get_open_segment(), [mark], b"")
+    def mark_labelled(self, keys: Iterable[tuple[str, int]]) -> None:
+        """Each key is a request's id and a task's index."""
+        marks = [Record(_hash_id(request_id), task_index) for request_id, task_index in keys]
+        self._append_records(self._get_open_segment(), marks, b"")
 
     def read_rows(self, answer: StoredAnswer) -> tuple[bytes, list[int]] | None:
         """Return the inputs and the box's answers, or None if they have expired or are damaged."""
@@ -196,6 +207,8 @@ class FrameStore:
         try:
             with answer.data_path.open("rb", buffering=0) as file:
                 input_bytes = record.row_count * self._row_bytes
+                if input_bytes > os.fstat(file.fileno()).st_size:
+                    return None
                 inputs = os.pread(file.fileno(), input_bytes, record.inputs_offset)
                 answers = os.pread(file.fileno(), 8 * record.row_count, record.answers_offset)
         except OSError:
@@ -208,6 +221,9 @@ class FrameStore:
         """Enforce the expiry and the size limit, leaving room for `extra_bytes`."""
         segments, settings = self._segments, self._settings
         self._follow_wall_clock()
+        if segments and self._read_wall_clock() - segments[-1].started_at_s > self._age_max_s:
+            with contextlib.suppress(OSError):
+                self._get_open_segment()  # its time bounds the age of the earlier segments
         while segments and (
             self._get_oldest_age_s() >= settings.expiry_s
             or self.count_bytes() + extra_bytes > settings.bytes_max
@@ -218,13 +234,34 @@ class FrameStore:
     def delete_all(self) -> None:
         while self._segments:
             self._delete_oldest_segment()
+        sync_directory(self._directory)
+
+    def mark_incomplete(self) -> None:
+        """Record that answered ids are missing. Until `sync_files`, a restart empties the store."""
+        if not self._is_incomplete:
+            self._incomplete_path.touch()  # an empty file needs no free block
+            sync_directory(self._directory)
+            self._is_incomplete = True
+
+    def sync_files(self) -> None:
+        """Make what was added durable. Every answered id must have been added."""
+        while self._unsynced_paths:
+            with (
+                contextlib.suppress(FileNotFoundError),
+                self._unsynced_paths.pop().open("rb") as file,
+            ):
+                os.fsync(file.fileno())
+        if self._incomplete_path.exists():  # `unlink` fails on a read-only disk in either case
+            self._incomplete_path.unlink()
+        self._is_incomplete = False
 
     def _delete_oldest_segment(self) -> None:
-        segment = self._segments.pop(0)
+        segment = self._segments[0]
         if segment is self._open_segment:
             self._open_segment = None
         segment.data_path.unlink(missing_ok=True)
         segment.index_path.unlink(missing_ok=True)
+        del self._segments[0]  # only now, so that a failed deletion is retried
 
     def _follow_wall_clock(self) -> None:
         """When the clock is set, correct the times that this boot wrote before."""
@@ -241,11 +278,11 @@ class FrameStore:
     def _get_oldest_age_s(self) -> float:
         """Segments are in order of age, so a wrong time in a later one cannot expire the oldest.
 
-        A time in the future is wrong too, and the next segment's is a lower bound of the age.
+        If a time is in the future or implausibly old, the next segment's is a lower bound.
         """
         now_s = self._read_wall_clock()
         ages_s = (now_s - segment.started_at_s for segment in self._segments)
-        wall_age_s = next((age_s for age_s in ages_s if age_s >= 0), 0.0)
+        wall_age_s = next((age_s for age_s in ages_s if 0 <= age_s <= self._age_max_s), 0.0)
         return max(wall_age_s, self._read_monotonic_clock() - self._segments[0].opened_at_s)
 
     def _get_open_segment(self) -> _Segment:
@@ -261,6 +298,7 @@ class FrameStore:
             path.write_bytes(_HEADER.pack(FORMAT_VERSION, started_at_s))
             segment = _Segment(path, started_at_s, now_s, HashIndex(), is_from_earlier_boot=False)
             segment.data_path.write_bytes(b"")
+            sync_directory(self._directory)
             self._segments.append(segment)
             self._open_segment = segment
         return segment
@@ -288,6 +326,7 @@ class FrameStore:
         self._open_segment = None  # after a failed write, the files' ends are unknown
         for path, content in ((segment.data_path, data), (segment.index_path, index)):
             if content:
+                self._unsynced_paths.add(path)
                 with path.open("ab") as file:
                     file.write(content)
         self._open_segment = segment

@@ -22,10 +22,15 @@ class HashIndex:
             self._merge_hashes(np.array(self._unsorted_hashes, np.uint64))
             self._unsorted_hashes.clear()
 
-    def find_positions(self, hashes: NDArray[np.uint64]) -> dict[int, list[int]]:
-        """Return the ascending positions of each distinct `hashes[i]` that has any, by `i`."""
+    def find_positions(
+        self, hashes: NDArray[np.uint64], count_max: int = 2**32
+    ) -> dict[int, list[int]]:
+        """Return the ascending positions of each distinct `hashes[i]` that has any, by `i`.
+
+        Positions after the first `count_max` may be left out.
+        """
         starts = self._sorted_hashes.searchsorted(hashes, "left")
-        stops = self._sorted_hashes.searchsorted(hashes, "right")
+        stops = np.minimum(self._sorted_hashes.searchsorted(hashes, "right"), starts + count_max)
         found = {
             index: self._sorted_positions[starts[index] : stops[index]].tolist()
             for index in np.flatnonzero(stops > starts).tolist()

@@ -1,29 +1,32 @@
-"""A bounded log of labelled examples. The agent appends to it and the trainer follows it.
+"""A bounded log of labelled examples. The server appends to it and the trainer follows it.
 
 The log is a directory of numbered segments. A writer never reopens a segment, so a torn record can
-only be a segment's last. Appends are not fsynced: they survive any process's death, and reach the
-disk within the kernel's writeback interval.
+only be a segment's last. Every append is fsynced.
 """
 
 import contextlib
 import dataclasses
+import os
 import re
 import struct
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
 import numpy as np
 import safetensors.numpy
 
+from mirabel.common.files import sync_directory
 from mirabel.learning.model.examples import Examples
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 SEGMENT_COUNT = 8
 # Every restart opens a segment. This bounds the files without a few restarts evicting the log.
 SEGMENT_COUNT_MAX = 256
 
+_MERGED_BYTES_MAX = 4 << 20
+_MERGED_SPAN_MAX_S = 2.5
 _HEADER = struct.Struct("<II")  # the record's length and CRC-32
 _SEGMENT_PATTERN = re.compile("[0-9]{12}")
 
@@ -32,6 +35,15 @@ class LabelRecord(NamedTuple):
     wall_time_s: float
     examples: Examples
     round: int = 0  # the round whose update counts these labels, or 0 for none
+    keys: Sequence[int] = ()  # for each label, a hash of its id, task and inputs
+
+
+class LogPosition(NamedTuple):
+    segment_number: int
+    offset: int
+
+
+LOG_POSITION_MAX = LogPosition(10**12, 0)
 
 
 def _get_directory(data_dir: Path) -> Path:
@@ -47,26 +59,49 @@ def _list_segments(directory: Path) -> list[Path]:
     return sorted(path for path in paths if _SEGMENT_PATTERN.fullmatch(path.name))
 
 
+def find_log_end(data_dir: Path) -> LogPosition:
+    """Return the position at which the next writer starts."""
+    with contextlib.suppress(OSError):
+        if segments := _list_segments(_get_directory(data_dir)):
+            return LogPosition(int(segments[-1].name) + 1, 0)
+    return LogPosition(1, 0)
+
+
 class LabelLogWriter:
     def __init__(self, data_dir: Path, bytes_max: int) -> None:
         self._directory = _get_directory(data_dir)
         self._bytes_max = bytes_max
+        self.end = LogPosition(0, 0)  # of its last append that succeeded
         self._segment: BinaryIO | None = None
         self._segment_bytes = self._free_bytes = 0
+        self._unconfirmed: tuple[Path, int] | None = None  # a whole record's file and offset
+
+    @property
+    def has_unconfirmed_record(self) -> bool:
+        """Whether the disk may hold a record whose append failed. The next append removes it."""
+        return self._unconfirmed is not None
 
     def append_record(self, record: LabelRecord) -> None:
-        """Append `record`, or raise `OSError`, after which the same record may be retried."""
+        """Store `record` durably, or raise `OSError`, after which it may be retried."""
         body = _encode_record(record)
         content = _HEADER.pack(len(body), zlib.crc32(body)) + body
+        self._remove_unconfirmed_record()
         try:
             if self._segment is None or len(content) > self._free_bytes:
                 self._segment = self._open_segment(len(content))
+                sync_directory(self._directory)
+                sync_directory(self._directory.parent)
+            path, offset = Path(self._segment.name), self._segment_bytes - self._free_bytes
             self._segment.write(content)
             self._segment.flush()
+            self._unconfirmed = path, offset
+            os.fsync(self._segment.fileno())
         except OSError:
             self._discard_torn_record()
             raise
+        self._unconfirmed = None
         self._free_bytes -= len(content)
+        self.end = LogPosition(int(path.name), offset + len(content))
 
     def close(self) -> None:
         segment, self._segment = self._segment, None
@@ -78,8 +113,18 @@ class LabelLogWriter:
         segment = self._segment
         with contextlib.suppress(OSError):
             self.close()
+        self._remove_unconfirmed_record()
         if segment is not None and self._free_bytes == self._segment_bytes:
             Path(segment.name).unlink(missing_ok=True)
+
+    def _remove_unconfirmed_record(self) -> None:
+        """A record whose fsync failed can be read, so its retry would be a duplicate."""
+        if self._unconfirmed is not None:
+            path, offset = self._unconfirmed
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                file.truncate(offset)
+                os.fsync(file.fileno())
+            self._unconfirmed = None
 
     def _open_segment(self, record_bytes: int) -> BinaryIO:
         self.close()
@@ -104,19 +149,26 @@ class LabelLogReader:
         self._segment_name = ""
         self._offset = 0
 
-    def read_records(self) -> Iterator[LabelRecord]:
+    @property
+    def position(self) -> LogPosition:
+        return LogPosition(int(self._segment_name or 0), self._offset)
+
+    def read_records(self, end: LogPosition = LOG_POSITION_MAX) -> Iterator[LabelRecord]:
         # The listing precedes the reads, so a segment that has a successor is read to its end.
         for path in _list_segments(self._directory):
+            if int(path.name) > end.segment_number:
+                return
             if path.name > self._segment_name:
                 self._segment_name, self._offset = path.name, 0
             if path.name == self._segment_name:
                 with contextlib.suppress(OSError):
-                    yield from self._read_segment(path)
+                    yield from self._read_segment(path, end)
 
-    def _read_segment(self, path: Path) -> Iterator[LabelRecord]:
+    def _read_segment(self, path: Path, end: LogPosition) -> Iterator[LabelRecord]:
         with path.open("rb") as file:
             file.seek(self._offset)
-            content = memoryview(file.read())
+            is_last = int(path.name) == end.segment_number
+            content = memoryview(file.read(max(end.offset - self._offset, 0) if is_last else -1))
         while len(content) > _HEADER.size:
             length, checksum = _HEADER.unpack_from(content)
             body = content[_HEADER.size : _HEADER.size + length]
@@ -129,11 +181,38 @@ class LabelLogReader:
                 yield record
 
 
+def merge_records(records: Iterable[LabelRecord]) -> Iterator[LabelRecord]:
+    """Join neighbours of one round, without their keys. Training has a fixed cost per record."""
+    group: list[LabelRecord] = []
+    byte_count = 0
+    for record in records:
+        byte_count += record.examples.inputs.nbytes
+        if group and (
+            record.round != group[0].round
+            or abs(record.wall_time_s - group[0].wall_time_s) > _MERGED_SPAN_MAX_S
+            or byte_count > _MERGED_BYTES_MAX
+        ):
+            yield _join_records(group)
+            group, byte_count = [], record.examples.inputs.nbytes
+        group.append(record)
+    if group:
+        yield _join_records(group)
+
+
+def _join_records(records: Sequence[LabelRecord]) -> LabelRecord:
+    columns = (
+        np.concatenate([getattr(record.examples, field.name) for record in records])
+        for field in dataclasses.fields(Examples)
+    )
+    return LabelRecord(records[-1].wall_time_s, Examples(*columns), records[-1].round)
+
+
 def _encode_record(record: LabelRecord) -> bytes:
     arrays = {
         field.name: np.ascontiguousarray(getattr(record.examples, field.name))
         for field in dataclasses.fields(Examples)
     }
+    arrays["keys"] = np.array(record.keys, np.uint64)
     scalars = {"format": FORMAT_VERSION, "wall_time_s": record.wall_time_s, "round": record.round}
     return safetensors.numpy.save(arrays | {key: np.array([scalars[key]]) for key in scalars})
 
@@ -148,4 +227,5 @@ def _decode_record(body: bytes) -> LabelRecord | None:
         arrays["is_wrong"] = arrays.pop("probabilities").argmax(axis=1) != arrays["labels"]
         arrays["variants"] = np.zeros(len(arrays["labels"]), np.int8)
     wall_time_s, round_number = arrays.pop("wall_time_s")[0], arrays.pop("round", [0])[0]
-    return LabelRecord(float(wall_time_s), Examples(**arrays), int(round_number))
+    keys = arrays.pop("keys", np.empty(0, np.uint64)).tolist()
+    return LabelRecord(float(wall_time_s), Examples(**arrays), int(round_number), keys)

@@ -2,10 +2,12 @@
 
 import zlib
 from collections import deque
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import msgspec
 
+from mirabel.box.storage.evicted_ids import EvictedIds
 from mirabel.learning.model.model import Model
 
 # Bounds the work of one label. An id with so many answers, over all tasks, is ambiguous.
@@ -53,17 +55,13 @@ class _Generation:
 
 
 class _GenerationStore:
-    """Eviction drops the oldest generation, so it costs nothing per request.
+    """Eviction drops the oldest generation, and keeps only its ids."""
 
-    The last evicted generation stays, without its frames. Otherwise an id with one request on each
-    side of that boundary would look as if it had only one.
-    """
-
-    def __init__(self, bytes_max: int, timeout_s: float) -> None:
+    def __init__(self, bytes_max: int, timeout_s: float, evicted_ids: EvictedIds) -> None:
         self._bytes_max = bytes_max
         self._timeout_s = timeout_s
         self._generations: deque[_Generation] = deque()  # newest first
-        self._evicted = _Generation(0.0)
+        self._evicted_ids = evicted_ids
         self.byte_count = 0
 
     def add_requests(self, requests: list[AnsweredRequest], now_s: float) -> None:
@@ -93,16 +91,16 @@ class _GenerationStore:
     def find_requests(self, request_id: str) -> list[AnsweredRequest]:
         return [
             request
-            for generation in (*self._generations, self._evicted)
+            for generation in self._generations
             for request in generation.requests.get(request_id, [])[-ANSWER_COUNT_MAX_PER_ID:][::-1]
         ]
 
     def _evict_generation(self) -> None:
-        evicted = self._evicted = self._generations.pop()
+        evicted = self._generations.pop()
         self.byte_count -= evicted.byte_count
         for requests in evicted.requests.values():
             for request in requests:
-                request.inputs = b""
+                self._evicted_ids.add_id(request.id, request.task_indices)
 
 
 class RecentAnswers:
@@ -113,8 +111,9 @@ class RecentAnswers:
 
     def __init__(self, bytes_max: int, timeout_s: float) -> None:
         sample_bytes = int(_SAMPLE_BYTES_FRACTION * bytes_max)
-        self._sample = _GenerationStore(sample_bytes, timeout_s)
-        self._others = _GenerationStore(bytes_max - sample_bytes, timeout_s)
+        self._evicted_ids = EvictedIds()
+        self._sample = _GenerationStore(sample_bytes, timeout_s, self._evicted_ids)
+        self._others = _GenerationStore(bytes_max - sample_bytes, timeout_s, self._evicted_ids)
 
     @property
     def byte_count(self) -> int:
@@ -136,6 +135,14 @@ class RecentAnswers:
     def find_requests(self, request_id: str) -> list[AnsweredRequest]:
         """Return the requests with `request_id`, newest first."""
         return (self._sample if _is_sampled(request_id) else self._others).find_requests(request_id)
+
+    def find_evicted_tasks(self, request_ids: Sequence[str]) -> dict[str, list[int]]:
+        """Return the task of each evicted answer. These are older than those of `find_requests`."""
+        return self._evicted_ids.find_task_indices(request_ids, ANSWER_COUNT_MAX_PER_ID)
+
+    def mark_labelled(self, request_id: str, task_index: int) -> None:
+        for request in self.find_requests(request_id):
+            request.labelled_tasks |= 1 << task_index
 
 
 def _is_sampled(request_id: str) -> bool:

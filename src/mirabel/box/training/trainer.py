@@ -15,7 +15,7 @@ from pathlib import Path
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
-from mirabel.box.storage.label_log import LabelLogReader
+from mirabel.box.storage.label_log import LOG_POSITION_MAX, LabelLogReader, merge_records
 from mirabel.box.storage.models import ModelFile, get_base_path, get_model_path, map_file
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.core import TrainerCore, compute_learner_seed
@@ -99,13 +99,21 @@ class Trainer:
         return mapping
 
     def _read_labels(self, now_s: float) -> None:
+        """Date labels as the agent did, since they are compared with the onsets of its alarms."""
+        flushes = self._shared_state.list_label_flushes()
         # Only the wall clock spans a reboot.
         wall_time_s = time.time()
-        for record in self._label_log.read_records():
+        end = flushes[0].end if flushes else LOG_POSITION_MAX
+        for record in merge_records(self._label_log.read_records(end)):
             age_s = wall_time_s - record.wall_time_s
             age_s = max(age_s, 0.0) if age_s > -CLOCK_STEP_MIN_S else UNKNOWN_AGE_S
             self._label_time_s = max(self._label_time_s, now_s - age_s)
             self._core.add_labels(record.examples, self._label_time_s, record.round)
+        for time_s, end in flushes[1:]:
+            if end > self._label_log.position:
+                for record in merge_records(self._label_log.read_records(end)):
+                    self._label_time_s = max(self._label_time_s, time_s)
+                    self._core.add_labels(record.examples, self._label_time_s, record.round)
 
     def _release_memory(self) -> None:
         # Only a checkpoint or a trial reads a file. Until then its pages are ordinary page cache.

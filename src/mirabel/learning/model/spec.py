@@ -95,11 +95,12 @@ class TaskSpec(Settings, frozen=True, omit_defaults=True):
     def is_wrong(self, answer: int, label: int) -> bool:
         return bool(is_wrong(answer, label, self.tolerance))
 
-    def encode_label(self, value: object) -> int:
+    def encode_label(self, value: object, class_count_min: int | None = None) -> int:
         """Encode a count, a class or a set of classes, or raise `ValueError`.
 
         A class is its index or its name. A set is a list of classes, or one boolean per class.
         Files and requests share this reader, and it refuses a value that has two meanings.
+        With `class_count_min`, booleans may omit the classes that were appended after that many.
         """
         if self.kind == "count":
             if type(value) is int and 0 <= value <= COUNT_MAX:
@@ -109,7 +110,7 @@ class TaskSpec(Settings, frozen=True, omit_defaults=True):
             return self.find_class_index(value)
         if not isinstance(value, list | tuple) or len(value) > MULTI_LABEL_CLASS_COUNT_MAX:
             raise ValueError(f"{reprlib.repr(value)} is not a list of classes of {self.name}")
-        return self._encode_class_set(value)
+        return self._encode_class_set(value, class_count_min or self.class_count)
 
     def decode_label(self, label: int) -> int | str | list[str] | list[bool]:
         """Return a value that `encode_label` accepts for `label`."""
@@ -132,9 +133,10 @@ class TaskSpec(Settings, frozen=True, omit_defaults=True):
                     f"{reprlib.repr(list(self.class_names))}; write class names as strings"
                 )
 
-    def _encode_class_set(self, items: Sequence[object]) -> int:
+    def _encode_class_set(self, items: Sequence[object], class_count_min: int) -> int:
+        has_mask_length = class_count_min <= len(items) <= self.class_count
         types = set(map(type, items))
-        if types == {bool} and len(items) == self.class_count:
+        if types == {bool} and has_mask_length:
             return sum(1 << index for index, is_present in enumerate(items) if is_present)
         if bool in types:
             raise ValueError(
@@ -142,7 +144,7 @@ class TaskSpec(Settings, frozen=True, omit_defaults=True):
                 f"expected {self.class_count} booleans"
             )
         is_binary = types == {int} and set(items) <= {0, 1}
-        if is_binary and (len(items) == self.class_count or len(set(items)) < len(items)):
+        if is_binary and (has_mask_length or len(set(items)) < len(items)):
             raise ValueError(
                 f"{reprlib.repr(items)} could be a mask or class indices of {self.name}; "
                 "write class names, or true or false for each class"

@@ -2,7 +2,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from mirabel.box.agent.label_saver import LabelSaver
+from mirabel.box.serving.label_queue import LabelQueue, LabelWrite
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.label_log import LabelLogReader
 from mirabel.learning.model.model import Model
@@ -12,6 +12,7 @@ from mirabel.learning.training.operations import OperationCounter
 from mirabel.learning.training.store import ExampleStore
 from tests.support.fake_coordinator import FakeFleet
 from tests.support.learning import load_small_model
+from tests.support.waiting import wait_until
 
 TASKS = (TaskSpec("passengers", 1, kind="count"), TaskSpec("objects", 63, kind="multi_label"))
 MODEL = Model(ModelSpec(TASKS, input_shape=(224, 224, 3)))
@@ -23,11 +24,14 @@ def save_labels(directory, row_count, **options):
     settings = msgspec.structs.replace(config.fleet, model=MODEL.spec)
     config.data_dir.mkdir()
     state, frame = SharedState(MODEL), np.ones(MODEL.spec.input_shape, np.uint8)
+    queue = LabelQueue(msgspec.structs.replace(config, fleet=settings), MODEL, state)
     for index in range(row_count):
-        assert state.record_label(
-            frame.tobytes(), index % 2, LABELS[index % 2], True, version=index
+        write = LabelWrite(
+            str(index), index % 2, frame.tobytes(), [LABELS[index % 2]], [True], index, 0
         )
-    LabelSaver(msgspec.structs.replace(config, fleet=settings), state).save_labels(1)
+        assert queue.add_write(write)
+    while queue.is_busy:
+        wait_until(queue.poll_writes)
     return [record.examples for record in LabelLogReader(config.data_dir).read_records()]
 
 

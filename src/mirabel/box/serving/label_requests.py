@@ -1,0 +1,129 @@
+"""Run label requests one at a time, and end those that wait too long for the disk."""
+
+import math
+import time
+from collections import deque
+from concurrent.futures import Future
+from typing import Any, NamedTuple
+
+from mirabel.box.serving.connection import Connection
+from mirabel.box.serving.http import Body, HttpError, RequestHead
+from mirabel.box.serving.jobs import Job, JobRunner, Reply
+from mirabel.box.serving.label_replies import TIMEOUT_REPLY, LabelReplies, LabelReply
+from mirabel.box.serving.labels import LabelEndpoint
+
+DISK_TIMEOUT_S = 2.0
+
+_REQUEST_OVERHEAD_BYTES = 2048
+_TIME_SLICE_S = 0.001
+
+
+class _Request(NamedTuple):
+    head: RequestHead
+    body: Body
+    reply: LabelReply
+
+
+class LabelRequests:
+    """A request is queued, then matched by a job, and then waits for its writes."""
+
+    def __init__(self, endpoint: LabelEndpoint, jobs: JobRunner, bytes_max: int) -> None:
+        self.endpoint = endpoint
+        self._jobs = jobs
+        self._bytes_max = bytes_max
+        self._replies = LabelReplies()
+        self._queued: deque[_Request] = deque()
+        self._queued_bytes = 0
+        self._matching: tuple[Job, LabelReply] | None = None
+        self._awaited: Future[Any] | None = None  # by the job, from the stored frames
+        self._writing: deque[LabelReply] = deque()
+
+    @property
+    def is_busy(self) -> bool:
+        return self._replies.is_busy or self.endpoint.is_writing or bool(self._queued)
+
+    def handle_request(
+        self, head: RequestHead, connection: Connection, body: Body, arrival_s: float, now_s: float
+    ) -> LabelReply:
+        reply = self._replies.create_reply(connection, arrival_s)
+        # The factor makes large bodies leave room for smaller ones.
+        if self._matching and self._queued_bytes + 8 * len(body) > self._bytes_max:
+            message = f"refused: memory (waiting labels near buffered_bytes_max={self._bytes_max})"
+            self._replies.complete_reply(reply, HttpError(503, message).encode_reply())
+        else:
+            reply.timeout_at_s = now_s + DISK_TIMEOUT_S
+            self._queued.append(_Request(head, body, reply))
+            self._queued_bytes += len(body) + _REQUEST_OVERHEAD_BYTES
+            self._start_jobs()
+        return reply
+
+    def poll_requests(self, is_swapping: bool = False) -> float:
+        """Send the replies that are due. Return when to call this again."""
+        if not self.is_busy:
+            return math.inf
+        self._start_jobs()
+        self.endpoint.poll_writes()
+        now_s = time.monotonic()
+        wake_at_s = min(self._expire_unmatched(now_s), self._finish_writing(now_s))
+        return min(wake_at_s, self._replies.send_replies(now_s, is_swapping))
+
+    def _pop_request(self) -> _Request:
+        request = self._queued.popleft()
+        self._queued_bytes -= len(request.body) + _REQUEST_OVERHEAD_BYTES
+        return request
+
+    def _start_jobs(self) -> None:
+        slice_end_s = time.monotonic() + _TIME_SLICE_S
+        while self._queued and not self._matching and time.monotonic() < slice_end_s:
+            request = self._pop_request()
+            # Its bytes are not charged to the runner, where they could refuse an inference request.
+            job = Job(self.endpoint.apply_labels(*request), 0)
+            self._matching = job, request.reply
+            if (result := self._jobs.start_job(job, self._finish_job)) is not None:
+                self._finish_job(result)
+
+    def _finish_job(self, result: Reply) -> None:
+        if self._matching is None:
+            raise RuntimeError("_finish_job was called without a job")
+        (_, reply), self._matching = self._matching, None
+        if isinstance(result, bytes):
+            self._replies.complete_reply(reply, result)
+            return
+        self.endpoint.poll_writes()
+        now_s = time.monotonic()
+        reply.timeout_at_s = now_s + DISK_TIMEOUT_S
+        if not self._try_complete(reply, now_s):
+            self._writing.append(reply)
+
+    def _expire_unmatched(self, now_s: float) -> float:
+        """Time out the requests that wait for the stored frames. Return the next such time."""
+        if self._matching is None:
+            return now_s if self._queued else math.inf
+        job, reply = self._matching
+        if not isinstance(job.next_step, Future) or job.next_step.done():
+            return math.inf
+        if job.next_step is not self._awaited:
+            self._awaited, reply.timeout_at_s = job.next_step, now_s + DISK_TIMEOUT_S
+        if now_s >= reply.timeout_at_s:  # the job continues, and a repeat reports its writes
+            self._replies.complete_reply(reply, TIMEOUT_REPLY)
+            reply.timeout_at_s = math.inf
+        while self._queued and now_s >= self._queued[0].reply.timeout_at_s:
+            self._replies.complete_reply(self._pop_request().reply, TIMEOUT_REPLY)
+        queued_until_s = self._queued[0].reply.timeout_at_s if self._queued else math.inf
+        return min(reply.timeout_at_s, queued_until_s)
+
+    def _finish_writing(self, now_s: float) -> float:
+        """Return the time of the next timeout. Writes end in order, so only the oldest matters."""
+        while self._writing and self._try_complete(self._writing[0], now_s):
+            self._writing.popleft()
+        return self._writing[0].timeout_at_s if self._writing else math.inf
+
+    def _try_complete(self, reply: LabelReply, now_s: float) -> bool:
+        while reply.waiting_writes and reply.waiting_writes[0].state != "waiting":
+            reply.waiting_writes.popleft()
+            reply.timeout_at_s = now_s + DISK_TIMEOUT_S
+        if reply.content is None and not reply.waiting_writes:
+            self._replies.complete_reply(reply, self.endpoint.report_labels(reply))
+        elif now_s >= reply.timeout_at_s:
+            self._replies.complete_reply(reply, TIMEOUT_REPLY)
+        return reply.content is not None
