@@ -302,6 +302,23 @@ async def test_server_that_hangs_is_restarted_and_needs_no_coordinator(box, flee
     assert (await box.infer(create_images(1)))[1]["model_version"] == "2"
 
 
+async def test_restart_and_exit_do_not_wait_for_a_trainer_that_is_slow_to_die(box, monkeypatch):
+    # The supervisor's signals do not reach a process at idle priority, as if that were starved.
+    prefix = """
+import os
+kill = os.kill
+os.kill = lambda pid, number: os.sched_getscheduler(pid) == os.SCHED_IDLE or kill(pid, number)
+"""
+    monkeypatch.setattr(sys.modules[__name__], "PROGRAM", prefix + PROGRAM)
+    await box.start()
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        await wait_until_async(lambda: os.sched_getscheduler(box.pids["trainer"]) == os.SCHED_IDLE)
+        os.kill(box.pids["server"], number)
+        recovery = box.wait_for_service() if number == signal.SIGSTOP else box.wait_for_exit()
+        await asyncio.wait_for(recovery, 40)
+    assert box.process.returncode == 1
+
+
 async def test_model_with_a_thread_pool_serves(box, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
     spec = msgspec.structs.replace(

@@ -11,6 +11,7 @@ import signal
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from pathlib import Path
 
 from mirabel.box.agent.main import load_tls_context, run_agent
 from mirabel.box.config import BoxConfig
@@ -31,6 +32,7 @@ logger = logging.getLogger(__name__)
 
 DATA_FORMAT_VERSION = 1
 STOP_TIMEOUT_S = 4.0  # for each of the server and the agent
+TRAINER_EXIT_TIMEOUT_S = 0.2
 # A child that keeps failing is restarted after a delay that doubles between these bounds.
 RESTART_DELAY_MIN_S = 0.1
 RESTART_DELAY_MAX_S = 10.0
@@ -88,6 +90,18 @@ class _Child:
                 os.kill(self.pid, signal.SIGKILL)
                 signal.sigwait({signal.SIGCHLD})
 
+    def kill_without_blocking(self) -> None:
+        """For a process at idle priority, whose exit can take minutes on a busy CPU."""
+        if self.pid:
+            os.kill(self.pid, signal.SIGKILL)
+            with contextlib.suppress(OSError):  # this needs CAP_SYS_NICE or RLIMIT_NICE
+                for thread in Path(f"/proc/{self.pid}/task").iterdir():
+                    with contextlib.suppress(ProcessLookupError):
+                        os.sched_setscheduler(int(thread.name), os.SCHED_OTHER, os.sched_param(0))
+        deadline_s = time.monotonic() + TRAINER_EXIT_TIMEOUT_S
+        while self.pid and self.reap() is None and (now_s := time.monotonic()) < deadline_s:
+            signal.sigtimedwait({signal.SIGCHLD}, deadline_s - now_s)
+
     def _run_target(self) -> None:
         # Ctrl-C reaches the whole process group, but the supervisor decides the order of exits.
         signal.signal(signal.SIGINT, signal.SIG_IGN)
@@ -143,8 +157,9 @@ def run_box(
         previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, _SIGNALS)
         stack.callback(signal.pthread_sigmask, signal.SIG_SETMASK, previous_mask)
         shared_state = SharedState(model)
+        exiting: list[_Child] = []
         while _run_children(
-            config, model, shared_state, hooks, lock_descriptor, on_processes_changed
+            config, model, shared_state, hooks, lock_descriptor, on_processes_changed, exiting
         ):
             # The counters and the device's clock start again, as after a boot. The announcement
             # stays, so the new server needs no coordinator and serves no older version.
@@ -162,8 +177,12 @@ def _run_children(
     hooks: BoxHooks,
     lock_descriptor: int,
     observer: ProcessObserver | None,
+    exiting: list[_Child],
 ) -> bool:
-    """Start and supervise the children, and stop them all. Return whether the server hung."""
+    """Start and supervise the children, and stop them all. Return whether the server hung.
+
+    `exiting` collects the killed trainers, which may have to be reaped later.
+    """
     with contextlib.ExitStack() as stack:
         listener = stack.enter_context(create_listener(config))
         channel = stack.enter_context(contextlib.closing(TrainerChannel()))
@@ -180,8 +199,9 @@ def _run_children(
             "agent", hooks, lambda: run_agent(config, model, shared_state, hooks, channel)
         )
         trainer = _Child("trainer", hooks, start_trainer)
-        # These run in reverse: the server drains, and then the agent saves its last labels.
-        stack.callback(trainer.stop, 0.0)
+        # These run in reverse: the server drains, and then the agent saves its state.
+        stack.callback(exiting.append, trainer)
+        stack.callback(trainer.kill_without_blocking)
         stack.callback(agent.stop, STOP_TIMEOUT_S)
         stack.callback(shared_state.set_serving_version, 0)
         stack.callback(server.stop, STOP_TIMEOUT_S)
@@ -191,7 +211,7 @@ def _run_children(
         server.start()
         listener.close()
         watchdog = _Watchdog(shared_state)
-        return _supervise_children(server, agent, trainer, watchdog, observer)
+        return _supervise_children(server, agent, trainer, watchdog, observer, exiting)
 
 
 def _open_data_directory(config: BoxConfig) -> int:
@@ -209,10 +229,12 @@ def _supervise_children(
     trainer: _Child,
     watchdog: _Watchdog,
     observer: ProcessObserver | None,
+    exiting: list[_Child],
 ) -> bool:
     """Return false on a stop signal, and true after killing a server that hangs."""
     published_pids = None
     while True:
+        exiting[:] = [child for child in exiting if child.pid and child.reap() is None]
         for child in (agent, trainer):
             if (exit_status := child.reap()) is not None:
                 logger.warning("child_exited", extra={"child": child.name, "status": exit_status})
