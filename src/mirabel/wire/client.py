@@ -445,6 +445,7 @@ class CoordinatorClient:
                         raise
                     self._record_failure(url)
                     errors.append(UnavailableError(f"{url}: {error}"))
+                    logger.warning("credential_refused", extra={"error": str(errors[-1])})
                     continue
                 if error.status != HTTPStatus.NOT_FOUND:
                     raise

@@ -16,6 +16,7 @@ class CountedUpdate(Message, frozen=True):
 class RejectedUpdate(Message, frozen=True):
     box_id: str
     reason: str
+    digest: str | None = None  # unknown if no replica had the update, or before release 0.4.0
 
 
 class VariantRecord(Message, frozen=True, kw_only=True):

@@ -133,7 +133,8 @@ class Checker:
                 ),
             )
         elif manifest.status == "skipped" or (
-            RejectedUpdate(box_id, "validation_failed") in manifest.rejected
+            RejectedUpdate(box_id, "validation_failed", compute_digest(payload))
+            in manifest.rejected
         ):
             listed = [item.box_id for item in (*manifest.updates, *manifest.rejected)]
             require(box_id in listed, f"{name} has a receipt but is not in the manifest")

@@ -52,13 +52,13 @@ class Committer:
         return head
 
     def describe_skip(
-        self, head: Head, task_names: Sequence[str], box_ids: Collection[str], reason: str
+        self, head: Head, task_names: Sequence[str], digests: Mapping[str, str | None], reason: str
     ) -> Manifest:
-        """Return the manifest of the open round if it rejects the updates of `box_ids`."""
-        absent, previously_absent = self.list_absences(head.round, head.current.version, box_ids)
+        """Return the manifest of the open round if it rejects the updates in `digests`, by box."""
+        absent, previously_absent = self.list_absences(head.round, head.current.version, digests)
         delay_s = max(0.0, -self.view.get_remaining_s())
         return replace(
-            create_skip_manifest(head, task_names, box_ids, reason, delay_s),
+            create_skip_manifest(head, task_names, digests, reason, delay_s),
             decided_at=format_time(datetime.fromtimestamp(self.get_unix_time(), UTC)),
             absent=absent,
             previously_absent=previously_absent,
@@ -112,7 +112,11 @@ class Committer:
 
 
 def create_skip_manifest(
-    head: Head, task_names: Sequence[str], box_ids: Collection[str], reason: str, delay_s: float
+    head: Head,
+    task_names: Sequence[str],
+    digests: Mapping[str, str | None],
+    reason: str,
+    delay_s: float,
 ) -> Manifest:
     current = head.current
     return Manifest(
@@ -123,7 +127,7 @@ def create_skip_manifest(
         base_version=current.version,
         model_digest=current.model.digest,
         task_weights=fit_task_weights(head.task_weights, task_names),
-        rejected=tuple(RejectedUpdate(box_id, "round_skipped") for box_id in box_ids),
+        rejected=tuple(RejectedUpdate(key, "round_skipped", item) for key, item in digests.items()),
         commit_delay_s=delay_s,
         variants=current.list_records(),
     )

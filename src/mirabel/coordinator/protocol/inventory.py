@@ -28,6 +28,11 @@ class RoundInventory(NamedTuple):
     def box_ids(self) -> list[str]:
         return [*self.uploads, *self.lost_box_ids]
 
+    @property
+    def digests(self) -> dict[str, str | None]:
+        held = {box_id: upload.entry.digest for box_id, upload in self.uploads.items()}
+        return {box_id: held.get(box_id) for box_id in self.box_ids}
+
 
 async def collect_inventory(
     replicas: ReplicaSet,

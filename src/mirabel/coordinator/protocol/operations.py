@@ -275,7 +275,7 @@ class Operations:
                     raise
                 return False  # rounds were decided during the measurement
             skipped = committer.describe_skip(
-                head, list_task_names(old.tasks), inventory.box_ids, new.reason.split()[0]
+                head, list_task_names(old.tasks), inventory.digests, new.reason.split()[0]
             )
             skipped = replace(skipped, absent={})  # no update was due yet
             committed = describe_commit(

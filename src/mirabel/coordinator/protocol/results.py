@@ -8,7 +8,7 @@ from mirabel.coordinator.protocol.archive import NewBlobs
 from mirabel.coordinator.protocol.commits import create_version, describe_commit
 from mirabel.coordinator.protocol.records import Head, StoredModel, StoredVersion, VersionDetails
 from mirabel.learning.aggregation.closing import RoundPlan, RoundResult
-from mirabel.wire.manifest import CountedUpdate, Manifest, RejectedUpdate
+from mirabel.wire.manifest import CountedUpdate, Manifest
 
 
 def record_result(
@@ -40,7 +40,7 @@ def record_result(
             for box_id, item in sorted(result.counted.items())
         ),
         rejected=tuple(
-            RejectedUpdate(item.box_id, result.rejected.get(item.box_id, default_reason))
+            replace(item, reason=result.rejected.get(item.box_id, default_reason))
             for item in skipped.rejected
             if item.box_id not in result.counted
         ),

@@ -160,7 +160,7 @@ class Rounds:
         catalog = await committer.archive.read_catalog(head)
         task_names = self.aggregator.list_task_names(base.details.tasks)
         skipped = committer.describe_skip(
-            head, task_names, inventory.box_ids, result.skip_reason or ""
+            head, task_names, inventory.digests, result.skip_reason or ""
         )
         digests = {box_id: upload.entry.digest for box_id, upload in inventory.uploads.items()}
         version, manifest = record_result(head, blobs, base.details, skipped, digests, plan, result)

@@ -40,6 +40,7 @@ class BlobStore:
         # Whether each file is durable and intact. The others are tracked only to be pruned.
         self._files: dict[BlobKey, bool] = {}
         self._unverified_keys: list[BlobKey] = []
+        self._failed_keys: set[BlobKey] = set()  # a read gave an error, which may be transient
 
     def __contains__(self, key: BlobKey) -> bool:
         return self._files.get(key, False)
@@ -74,7 +75,7 @@ class BlobStore:
 
     async def read_blob(self, key: BlobKey) -> bytes:
         """Return the verified content. A corrupt blob is forgotten, so catch-up replaces it."""
-        if key not in self:
+        if key not in self and key not in self._failed_keys:
             raise CorruptDataError(f"{key.file_name} is not stored")
         content = await asyncio.to_thread(self._read_verified, key)
         if content is None:
@@ -87,12 +88,14 @@ class BlobStore:
         for key in list(self._files):
             if key.round <= decided_round and key not in retained:
                 self._files.pop(key, None)
+                self._failed_keys.discard(key)
                 await asyncio.to_thread(self._disk.remove_file, key.file_name)
 
     async def _write_file(self, key: BlobKey, content: Bytes) -> None:
         try:
             await asyncio.to_thread(self._disk.replace_file, key.file_name, content)
             self._files[key] = True
+            self._failed_keys.discard(key)
         finally:
             self._files.setdefault(key, False)
 
@@ -102,7 +105,9 @@ class BlobStore:
         except OSError as error:
             if not is_data_loss(error):
                 raise
-            logger.error("blob_unreadable", extra={"file": key.file_name, "error": str(error)})
+            if key not in self._failed_keys:
+                logger.error("blob_unreadable", extra={"file": key.file_name, "error": str(error)})
+            self._failed_keys.add(key)
             return None
         if compute_digest(content) != key.digest:
             logger.error("blob_corrupt", extra={"file": key.file_name})

@@ -132,8 +132,8 @@ class SimulatedCoordinator:
         head, blobs = self._head, NewBlobs(closed.round)
         delay_s = self._get_commit_delay_s(closed.end_s)
         task_names, reason = context.model.spec.task_names, result.skip_reason or ""
-        skipped = create_skip_manifest(head, task_names, updates, reason, delay_s)
         digests = {box_id: update.digest for box_id, update in updates.items()}
+        skipped = create_skip_manifest(head, task_names, digests, reason, delay_s)
         details = VersionDetails(self._table)
         version, manifest = record_result(head, blobs, details, skipped, digests, plan, result)
         self._head = replace(head, round=head.round + 1, task_weights=manifest.task_weights)
