@@ -12,12 +12,14 @@ import time
 import psutil
 
 from mirabel.harness.faults.damage import damage_file
+from tests.support.replica_network import PORT_KINDS
 from tests.support.replicas import UnavailableError, start_replicas, wait_until_joined
 from tests.support.waiting import wait_until
 
 FAULTS_PER_PHASE_MAX = 8
 RESUME_TIMEOUT_S = 15.0  # from the end of the last fault until a write is acknowledged
 COMPACTING_ENTRY_COUNT = 1100
+EXCLUSION_DURATION_S = 35.0  # a member that stays outside the quorum restarts twice in this time
 
 
 class CounterClients:
@@ -261,12 +263,54 @@ class FaultInjector:
             replica.restore_disk()
 
 
-def run_random_faults(replicas, seed, phase_count):
-    """Return the counts of faults and recoveries, the violations, and the longest outage."""
+class PartitionInjector(FaultInjector):
+    """Also cuts single links: one way or both, for the API, for etcd or for both."""
+
+    def __init__(self, replicas, seed, network):
+        super().__init__(replicas, seed)
+        self._network = network
+
+    def inject_fault(self):
+        faults = {self.cut_link: 8, self._network.repair_links: 1, self.exclude_member: 1}
+        self._random.choices(list(faults), list(faults.values()))[0]()
+        super().inject_fault()
+
+    def heal_replicas(self):
+        self._network.repair_links()
+        return super().heal_replicas()
+
+    def cut_link(self):
+        cut = self._random.choice([self._network.cut_one_way, self._network.cut_both_ways])
+        self.counts[cut.__name__] += 1
+        port_kinds = self._random.choice([["api"], ["etcd"], PORT_KINDS])
+        cut(*self._random.sample(self._replicas, 2), port_kinds)
+
+    def exclude_member(self):
+        """Restart a replica whose member reaches no peer, and then empty a minority of the rest."""
+        self.counts["exclusion"] += 1
+        self.heal_replicas()
+        excluded, *others = self._random.sample(self._replicas, len(self._replicas))
+        for replica in others:
+            self._network.cut_both_ways(excluded, replica, ["etcd"])
+        self.restart_replica(excluded)
+        time.sleep(EXCLUSION_DURATION_S)
+        for replica in others[::2]:
+            self._damaged.add(replica)
+            self.kill_replica(replica)
+            replica.wipe_disk()
+
+
+def run_random_faults(replicas, seed, phase_count, network=None):
+    """Return the counts of faults and recoveries, the violations, and the longest outage.
+
+    With `network`, a `ReplicaNetwork`, the faults include partitions.
+    """
     for replica in replicas:
         replica.save_disk()  # a copy that still has the bootstrap mark
     start_replicas(replicas)
-    injector = FaultInjector(replicas, seed)
+    injector = (
+        PartitionInjector(replicas, seed, network) if network else FaultInjector(replicas, seed)
+    )
     resume_times_s = []
     with CounterClients(replicas) as clients:
         for _ in range(phase_count):

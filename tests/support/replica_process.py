@@ -15,7 +15,7 @@ from mirabel.common.files import open_data_directory
 from mirabel.common.logs import configure_logging
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.config import CoordinatorConfig
-from mirabel.coordinator.consensus import agreement
+from mirabel.coordinator.consensus import agreement, etcd_membership
 from mirabel.coordinator.consensus.etcd_storage import MemberStorage
 from mirabel.coordinator.consensus.membership import Membership
 from mirabel.coordinator.consensus.peers import PeerClient
@@ -93,6 +93,7 @@ async def run_replica(config):
     await membership.start()
     if not config.data_dir.with_suffix(".recovering").exists():
         membership.progress.mark_recovered()
+    await membership.watch_member()
     await asyncio.Event().wait()
 
 
@@ -101,5 +102,7 @@ if __name__ == "__main__":
     configure_logging(replica_config.id, os.environ.get("REPLICA_LOG_LEVEL", "info"))
     if interval := os.environ.get("DATABASE_CHECK_INTERVAL_S"):
         agreement.DATABASE_CHECK_INTERVAL_S = float(interval)
+    if count := os.environ.get("CATCH_UP_TIMEOUT_COUNT"):
+        etcd_membership.CATCH_UP_TIMEOUT_COUNT = int(count)
     install_crash(sys.argv[2] if len(sys.argv) > 2 else None)
     asyncio.run(run_replica(replica_config))

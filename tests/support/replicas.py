@@ -1,5 +1,6 @@
 """Groups of `replica_process` processes with real etcd members, and faults to inject in them."""
 
+import asyncio
 import contextlib
 import functools
 import http.client
@@ -19,10 +20,12 @@ from mirabel.common.files import copy_sparse_file
 from mirabel.common.processes import exit_with_parent
 from mirabel.common.toml_files import encode_toml
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings, ReplicaAddress
+from mirabel.coordinator.consensus.etcd_process import create_gateway
 from mirabel.coordinator.consensus.etcd_storage import MemberStorage
 from mirabel.coordinator.consensus.log_record import LogRecord
 from mirabel.coordinator.consensus.membership import bootstrap_replica
-from mirabel.security.credentials import generate_secret
+from mirabel.coordinator.metadata import MetadataUnavailableError
+from mirabel.security.credentials import generate_secret, read_secret
 from mirabel.wire.fleet import FleetSettings
 from tests.support.clusters import SMALL_SPEC
 from tests.support.waiting import wait_until
@@ -146,6 +149,21 @@ class Replica:
             raise UnavailableError(body)
         return json.loads(body)
 
+    def call_member(self, method, request):
+        """Call the etcd member directly. Return `None` if it does not answer."""
+
+        async def call_gateway():
+            secret = read_secret(self.config.secret_file)
+            gateway = create_gateway(self.config, self.config.etcd, secret)
+            try:
+                return await gateway.call(method, request)
+            except MetadataUnavailableError:
+                return None
+            finally:
+                await gateway.close()
+
+        return asyncio.run(call_gateway())
+
     def call_until_available(self, *arguments):
         def try_call():
             with contextlib.suppress(UnavailableError):
@@ -181,6 +199,18 @@ def is_alive(process):
         return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
     except psutil.NoSuchProcess:
         return False
+
+
+def move_leadership(replicas, leader):
+    def is_leading():
+        if not (status := leader.call_member("maintenance/status", {})):
+            return False
+        request = {"targetID": status["header"]["member_id"]}
+        for replica in replicas:
+            replica.call_member("maintenance/transfer-leadership", request)
+        return status.get("leader") == request["targetID"]
+
+    wait_until(is_leading)
 
 
 def start_replicas(replicas):

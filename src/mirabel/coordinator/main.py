@@ -91,6 +91,7 @@ async def _run_tasks(node: Node) -> None:
         tasks.create_task(keep_last_reports(node.monitor, node.config.data_dir / "last-reports"))
         loading = tasks.create_task(replica.load_files())
         await membership.start()
+        tasks.create_task(membership.watch_member())
         tasks.create_task(node.access.refresh_periodically())
         await node.witnesses.load_evidence()
         tasks.create_task(node.witnesses.refresh_periodically())

@@ -181,8 +181,8 @@ async def test_answer_records_both_logs_first(tmp_path):
 
 @pytest.mark.parametrize(
     ("value", "mod_revision", "is_valid"),
-    [(b"20", 7, True), (b"19", 7, False), (b"19", 8, True), (None, 7, False)],
-    ids=["intact", "damaged", "rewritten by 0.2.0", "lost"],
+    [(b"20", 7, True), (b"19", 7, False), (b"19", 8, True), (None, 7, False), (b"20", 6, False)],
+    ids=["intact", "damaged", "rewritten by 0.2.0", "lost", "lowered revision"],
 )
 async def test_checksum_covers_the_record_that_was_written_with_it(value, mod_revision, is_valid):
     records = [(b"\xffkey", _compute_checksum(b"key", b"20"), 7), (b"key", value, mod_revision)]

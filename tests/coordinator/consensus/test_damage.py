@@ -4,6 +4,7 @@ import contextlib
 import re
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import pytest
@@ -12,6 +13,7 @@ from mirabel.cluster.ports import PortReservation
 from tests.support.replicas import (
     UnavailableError,
     create_replicas,
+    move_leadership,
     start_replicas,
     wait_until_joined,
 )
@@ -159,3 +161,57 @@ def test_copy_from_just_before_the_last_write_does_not_vote(tmp_path):
         assert restored.count_member_starts() == start_count + 1
         assert "has a log of" in restored.log_file.read_text()
         assert [replica.read_value() for replica in (restored, *others)] == ["20"] * 3
+
+
+@pytest.mark.parametrize("has_progress_dir", [False, True])
+@pytest.mark.parametrize("are_restarted", [False, True])
+def test_damaged_databases_of_a_majority_are_rebuilt_from_the_intact_one(
+    tmp_path, has_progress_dir, are_restarted
+):
+    """One fault causes this, if the damaged leader sends its database to a lagging member."""
+    with create_replicas(tmp_path, has_progress_dir=has_progress_dir) as replicas:
+        *damaged, intact = replicas
+        start_replicas(replicas)
+        intact.write_value("value-20")
+        intact.call("write_entries", 1100, timeout_s=30)
+        intact_directory = intact.get_storage().data_directory
+        for replica in damaged:
+            replica.wait_for_database(b"value-20")
+        if are_restarted:
+            intact.kill()
+            damaged[0].write_value("1", key="last")  # so only a damaged member can be elected
+            for replica in damaged:
+                replica.kill()
+        else:
+            intact.write_value("1", key="last")
+            move_leadership(replicas, damaged[1])
+        for replica in damaged:
+            replace_in_database(replica, b"value-20", b"value-19")
+        for replica in replicas if are_restarted else []:
+            replica.start()
+
+        def list_values():
+            with ThreadPoolExecutor() as executor:
+                calls = [executor.submit(item.call, "read_value", "version") for item in replicas]
+            return [call.result()[0] for call in calls if not call.exception()]
+
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: len(list_values()) == 3, 90)
+        assert "restore a backup" not in str([item.get_waiting_reason() for item in damaged])
+        assert [replica.read_value() for replica in replicas] == ["value-20"] * 3
+        assert [replica.read_value("last") for replica in replicas] == ["1"] * 3
+        assert intact_directory.exists()
+
+
+def test_member_that_applies_no_entries_gives_no_stale_read_and_is_replaced(tmp_path):
+    with create_replicas(tmp_path, has_progress_dir=True) as replicas:
+        damaged, intact, _ = replicas
+        start_replicas(replicas)
+        damaged.write_value("value-19")
+        damaged.wait_for_database(b"value-19")
+        damaged.kill()
+        replace_in_database(damaged, b"consistent_index\0", b"consistent_index\1")
+        intact.write_value("value-20")
+        damaged.start()
+        assert damaged.read_value() == "value-20"
+        assert damaged.count_events("etcd_learner_added")

@@ -180,6 +180,31 @@ def test_old_copy_with_the_bootstrap_mark_never_starts_a_new_cluster(tmp_path):
         assert restored.count_events("etcd_bootstrapping") <= 1
 
 
+@pytest.mark.parametrize("lost_record_count", [0, 2])
+def test_any_second_record_keeps_marked_copies_from_starting_a_cluster(tmp_path, lost_record_count):
+    with create_replicas(tmp_path, has_progress_dir=True) as replicas:
+        for replica in replicas:
+            replica.save_disk()
+        start_replicas(replicas)
+        for replica in replicas:
+            wait_until((replica.config.progress_dir / "progress").exists)
+        for replica in replicas:
+            replica.kill()
+            replica.restore_disk()
+            replica.log_file.write_text("")
+        for replica in replicas[:lost_record_count]:
+            shutil.rmtree(replica.config.progress_dir)
+        for replica in replicas:
+            replica.start()
+        wait_until(
+            lambda: (
+                count_events(replicas, "etcd_bootstrapping")
+                or all("restore a backup" in (item.get_waiting_reason() or "") for item in replicas)
+            )
+        )
+        assert not count_events(replicas, "etcd_bootstrapping")
+
+
 def test_second_record_proves_only_a_current_disk(tmp_path):
     with create_replicas(tmp_path, has_progress_dir=True) as replicas:
         dead, restarted, _ = replicas

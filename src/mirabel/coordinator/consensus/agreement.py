@@ -50,8 +50,11 @@ class Agreement:
         self._has_disagreed = asyncio.Event()
         self._votes: set[asyncio.Task[str | Exception]] = set()
 
-    async def confirm_result(self, result: RangeResult) -> None:
-        """Return once a majority has confirmed `result`, or raise `MetadataUnavailableError`."""
+    async def confirm_result(self, result: RangeResult) -> int:
+        """Have a majority confirm `result`, or raise `MetadataUnavailableError`.
+
+        Return the newest revision that any of them has applied. This member has applied it too.
+        """
         if not await has_valid_checksums(self._gateway, result):
             self._has_disagreed.set()
             raise DamagedDatabaseError(CHECKSUM_DEFECT)
@@ -59,6 +62,7 @@ class Agreement:
         own_digest = result.compute_digest()
         request = ConfirmRequest(result.key_range, self._record.own_position.last_index)
         timeout_s = 3 * self._peers.timeout_s + TIMEOUT_PER_RECORD_S * len(result.raw_records)
+        revisions = [result.key_range.revision]
 
         async def collect_vote(replica: ReplicaAddress) -> str | Exception:
             try:
@@ -67,9 +71,15 @@ class Agreement:
                         await self._record.save()
                         return own_digest
                     reply = await self._peers.request_confirmation(replica, request, timeout_s)
-            except (PeerError, OSError) as error:
+                self._record.observe_index(replica.id, reply.log_index)
+                if reply.digest == own_digest and reply.revision > max(revisions):
+                    # A member that has stopped applying entries agrees on every past revision.
+                    await self._gateway.read_range(KeyRange(b"quorum", revision=reply.revision))
+                    revisions.append(reply.revision)
+            except FutureRevisionError:
+                return "a later revision"
+            except (PeerError, OSError, MetadataUnavailableError) as error:
                 return PeerError(f"{replica.id}: {str(error) or 'timed out'}")
-            self._record.observe_index(replica.id, reply.log_index)
             return reply.digest or own_digest
 
         # A vote that is no longer needed runs on, since cancelling it would close its connection.
@@ -85,7 +95,7 @@ class Agreement:
                 continue
             counts[vote] += 1
             if counts[own_digest] >= self._majority:
-                return
+                return max(revisions)
         if counts.keys() - {own_digest}:
             self._has_disagreed.set()
             if max(counts.values()) >= self._majority:
@@ -97,18 +107,24 @@ class Agreement:
 
     async def answer_request(self, peer_id: str, request: ConfirmRequest) -> Confirmation:
         self._record.observe_index(peer_id, request.log_index)
-        digest = await self.compute_digest(request.key_range)
+        digest, revision = await self._read_digest(request.key_range)
         log_index = self._record.own_position.last_index
         await self._record.save()
-        return Confirmation(self._config.id, self._config.cluster_suffix, digest, log_index)
+        return Confirmation(
+            self._config.id, self._config.cluster_suffix, digest, log_index, revision
+        )
 
     async def compute_digest(self, key_range: KeyRange) -> str:
+        return (await self._read_digest(key_range))[0]
+
+    async def _read_digest(self, key_range: KeyRange) -> tuple[str, int]:
+        """Return the digest of `key_range`, and the newest revision that the member has applied."""
         try:
             result = await self._gateway.read_range(key_range)
         except FutureRevisionError:
-            return "no such revision"
+            return "no such revision", 0
         await self._observe_writes(result)
-        return result.compute_digest()
+        return result.compute_digest(), result.applied_revision
 
     async def verify_database(self, report_wait: Callable[[str], None]) -> None:
         """Return once a majority has confirmed every key, or raise `DamagedDatabaseError`."""

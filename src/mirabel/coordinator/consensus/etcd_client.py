@@ -18,12 +18,17 @@ from mirabel.coordinator.metadata import MetadataUnavailableError
 
 RETRY_DELAY_S = 0.02
 BULK_TIMEOUT_S = 30.0  # to read every key of the largest fleet on a busy machine
+PAGE_RECORD_COUNT_MAX = 4096
 
 Json = dict[str, Any]
 
 
 class FutureRevisionError(MetadataUnavailableError):
     """The member has applied every committed entry, and has not reached the requested revision."""
+
+
+class ReplyTooLargeError(MetadataUnavailableError):
+    """The gateway of etcd 3.4.16 relays at most 4 MiB."""
 
 
 class KeyRange(Message, frozen=True):
@@ -51,6 +56,7 @@ class KeyValue(Message, frozen=True):
 class RangeResult(NamedTuple):
     key_range: KeyRange  # with the revision at which it was read
     raw_records: list[Json]
+    applied_revision: int = 0  # the member's newest when it answered
 
     def compute_digest(self) -> str:
         return compute_digest(msgspec.json.encode(self.raw_records, order="sorted"))
@@ -60,8 +66,9 @@ class RangeResult(NamedTuple):
 
 
 def parse_range_reply(key_range: KeyRange, reply: Json) -> RangeResult:
-    revision = key_range.revision or int(reply["header"]["revision"])
-    return RangeResult(msgspec.structs.replace(key_range, revision=revision), reply.get("kvs", []))
+    applied_revision = int(reply["header"]["revision"])
+    key_range = msgspec.structs.replace(key_range, revision=key_range.revision or applied_revision)
+    return RangeResult(key_range, reply.get("kvs", []), applied_revision)
 
 
 class EtcdGateway:
@@ -91,10 +98,12 @@ class EtcdGateway:
             reason = f"no reply within {timeout_s} s"
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             reason = str(error)
-        is_future = "is a future revision" in reason
-        raise (FutureRevisionError if is_future else MetadataUnavailableError)(
-            f"etcd {method}: {reason}"
-        )
+        message = f"etcd {method}: {reason}"
+        if "is a future revision" in reason:
+            raise FutureRevisionError(message)
+        if "received message larger than max" in reason:
+            raise ReplyTooLargeError(message)
+        raise MetadataUnavailableError(message)
 
     async def read_range(self, key_range: KeyRange, timeout_s: float | None = None) -> RangeResult:
         """Read linearizably. etcd fails pending reads when the leader changes, so retry those.
@@ -105,13 +114,11 @@ class EtcdGateway:
         timeout_s = timeout_s or (BULK_TIMEOUT_S if key_range.has_all_keys else self._timeout_s)
         deadline_s = loop.time() + timeout_s
         if key_range.revision:
-            request = msgspec.structs.asdict(key_range) | {"serializable": True}
             with contextlib.suppress(FutureRevisionError):
-                return parse_range_reply(key_range, await self.call("kv/range", request, timeout_s))
+                return await _read_pages(self, key_range, timeout_s, is_local=True)
         while True:
             try:
-                reply = await self.call("kv/range", key_range, round(deadline_s - loop.time(), 3))
-                return parse_range_reply(key_range, reply)
+                return await _read_pages(self, key_range, round(deadline_s - loop.time(), 3))
             except MetadataUnavailableError as error:
                 is_late = loop.time() + 2 * RETRY_DELAY_S >= deadline_s
                 if is_late or isinstance(error, FutureRevisionError):
@@ -132,3 +139,26 @@ class EtcdGateway:
 
     async def close(self) -> None:
         await self._session.close()
+
+
+async def _read_pages(
+    gateway: EtcdGateway, key_range: KeyRange, timeout_s: float, is_local: bool = False
+) -> RangeResult:
+    """Read at one revision, in as few replies as fit. `timeout_s` applies to each of them."""
+    request = msgspec.structs.asdict(key_range) | {"serializable": is_local, "limit": 0}
+    raw_records: list[Json] = []
+    while True:
+        try:
+            reply = await gateway.call("kv/range", request, timeout_s)
+        except ReplyTooLargeError:
+            if request["limit"] == 1:
+                raise
+            request["limit"] = request["limit"] // 4 or PAGE_RECORD_COUNT_MAX
+            continue
+        page = parse_range_reply(key_range, reply)
+        key_range = page.key_range
+        raw_records += page.raw_records
+        if not reply.get("more"):
+            return page._replace(raw_records=raw_records)
+        next_key = msgspec.convert(raw_records[-1]["key"], bytes) + b"\0"
+        request |= {"key": next_key, "revision": key_range.revision, "serializable": True}

@@ -12,11 +12,17 @@ from aiohttp import web
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings
 from mirabel.coordinator.consensus import rejoin
 from mirabel.coordinator.consensus.agreement import CHECKSUM_DEFECT, Agreement, DamagedDatabaseError
-from mirabel.coordinator.consensus.etcd_client import ALL_KEYS, Json
-from mirabel.coordinator.consensus.etcd_process import EtcdProcess, InitialCluster, create_gateway
+from mirabel.coordinator.consensus.etcd_client import ALL_KEYS, Json, RangeResult
+from mirabel.coordinator.consensus.etcd_process import (
+    EtcdProcess,
+    InitialCluster,
+    MemberExit,
+    create_gateway,
+    parse_replica_id,
+)
 from mirabel.coordinator.consensus.etcd_storage import MemberStorage
-from mirabel.coordinator.consensus.etcd_store import EtcdStore
-from mirabel.coordinator.consensus.etcd_trial import has_wrong_checksum
+from mirabel.coordinator.consensus.etcd_store import EtcdStore, decode_entries
+from mirabel.coordinator.consensus.etcd_trial import MemberTrial
 from mirabel.coordinator.consensus.etcd_wal import EMPTY_LOG
 from mirabel.coordinator.consensus.log_record import LogRecord
 from mirabel.coordinator.consensus.peers import (
@@ -27,16 +33,16 @@ from mirabel.coordinator.consensus.peers import (
     StatusRequest,
 )
 from mirabel.coordinator.consensus.progress import ProgressCounter
-from mirabel.coordinator.metadata import MetadataUnavailableError
+from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
 
 logger = logging.getLogger(__name__)
 
 POLL_DELAY_MIN_S = 0.03
 POLL_DELAY_MAX_S = 0.25
-# A member's files are damaged if it fails this often in a row, each time within the uptime.
+# A member's files are examined if it exits this often in a row, each time within the uptime.
 FAILURE_COUNT_MAX = 2
 STABLE_UPTIME_S = 5.0
-# It is a failure to stay outside the others' quorum for this many request timeouts.
+# A member restarts if it stays outside the others' quorum for this many request timeouts.
 CATCH_UP_TIMEOUT_COUNT = 10
 
 
@@ -53,6 +59,7 @@ class EtcdMembership:
         self._catch_up_timeout_s = CATCH_UP_TIMEOUT_COUNT * settings.request_timeout_s
         self._process = EtcdProcess(config, settings, secret)
         self._storage = MemberStorage(config.data_dir, config.progress_dir, config.cluster_suffix)
+        self._trial = MemberTrial(config, settings, self._storage)
         self._gateway = create_gateway(config, settings, secret)
         self._peers = PeerClient(config, secret)
         self._record = LogRecord(self._storage.log_record_path, config.id, progress)
@@ -66,7 +73,7 @@ class EtcdMembership:
         self._supervisor: asyncio.Task[None] | None = None
         self._has_joined = asyncio.Event()
         self.waiting_reason: str | None = "starting"
-        self.store = EtcdStore(self._gateway, self._agreement.confirm_result)
+        self.store = EtcdStore(self._gateway, self._confirm_result)
         self.handlers = {
             "status": self._handle_status,
             "confirm": self._handle_confirm,
@@ -77,7 +84,20 @@ class EtcdMembership:
     async def start(self) -> None:
         """Return once the member is a voter whose database a majority has confirmed."""
         self._supervisor = asyncio.create_task(self._supervise_member())
+        self._supervisor.add_done_callback(lambda _: self._has_joined.set())
         await self._has_joined.wait()
+        if self._supervisor.done():
+            self._supervisor.result()
+
+    async def watch_member(self) -> None:
+        if self._supervisor is not None:
+            await asyncio.shield(self._supervisor)
+
+    async def read_unconfirmed_entries(self) -> dict[str, Entry]:
+        result = await self._trial.read_newest_database()
+        if result is None:
+            raise MetadataUnavailableError(f"{self._config.id} has no intact etcd database")
+        return decode_entries(result)
 
     async def stop(self) -> None:
         if self._supervisor is not None:
@@ -89,8 +109,8 @@ class EtcdMembership:
         await self._process.close()
 
     async def trust_disk(self) -> None:
-        if await self._join.read_position() == EMPTY_LOG:
-            raise web.HTTPConflict(text=f"the disk {self._join.defect or 'has no etcd log'}")
+        if await self._join.read_voting_position() == EMPTY_LOG:
+            raise web.HTTPConflict(text=f"the disk {self._join.get_defect() or 'has no etcd log'}")
         for peer, status in (await self._peers.poll_statuses()).items():
             # That member may rely on this one to stay stopped. It stops if a replica is missing.
             is_unproven = status.is_running and not (status.is_log_current or status.has_quorum)
@@ -104,6 +124,8 @@ class EtcdMembership:
             start_time_s = time.monotonic()
             try:
                 await self._run_member(await self._prepare_member())
+            except rejoin.ReplacedError:
+                raise
             except Exception as error:  # such as a full disk, which the operator can fix
                 logger.exception("etcd_supervision_failed")
                 await self._process.kill()
@@ -127,12 +149,12 @@ class EtcdMembership:
 
     async def _check_stopped_database(self) -> None:
         """Check the database first if the member could become the leader and send it to a peer."""
-        if self._join.defect or self._has_joined.is_set() or not self._storage.has_snapshot():
+        if self._join.get_defect() or self._has_joined.is_set() or not self._storage.has_snapshot():
             return
         if not rejoin.find_quorum_peers(self._config, await self._peers.poll_statuses()):
             self._set_waiting_reason("checking the etcd database")
-            if await has_wrong_checksum(self._config, self._settings, self._storage):
-                self._join.defect = CHECKSUM_DEFECT
+            if await self._trial.has_wrong_checksum():
+                self._join.database_defect = CHECKSUM_DEFECT
 
     async def _run_member(self, cluster: InitialCluster) -> None:
         """Run the member until it exits. Running is also what verifies its files' structure."""
@@ -143,23 +165,34 @@ class EtcdMembership:
         self._set_waiting_reason("waiting for the etcd member to join a quorum")
         async with asyncio.TaskGroup() as tasks:
             monitor = tasks.create_task(self._monitor_member())
-            reason, may_be_damage = await self._process.wait_for_exit()
+            member_exit = await self._process.wait_for_exit()
             monitor.cancel()
         if self._is_voter and time.monotonic() > start_time_s + STABLE_UPTIME_S:
             self._failure_count = 0
-        if may_be_damage:
-            self._record_failure(reason)
-        self._set_waiting_reason(reason)
-
-    def _record_failure(self, reason: str) -> None:
-        self._failure_count += 1
+        self._is_voter = False
+        self._set_waiting_reason(member_exit.reason)
+        if not member_exit.is_killed and await self._join.read_position() != EMPTY_LOG:
+            self._failure_count += 1
         if self._failure_count >= FAILURE_COUNT_MAX:
-            self._failure_count, self._join.defect = 0, f"is damaged ({reason})"
+            self._failure_count = 0
+            await self._examine_files(member_exit)
+
+    async def _examine_files(self, member_exit: MemberExit) -> None:
+        """Record a defect only on evidence that the files, not the machine, cause the exits."""
+        if path := await asyncio.to_thread(self._storage.find_unreadable_file):
+            self._join.defect = f"is damaged ({path} is unreadable)"
+        elif member_exit.is_damage or (
+            member_exit.may_be_damage and await self._trial.do_files_cause_exit()
+        ):
+            self._join.defect = f"is damaged ({member_exit.reason})"
 
     async def _monitor_member(self) -> None:
         """Kill the member if it does not join a quorum, or whenever its database is wrong."""
         try:
-            if await self._wait_for_quorum():
+            has_quorum = await self._wait_for_quorum()
+            if has_quorum and self._join.database_defect:
+                await self._vote_until_replaceable()
+            elif has_quorum:
                 await self._agreement.verify_database(self._set_waiting_reason)
                 await asyncio.to_thread(self._storage.complete_join)
                 (self._config.data_dir / rejoin.BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
@@ -171,9 +204,45 @@ class EtcdMembership:
                         await self._agreement.wait_for_next_check()
                         await self._agreement.verify_database(self._set_waiting_reason)
         except* DamagedDatabaseError as group:
-            self._join.defect = str(group.exceptions[0])
-            logger.error("etcd_database_damaged", extra={"defect": self._join.defect})
+            self._join.database_defect = str(group.exceptions[0])
+            logger.error("etcd_database_damaged", extra={"defect": self._join.database_defect})
         await self._process.kill()
+
+    async def _vote_until_replaceable(self) -> None:
+        self._set_waiting_reason(
+            f"this disk {self._join.database_defect}; its member votes until it can be replaced"
+        )
+        while True:
+            statuses = await self._peers.poll_statuses(read_position=True)
+            with contextlib.suppress(MetadataUnavailableError):
+                await self._transfer_leadership(statuses)
+            if self._join.is_replaceable(statuses):
+                return
+            await asyncio.sleep(POLL_DELAY_MAX_S)
+
+    async def _transfer_leadership(self, statuses: rejoin.Statuses) -> None:
+        """A learner copies the leader's database, so a member with an intact one must lead."""
+        status = await self._gateway.call("maintenance/status", {})
+        if status.get("leader") != status["header"]["member_id"]:
+            return
+        intact_ids = {
+            peer.id
+            for peer, item in statuses.items()
+            if item.has_quorum and not item.is_database_damaged and item.position != EMPTY_LOG
+        }
+        for member in (await self._gateway.call("cluster/member/list", {}))["members"]:
+            if parse_replica_id(member["peerURLs"][0]) in intact_ids:
+                request = {"targetID": member["ID"]}
+                await self._gateway.call("maintenance/transfer-leadership", request)
+                return
+
+    async def _confirm_result(self, result: RangeResult) -> int:
+        self._check_database()
+        return await self._agreement.confirm_result(result)
+
+    def _check_database(self) -> None:
+        if self._join.database_defect:
+            raise MetadataUnavailableError(f"the disk {self._join.database_defect}")
 
     async def _wait_for_quorum(self) -> bool:
         """Return whether the member became a voter in a quorum. Promote it if it is a learner."""
@@ -194,7 +263,8 @@ class EtcdMembership:
                 statuses = await self._peers.poll_statuses()
                 is_excluded = bool(rejoin.find_quorum_peers(self._config, statuses))
                 if is_excluded and was_excluded:
-                    self._record_failure("its member does not catch up with the others")
+                    # A cut link looks the same, so this is no evidence against the files.
+                    logger.warning("etcd_member_excluded")
                     return False
                 if self._peers.errors and not (is_excluded or self._join.is_log_current):
                     return False
@@ -229,9 +299,10 @@ class EtcdMembership:
         digest = None
         if message.digest_revision and self._process.is_running:
             with contextlib.suppress(MetadataUnavailableError):
+                self._check_database()
                 key_range = msgspec.structs.replace(ALL_KEYS, revision=message.digest_revision)
                 digest = await self._agreement.compute_digest(key_range)
-        position = await self._join.read_position() if message.read_position else None
+        position = await self._join.read_voting_position() if message.read_position else None
         status = PeerStatus(
             replica_id=self._config.id,
             cluster_suffix=self._config.cluster_suffix,
@@ -244,6 +315,8 @@ class EtcdMembership:
             is_log_current=self._join.is_log_current,
             requester_log_index=self._record.get_index(peer_id),
             digest=digest,
+            has_seen_election=self._join.has_seen_election,
+            is_database_damaged=self._join.database_defect is not None,
         )
         return web.Response(body=msgspec.msgpack.encode(status))
 
@@ -251,6 +324,7 @@ class EtcdMembership:
         message = msgspec.msgpack.decode(await request.read(), type=ConfirmRequest)
         if not self._process.is_running:
             raise MetadataUnavailableError("its etcd member is stopped")
+        self._check_database()
         reply = await self._agreement.answer_request(peer_id, message)
         return web.Response(body=msgspec.msgpack.encode(reply))
 
@@ -263,8 +337,19 @@ class EtcdMembership:
         # The read also brings the member list up to date, which etcd 3.4 serves locally.
         if not await self._has_quorum():
             raise MetadataUnavailableError(f"{self._config.id} has no quorum")
-        method = f"cluster/member/{request.match_info['action']}"
-        return web.json_response(await self._gateway.call(method, message))
+        action = request.match_info["action"]
+        if action in ("list", "add"):
+            await self._check_member_stopped(peer_id)
+        return web.json_response(await self._gateway.call(f"cluster/member/{action}", message))
+
+    async def _check_member_stopped(self, peer_id: str) -> None:
+        """A replica asks for a new member only while it runs none, so another machine does."""
+        for peer in self._config.peers:
+            with contextlib.suppress(PeerError):
+                if peer.id == peer_id and (await self._peers.fetch_status(peer)).is_running:
+                    raise web.HTTPConflict(
+                        text=f"{peer_id} already runs at {peer.url}; stop one of the two machines"
+                    )
 
     def _set_waiting_reason(self, reason: str | None) -> None:
         if reason != self.waiting_reason:

@@ -48,6 +48,15 @@ class InitialCluster:
     peer_urls: tuple[str, ...]
 
 
+@dataclass(frozen=True, slots=True)
+class MemberExit:
+    reason: str
+    is_killed: bool
+    may_be_damage: bool  # neither a signal nor a known fault of the machine explains the exit
+    # etcd found its own state inconsistent, or stopped because the cluster has removed the member.
+    is_damage: bool
+
+
 def format_peer_url(replica: ReplicaAddress, incarnation: str = "0") -> str:
     """Return a peer URL whose user name identifies one incarnation of `replica`.
 
@@ -97,21 +106,24 @@ class EtcdProcess:
             preexec_fn=partial(exit_with_parent, os.getpid()),
         )
 
-    async def wait_for_exit(self) -> tuple[str, bool]:
+    async def wait_for_exit(self) -> MemberExit:
         """Forward the log until the member exits. Return why, and whether its files may be why."""
         process = self._process
         if process is None or process.stderr is None:
             raise RuntimeError("the etcd member was never started")
-        last_message, is_environment_error = "", False
+        last_message, is_environment_error, has_panicked = "", False, False
         async for line in process.stderr:
             text = line.decode(errors="replace").rstrip()
             logger.debug("etcd_output", extra={"line": text})
             if text.startswith(("{", "panic:")) or not last_message:
                 last_message = text[:500]
             is_environment_error |= bool(_ENVIRONMENT_ERROR_PATTERN.search(text))
+            has_panicked |= text.startswith(("panic:", "unexpected fault address"))
         status = await process.wait()
         reason = f"etcd exited with status {status}: {last_message}"
-        return reason, status >= 0 and not is_environment_error
+        may_be_damage = status >= 0 and not is_environment_error
+        is_damage = status == 0 or (may_be_damage and has_panicked)
+        return MemberExit(reason, status < 0, may_be_damage, is_damage)
 
     async def kill(self) -> None:
         if self._process is not None:
@@ -152,7 +164,8 @@ class EtcdProcess:
             "auto-compaction-mode": "revision",
             "auto-compaction-retention": 1000,
             "snapshot-count": SNAPSHOT_ENTRY_COUNT,
-            "max-wals": 2,
+            # With the segment that awaits a purge and the preallocated one, the peak is 192 MB.
+            "max-wals": 1,
             "logger": "zap",
             "log-outputs": "stderr",
             "log-level": "error",  # "warn" logs every gateway request that has a certificate

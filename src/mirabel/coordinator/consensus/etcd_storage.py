@@ -9,6 +9,9 @@ from pathlib import Path
 
 from mirabel.common.files import create_directory, sync_directory, write_atomically
 from mirabel.coordinator.consensus import etcd_wal
+from mirabel.coordinator.storage.disk import is_media_error
+
+_READ_BYTES = 1 << 20
 
 
 class MemberStorage:
@@ -31,6 +34,10 @@ class MemberStorage:
     def _learner_path(self) -> Path:
         return self.data_directory / "learner"
 
+    @property
+    def _removed_path(self) -> Path:
+        return self.data_directory / "removed"
+
     def create_directories(self) -> None:
         """Create the parents durably. etcd does not sync them."""
         create_directory(self.data_directory / "member" / "snap")
@@ -38,19 +45,60 @@ class MemberStorage:
         self.data_directory.chmod(0o700)
 
     def read_position(self) -> etcd_wal.LogPosition:
-        """Return the end of the log, which is empty for a learner. The member may be running."""
-        if self._learner_path.exists():
+        """Return the end of the log, which is empty for a learner or a removed member.
+
+        The member may be running.
+        """
+        if self._learner_path.exists() or self._removed_path.exists():
             return etcd_wal.EMPTY_LOG
-        return etcd_wal.read_position(sorted(self.wal_directory.glob("*.wal")))
+        return etcd_wal.read_position(self._list_segments())
+
+    def read_member_id(self) -> int | None:
+        return etcd_wal.read_member_id(self._list_segments())
+
+    def read_snapshot_position(self) -> etcd_wal.LogPosition:
+        """Return the entry up to which the log is compacted. Its file is `TERM-INDEX.snap`."""
+        paths = self.data_directory.glob("member/snap/*-*.snap")
+        return max(
+            (etcd_wal.LogPosition(*(int(n, 16) for n in path.stem.split("-"))) for path in paths),
+            default=etcd_wal.EMPTY_LOG,
+        )
+
+    def find_unreadable_file(self) -> Path | None:
+        for path in [*self.data_directory.glob("member/snap/*"), *self._list_segments()]:
+            try:
+                with path.open("rb", buffering=0) as file:
+                    while file.read(_READ_BYTES):
+                        pass
+            except OSError as error:
+                if is_media_error(error):
+                    return path
+        return None
+
+    def list_voter_directories(self) -> list[tuple[Path, Path]]:
+        """Return the data and log directories of each voter, including one that was replaced."""
+        return [
+            (self._data_root / str(number), self._wal_root / str(number))
+            for number in _list_numbers(self._data_root) & _list_numbers(self._wal_root)
+            if not (self._data_root / str(number) / self._learner_path.name).exists()
+        ]
+
+    def mark_removed(self) -> None:
+        """Keep the current files from ever running again."""
+        if self.data_directory.exists():
+            write_atomically(self._removed_path, b"1\n")
 
     def has_snapshot(self) -> bool:
         """Return whether the log is compacted, so that a lagging peer would get the database."""
-        return any(self.data_directory.glob("member/snap/*.snap"))
+        return self.read_snapshot_position() != etcd_wal.EMPTY_LOG
 
     def switch_to_empty(self, is_learner: bool) -> None:
         """Use new directories. A voter's files are kept until `complete_join`."""
         if self._learner_path.exists():
             self._delete_members({self._number})
+        # etcd's preallocated next segment holds no data, and the new member needs its 64 MB.
+        for path in self._wal_root.glob("*/*.tmp"):
+            path.unlink()
         self._number = self._get_unused_number()
         self.create_directories()
         if is_learner:
@@ -60,6 +108,9 @@ class MemberStorage:
         self._learner_path.unlink(missing_ok=True)
         sync_directory(self.data_directory)
         self._delete_members(set(range(self._get_unused_number())) - {self._number})
+
+    def _list_segments(self) -> list[Path]:
+        return sorted(self.wal_directory.glob("*.wal"))
 
     def _delete_members(self, numbers: set[int]) -> None:
         for root in (self._wal_root, self._data_root):

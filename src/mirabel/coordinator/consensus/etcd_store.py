@@ -25,8 +25,9 @@ CHECKSUM_PREFIX = b"\xff"
 
 class EtcdStore:
     def __init__(
-        self, gateway: EtcdGateway, confirm_result: Callable[[RangeResult], Awaitable[None]]
+        self, gateway: EtcdGateway, confirm_result: Callable[[RangeResult], Awaitable[int]]
     ) -> None:
+        """`confirm_result` returns the newest revision among the replicas that confirm."""
         self._gateway = gateway
         self._confirm_result = confirm_result
         self._renewal: asyncio.Task[None] | None = None
@@ -90,11 +91,14 @@ class EtcdStore:
         self._lease_id = None
 
     async def _read_entries(self, key_range: KeyRange) -> dict[str, Entry]:
-        await self._confirm_result(result := await self._gateway.read_range(key_range))
-        return {
-            record.key.decode(): Entry(record.value, record.mod_revision)
-            for record in result.decode_records()
-        }
+        result = await self._gateway.read_range(key_range)
+        revision = await self._confirm_result(result)
+        if revision > result.key_range.revision:
+            # The member's read may have been stale. That revision has every confirmed write.
+            newer = await self._gateway.read_range(replace(key_range, revision=revision))
+            if newer.raw_records != result.raw_records:
+                await self._confirm_result(result := newer)
+        return decode_entries(result)
 
     async def _renew_candidacy(self, candidate_id: str) -> None:
         with contextlib.suppress(MetadataUnavailableError):
@@ -111,6 +115,14 @@ class EtcdStore:
             self._lease_id = lease["ID"]
 
 
+def decode_entries(result: RangeResult) -> dict[str, Entry]:
+    return {
+        record.key.decode(): Entry(record.value, record.mod_revision)
+        for record in result.decode_records()
+        if not record.key.startswith(CHECKSUM_PREFIX)
+    }
+
+
 async def has_valid_checksums(gateway: EtcdGateway, result: RangeResult) -> bool:
     """A record that is newer than its checksum, or has none, was written by release 0.2.0."""
     key_range, records = result.key_range, result.decode_records()
@@ -122,10 +134,10 @@ async def has_valid_checksums(gateway: EtcdGateway, result: RangeResult) -> bool
 
     def is_valid(checksum: KeyValue) -> bool:
         record = records_by_key.get(checksum.key.removeprefix(CHECKSUM_PREFIX))
-        return record is not None and (
-            record.mod_revision > checksum.mod_revision
-            or checksum.value == _compute_checksum(record.key, record.value)
-        )
+        if record is None or record.mod_revision < checksum.mod_revision:
+            return False
+        is_rewritten = record.mod_revision > checksum.mod_revision
+        return is_rewritten or checksum.value == _compute_checksum(record.key, record.value)
 
     return all(is_valid(item) for item in records if item.key.startswith(CHECKSUM_PREFIX))
 

@@ -3,6 +3,8 @@
 A leader sends its database to a member that lags behind its last snapshot. The two would then agree
 on a damaged value, and outvote the replica that has the right one. A member answers no read without
 a quorum, so its database cannot be checked in place before that happens.
+
+A member that runs alone needs no network, so this also tells damaged files from a cut link.
 """
 
 import asyncio
@@ -10,15 +12,18 @@ import contextlib
 import logging
 import shutil
 import socket
+from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from mirabel.common.files import copy_sparse_file
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings
-from mirabel.coordinator.consensus.etcd_client import ALL_KEYS
+from mirabel.coordinator.consensus.etcd_client import ALL_KEYS, RangeResult
 from mirabel.coordinator.consensus.etcd_process import (
     EtcdProcess,
     InitialCluster,
+    MemberExit,
     create_gateway,
     format_peer_url,
 )
@@ -31,42 +36,78 @@ logger = logging.getLogger(__name__)
 ELECTION_TIMEOUT_MS = 100  # the member's only peer is itself
 
 
-async def has_wrong_checksum(
-    config: CoordinatorConfig, settings: EtcdSettings, storage: MemberStorage
-) -> bool:
-    """A copy that does not run shows nothing. The member itself then shows whether it can."""
-    directory = config.data_dir / "etcd-trial"
-    async with contextlib.AsyncExitStack() as stack:
-        await asyncio.to_thread(shutil.rmtree, directory, ignore_errors=True)
-        stack.push_async_callback(asyncio.to_thread, shutil.rmtree, directory, ignore_errors=True)
-        copy = MemberStorage(directory, None)
-        for source, destination in (
-            (storage.data_directory, copy.data_directory),
-            (storage.wal_directory, copy.wal_directory),
-        ):
-            await asyncio.to_thread(
-                shutil.copytree, source, destination, copy_function=copy_sparse_file
+class _Database(NamedTuple):
+    content: RangeResult
+    has_valid_checksums: bool
+
+
+class MemberTrial:
+    def __init__(
+        self, config: CoordinatorConfig, settings: EtcdSettings, storage: MemberStorage
+    ) -> None:
+        self._config = replace(config, host="127.0.0.1")
+        self._executable = settings.executable
+        self._storage = storage
+        self._directory = config.data_dir / "etcd-trial"
+        self._directory_lock = asyncio.Lock()
+
+    async def has_wrong_checksum(self) -> bool:
+        """A copy that does not run shows nothing. The member itself then shows whether it can."""
+        outcome = await self._run_alone(self._storage.data_directory, self._storage.wal_directory)
+        return isinstance(outcome, _Database) and not outcome.has_valid_checksums
+
+    async def do_files_cause_exit(self) -> bool:
+        """Return whether etcd exits on a copy of the files, although it runs without them."""
+        outcome = await self._run_alone(self._storage.data_directory, self._storage.wal_directory)
+        has_exited = isinstance(outcome, MemberExit) and outcome.may_be_damage
+        return has_exited and isinstance(await self._run_alone(), _Database)
+
+    async def read_newest_database(self) -> RangeResult | None:
+        """Return the newest intact database on this disk, which may be a replaced member's."""
+        outcomes = [await self._run_alone(*item) for item in self._storage.list_voter_directories()]
+        contents = [
+            item.content
+            for item in outcomes
+            if isinstance(item, _Database) and item.has_valid_checksums
+        ]
+        return max(contents, key=lambda item: item.key_range.revision, default=None)
+
+    async def _run_alone(self, *sources: Path) -> _Database | MemberExit:
+        """`sources` are a data directory and its log's. Without them, run a new, empty member."""
+        config, directory = self._config, self._directory
+        async with self._directory_lock, contextlib.AsyncExitStack() as stack:
+            await asyncio.to_thread(shutil.rmtree, directory, ignore_errors=True)
+            stack.push_async_callback(
+                asyncio.to_thread, shutil.rmtree, directory, ignore_errors=True
             )
-        # With another secret and other ports, it and the real members cannot reach each other.
-        config, secret = replace(config, host="127.0.0.1"), generate_secret()
-        settings = EtcdSettings(*_find_free_ports(), settings.executable, ELECTION_TIMEOUT_MS)
-        process = EtcdProcess(config, settings, secret)
-        stack.push_async_callback(process.close)
-        await process.start(copy, InitialCluster("alone", (format_peer_url(config.address),)))
-        gateway = create_gateway(config, settings, secret)
-        stack.push_async_callback(gateway.close)
-        reading = asyncio.create_task(gateway.read_range(ALL_KEYS))
-        exiting = asyncio.create_task(process.wait_for_exit())
-        try:
-            await asyncio.wait([reading, exiting], return_when=asyncio.FIRST_COMPLETED)
-        finally:
-            reading.cancel()
-            await process.kill()
-            result, exit_reason = await asyncio.gather(reading, exiting, return_exceptions=True)
-        if isinstance(result, BaseException):
-            logger.warning("etcd_copy_not_checked", extra={"reason": f"{result!r}; {exit_reason}"})
-            return False
-        return not await has_valid_checksums(gateway, result)
+            copy = MemberStorage(directory, None)
+            destinations = (copy.data_directory, copy.wal_directory)
+            for source, destination in zip(sources, destinations, strict=False):
+                await asyncio.to_thread(
+                    shutil.copytree, source, destination, copy_function=copy_sparse_file
+                )
+            # With another secret and other ports, it and the real members cannot reach each other.
+            secret = generate_secret()
+            settings = EtcdSettings(*_find_free_ports(), self._executable, ELECTION_TIMEOUT_MS)
+            process = EtcdProcess(config, settings, secret)
+            stack.push_async_callback(process.close)
+            peer_urls = (format_peer_url(config.address),)
+            await process.start(copy, InitialCluster("alone" if sources else "new", peer_urls))
+            gateway = create_gateway(config, settings, secret)
+            stack.push_async_callback(gateway.close)
+            reading = asyncio.create_task(gateway.read_range(ALL_KEYS))
+            exiting = asyncio.create_task(process.wait_for_exit())
+            try:
+                await asyncio.wait([reading, exiting], return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                reading.cancel()
+                await process.kill()
+                result, _ = await asyncio.gather(reading, exiting, return_exceptions=True)
+            if isinstance(result, BaseException):
+                reason = f"{result!r}; {exiting.result().reason}"
+                logger.warning("etcd_copy_not_checked", extra={"reason": reason})
+                return exiting.result()
+            return _Database(result, await has_valid_checksums(gateway, result))
 
 
 def _find_free_ports() -> tuple[int, int]:

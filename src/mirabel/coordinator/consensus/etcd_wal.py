@@ -16,7 +16,7 @@ import google_crc32c
 
 _READ_BYTES = 64 << 10
 _RECORD_BYTES_MAX = 16 << 20
-_ENTRY, _STATE, _CRC, _SNAPSHOT = 2, 3, 4, 5  # record types
+_METADATA, _ENTRY, _STATE, _CRC, _SNAPSHOT = 1, 2, 3, 4, 5  # record types
 
 _VARINT = rb"([\x80-\xff]{0,9}[\x00-\x7f])"
 _RECORD_PATTERN = re.compile(rb"\x08([\x01-\x05])\x10%b(?:\x1a%b)?" % (_VARINT, _VARINT))
@@ -52,6 +52,14 @@ def read_position(segment_paths: Sequence[Path]) -> LogPosition:
         if position != EMPTY_LOG:
             return position
     return EMPTY_LOG
+
+
+def read_member_id(segment_paths: Sequence[Path]) -> int | None:
+    """Return the id of the member that wrote the log. Each segment's metadata begins with it."""
+    for record_type, data in _read_records(segment_paths[:1]):
+        if record_type == _METADATA:
+            return _decode_numbers(data)[0] or None
+    return None
 
 
 def _read_records(segment_paths: Sequence[Path]) -> Iterator[tuple[int, bytes]]:

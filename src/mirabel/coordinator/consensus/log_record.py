@@ -16,6 +16,7 @@ import msgspec
 from mirabel.common.files import write_atomically
 from mirabel.coordinator.consensus.etcd_wal import LogPosition
 from mirabel.coordinator.consensus.progress import ProgressCounter
+from mirabel.coordinator.storage.disk import read_if_intact
 
 
 class _Content(msgspec.Struct, array_like=True):
@@ -31,8 +32,8 @@ class LogRecord:
         self._own_id = own_id
         self._progress = progress
         self._content = _Content(2, {})
-        with contextlib.suppress(FileNotFoundError, zlib.error, msgspec.DecodeError):
-            stored = msgspec.json.decode(zlib.decompress(path.read_bytes()), type=_Content)
+        with contextlib.suppress(zlib.error, msgspec.DecodeError):
+            stored = msgspec.json.decode(zlib.decompress(read_if_intact(path)), type=_Content)
             self._content = _Content(2, stored.indices, stored.term)
         self._saved = msgspec.json.encode(self._content)
         # Every operation of the store waits for this thread, so it must not queue behind uploads.

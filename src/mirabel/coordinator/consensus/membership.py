@@ -14,8 +14,8 @@ from mirabel.coordinator.consensus.etcd_membership import EtcdMembership
 from mirabel.coordinator.consensus.peers import ROUTE_PREFIX, PeerClient, PeerError
 from mirabel.coordinator.consensus.progress import ProgressCounter
 from mirabel.coordinator.consensus.rejoin import BOOTSTRAP_FILE_NAME, may_bootstrap
-from mirabel.coordinator.consensus.sqlite_store import SqliteStore
-from mirabel.coordinator.metadata import MetadataStore, MetadataUnavailableError
+from mirabel.coordinator.consensus.sqlite_store import DamagedStoreError, SqliteStore
+from mirabel.coordinator.metadata import Entry, MetadataStore, MetadataUnavailableError
 from mirabel.security.credentials import (
     AuthenticationError,
     AuthorizationError,
@@ -74,9 +74,20 @@ class _SqliteMembership:
         if self.waiting_reason:
             logger.error("replica_waiting", extra={"reason": self.waiting_reason})
             await self._is_trusted.wait()
+        try:
+            await self.store.read_key("")  # creates or verifies the database
+        except DamagedStoreError as error:
+            self.waiting_reason = str(error)
+            logger.error("replica_waiting", extra={"reason": self.waiting_reason})
+            await asyncio.Event().wait()
         self.waiting_reason = None
-        await self.store.read_key("")  # creates the database
         self._bootstrap_path.unlink(missing_ok=True)
+
+    async def watch_member(self) -> None:
+        """Nothing can replace a single replica."""
+
+    async def read_unconfirmed_entries(self) -> dict[str, Entry]:
+        return await self.store.read_prefix("")
 
     async def stop(self) -> None:
         await self.store.close()
@@ -120,6 +131,14 @@ class Membership:
     async def start(self) -> None:
         """Join the store, which may take indefinitely; `waiting_reason` says why."""
         await self._backend.start()
+
+    async def watch_member(self) -> None:
+        """Call this after `start`. Both raise `ReplacedError` if another machine has this id."""
+        await self._backend.watch_member()
+
+    async def read_unconfirmed_entries(self) -> dict[str, Entry]:
+        """Return every entry of the newest intact copy on this disk. It needs no quorum."""
+        return await self._backend.read_unconfirmed_entries()
 
     async def stop(self) -> None:
         await self._backend.stop()

@@ -45,6 +45,7 @@ class Confirmation(Message, frozen=True):
     cluster_suffix: str
     digest: str | None  # of the records in the range; `None` if the peer's release cannot check it
     log_index: int
+    revision: int = 0  # the newest that the peer's member has applied; release 0.3.0 omits it
 
 
 class StatusRequest(Message, frozen=True):
@@ -70,6 +71,8 @@ class PeerStatus(Message, frozen=True, kw_only=True):
     requester_log_index: int = 0  # the last `log_index` that the requester has sent
     digest: str | None = None
     supports_barrier: bool = True  # release 0.2.0 replaces its member at a restart without this
+    has_seen_election: bool = False  # by a record that outlasts damaged or rolled-back etcd files
+    is_database_damaged: bool = False  # if its member runs, it only votes
 
 
 ReplyT = TypeVar("ReplyT", PeerStatus, Confirmation)
@@ -116,6 +119,10 @@ class PeerClient:
         await asyncio.gather(*map(poll_peer, self._peers))
         self.errors = errors
         return statuses
+
+    async def fetch_status(self, peer: ReplicaAddress) -> PeerStatus:
+        request = StatusRequest(self.attempt_id)
+        return await self._exchange(peer, "status", request, PeerStatus, self.timeout_s)
 
     async def request_confirmation(
         self, peer: ReplicaAddress, request: ConfirmRequest, timeout_s: float

@@ -6,6 +6,7 @@ import threading
 from pathlib import Path
 
 from mirabel.common.files import create_directory, sync_directory, write_atomically
+from mirabel.coordinator.storage.disk import read_if_intact
 
 _RECORD_FORMAT = b"1 %s %020d\n"  # format version, lineage, count
 
@@ -83,7 +84,7 @@ class ProgressCounter:
 
 def _read_record(path: Path) -> tuple[bytes, int] | None:
     try:
-        version, lineage, count = path.read_bytes().split()
+        version, lineage, count = read_if_intact(path).split()
         return (lineage, int(count)) if version == b"1" else None
-    except (FileNotFoundError, ValueError):
+    except ValueError:
         return None

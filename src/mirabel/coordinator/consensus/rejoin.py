@@ -9,6 +9,9 @@ Any other log starts as it is, with no change of membership: at once if it is pr
 else after the others have committed an entry without it. If they have no quorum, every replica
 must answer, and only a minority of the logs that are behind the best one may run.
 
+A member whose database is damaged is replaced too. If the others cannot form a quorum for that
+without it, its log starts by the same rules, and the member does nothing but vote.
+
 No step records its progress: after a crash or a failure, the procedure starts again.
 """
 
@@ -18,8 +21,11 @@ import logging
 import random
 import secrets
 import time
+from urllib.parse import urlsplit
 
+from mirabel.common.errors import InputError
 from mirabel.coordinator.config import CoordinatorConfig, ReplicaAddress
+from mirabel.coordinator.consensus.etcd_client import Json
 from mirabel.coordinator.consensus.etcd_process import (
     InitialCluster,
     format_peer_url,
@@ -30,6 +36,7 @@ from mirabel.coordinator.consensus.etcd_wal import EMPTY_LOG, LogPosition
 from mirabel.coordinator.consensus.log_record import LogRecord
 from mirabel.coordinator.consensus.peers import PeerClient, PeerStatus
 from mirabel.coordinator.consensus.progress import ProgressCounter
+from mirabel.coordinator.storage.disk import is_media_error
 
 logger = logging.getLogger(__name__)
 
@@ -43,6 +50,10 @@ Statuses = dict[ReplicaAddress, PeerStatus]
 
 class CannotJoinError(Exception):
     """Joining is not safe yet. The message says what the replica waits for."""
+
+
+class ReplacedError(InputError):
+    """A machine at another address has taken over this replica's id, so the process must exit."""
 
 
 class JoinProcedure:
@@ -66,12 +77,33 @@ class JoinProcedure:
         # is current, and `prepare_member` checks the log against that.
         self.is_log_current = progress.is_current and record.own_position.last_term > 0
         self.defect = "is an old copy" if progress.is_rolled_back else None  # of etcd's files
+        self.database_defect: str | None = None  # unlike `defect`, it leaves the log usable
+        self._is_vote_required = False  # whether the member runs despite `database_defect`
+
+    @property
+    def has_seen_election(self) -> bool:
+        return self._progress.has_counted or not self._record.is_empty
+
+    def get_defect(self) -> str | None:
+        return self.defect or self.database_defect
 
     async def read_position(self) -> LogPosition:
         """Return the end of the log, or `EMPTY_LOG` if the files must not run."""
         if self.defect:
             return EMPTY_LOG
-        return self._stopped_position or await asyncio.to_thread(self._storage.read_position)
+        try:
+            return self._stopped_position or await asyncio.to_thread(self._storage.read_position)
+        except OSError as error:
+            if not is_media_error(error):
+                raise
+            self.defect = f"is damaged (its etcd log is unreadable: {error.strerror})"
+            return EMPTY_LOG
+
+    async def read_voting_position(self) -> LogPosition:
+        """Like `read_position`, but also `EMPTY_LOG` while the member awaits its replacement."""
+        if self.database_defect and not self._is_vote_required:
+            return EMPTY_LOG
+        return await self.read_position()
 
     async def prepare_member(self) -> InitialCluster:
         """Return once the member may start, or raise `CannotJoinError` or `PeerError`."""
@@ -87,15 +119,44 @@ class JoinProcedure:
             await asyncio.to_thread(self._progress.mark_incomplete)
         if position == EMPTY_LOG or self.defect:
             position, self.is_log_current = EMPTY_LOG, False
-        if self.is_log_current:
+        quorum_peers = find_quorum_peers(self._config, statuses)
+        if self.database_defect and position != EMPTY_LOG:
+            self._is_vote_required = not quorum_peers and await self._check_vote_required()
+            position = await self.read_voting_position()
+        if self.is_log_current and position != EMPTY_LOG:
             cluster = get_restart_cluster(self._config)
-        elif quorum_peers := find_quorum_peers(self._config, statuses):
+        elif quorum_peers:
             self._election_start_s = None
             cluster = await self._join_quorum(random.choice(quorum_peers), statuses, position)
         else:
             cluster = await self._join_without_quorum(statuses, position)
         self._stopped_position = None
         return cluster
+
+    def is_replaceable(self, statuses: Statuses) -> bool:
+        """Return whether a member that only votes may stop. Such members take turns by id."""
+        voters = {
+            peer.id: status
+            for peer, status in statuses.items()
+            if status.has_quorum and status.position != EMPTY_LOG
+        }
+        damaged_ids = [key for key, status in voters.items() if status.is_database_damaged]
+        is_next = all(self._config.id < key for key in damaged_ids)
+        return is_next and len(voters) > max(self._minority_count, len(damaged_ids))
+
+    async def _check_vote_required(self) -> bool:
+        """Return whether damaged databases can be replaced only if this member votes."""
+        statuses = await self._peers.poll_statuses(read_position=True)
+        intact_positions = [
+            status.position
+            for status in statuses.values()
+            if status.position and status.position != EMPTY_LOG and not status.is_database_damaged
+        ]
+        # As the leader, this member would overwrite the database of a peer behind its snapshot.
+        snapshot = await asyncio.to_thread(self._storage.read_snapshot_position)
+        return len(intact_positions) <= self._minority_count < len(statuses) and any(
+            item >= snapshot and item.last_index >= snapshot.last_index for item in intact_positions
+        )
 
     async def _join_quorum(
         self, peer: ReplicaAddress, statuses: Statuses, position: LogPosition
@@ -105,7 +166,7 @@ class JoinProcedure:
             await self._peers.send_command(peer, "barrier")
             self.is_log_current = True
             return get_restart_cluster(self._config)
-        if not self.defect:
+        if not self.get_defect():
             await asyncio.to_thread(self._progress.mark_incomplete)
         return await self._replace_member(peer, statuses)
 
@@ -118,13 +179,17 @@ class JoinProcedure:
         """
         call_member_api = functools.partial(self._peers.call_member_api, peer)
         rejoining_ids = {item.id for item, status in statuses.items() if not status.has_quorum}
-        for member in (await call_member_api("list", {}))["members"]:
+        members = (await call_member_api("list", {}))["members"]
+        await self._check_successor(members)
+        for member in members:
             if member.get("isLearner"):
                 if (owner_id := parse_replica_id(member["peerURLs"][0])) in rejoining_ids:
                     raise CannotJoinError(f"waiting for {owner_id} to rejoin first")
                 await call_member_api("remove", {"ID": member["ID"]})
         peer_url = format_peer_url(self._config.address, secrets.token_hex(4))
         reply = await call_member_api("add", {"peerURLs": [peer_url], "isLearner": True})
+        await asyncio.to_thread(self._storage.mark_removed)
+        self.defect = self.get_defect()
         for member in reply["members"]:
             if (
                 parse_replica_id(url := member["peerURLs"][0]) == self._config.id
@@ -133,8 +198,29 @@ class JoinProcedure:
                 reply = await call_member_api("remove", {"ID": member["ID"]})
         await asyncio.to_thread(self._storage.switch_to_empty, is_learner=True)
         logger.warning("etcd_learner_added", extra={"peer": peer.id, "defect": self.defect})
-        self.defect = None
+        self.defect, self.database_defect, self._is_vote_required = None, None, False
+        self.is_log_current = False
         return InitialCluster("existing", tuple(item["peerURLs"][0] for item in reply["members"]))
+
+    async def _check_successor(self, members: list[Json]) -> None:
+        """Raise `ReplacedError` if this disk's member has a successor at another address."""
+        try:
+            member_id = await asyncio.to_thread(self._storage.read_member_id)
+        except OSError as error:
+            if not is_media_error(error):
+                raise
+            return
+        if member_id is None:
+            return
+        own_address = urlsplit(self._config.address.etcd_peer_url or "").netloc
+        for member in members:
+            address = (url := member["peerURLs"][0]).rpartition("@")[2]
+            is_other = int(member["ID"]) != member_id and address != own_address
+            if is_other and parse_replica_id(url) == self._config.id:
+                raise ReplacedError(
+                    f"{self._config.id} was replaced by the machine at {address}; keep this one "
+                    "stopped, or stop that one and empty this one's data_dir"
+                )
 
     async def _join_without_quorum(
         self, first_statuses: Statuses, position: LogPosition
@@ -183,10 +269,13 @@ class JoinProcedure:
     def _check_bootstrap(self, statuses: Statuses, best: LogPosition) -> None:
         """Permit a new cluster only if no log shows that a leader was ever elected."""
         marked_count = sum(status.may_bootstrap for status in statuses.values())
-        if best.last_term > BOOTSTRAP_TERM or not self._record.is_empty:
+        has_seen_election = self.has_seen_election or any(
+            status.has_seen_election or status.requester_log_index for status in statuses.values()
+        )
+        if best.last_term > BOOTSTRAP_TERM or has_seen_election:
             empty_count = sum(status.position == EMPTY_LOG for status in statuses.values())
             raise CannotJoinError(
-                f"this disk {self.defect or 'has no etcd log'}; "
+                f"this disk {self.get_defect() or 'has no etcd log'}; "
                 + (
                     "waiting for the other replicas to form a quorum"
                     if empty_count < self._minority_count

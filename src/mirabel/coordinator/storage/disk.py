@@ -23,6 +23,21 @@ def is_data_loss(error: OSError) -> bool:
     return error.errno not in (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
 
+def is_media_error(error: OSError) -> bool:
+    """Return whether the device or the file system reports that the file's blocks are damaged."""
+    return error.errno in (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
+
+
+def read_if_intact(path: Path) -> bytes:
+    """Return the content of `path`, or no bytes if it is missing or has a damaged block."""
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        if isinstance(error, FileNotFoundError) or is_media_error(error):
+            return b""
+        raise
+
+
 def check_free_space(directory: Path) -> None:
     free_bytes = shutil.disk_usage(directory).free
     if free_bytes < FREE_BYTES_MIN:

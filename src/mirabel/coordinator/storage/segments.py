@@ -18,7 +18,7 @@ import msgspec
 from mirabel.common.files import Bytes, compute_digest
 from mirabel.common.structs import Digest, Identifier, Message, PositiveInt
 from mirabel.coordinator.storage.buffers import BLOCK_BYTES
-from mirabel.coordinator.storage.disk import Disk
+from mirabel.coordinator.storage.disk import Disk, is_media_error
 
 MAGIC = b"MFU1"  # the last character is the format's version
 _PREFIX = struct.Struct("<4s16sI")
@@ -60,9 +60,7 @@ def scan_segment(disk: Disk, segment_name: str, size: int) -> Iterator[StoredUpl
     """Yield each intact record, and `None` for each torn or corrupt block or payload."""
     offset = 0
     while offset < size:
-        header = _decode_header(
-            segment_name, disk.read_blocks(segment_name, offset, _HEADER_BYTES_MAX)
-        )
+        header = _read_header(disk, segment_name, offset)
         if header is None:
             offset += BLOCK_BYTES
             yield None
@@ -70,19 +68,35 @@ def scan_segment(disk: Disk, segment_name: str, size: int) -> Iterator[StoredUpl
         entry, header_size = header
         upload = StoredUpload(entry, segment_name, offset + pad_size(header_size))
         offset = upload.offset + pad_size(entry.size)
-        yield None if read_payload(disk, upload) is None else upload
+        payload = _read_intact_blocks(disk, segment_name, upload.offset, entry.size)
+        yield upload if compute_digest(payload) == entry.digest else None
 
 
-def _decode_header(segment_name: str, content: Bytes) -> tuple[UploadEntry, int] | None:
+def _read_header(disk: Disk, segment_name: str, offset: int) -> tuple[UploadEntry, int] | None:
+    """Read only the header's own blocks, so that a later unreadable block does not hide it."""
+    content = _read_intact_blocks(disk, segment_name, offset, BLOCK_BYTES)
     if len(content) < _PREFIX.size:
         return None
     magic, checksum, body_size = _PREFIX.unpack_from(content)
-    if magic != MAGIC:
+    header_size = _PREFIX.size + body_size
+    if magic != MAGIC or header_size > _HEADER_BYTES_MAX:
         return None
-    body = bytes(content[_PREFIX.size : _PREFIX.size + body_size])
+    if header_size > len(content):
+        content = _read_intact_blocks(disk, segment_name, offset, header_size)
+    body = bytes(content[_PREFIX.size : header_size])
     if checksum != _compute_checksum(segment_name, body):
         return None
-    return msgspec.msgpack.decode(body, type=UploadEntry), _PREFIX.size + len(body)
+    return msgspec.msgpack.decode(body, type=UploadEntry), header_size
+
+
+def _read_intact_blocks(disk: Disk, segment_name: str, offset: int, size: int) -> Bytes:
+    """Return no bytes if the range has a block that the device cannot read."""
+    try:
+        return disk.read_blocks(segment_name, offset, size)
+    except OSError as error:
+        if not is_media_error(error):
+            raise
+        return b""
 
 
 def _compute_checksum(segment_name: str, body: bytes) -> bytes:
