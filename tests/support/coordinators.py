@@ -13,6 +13,7 @@ from mirabel.common.files import compute_digest
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.api.peer_client import CALL_PATH, encode_frame_header
 from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.coordinator.consensus.peers import create_peer_headers
 from mirabel.coordinator.main import serve_replica
 from mirabel.coordinator.protocol.messages import Fence
 from mirabel.learning.exchange.updates import create_random_update
@@ -79,7 +80,8 @@ class FleetAccess:
         await asyncio.to_thread(self.operator.resume_fleet)
         if not waits_for_deadline:
             frame = encode_frame_header(Fence(round_number))
-            await self.send_request("POST", CALL_PATH, "peer", "replica", data=frame)
+            headers = create_peer_headers(self.config, read_secret(self.config.secret_file))
+            await self.send_request("POST", CALL_PATH, headers=headers, data=frame)
         manifest = (await wait_until_async(read_manifests, timeout_s))[0]
         await asyncio.to_thread(self.operator.freeze_fleet)
         return manifest

@@ -26,3 +26,4 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     has_upload_backlog: bool = False  # uploads wait for the replicas, and not for their own links
     uploading_peer_ids: tuple[str, ...] = ()  # its peers that accept uploads and have one in flight
     failure_age_s: float = math.inf  # since it last saw a replica or one of its own workers fail
+    cluster_id: str | None = None  # release 0.3.0 sends none

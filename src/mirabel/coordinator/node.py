@@ -6,6 +6,7 @@ import logging
 import time
 
 from aiohttp import hdrs, web
+from msgspec.structs import replace
 
 from mirabel import __version__
 from mirabel.coordinator.access import AccessControl
@@ -14,6 +15,7 @@ from mirabel.coordinator.api.ingest import Ingest
 from mirabel.coordinator.api.peer_client import PeerClient
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.consensus.membership import Membership
+from mirabel.coordinator.consensus.peers import format_cluster_id
 from mirabel.coordinator.failovers import FailoverTracker, accepts_uploads
 from mirabel.coordinator.guidance import GuidanceService
 from mirabel.coordinator.health import Heartbeats, find_blocked_reason
@@ -54,7 +56,9 @@ class Node:
         }
         self.failovers = FailoverTracker(config.id)
         self.frontend = Frontend(config, self.failovers.record_failure)
-        self.peers = PeerClient(config, self.secret, self.frontend, self.get_disk_fault)
+        self.peers = PeerClient(
+            config, self.secret, self.frontend, self.get_disk_fault, self.membership.verify_cluster
+        )
         self.monitor = FleetMonitor(config.id, config.fleet, self.registry.entries)
         self.replica = self._create_replica()
         self.witnesses = WitnessCheck(
@@ -172,6 +176,7 @@ class Node:
             close_error=self.close_failures.get_lasting_failure(),
             missing_data=self.replica.base_failures.get_lasting_failure(),
             settings_checksums=self.guidance.mismatches.settings_checksums,
+            cluster_id=format_cluster_id(self.config.cluster_suffix),
             has_upload_backlog=self.ingest.has_backlog,
             uploading_peer_ids=tuple(
                 peer_id
@@ -196,7 +201,11 @@ class Node:
             self.guidance.observe_report(report)
 
     async def exchange_heartbeats(self, peer_id: str) -> Heartbeat | None:
-        reply = await self.peers.exchange_heartbeats(peer_id, self.create_heartbeat(peer_id))
+        heartbeat = self.create_heartbeat(peer_id)
+        if self.peers.states[peer_id].heartbeat is None:
+            # That address may now belong to another cluster, and release 0.3.0 adopts any head.
+            heartbeat = replace(heartbeat, head=None, guidance=None)
+        reply = await self.peers.exchange_heartbeats(peer_id, heartbeat)
         self.monitor.observe_replica(peer_id, reply.status if reply else None)
         if reply is not None:
             self.observe_heartbeat(reply)

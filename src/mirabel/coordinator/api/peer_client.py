@@ -9,7 +9,7 @@ import contextlib
 import io
 import math
 import struct
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from http import HTTPStatus
@@ -21,6 +21,7 @@ import msgspec
 from mirabel.common.files import Bytes
 from mirabel.common.structs import Message
 from mirabel.coordinator.config import CoordinatorConfig
+from mirabel.coordinator.consensus.peers import create_peer_headers
 from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.monitoring.last_reports import LAST_REPORTS_PATH, AgedReports
 from mirabel.coordinator.protocol.messages import (
@@ -31,7 +32,7 @@ from mirabel.coordinator.protocol.messages import (
     UnavailableError,
 )
 from mirabel.coordinator.transport.frontend import Frontend
-from mirabel.security.credentials import Identity, issue_credential
+from mirabel.security.credentials import AuthorizationError
 from mirabel.wire.boxes import ErrorReply
 
 CALL_PATH = "/v1/replica/calls"
@@ -90,6 +91,7 @@ class PeerState:
     url: str
     heartbeat: Heartbeat | None = None  # its last reply, or `None` if a later exchange failed
     answered_at: float = -math.inf
+    is_same_cluster: bool = False  # as of its last reply
     call_timeouts: set[asyncio.Timeout] = field(default_factory=set)
 
 
@@ -100,13 +102,14 @@ class PeerClient:
         secret: bytes,
         frontend: Frontend,
         get_disk_fault: Callable[[], str | None],
+        verify_cluster: Callable[[str, str | None], Awaitable[None]],
     ) -> None:
+        self._verify_cluster = verify_cluster
         self._own_id = config.id
         self._get_disk_fault = get_disk_fault
         self.states = {peer.id: PeerState(peer.url.rstrip("/")) for peer in config.peers}
         self._frontend = frontend
-        credential = issue_credential(secret, Identity("replica", config.id))
-        self._headers = {"Authorization": f"Bearer {credential}"}
+        self._headers = create_peer_headers(config, secret)
 
     def is_responsive(self, replica_id: str) -> bool:
         if replica_id == self._own_id:
@@ -139,11 +142,14 @@ class PeerClient:
         timeout_s = REQUIRED_PEER_TIMEOUT_S if is_required else HEARTBEAT_TIMEOUT_S
         try:
             async with asyncio.timeout(timeout_s):
-                state.heartbeat, _ = await self._post_frame(
+                reply, _ = await self._post_frame(
                     replica_id, HEARTBEAT_PATH, heartbeat, b"", Heartbeat
                 )
-            state.answered_at = loop.time()
-        except (UnavailableError, TimeoutError):
+            if state.heartbeat is None or state.heartbeat.cluster_id != reply.cluster_id:
+                state.is_same_cluster = False
+                await self._verify_cluster(replica_id, reply.cluster_id)
+            state.heartbeat, state.is_same_cluster, state.answered_at = reply, True, loop.time()
+        except (UnavailableError, AuthorizationError, TimeoutError):
             state.heartbeat = None
             for timeout in state.call_timeouts:
                 if not timeout.expired():
@@ -165,6 +171,8 @@ class PeerClient:
     @contextlib.asynccontextmanager
     async def _bound_call(self, replica_id: str) -> AsyncIterator[Callable[[], None]]:
         state = self.states[replica_id]
+        if not state.is_same_cluster:
+            raise UnavailableError(f"{replica_id} has not answered as a replica of this cluster")
         timeout = asyncio.timeout(CALL_TIMEOUT_S)
 
         def restart_timeout() -> None:

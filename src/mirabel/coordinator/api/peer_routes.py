@@ -20,6 +20,7 @@ from mirabel.coordinator.api.peer_client import (
     encode_frame_header,
 )
 from mirabel.coordinator.api.replies import RequestError
+from mirabel.coordinator.consensus.peers import CLUSTER_HEADER
 from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import Append, RefusalError, Request, StoreBlob
@@ -52,7 +53,7 @@ class PeerRoutes:
         return web.Response(body=encode_frame_header(reply) + content)
 
     async def _post_appends(self, request: web.Request) -> web.Response:
-        self._verify_replica(request)
+        await self._verify_replica(request)
         cancel_on_disconnect()  # only the sender's reservation bounds the payload's memory
         size = get_content_length(request, FRAME_BYTES_MAX)
         if not size:
@@ -76,12 +77,17 @@ class PeerRoutes:
         return AppendResult(reply)
 
     async def _read_frame(self, request: web.Request, message_type: Any) -> tuple[Any, bytes]:
-        self._verify_replica(request)
+        await self._verify_replica(request)
         return decode_frame(await read_large_body(request, FRAME_BYTES_MAX), message_type)
 
-    def _verify_replica(self, request: web.Request) -> None:
+    async def _verify_replica(self, request: web.Request) -> None:
         """Unlike `Node.authenticate`, this works before the metadata store does."""
-        verify_authorization(self._node.secret, request.headers.get(hdrs.AUTHORIZATION), "replica")
+        node, headers = self._node, request.headers
+        peer_id = verify_authorization(node.secret, headers.get(hdrs.AUTHORIZATION), "replica").name
+        state = node.peers.states.get(peer_id)
+        # A peer that sends no header stays verified for as long as it answers every heartbeat.
+        if CLUSTER_HEADER in headers or state is None or state.heartbeat is None:
+            await node.membership.verify_cluster(peer_id, headers.get(CLUSTER_HEADER))
 
 
 def _read_appends(path: Path, size: int) -> list[tuple[Append, Bytes]]:

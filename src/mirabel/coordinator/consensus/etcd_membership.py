@@ -9,7 +9,7 @@ import time
 import msgspec
 from aiohttp import web
 
-from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings
+from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings, ReplicaAddress
 from mirabel.coordinator.consensus import rejoin
 from mirabel.coordinator.consensus.agreement import CHECKSUM_DEFECT, Agreement, DamagedDatabaseError
 from mirabel.coordinator.consensus.etcd_client import ALL_KEYS, Json, RangeResult
@@ -92,6 +92,9 @@ class EtcdMembership:
     async def watch_member(self) -> None:
         if self._supervisor is not None:
             await asyncio.shield(self._supervisor)
+
+    async def verify_peer(self, peer: ReplicaAddress) -> None:
+        await self._peers.fetch_status(peer)
 
     async def read_unconfirmed_entries(self) -> dict[str, Entry]:
         result = await self._trial.read_newest_database()
@@ -338,7 +341,7 @@ class EtcdMembership:
         if not await self._has_quorum():
             raise MetadataUnavailableError(f"{self._config.id} has no quorum")
         action = request.match_info["action"]
-        if action in ("list", "add"):
+        if action in ("add", "remove"):
             await self._check_member_stopped(peer_id)
         return web.json_response(await self._gateway.call(f"cluster/member/{action}", message))
 

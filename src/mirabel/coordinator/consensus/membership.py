@@ -11,7 +11,14 @@ from mirabel.common.errors import OperationError
 from mirabel.common.files import create_directory, write_atomically
 from mirabel.coordinator.config import CoordinatorConfig, check_config
 from mirabel.coordinator.consensus.etcd_membership import EtcdMembership
-from mirabel.coordinator.consensus.peers import ROUTE_PREFIX, PeerClient, PeerError
+from mirabel.coordinator.consensus.peers import (
+    CLUSTER_HEADER,
+    CLUSTER_MISMATCH,
+    ROUTE_PREFIX,
+    PeerClient,
+    PeerError,
+    format_cluster_id,
+)
 from mirabel.coordinator.consensus.progress import ProgressCounter
 from mirabel.coordinator.consensus.rejoin import BOOTSTRAP_FILE_NAME, may_bootstrap
 from mirabel.coordinator.consensus.sqlite_store import DamagedStoreError, SqliteStore
@@ -104,6 +111,7 @@ class Membership:
 
     def __init__(self, config: CoordinatorConfig) -> None:
         check_config(config)
+        self._config = config
         self._secret = read_secret(config.secret_file)
         self._is_trusted = False
         self.progress = ProgressCounter(config.data_dir, config.progress_dir, config.cluster_suffix)
@@ -143,12 +151,29 @@ class Membership:
     async def stop(self) -> None:
         await self._backend.stop()
 
+    async def verify_cluster(self, peer_id: str, cluster_id: str | None) -> None:
+        """Raise `AuthorizationError` unless a message with `cluster_id` is from this cluster.
+
+        Release 0.3.0 names its cluster only in its status, so that is requested for `None`.
+        """
+        peer = next((item for item in self._config.peers if item.id == peer_id), None)
+        if cluster_id is None and peer and isinstance(self._backend, EtcdMembership):
+            try:
+                await self._backend.verify_peer(peer)
+            except PeerError as error:
+                raise AuthorizationError(f"cannot verify {peer_id}: {error}") from None
+        elif (cluster_id or format_cluster_id("")) != format_cluster_id(
+            self._config.cluster_suffix
+        ):
+            raise AuthorizationError(CLUSTER_MISMATCH)
+
     async def _handle_request(self, handler: Handler, request: web.Request) -> web.Response:
         header = request.headers.get(hdrs.AUTHORIZATION)
         try:
-            return await handler(
-                request, verify_authorization(self._secret, header, "replica").name
-            )
+            sender_id = verify_authorization(self._secret, header, "replica").name
+            if CLUSTER_HEADER in request.headers:
+                await self.verify_cluster(sender_id, request.headers[CLUSTER_HEADER])
+            return await handler(request, sender_id)
         except AuthenticationError as error:
             raise web.HTTPUnauthorized(text=str(error)) from None
         except AuthorizationError as error:

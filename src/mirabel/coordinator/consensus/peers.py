@@ -23,6 +23,8 @@ from mirabel.security.credentials import Identity, issue_credential
 from mirabel.security.tls import create_replica_context
 
 ROUTE_PREFIX = "/v1/membership"
+CLUSTER_HEADER = "Mirabel-Cluster"  # on every request between replicas; release 0.3.0 sends none
+CLUSTER_MISMATCH = "its [restore] table differs from this replica's"
 LOG_TIMEOUT_S = 10.0  # for requests that read the log, which has up to two 64 MB segments
 CONNECTIONS_PER_PEER_MAX = 100
 
@@ -78,11 +80,23 @@ class PeerStatus(Message, frozen=True, kw_only=True):
 ReplyT = TypeVar("ReplyT", PeerStatus, Confirmation)
 
 
+def format_cluster_id(cluster_suffix: str) -> str:
+    """A restored copy has the fleet's id and secret, so only this tells it from the original."""
+    return f"cluster{cluster_suffix}"
+
+
+def create_peer_headers(config: CoordinatorConfig, secret: bytes) -> dict[str, str]:
+    credential = issue_credential(secret, Identity("replica", config.id))
+    return {
+        "Authorization": f"Bearer {credential}",
+        CLUSTER_HEADER: format_cluster_id(config.cluster_suffix),
+    }
+
+
 class PeerClient:
     def __init__(self, config: CoordinatorConfig, secret: bytes) -> None:
-        credential = issue_credential(secret, Identity("replica", config.id))
         tls_context = create_replica_context(config.tls.ca_file) if config.tls else True
-        headers = {"Authorization": f"Bearer {credential}"}
+        headers = create_peer_headers(config, secret)
         self._session = aiohttp.ClientSession(
             # A connection from before a partition or a power loss would delay the next attempt.
             connector=aiohttp.TCPConnector(ssl=tls_context, force_close=True, use_dns_cache=False),
@@ -167,7 +181,7 @@ class PeerClient:
         if reply.replica_id != peer.id:
             raise PeerError(f"{peer.url} belongs to {reply.replica_id}")
         if reply.cluster_suffix != self._cluster_suffix:
-            raise PeerError("its [restore] table differs from this replica's")
+            raise PeerError(CLUSTER_MISMATCH)
         return reply
 
     async def _post(self, peer: ReplicaAddress, path: str, body: bytes, timeout_s: float) -> bytes:
