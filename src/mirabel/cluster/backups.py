@@ -6,6 +6,7 @@ import shutil
 import time
 import zipfile
 from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -15,17 +16,27 @@ from mirabel.cluster.operator_client import (
     GENERATIONS_DIRECTORY_NAME,
     OperatorClient,
     OperatorConfig,
+    ReplicaUnavailableError,
 )
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import compute_digest, open_replacement, write_atomically
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.access import UNORDERED_GENERATION_MAX, get_generation_key
-from mirabel.coordinator.backup import INDEX_NAME, BackupIndex, BackupReader, write_blob
+from mirabel.coordinator.backup import (
+    INDEX_NAME,
+    UNCONFIRMED_BACKUP_PATH,
+    BackupIndex,
+    BackupReader,
+    UnconfirmedIndex,
+    write_blob,
+)
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.consensus.membership import bootstrap_replica
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.security.credentials import (
     AuthenticationError,
+    Identity,
+    issue_credential,
     read_credential,
     read_secret,
     verify_credential,
@@ -36,6 +47,7 @@ _RESTORE_TABLE_PATTERN = re.compile(r"^\s*\[restore\].*?(?=^\s*\[|\Z)", re.MULTI
 # A clock before this Unix time (June 2025), or a day behind the backup's, has not been set.
 CLOCK_MIN_S = 1_750_000_000
 CLOCK_SKEW_MAX_S = 86_400
+UNCONFIRMED_INDEX_TIMEOUT_S = 60.0  # the replica runs etcd on a copy of its files
 
 TrackProgress = Callable[[list[BlobKey]], Iterable[BlobKey]]
 
@@ -43,6 +55,56 @@ TrackProgress = Callable[[list[BlobKey]], Iterable[BlobKey]]
 def write_backup(client: OperatorClient, path: Path, track: TrackProgress = iter) -> BackupIndex:
     """Replace `path` once the backup is complete and every blob matches its digest."""
     index_bytes = client.send_with_failover("GET", "/v1/backup")
+    return _write_archive(client, "/v1/backup", index_bytes, path, track)
+
+
+def is_majority_lost(client: OperatorClient) -> bool:
+    """Return whether some replica answers, and none is ready with no fault."""
+    statuses = [
+        item
+        for item in client.get_statuses().values()
+        if not isinstance(item, ReplicaUnavailableError)
+    ]
+    return bool(statuses) and not any(item.ready and not item.fault for item in statuses)
+
+
+def write_unconfirmed_backup(
+    layout: FleetLayout, path: Path, track: TrackProgress = iter
+) -> BackupIndex:
+    """Save the newest intact copy that any replica has. It needs the fleet's secret."""
+    if path.exists():
+        raise OperationError(f"{path} exists and may be newer, so choose another name")
+    client = create_replica_client(layout)
+
+    def fetch_index(url: str) -> UnconfirmedIndex | OperationError:
+        try:
+            reply = client.send_request(
+                url, "POST", UNCONFIRMED_BACKUP_PATH, timeout_s=UNCONFIRMED_INDEX_TIMEOUT_S
+            )
+        except OperationError as error:
+            return error
+        return msgspec.json.decode(reply, type=UnconfirmedIndex)
+
+    with ThreadPoolExecutor() as executor:
+        results = list(executor.map(fetch_index, client.config.coordinator_urls))
+    copies = [item for item in results if isinstance(item, UnconfirmedIndex)]
+    if not copies:
+        raise OperationError("; ".join(map(str, results)))
+    newest = max(copies, key=lambda item: (item.index.head.sequence, item.revision))
+    index_bytes = msgspec.json.encode(newest.index)
+    return _write_archive(client, UNCONFIRMED_BACKUP_PATH, index_bytes, path, track)
+
+
+def create_replica_client(layout: FleetLayout) -> OperatorClient:
+    """Return a client with a replica's credential, which cannot be revoked."""
+    config = next(iter(read_coordinator_configs(layout).values()))
+    credential = issue_credential(read_secret(config.secret_file), Identity("replica", config.id))
+    return OperatorClient(layout.operator_config_file, credential=credential)
+
+
+def _write_archive(
+    client: OperatorClient, route_prefix: str, index_bytes: bytes, path: Path, track: TrackProgress
+) -> BackupIndex:
     index = msgspec.json.decode(index_bytes, type=BackupIndex)
     # The next commits prune the oldest blobs of each kind, and the newer histories last longest.
     lasting_keys = {item.key for item in index.catalog.histories[1:]}
@@ -50,7 +112,7 @@ def write_backup(client: OperatorClient, path: Path, track: TrackProgress = iter
     with open_replacement(path, mode=0o600) as file, zipfile.ZipFile(file, "w") as archive:
         archive.writestr(INDEX_NAME, index_bytes)
         for key in track(keys):
-            route = f"/v1/backup/{key.round}/{key.digest}/{key.kind}"
+            route = f"{route_prefix}/{key.round}/{key.digest}/{key.kind}"
             content = client.send_with_failover("GET", route)
             if compute_digest(content) != key.digest:
                 raise OperationError(f"the download of {key.file_name} does not match its digest")

@@ -11,15 +11,14 @@ from pathlib import Path
 from typing import Literal
 from urllib.parse import urlsplit
 
-from mirabel.cluster.backups import read_coordinator_configs
+from mirabel.cluster.backups import create_replica_client, read_coordinator_configs
 from mirabel.cluster.enrollment import CA_FILE, PRIVATE_MODE
 from mirabel.cluster.layout import FleetLayout
-from mirabel.cluster.operator_client import OperatorClient
 from mirabel.cluster.plan import LOOPBACK_HOST
 from mirabel.common.errors import InputError
 from mirabel.common.files import write_atomically
 from mirabel.security.certificates import KeyPair, create_authority, issue_certificate
-from mirabel.security.credentials import Identity, generate_secret, issue_credential, read_secret
+from mirabel.security.credentials import generate_secret, read_secret
 
 Step = Literal["add", "promote", "retire"]
 
@@ -76,9 +75,7 @@ def renew_certificates(layout: FleetLayout) -> list[Path]:
 
 def rotate_operator_credential(layout: FleetLayout) -> list[Path]:
     """Revoke the operator's credential and write a new one. The old one may be lost."""
-    config = next(iter(read_coordinator_configs(layout).values()))
-    credential = issue_credential(read_secret(config.secret_file), Identity("replica", config.id))
-    client = OperatorClient(layout.operator_config_file, credential=credential)
+    client = create_replica_client(layout)
     reply = client.send_with_failover("POST", "/v1/replica/operator-credential")
     write_atomically(client.config.credential_file, reply + b"\n", mode=PRIVATE_MODE)
     return [client.config.credential_file]

@@ -30,6 +30,7 @@ from mirabel.wire.manifest import Manifest
 logger = logging.getLogger(__name__)
 
 INDEX_NAME = "index.json"
+UNCONFIRMED_BACKUP_PATH = "/v1/replica/backup"
 WRITE_CONCURRENCY = 32
 ENTRY_BYTES_MAX = 1 << 30
 
@@ -47,6 +48,13 @@ class BackupIndex(Message, frozen=True, kw_only=True):
     @property
     def highest_number(self) -> int:
         return max(self.head.sequence, self.head.round, self.head.current.version)
+
+
+class UnconfirmedIndex(Message, frozen=True):
+    """What one replica's disk holds. Later writes may exist on the others."""
+
+    revision: int  # of its newest entry
+    index: BackupIndex
 
 
 class BackupReader:

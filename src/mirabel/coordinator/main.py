@@ -105,6 +105,7 @@ async def _run_tasks(node: Node) -> None:
         node.guidance.follow_model(replica.view.get_head(), Architecture())
         logger.info("replica_ready", extra={"round": replica.view.get_head().round})
         tasks.create_task(replica.follow_head())
+        tasks.create_task(replica.watch_incarnation())
         tasks.create_task(replica.prepare_gates())
         tasks.create_task(node.registry.refresh_periodically())
         for disk in node.disks.values():

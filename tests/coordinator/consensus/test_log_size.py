@@ -1,6 +1,5 @@
 """etcd's log fits on the 256 MB that the runbook asks for."""
 
-
 import pytest
 
 from tests.support.replicas import create_replicas, start_replicas

@@ -36,7 +36,10 @@ async def test_a_call_times_out_only_without_progress(tmp_path, monkeypatch, doe
     async with RawTestServer(send_slowly) as server, contextlib.AsyncExitStack() as stack:
         stack.push_async_callback((transfers := Transfers(None)).close)
         config, _ = create_configs(tmp_path, SimpleNamespace(reserve_port=lambda: server.port), 2)
-        client = PeerClient(config, generate_secret(), SimpleNamespace(transfers=transfers), None)
+        client = PeerClient(
+            config, generate_secret(), SimpleNamespace(transfers=transfers), None, None
+        )
+        client.states["replica-1"].is_same_cluster = True
         call = client.call("replica-1", ReadBlob(BlobKey(1, "0" * 64, "dataset")))
         (result,) = await asyncio.gather(call, return_exceptions=True)
     if does_stall:

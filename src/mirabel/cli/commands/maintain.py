@@ -1,5 +1,6 @@
 """Commands for backups, key rotation and a replica that waits for its peers."""
 
+import sys
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -27,15 +28,30 @@ def back_up_fleet(
     """Save the stored models, the manifests and the revocations of a running fleet."""
     from functools import partial
 
-    from mirabel.cluster.backups import write_backup
+    from mirabel.cluster.backups import is_majority_lost, write_backup, write_unconfirmed_backup
     from mirabel.common.progress import track_progress
 
     options.check_output_file(output)
     client = options.create_operator_client(data_dir, config)
     show_progress = partial(track_progress, "Saving")
-    version = write_backup(client, output, show_progress).head.current.version
+    try:
+        index, is_confirmed = write_backup(client, output, show_progress), True
+    except OperationError as error:
+        if not is_majority_lost(client):
+            raise
+        try:
+            layout = FleetLayout(client.config_file.absolute().parent.parent)
+            index, is_confirmed = write_unconfirmed_backup(layout, output, show_progress), False
+        except (InputError, OperationError) as cause:
+            raise OperationError(f"{error}; cannot save a single replica's copy: {cause}") from None
+        print(
+            "Warning: no majority of the replicas confirmed this backup. It is the newest intact "
+            "copy on those that answered, and may lack the last commits, tags or revocations.",
+            file=sys.stderr,
+        )
+    version = index.head.current.version
     if json:
-        options.print_json({"version": version, "path": str(output)})
+        options.print_json({"version": version, "path": str(output), "confirmed": is_confirmed})
     else:
         print(f"Wrote a backup of version {version} to {output}")
 

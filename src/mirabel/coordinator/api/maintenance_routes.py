@@ -2,6 +2,8 @@
 
 GET  /v1/backup                               BackupIndex
 GET  /v1/backup/{round}/{digest}/{kind}       one blob of its catalog
+POST /v1/replica/backup                       UnconfirmedIndex, which needs no quorum
+GET  /v1/replica/backup/{round}/{digest}/{kind}   one blob of its catalog
 POST /v1/replica/operator-credential          the operator's new credential, as text
 
 A halted replica answers them, since the fleet continues from its own backup.
@@ -11,14 +13,17 @@ import logging
 import time
 
 import msgspec
-from aiohttp import web
+from aiohttp import hdrs, web
 
 from mirabel.coordinator.access import GENERATIONS_PREFIX
 from mirabel.coordinator.api.replies import create_json_reply, parse_precondition
-from mirabel.coordinator.backup import BackupIndex
+from mirabel.coordinator.backup import UNCONFIRMED_BACKUP_PATH, BackupIndex, UnconfirmedIndex
+from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
 from mirabel.coordinator.node import Node
+from mirabel.coordinator.protocol.records import HEAD_KEY, Head
+from mirabel.coordinator.registry import REGISTRY_PREFIX, BoxEntry
 from mirabel.coordinator.storage.blobs import BlobKey
-from mirabel.security.credentials import OPERATOR_NAME
+from mirabel.security.credentials import OPERATOR_NAME, verify_authorization
 
 logger = logging.getLogger(__name__)
 
@@ -31,6 +36,12 @@ class MaintenanceRoutes:
         return [
             web.get("/v1/backup", self._get_index),
             web.get("/v1/backup/{round}/{digest}/{kind}", self._get_blob, allow_head=False),
+            web.post(UNCONFIRMED_BACKUP_PATH, self._post_unconfirmed_index),
+            web.get(
+                UNCONFIRMED_BACKUP_PATH + "/{round}/{digest}/{kind}",
+                self._get_unconfirmed_blob,
+                allow_head=False,
+            ),
             web.get("/v1/replica/operator-credential", self._get_operator_revision),
             web.post("/v1/replica/operator-credential", self._post_operator_credential),
         ]
@@ -42,20 +53,51 @@ class MaintenanceRoutes:
         )
         head, _ = await node.replica.head_store.read_existing_head()
         entries = await node.membership.store.read_prefix(GENERATIONS_PREFIX)
-        await node.registry.refresh_cache()
-        index = BackupIndex(
+        entries |= await node.membership.store.read_prefix(REGISTRY_PREFIX)
+        return create_json_reply(await self._create_index(head, entries))
+
+    async def _post_unconfirmed_index(self, request: web.Request) -> web.Response:
+        """Without a quorum an operator's credential may be revoked, so this takes a replica's."""
+        node = self._node
+        verify_authorization(node.secret, request.headers.get(hdrs.AUTHORIZATION), "replica")
+        entries = await node.membership.read_unconfirmed_entries()
+        if HEAD_KEY not in entries:
+            raise MetadataUnavailableError(f"{node.config.id} has no committed version")
+        head = msgspec.json.decode(entries[HEAD_KEY].value, type=Head)
+        revision = max(entry.revision for entry in entries.values())
+        return create_json_reply(
+            UnconfirmedIndex(revision, await self._create_index(head, entries))
+        )
+
+    async def _create_index(self, head: Head, entries: dict[str, Entry]) -> BackupIndex:
+        node = self._node
+        return BackupIndex(
             fleet_id=node.config.fleet.fleet_id,
             model=node.config.fleet.model,
             head=head,
             catalog=await node.replica.archive.read_catalog(head),
-            generations={key: int(entry.value) for key, entry in entries.items()},
-            boxes=node.registry.entries,
+            generations={
+                key: int(entry.value)
+                for key, entry in entries.items()
+                if key.startswith(GENERATIONS_PREFIX)
+            },
+            boxes={
+                key.removeprefix(REGISTRY_PREFIX): msgspec.json.decode(entry.value, type=BoxEntry)
+                for key, entry in entries.items()
+                if key.startswith(REGISTRY_PREFIX)
+            },
             created_at_s=time.time(),
         )
-        return create_json_reply(index)
 
     async def _get_blob(self, request: web.Request) -> web.StreamResponse:
         await self._node.admit_request(request, "operator", allows_halt=True)
+        return await self._send_blob(request)
+
+    async def _get_unconfirmed_blob(self, request: web.Request) -> web.StreamResponse:
+        verify_authorization(self._node.secret, request.headers.get(hdrs.AUTHORIZATION), "replica")
+        return await self._send_blob(request)
+
+    async def _send_blob(self, request: web.Request) -> web.StreamResponse:
         fields = [request.match_info[name] for name in ("round", "digest", "kind")]
         key = msgspec.convert(fields, BlobKey, strict=False)
         content = await self._node.replica.archive.read_uncached_blob(key)

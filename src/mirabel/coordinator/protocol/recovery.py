@@ -8,10 +8,13 @@ which finds every write while only a minority of the disks is old or empty.
 """
 
 import asyncio
+import contextlib
+import errno
 import logging
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 
+from mirabel.common.errors import OperationError
 from mirabel.common.files import Bytes, compute_digest
 from mirabel.coordinator.consensus.progress import has_recovery_quorum
 from mirabel.coordinator.metadata import MetadataStore, MetadataUnavailableError
@@ -25,6 +28,7 @@ from mirabel.coordinator.protocol.messages import (
     UnavailableError,
 )
 from mirabel.coordinator.protocol.quorum import ReplicaSet
+from mirabel.coordinator.protocol.receipts import ReceiptRegister
 from mirabel.coordinator.storage.blobs import BlobKey, BlobStore
 from mirabel.coordinator.storage.segments import UploadEntry
 from mirabel.coordinator.storage.upload_log import UploadLog
@@ -33,6 +37,11 @@ logger = logging.getLogger(__name__)
 
 INCARNATION_PREFIX = "incarnations/"
 COPY_CONCURRENCY = 64  # each copy takes a round trip, and a full round has thousands
+# Recovery does without a peer that it does not need if that peer completes no read for this long.
+OPTIONAL_PEER_TIMEOUT_S = 5.0
+# How long a replica with a full disk lets the others form a majority before it seals the round.
+SEAL_DELAY_S = 10.0
+INCARNATION_CHECK_INTERVAL_S = 2.0
 
 
 async def begin_incarnation(metadata: MetadataStore, replica_id: str) -> dict[str, int]:
@@ -54,10 +63,73 @@ async def begin_incarnation(metadata: MetadataStore, replica_id: str) -> dict[st
     return incarnations
 
 
+async def watch_incarnation(metadata: MetadataStore, replica_id: str, incarnation: int) -> None:
+    """Raise once `incarnation` is superseded, since its acknowledgements then no longer count."""
+    while True:
+        await asyncio.sleep(INCARNATION_CHECK_INTERVAL_S)
+        with contextlib.suppress(MetadataUnavailableError):
+            entry = await metadata.read_key(INCARNATION_PREFIX + replica_id)
+            if entry and int(entry.value) > incarnation:
+                raise OperationError(
+                    f"another machine has run as {replica_id}, so this one must restart"
+                )
+
+
+class _PeerReader:
+    """Reads items from their holders, and asks no peer again after it has failed."""
+
+    def __init__(self, replicas: ReplicaSet, may_omit: Callable[[Collection[str]], bool]) -> None:
+        self._replicas = replicas
+        self._may_omit = may_omit
+        self._reply_counts: dict[str, int] = defaultdict(int)
+        self.failures: dict[str, UnavailableError] = {}
+
+    async def read_item(self, item: BlobKey | UploadEntry, holders: Sequence[str]) -> Bytes | None:
+        """Return the content, or `None` if every holder has pruned or lost it."""
+        request = ReadBlob(item) if isinstance(item, BlobKey) else ReadUpload(item)
+        for replica_id in holders:
+            if replica_id in self.failures:
+                continue
+            try:
+                content = await self._call_peer(replica_id, request)
+                if compute_digest(content) == item.digest:
+                    return content
+                raise UnavailableError(f"{replica_id} sent bytes that do not match {item.digest}")
+            except UnavailableError as error:
+                if not (isinstance(error, RefusalError) and error.code == "unreadable"):
+                    self.failures[replica_id] = error
+        for replica_id in holders:
+            if replica_id in self.failures:
+                raise self.failures[replica_id]
+        return None
+
+    async def _call_peer(self, replica_id: str, request: ReadBlob | ReadUpload) -> Bytes:
+        call = asyncio.create_task(self._replicas.call(replica_id, request))
+        call.add_done_callback(lambda _: call.cancelled() or call.exception())
+        try:
+            reply_count = self._reply_counts[replica_id]
+            while not (await asyncio.wait([call], timeout=OPTIONAL_PEER_TIMEOUT_S))[0]:
+                is_stalled = reply_count == self._reply_counts[replica_id]
+                if is_stalled and self._may_omit({replica_id, *self.failures}):
+                    raise UnavailableError(f"{replica_id} completes no read")
+                reply_count = self._reply_counts[replica_id]
+            self._reply_counts[replica_id] += 1
+            return call.result()[1]
+        finally:
+            call.cancel()
+
+
 class Recovery:
     def __init__(
-        self, replicas: ReplicaSet, uploads: UploadLog, blobs: BlobStore, view: HeadView
+        self,
+        replicas: ReplicaSet,
+        uploads: UploadLog,
+        blobs: BlobStore,
+        view: HeadView,
+        receipts: ReceiptRegister,
     ) -> None:
+        self._receipts = receipts
+        self._disk_full_since_s: float | None = None
         self._replicas = replicas
         self._uploads = uploads
         self._blobs = blobs
@@ -69,10 +141,15 @@ class Recovery:
         With `disk_is_current` it copies from whichever replicas answer, which repairs corruption.
         """
         inventories = await self._collect_inventories(incarnation)
-        ready_count = sum(reply.ready for reply in inventories.values())
         replica_count = len(self._replicas.peer_ids) + 1
-        has_quorum = has_recovery_quorum(replica_count, ready_count, len(inventories) - ready_count)
-        if not (has_quorum or disk_is_current):
+
+        def may_omit(omitted_ids: Collection[str]) -> bool:
+            states = [reply.ready for key, reply in inventories.items() if key not in omitted_ids]
+            return disk_is_current or has_recovery_quorum(
+                replica_count, states.count(True), states.count(False)
+            )
+
+        if not may_omit(()):
             silent = [item for item in self._replicas.peer_ids if item not in inventories]
             raise UnavailableError(
                 f"this disk may be old, and recovering it needs an answer from {', '.join(silent)}"
@@ -83,19 +160,51 @@ class Recovery:
         fenced_round = max((reply.fenced_round for reply in inventories.values()), default=0)
         await self._uploads.fence_round(fenced_round)
 
-        missing = iter(self._find_missing(inventories).items())
+        while True:
+            reader = _PeerReader(self._replicas, may_omit)
+            try:
+                return await self._copy_missing(inventories, reader, disk_is_current)
+            except UnavailableError:
+                if not (reader.failures and may_omit(reader.failures)):
+                    raise
+            # A peer whose disk hangs or fails counts as one that never answered.
+            for replica_id, error in reader.failures.items():
+                logger.warning("recovery_peer_omitted", extra={"error": str(error)})
+                del inventories[replica_id]
 
+    async def _copy_missing(
+        self, inventories: Mapping[str, Reply], reader: _PeerReader, disk_is_current: bool
+    ) -> None:
         # A holder may have lost its disk since it answered, and a silent peer may have a copy.
         may_skip = disk_is_current or len(inventories) == len(self._replicas.peer_ids)
+        try:
+            await self._copy_items(self._find_missing(inventories), reader, may_skip)
+            return
+        except OSError as error:
+            if error.errno != errno.ENOSPC or not (disk_is_current or self._may_seal(inventories)):
+                raise
+            logger.warning("recovery_disk_full", extra={"error": str(error)})
+        if disk_is_current:
+            return
+        # Only the close frees the space. After the seal, no other upload can get a receipt.
+        registered = await self._receipts.seal_round(self._view.get_head().round)
+        required = {
+            item: holders
+            for item, holders in self._find_missing(inventories).items()
+            if isinstance(item, BlobKey) or item.box_id in registered
+        }
+        await self._copy_items(required, reader, may_skip)
 
-        async def copy_items() -> None:
-            for item, holders in missing:
-                await self._copy_item(item, holders, may_skip)
-
-        workers = [copy_items() for _ in range(COPY_CONCURRENCY)]
-        for result in await asyncio.gather(*workers, return_exceptions=True):
-            if result is not None:
-                raise result
+    def _may_seal(self, inventories: Mapping[str, Reply]) -> bool:
+        """Return whether the round has stopped, and cannot close without this full disk."""
+        now_s = asyncio.get_running_loop().time()
+        if self._disk_full_since_s is None:
+            self._disk_full_since_s = now_s
+        return (
+            now_s - self._disk_full_since_s >= SEAL_DELAY_S
+            and sum(item.ready for item in inventories.values()) < self._replicas.majority
+            and (self._view.get_head().frozen or self._view.get_remaining_s() <= 0)
+        )
 
     async def _collect_inventories(self, incarnation: int) -> dict[str, Reply]:
         request = Recover(self._replicas.own_id, incarnation)
@@ -127,35 +236,29 @@ class Recovery:
         # What a majority holds without this replica needs no further copy.
         return {item: ids for item, ids in holders.items() if len(ids) < self._replicas.majority}
 
-    async def _copy_item(
-        self, item: BlobKey | UploadEntry, holders: Sequence[str], may_skip: bool
+    async def _copy_items(
+        self,
+        holders_by_item: Mapping[BlobKey | UploadEntry, Sequence[str]],
+        reader: _PeerReader,
+        may_skip: bool,
     ) -> None:
-        content = await self._read_item(item, holders)
-        if content is None and not may_skip:
-            raise UnavailableError(f"{', '.join(holders)} can no longer read {item.digest}")
-        if content is None:
-            logger.warning(
-                "recovery_item_skipped", extra={"round": item.round, "digest": item.digest}
-            )
-        elif isinstance(item, BlobKey):
-            await self._blobs.write_blob(item, content)
-        else:
-            await self._uploads.append_upload(item, content, recovered=True)
+        remaining = iter(holders_by_item.items())
 
-    async def _read_item(self, item: BlobKey | UploadEntry, holders: Sequence[str]) -> Bytes | None:
-        """Return the content, or `None` if every holder has pruned or lost it."""
-        request = ReadBlob(item) if isinstance(item, BlobKey) else ReadUpload(item)
-        failure = None
-        for replica_id in holders:
-            try:
-                _, content = await self._replicas.call(replica_id, request)
-            except UnavailableError as error:
-                if not (isinstance(error, RefusalError) and error.code == "unreadable"):
-                    failure = error
-                continue
-            if compute_digest(content) == item.digest:
-                return content
-            failure = UnavailableError(f"{replica_id} sent bytes that do not match {item.digest}")
-        if failure is not None:
-            raise failure
-        return None
+        async def copy_remaining() -> None:
+            for item, holders in remaining:
+                content = await reader.read_item(item, holders)
+                if content is None and not may_skip:
+                    raise UnavailableError(f"{', '.join(holders)} can no longer read {item.digest}")
+                if content is None:
+                    logger.warning(
+                        "recovery_item_skipped", extra={"round": item.round, "digest": item.digest}
+                    )
+                elif isinstance(item, BlobKey):
+                    await self._blobs.write_blob(item, content)
+                else:
+                    await self._uploads.append_upload(item, content, recovered=True)
+
+        workers = [copy_remaining() for _ in range(COPY_CONCURRENCY)]
+        for result in await asyncio.gather(*workers, return_exceptions=True):
+            if result is not None:
+                raise result

@@ -22,7 +22,7 @@ from mirabel.coordinator.protocol.operations import Operations
 from mirabel.coordinator.protocol.quorum import NoQuorumError, ReplicaSet
 from mirabel.coordinator.protocol.receipts import ReceiptRegister
 from mirabel.coordinator.protocol.records import Architecture, Head
-from mirabel.coordinator.protocol.recovery import Recovery, begin_incarnation
+from mirabel.coordinator.protocol.recovery import Recovery, begin_incarnation, watch_incarnation
 from mirabel.coordinator.protocol.rounds import Rounds
 from mirabel.coordinator.protocol.versions import VersionReader
 from mirabel.coordinator.storage.blobs import BlobStore
@@ -83,6 +83,7 @@ class Replica:
     def __init__(self, settings: ReplicaSettings, environment: Environment) -> None:
         self._settings = settings
         self._metadata = environment.metadata
+        self._incarnation = 0
         aggregator = self._aggregator = environment.aggregator
         self._presum_queue = asyncio.Semaphore(PRESUM_THREAD_COUNT)  # waiting occupies no thread
         self.uploads = UploadLog(environment.upload_disk)
@@ -133,14 +134,14 @@ class Replica:
     ) -> None:
         """Recover, and commit version 1 if nobody has. `waiting_reason` explains any delay."""
         settings, own_id = self._settings, self._settings.own_id
-        recovery = Recovery(self.replicas, self.uploads, self.blobs, self.view)
+        recovery = Recovery(self.replicas, self.uploads, self.blobs, self.view, self._receipts)
         incarnation = None
         while self.waiting_reason is not None:
             try:
                 if incarnation is None:
                     incarnations = await begin_incarnation(self._metadata, own_id)
                     self.acceptor.observe_incarnations(incarnations)
-                    incarnation = incarnations[own_id]
+                    incarnation = self._incarnation = incarnations[own_id]
                 if not self.acceptor.ready:
                     await self._formats.announce_support(own_id, incarnation)
                     await self._read_head()
@@ -185,6 +186,9 @@ class Replica:
                 head = self.view.get_head()
                 await self._catch_up(head)
                 await self.view.wait_for_change(head, POLL_INTERVAL_S)
+
+    async def watch_incarnation(self) -> None:
+        await watch_incarnation(self._metadata, self._settings.own_id, self._incarnation)
 
     async def prepare_gates(self) -> None:
         """Forever. The gate can take a minute, so neither the start nor catch-up waits for it."""
