@@ -2,6 +2,7 @@ import random
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from mirabel.scheduling.controller import ControllerSettings, TaskWeightController
 from mirabel.scheduling.demand import DemandReport
@@ -119,3 +120,14 @@ def test_guidance_has_the_label_fraction_of_each_task():
         controller.observe_report("box", report, second)
         guidance = controller.advance(second)
     assert guidance.label_fractions == pytest.approx((0.02, 1, 120 / 1100), rel=0.02)
+
+
+@pytest.mark.parametrize("counter", ["backlog", "labelled"])
+def test_a_counter_beyond_what_one_box_was_offered_does_not_outweigh_a_surge(counter):
+    controller = TaskWeightController((1, 1), NO_FLOOR)
+    for second in range(90):
+        values = {"backlog": (0, 2**32 - 1), "labelled": (10**6 * second, 20 * second)}
+        report = replace(create_report(second, (20, 20)), **{counter: values[counter]})
+        controller.observe_report("faulty", report, second)
+        guidance = feed_reports(controller, [second], (9000, 3000))
+    assert guidance.weights == pytest.approx((0.75, 0.25), abs=0.015)

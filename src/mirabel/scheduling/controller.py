@@ -59,8 +59,9 @@ class _BoxState:
 class DemandEstimator:
     """Fleet-wide demand and error rate per task, from late, repeated or reordered reports."""
 
-    def __init__(self, task_count: int, settings: ControllerSettings) -> None:
+    def __init__(self, task_count: int, settings: ControllerSettings, deadline_s: float) -> None:
         self._settings = settings
+        self._deadline_s = deadline_s
         self._task_count = task_count
         self._boxes: OrderedDict[str, _BoxState] = OrderedDict()  # least recently heard first
         # Lists are several times faster than arrays at this size, and reports are the hot path.
@@ -134,12 +135,17 @@ class DemandEstimator:
         for task in range(self._task_count):
             offered = max(report.offered[task] - previous.offered[task], 0)
             rate = min(offered / interval_s, rate_max)
-            self._set_demand(box, task, rate, min(report.backlog[task], rate_max))
-            labelled = min(max(report.labelled[task] - previous.labelled[task], 0), count_max)
+            # Only the rows that a box was offered can wait, or get a label.
+            backlog = min(report.backlog[task], offered, rate_max * self._deadline_s)
+            self._set_demand(box, task, rate, backlog)
+            unlabelled = max(report.offered[task] - previous.labelled[task], offered)
+            claimed = max(report.labelled[task] - previous.labelled[task], 0)
+            wrong = min(max(report.wrong[task] - previous.wrong[task], 0), claimed)
+            labelled = min(claimed, unlabelled, count_max)
             self._labelled[task] += labelled
             self._recent_offered[task] += min(offered, count_max)
             self._recent_labelled[task] += labelled
-            self._wrong[task] += min(max(report.wrong[task] - previous.wrong[task], 0), labelled)
+            self._wrong[task] += wrong * labelled / max(claimed, 1)
 
     def _set_demand(self, box: _BoxState, task: int, rate: float, backlog: float) -> None:
         self._rate_sums[task] += rate - box.rates[task]
@@ -173,7 +179,7 @@ class TaskWeightController:
         self._importances = np.array(importances, np.float64)
         self._settings = settings
         self._deadline_s = deadline_s
-        self._estimator = DemandEstimator(len(importances), settings)
+        self._estimator = DemandEstimator(len(importances), settings, deadline_s)
         self._floor = settings.floor_share / len(importances)
         self._logits: Vector = np.zeros(len(importances))  # Q / V
         if initial_weights is not None:
