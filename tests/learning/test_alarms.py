@@ -1,4 +1,5 @@
 import numpy as np
+import pytest
 
 from mirabel.learning.exchange.variants import ModelPointer
 from mirabel.learning.model.examples import Examples
@@ -27,3 +28,41 @@ def test_a_steady_high_error_alarms_only_once_the_fleet_has_gate_data():
         examples = Examples(inputs, zeros, zeros, rows % 2 == 0, versions, zeros)
         alarms.observe_labels(examples, (), (), 0)
         assert alarms.list_tasks() == expected
+
+
+def add_labels(alarms, task_index, version, error_rate, count=300):
+    """Return whether any of the labels left an alarm. The wrong ones are evenly spaced."""
+    has_alarmed = False
+    for is_wrong in np.diff((np.arange(count + 1) * error_rate).astype(int)) > 0:
+        values = ([0.0], task_index, 0, is_wrong, version, 0)
+        alarms.observe_labels(Examples(*(np.array([value]) for value in values)), (), (), 0)
+        has_alarmed |= task_index in alarms.list_tasks()
+    return has_alarmed
+
+
+@pytest.mark.parametrize(
+    ("prompt_task_index", "is_trained", "expected"),
+    [(0, False, True), (1, True, True), (1, False, False)],
+    ids=["other_task", "same_task", "same_task_after_a_publish"],
+)
+def test_late_labels_alarm_beside_prompt_ones(prompt_task_index, is_trained, expected):
+    alarms = TaskAlarms()
+    for version in (1, 2, 3):
+        base_digest = str(version - 1) if is_trained else None
+        pointer = ModelPointer(version, str(version), base_digest, error_rates=(0.1, 0.1))
+        alarms.accept_pointer(pointer, 0, task_count=2)
+    assert not add_labels(alarms, prompt_task_index, 3, 0, count=1)
+    assert add_labels(alarms, 1, 1, 0.7, count=30) == expected
+
+
+@pytest.mark.parametrize(
+    ("gate_error_rates", "error_rate", "expected"),
+    [((0.46, 0.17), 0.17, False), ((0.17, 0.46), 0.5, True), ((0.46, None), 0.17, False)],
+    ids=["easier", "harder", "omitted"],
+)
+def test_new_gate_data_neither_raises_nor_hides_an_alarm(gate_error_rates, error_rate, expected):
+    alarms = TaskAlarms()
+    for gate_error_rate, count in zip(gate_error_rates, (900, 150), strict=True):
+        alarms.accept_pointer(ModelPointer(1, "", error_rates=(gate_error_rate,)), 0, task_count=1)
+        assert not add_labels(alarms, 0, 1, 0.17, count)
+    assert add_labels(alarms, 0, 1, error_rate) == expected

@@ -172,7 +172,7 @@ def test_with_every_number_in_use_only_a_larger_group_evicts():
     assert small.rejected == {f"rain{index}": "no_free_variant" for index in range(4)}
     large = close_round(CLOSER, base, members | create_updates("rain", 5, score=20))
     assert large.rejected == {f"member4-{index}": "variant_evicted" for index in range(4)}
-    leaving = close_round(CLOSER, base, members | create_updates("rain", 2, 1, score=20))
+    leaving = close_round(CLOSER, base, members | create_updates("rain", 3, 1, score=20))
     assert (leaving.rejected, leaving.counted["rain0"].variant) == ({}, 1)
 
 
@@ -262,12 +262,13 @@ def test_a_refused_stable_step_does_not_hold_back_a_variant():
     assert result.table.gate_reference == CLOSER.create_table(WEIGHTS).gate_reference
 
 
-@pytest.mark.parametrize(("score", "variant_count"), [(8, 0), (20, 1)])
-def test_unrelated_updates_found_one_variant_and_only_if_certain(score, variant_count):
+@pytest.mark.parametrize(("score", "variant_count"), [(8, 0), (20, 4)])
+def test_unrelated_updates_found_a_variant_each_and_only_if_certain(score, variant_count):
     payloads = {}
     for index in range(12):
         payloads |= create_updates(f"box{index}-", 1, score=score)
-    assert len(close_round(CLOSER, create_base(), payloads).table.variants) == variant_count
+    variants = close_round(CLOSER, create_base(), payloads).table.variants
+    assert [len(item.private_box_ids) for item in variants] == [1] * variant_count
 
 
 def test_a_false_alarm_does_not_join_the_founders_of_a_variant():
@@ -360,9 +361,9 @@ def test_an_update_of_zeros_founds_nothing():
     assert close_round(CLOSER, create_base(), payloads).table.variants == ()
 
 
-def test_a_private_variant_is_never_split_and_goes_only_to_its_last_contributors():
+def test_a_private_variant_goes_only_to_its_last_contributors():
     base = create_base({"private_box_ids": frozenset({"pair0", "pair1"})})
-    result = close_round(CLOSER, base, create_updates("pair", 1, 1, score=20))
+    result = close_round(CLOSER, base, create_updates("pair", 1, 1))
     assert [item.private_box_ids for item in result.table.variants] == [{"pair0"}]
     result = close_round(CLOSER, base, create_updates("pair", 1, 1, scale=0))
     assert result.table.variants[0].private_box_ids == {"pair0", "pair1"}
@@ -501,3 +502,71 @@ def test_the_refit_of_heads_does_not_depend_on_the_scale_of_the_features(monkeyp
         step = compute_head_corrections(MODEL, CLOSER.gate, stable, damaged, (1, 2))
         steps.append(scale * MODEL.view_parameters(step)["heads.weight"])
     np.testing.assert_allclose(*steps, atol=1e-3)
+
+
+def replace_records(payloads, **changes):
+    return {box_id: replace_record(item, **changes) for box_id, item in payloads.items()}
+
+
+def test_a_variant_with_no_task_left_to_measure_is_not_harmless():
+    base = create_base({"task_indices": (0, 1, 2)})
+    assert not close_round(CLOSER, base, create_updates("rain", 3, 1)).table.variants[0].is_harmless
+
+
+@pytest.mark.parametrize(("count", "expected"), [(1, (2,)), (2, (0, 2))])
+def test_it_takes_two_boxes_to_add_a_task_to_a_shared_variant(count, expected):
+    payloads = replace_records(create_updates("rain", 3, 1), variant_task_indices=(2,))
+    payloads |= replace_records(create_updates("rain", count, 1), variant_task_indices=(0, 2))
+    result = close_round(CLOSER, create_base({"task_indices": (2,)}), payloads)
+    assert result.table.variants[0].task_indices == expected
+
+
+@pytest.mark.parametrize(
+    ("changes", "is_forked"),
+    [
+        ({"serving_counts": {1: 2}}, True),
+        ({"version": 11}, True),
+        ({"skipped_round_count": 2}, True),
+        ({"version": 10}, False),
+    ],
+    ids=["others_left", "others_never_upload", "and_nothing_commits", "others_missed_two_rounds"],
+)
+def test_the_last_boxes_of_a_public_variant_continue_it_in_private(changes, is_forked):
+    base = create_base({"task_indices": (1,), "contributor_count": 30})
+    base = base._replace(box_count=6, serving_counts={1: 3})._replace(**changes)
+    result = close_round(CLOSER, base, create_updates("pair", 2, 1))
+    assert result.skip_reason == (None if is_forked else "too_few_contributors")
+    if is_forked:
+        public, private = result.table.variants
+        assert (result.models.keys(), result.models[2].parent) == ({2}, 1)
+        assert (private.private_box_ids, private.task_indices) == ({"pair0", "pair1"}, (1,))
+        # Otherwise they would return to it as the variant of more boxes.
+        assert public.contributor_count < private.contributor_count
+
+
+def test_the_last_boxes_of_a_public_variant_do_not_take_its_number():
+    base = create_base({}, {}, {}, {})._replace(serving_counts={1: 2, 2: 5, 3: 5, 4: 5})
+    result = close_round(CLOSER, base._replace(box_count=17), create_updates("pair", 2, 1))
+    assert set(result.rejected.values()) == {"no_free_variant"}
+
+
+@pytest.mark.parametrize("healthy_count", [1, 0])
+def test_a_box_that_alarms_leaves_the_private_variant_to_the_other_box(healthy_count):
+    base = create_base({"private_box_ids": frozenset({"healthy0", "faulty0"})})
+    payloads = create_updates("healthy", healthy_count, 1) | create_updates("faulty", 1, 1, 20)
+    result = close_round(CLOSER, base, payloads)
+    assert result.counted["faulty0"].variant == 2
+    shared, forked = result.table.variants
+    assert (shared.is_visible("healthy0"), forked.private_box_ids) == (True, {"faulty0"})
+
+
+def test_a_certain_box_that_disagrees_with_the_founders_is_isolated():
+    payloads = create_updates("rain", 3, score=20) | create_updates("faulty", 1, score=20)
+    result = close_round(CLOSER, create_base(), payloads)
+    assert [item.note for item in result.counted.values()] == [None] * 3 + ["isolated"]
+
+
+def test_with_no_free_number_a_box_that_alarms_does_not_count_in_its_shared_variant():
+    payloads = create_members((3, 3, 3, 3)) | create_updates("faulty", 1, 1, score=20)
+    result = close_round(CLOSER, create_base({}, {}, {}, {}), payloads)
+    assert result.rejected == {"faulty0": "no_free_variant"}

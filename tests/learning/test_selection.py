@@ -584,12 +584,12 @@ def test_a_reference_takes_four_full_windows_in_15_s(frame_count, interval_s):
     assert (memory.find_match(1) == 0) == ((frame_count, interval_s) == (24, 5))
 
 
-def test_a_camera_stays_on_a_harmless_variant_whose_boxes_begin_to_drift_on_its_task():
+def test_a_clean_camera_leaves_a_harmless_variant_once_the_gate_skips_its_task():
     offer = replace(create_offer(1), is_harmless=True)
     box = Box(offer, start_variant=1, tasks=(0, 1))
     box.run(5, [0.1, 0.1])
     box.start_version(1, variants=(replace(offer, task_indices=(0, 1)),))
-    assert box.selector.stable_task_indices == ()
+    assert box.selector.stable_task_indices == (1,)
 
 
 def test_a_founder_switches_even_if_the_new_variant_has_the_number_of_its_old_one():
@@ -643,3 +643,20 @@ def test_one_camera_s_alarm_does_not_keep_another_from_recording_its_signature()
     box = Box(create_offer(1, task_indices=(0, 1)), start_variant=1, tasks=(0, 1))
     box.run(60, {0: [0.7, 0.1], 1: [1.0, 1.0]}, NIGHT)
     assert box.run(3, [0.1, 0.1], {0: DAY, 1: NIGHT}) == 0
+
+
+def test_a_failed_second_camera_keeps_its_alarm_on_a_variant_for_another_task():
+    offer = replace(create_offer(1), error_rates=(0.2, 0.8))  # the second is this box's own
+    box, rates = Box(offer, start_variant=1, tasks=(0, 1)), {0: [0.7, 0.2], 1: [0.8, 0.8]}
+    while 1 not in box.selector.task_indices:
+        box.run(1, rates)
+    for _ in range(60):
+        assert box.selector.get_focus().is_alarmed
+        box.run(1, rates)
+
+
+def test_a_founder_keeps_a_camera_with_clean_labels_on_the_stable_model():
+    box = Box(tasks=(0, 1))
+    box.run(20, {0: [1], 1: [0]})
+    box.start_version(1, variants=(create_offer(1, task_indices=(0, 1)),))
+    assert box.selector.stable_task_indices == (1,)

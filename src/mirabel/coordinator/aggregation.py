@@ -217,7 +217,12 @@ class ModelAggregator:
             for variant, content in base.models.items()
         }
         return BaseVersion(
-            base.version, base.details.table, weights, base.box_count, base.serving_counts
+            base.version,
+            base.details.table,
+            weights,
+            base.box_count,
+            base.serving_counts,
+            base.skipped_round_count,
         )
 
     def _load_closer(self, architecture: Architecture, known_tasks: Tasks) -> RoundCloser:

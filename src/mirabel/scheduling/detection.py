@@ -29,13 +29,18 @@ _PRIOR_WITHOUT_GATE = (0.5, 2.0)
 
 class ErrorDetector:
     def __init__(self, has_gate_data: bool) -> None:
+        self._labels_per_s, self.labelled_at_s = 0.0, -math.inf
+        self._discount = 0.0  # of the score, for that rate
+        self.reset_ratio(has_gate_data)
+        self.reset_scores()
+
+    def reset_ratio(self, has_gate_data: bool) -> None:
+        """Start again from the prior. The ratio holds for one model and one set of gate data."""
         self.has_gate_data = has_gate_data
         # The counts of correct answers in the labels that showed no drift.
         ratio, self._expected_count = _PRIOR if has_gate_data else _PRIOR_WITHOUT_GATE
         self._correct_count = ratio * self._expected_count
-        self._labels_per_s, self.labelled_at_s = 0.0, -math.inf
-        self._discount = 0.0  # of the score, for that rate
-        self.reset_scores()
+        self._pending_expected_count = self._pending_correct_count = 0.0
 
     def reset_scores(self) -> None:
         """Forget the labels that are not part of the ratio yet."""

@@ -20,7 +20,12 @@ from mirabel.coordinator.protocol import formats, history
 from mirabel.coordinator.protocol.messages import Fence
 from mirabel.learning.datasets.datasets import write_dataset
 from mirabel.learning.exchange.deltas import apply_delta
-from mirabel.learning.exchange.updates import TrainingRecord, create_random_update, encode_update
+from mirabel.learning.exchange.updates import (
+    TrainingRecord,
+    create_random_update,
+    encode_update,
+    replace_record,
+)
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.spec import TaskSpec
 from mirabel.scheduling.demand import DemandReport
@@ -246,6 +251,48 @@ async def test_publish_compares_on_the_present_data_and_a_bad_model_needs_force(
         return (await read_directive(replica, "box-a")).model.error_rates == (0, 0)
 
     await wait_until_async(has_offered_error_rates)
+
+
+@pytest.mark.parametrize("commit_count", [0, 1])
+async def test_boxes_get_the_error_rates_of_new_gate_data_with_no_commit(
+    replica, tmp_path, commit_count
+):
+    model = replica.model
+    data = label_random_inputs(
+        model, model.deserialize(replica.config.initial_model_file.read_bytes())
+    )
+    write_dataset(tmp_path / "gate.npz", model.spec, data)
+    for _ in range(commit_count):
+        await commit_updates(replica, {"box-a": create_random_update(model, 0, deviation=1e-9)})
+
+    async def read_error_rates():
+        return (await read_directive(replica, "box-a")).model.error_rates
+
+    async def has_new_error_rates():
+        return await read_error_rates() == (0, 0)
+
+    await wait_until_async(read_error_rates)
+    assert not await has_new_error_rates()
+    await run_command(replica, "gate-data", tmp_path / "gate.npz")
+    await wait_until_async(has_new_error_rates)
+
+
+async def test_a_manifest_has_the_task_weights_of_its_counted_updates_only(replica):
+    quiet = replace_record(create_random_update(replica.model, 0), task_weights=(0.9, 0.1))
+    drifted = replace_record(create_novel_update(replica.model), task_weights=(0.25, 0.75))
+    manifest = await commit_updates(replica, {"a": quiet, "b": quiet, "drifted": drifted})
+    assert [item.box_id for item in manifest.updates] == ["drifted"]
+    assert manifest.task_weights == {"crowding": 0.25, "hazards": 0.75}
+
+
+async def test_skipped_rounds_end_when_a_variant_s_last_contributor_gets_its_own(replica):
+    payload = create_novel_update(replica.model)
+    for box_id in "abc":
+        await read_directive(replica, box_id)
+    await commit_updates(replica, dict.fromkeys("abc", payload))
+    payload = replace_record(payload, variant=1, drift_scores=())
+    manifests = [await commit_updates(replica, {"a": payload}) for _ in range(3)]
+    assert [[item.variant for item in manifest.updates] for manifest in manifests] == [[], [], [2]]
 
 
 async def test_a_publish_that_outlasts_rounds_measures_its_model_once(replica, monkeypatch):

@@ -59,7 +59,7 @@ class ListingAggregator:
             variant = self._random.choice(numbers)
             parent = variant if variant in base.models else STABLE
             targets.setdefault(variant, TargetPlan(parent, {})).coefficients[box_id] = 1.0
-        return RoundPlan(targets, {}, {}, (1.0,))
+        return RoundPlan(targets, {}, {})
 
     def sum_updates(self, architecture, items):
         return msgspec.json.encode([(compute_digest(item), scale) for item, scale in items])

@@ -20,8 +20,9 @@ class RoundBase(NamedTuple):
     allows_variants: bool
     known_tasks: Tasks = None  # as in `Catalog`; the gate's data is read for these
     base_content: bytes | None = None  # the base file that `models` name
-    box_count: int = 0  # these two are as in `BaseVersion`
+    box_count: int = 0  # these three are as in `BaseVersion`
     serving_counts: Mapping[int, int] = {}
+    skipped_round_count: int = 0
 
 
 class Aggregator(Protocol):

@@ -161,3 +161,8 @@ class Head(Message, frozen=True, kw_only=True):
     last_command_id: int | None = None
     # From a restore to the first resume, while the operator repeats the revocations that it lacks.
     refuses_uploads: bool = False
+
+    @property
+    def skipped_round_count(self) -> int:
+        """Since the commit of `current`, or 0 if that has no details."""
+        return self.round - 1 - self.current.details.round if self.current.details else 0

@@ -7,7 +7,8 @@ from msgspec.structs import replace
 from mirabel.coordinator.protocol.archive import NewBlobs
 from mirabel.coordinator.protocol.commits import create_version, describe_commit
 from mirabel.coordinator.protocol.records import Head, StoredModel, StoredVersion, VersionDetails
-from mirabel.learning.aggregation.closing import RoundPlan, RoundResult
+from mirabel.learning.aggregation.closing import RoundResult
+from mirabel.learning.aggregation.weighting import average_task_weights
 from mirabel.wire.manifest import CountedUpdate, Manifest
 
 
@@ -17,7 +18,6 @@ def record_result(
     details: VersionDetails,
     skipped: Manifest,
     digests: Mapping[str, str],
-    plan: RoundPlan,
     result: RoundResult,
 ) -> tuple[StoredVersion | None, Manifest]:
     """Return the new version, if any, and the manifest. The version's files go to `blobs`.
@@ -28,9 +28,11 @@ def record_result(
     if result.skip_reason is None:
         details = replace(details, table=result.table)
         version = create_version(head, blobs, _add_models(blobs, head.current, result), details)
+        used = (item.task_weights for item in result.counted.values() if item.weight)
+        task_weights = average_task_weights(len(task_names), used)
         manifest = replace(
             describe_commit(skipped, version, details, task_names),
-            task_weights=dict(zip(task_names, plan.task_weights, strict=True)),
+            task_weights=dict(zip(task_names, task_weights, strict=True)),
         )
     default_reason = "round_skipped" if result.skip_reason else "every_copy_corrupt"
     return version, replace(

@@ -88,20 +88,21 @@ class Rounds:
             base = base._replace(
                 box_count=len(inventory.box_ids) + absent_count,
                 serving_counts=self.committer.count_boxes_by_variant(),
+                skipped_round_count=head.skipped_round_count,
             )
             try:
-                plan, result = await self._aggregate_uploads(head, base, inventory)
+                result = await self._aggregate_uploads(head, base, inventory)
                 break
             except HolderFailedError as error:
                 # It may answer the next fence from memory, but any other majority will do.
                 excluded_ids.append(error.replica_id)
                 if len(excluded_ids) >= self.replicas.majority:
                     raise
-        await self._commit_result(head, revision, base, inventory, plan, result)
+        await self._commit_result(head, revision, base, inventory, result)
 
     async def _aggregate_uploads(
         self, head: Head, base: RoundBase, inventory: RoundInventory
-    ) -> tuple[RoundPlan, RoundResult]:
+    ) -> RoundResult:
         aggregator, architecture = self.aggregator, base.details.architecture
         readable = dict(inventory.uploads)
         # An update with a receipt may be intact on a silent replica, so no commit may omit it.
@@ -110,7 +111,7 @@ class Rounds:
             summaries = {box_id: upload.entry.summary for box_id, upload in readable.items()}
             plan = await asyncio.to_thread(aggregator.plan_round, base, summaries)
             if must_skip:
-                return plan, RoundResult(base.details.table, "unreadable_update")
+                return RoundResult(base.details.table, "unreadable_update")
             partials = await self._collect_sums(head.round, architecture, readable, plan)
             failed = [item for item in partials.values() if item.unreadable_box_ids]
             if not failed:
@@ -123,7 +124,7 @@ class Rounds:
             for key in plan.targets
         }
         await asyncio.to_thread(aggregator.release_presummed, head.round)
-        return plan, await asyncio.to_thread(aggregator.finish_round, base, plan, totals)
+        return await asyncio.to_thread(aggregator.finish_round, base, plan, totals)
 
     async def _collect_sums(
         self,
@@ -153,7 +154,6 @@ class Rounds:
         revision: int,
         base: RoundBase,
         inventory: RoundInventory,
-        plan: RoundPlan,
         result: RoundResult,
     ) -> None:
         committer, blobs = self.committer, NewBlobs(head.round)
@@ -163,7 +163,7 @@ class Rounds:
             head, task_names, inventory.digests, result.skip_reason or ""
         )
         digests = {box_id: upload.entry.digest for box_id, upload in inventory.uploads.items()}
-        version, manifest = record_result(head, blobs, base.details, skipped, digests, plan, result)
+        version, manifest = record_result(head, blobs, base.details, skipped, digests, result)
         if version is not None:
             catalog = catalog.add_version(version)
         remaining_s = compute_next_duration_s(committer.round_period_s, manifest.commit_delay_s)

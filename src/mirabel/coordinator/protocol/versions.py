@@ -23,17 +23,19 @@ class VersionReader:
         self._details: dict[BlobKey | None, VersionDetails] = {}
         self._base: tuple[BlobKey | None, bytes | None] = (None, None)  # of the last close
         self._measured: tuple[BlobKey, GateReference] | None = None  # of one stable model
+        self._measured_data: BlobKey | None = None  # as `Catalog.gate_data`
 
     async def read_details(self, version: StoredVersion) -> VersionDetails:
-        """If the version has no gate reference, the one from `prepare_gate` is filled in."""
+        """`prepare_gate` replaces a gate reference that is missing, or describes other data."""
         details = self._details.get(version.details)
         if details is None:
             content = await self._archive.read_blob(version.details) if version.details else b"{}"
             details = msgspec.json.decode(content, type=VersionDetails)
             retained = list(self._details.items())[1 - CACHED_DETAILS_COUNT_MAX :]
             self._details = dict(retained) | {version.details: details}
-        measured = self._measured
-        if details.table.gate_reference is None and measured and measured[0] == version.model:
+        measured, stored = self._measured, details.table.gate_reference
+        stored_digest = stored.data_digest if stored else None
+        if measured and measured[0] == version.model and measured[1].data_digest != stored_digest:
             return replace(details, table=replace(details.table, gate_reference=measured[1]))
         return details
 
@@ -58,14 +60,16 @@ class VersionReader:
         return ModelFiles(await self._archive.read_blob(model.model), base_content)
 
     async def prepare_gate(self, head: Head) -> None:
-        """Measure a stable model that was committed unmeasured, as a published one is.
+        """Measure a stable model that is unmeasured on the gate's data, as a published one is.
 
         Boxes need its error rates to recognise a drift, and the close is then one pass shorter.
         """
-        if (await self.read_details(head.current)).table.gate_reference is None:
+        gate_data = (await self._archive.read_catalog(head)).gate_data
+        details = await self.read_details(head.current)
+        if details.table.gate_reference is None or gate_data != self._measured_data:
             base = await self.read_base(head)
             reference = await asyncio.to_thread(self._aggregator.measure_stable_model, base)
-            self._measured = (head.current.model, reference)
+            self._measured, self._measured_data = (head.current.model, reference), gate_data
 
     async def _load_gate_data(self, head: Head) -> None:
         key = (await self._archive.read_catalog(head)).gate_data

@@ -116,7 +116,9 @@ class SimulatedCoordinator:
         self, updates: Mapping[str, StoredUpdate], serving_counts: Mapping[int, int]
     ) -> RoundPlan:
         summaries = {box_id: update.summary for box_id, update in updates.items()}
-        base = self._get_base()._replace(serving_counts=serving_counts)
+        base = self._get_base()._replace(
+            serving_counts=serving_counts, skipped_round_count=self._head.skipped_round_count
+        )
         return self._closer.plan_round(base, summaries)
 
     def close_round(
@@ -135,7 +137,7 @@ class SimulatedCoordinator:
         digests = {box_id: update.digest for box_id, update in updates.items()}
         skipped = create_skip_manifest(head, task_names, digests, reason, delay_s)
         details = VersionDetails(self._table)
-        version, manifest = record_result(head, blobs, details, skipped, digests, plan, result)
+        version, manifest = record_result(head, blobs, details, skipped, digests, result)
         self._head = replace(head, round=head.round + 1, task_weights=manifest.task_weights)
         if version is not None:
             self._commit_version(version, result.table, blobs)

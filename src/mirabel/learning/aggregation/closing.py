@@ -16,7 +16,6 @@ from mirabel.learning.aggregation.aggregation import apply_step, propose_steps
 from mirabel.learning.aggregation.gate import ValidationGate, Verdict
 from mirabel.learning.aggregation.head_refitting import compute_head_corrections
 from mirabel.learning.aggregation.weighting import (
-    average_task_weights,
     compute_model_norm,
     compute_score,
     weight_updates,
@@ -43,13 +42,15 @@ class BaseVersion(NamedTuple):
     table: VariantTable
     weights: Mapping[int, Weights]  # by variant; one that no update names need not be loaded
     box_count: int = 0  # of the fleet, if more are known than have uploaded
-    serving_counts: Mapping[int, int] = {}  # as in `RoundUpdates`
+    serving_counts: Mapping[int, int] = {}  # these two are as in `RoundUpdates`
+    skipped_round_count: int = 0
 
 
 class Contribution(Message, frozen=True):
     variant: int
     weight: float  # before norm clipping; a variant's weights sum to 1 unless all are 0
     note: str | None = None
+    task_weights: tuple[float, ...] = ()  # as in `TrainingRecord`
 
 
 class TargetPlan(Message, frozen=True):
@@ -66,7 +67,6 @@ class RoundPlan(Message, frozen=True):
     targets: dict[int, TargetPlan]  # by variant
     counted: dict[str, Contribution]  # unless the gate refuses the variant's step
     rejected: dict[str, str]
-    task_weights: tuple[float, ...]
     has_variants: bool = False  # drifted boxes train variants, so the stable model is protected
 
 
@@ -119,15 +119,19 @@ class RoundCloser:
     ) -> RoundPlan:
         """Without `variants_enabled`, nothing is forked: drifted boxes train their own base."""
         has_variants = variants_enabled and self._policy.variants.enabled
-        records = [summaries[box_id].record for box_id in sorted(summaries)]
-        task_weights = average_task_weights(self._model.task_count, records)
-        plan = RoundPlan({}, {}, {}, task_weights, has_variants)
+        plan = RoundPlan({}, {}, {}, has_variants)
         contributor_ids = {
             key for key, item in summaries.items() if item.norm and self.compute_score(item.record)
         }
         is_small_fleet = max(base.box_count, len(summaries)) < PUBLIC_CONTRIBUTOR_COUNT_MIN
         shares_small_steps = is_small_fleet or self._policy.variants.shares_small_steps
-        updates = RoundUpdates(summaries, contributor_ids, shares_small_steps, base.serving_counts)
+        updates = RoundUpdates(
+            summaries,
+            contributor_ids,
+            shares_small_steps,
+            base.serving_counts,
+            base.skipped_round_count,
+        )
         routing = route_updates(base.table, base.version + 1, updates, has_variants)
         plan.rejected.update(routing.rejected)
         for variant, route in routing.routes.items():
@@ -163,7 +167,8 @@ class RoundCloser:
         if not models:
             reason = refusals[min(refusals)] if refusals else min(rejected.values(), default=None)
             return RoundResult(base.table, reason or "no_updates", {}, {}, rejected, accuracies)
-        table = VariantTable(advance_variants(base.table.variants, entries), reference)
+        parents = [item.parent for item in models.values()]
+        table = VariantTable(advance_variants(base.table.variants, entries, parents), reference)
         return RoundResult(table, None, models, counted, rejected, accuracies)
 
     def _add_target(
@@ -188,7 +193,8 @@ class RoundCloser:
         is_isolated = route.entry is not None and route.entry.private_box_ids is not None
         notes = ["isolated"] * len(summaries) if is_isolated else weighting.notes
         for box_id, weight, note in zip(summaries, weighting.weights.tolist(), notes, strict=True):
-            plan.counted[box_id] = Contribution(variant, weight, note)
+            task_weights = summaries[box_id].record.task_weights
+            plan.counted[box_id] = Contribution(variant, weight, note, task_weights)
 
     def _find_step(
         self,

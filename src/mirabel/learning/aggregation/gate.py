@@ -121,6 +121,8 @@ class ValidationGate:
         self, weights: Weights, reference: GateReference, drifted: Sequence[int], tolerance: float
     ) -> bool:
         """Return whether each task outside `drifted` has rows, and loses at most `tolerance`."""
+        if set(drifted) >= set(range(self._model.task_count)):
+            return False  # nothing was measured
         pairs = zip(self.create_reference(weights).accuracies, reference.accuracies, strict=True)
         others = (pair for task, pair in enumerate(pairs) if task not in drifted)
         return all(actual and stable and actual >= stable - tolerance for actual, stable in others)

@@ -1,7 +1,7 @@
 """How much each update counts in its variant's average. See journal/aggregation-weights.md."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -90,8 +90,11 @@ def weight_updates(
     return Weighting(weights, coefficients, notes, effective_count)
 
 
-def average_task_weights(task_count: int, records: Sequence[TrainingRecord]) -> tuple[float, ...]:
-    sums = np.sum([record.task_weights for record in records], axis=0)
+def average_task_weights(
+    task_count: int, task_weights: Iterable[Sequence[float]]
+) -> tuple[float, ...]:
+    """Each update's weights count equally, whatever their sum."""
+    sums = np.sum([_normalize_sum(np.array(item)) for item in task_weights], axis=0)
     return tuple(_normalize_sum(sums if sums.any() else np.ones(task_count)).tolist())
 
 

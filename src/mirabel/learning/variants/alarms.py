@@ -14,6 +14,8 @@ from mirabel.scheduling.detection import RATIO_MIN, ErrorDetector
 
 # A frame repeats another if they differ by under this fraction of its own contrast.
 _REPEAT_DIFFERENCE_MAX = 0.25
+# A larger change in the gate's accuracy comes from other gate data or another model.
+_GATE_CHANGE_MAX = 0.04
 
 
 class TaskAlarms:
@@ -21,20 +23,28 @@ class TaskAlarms:
         self._gate_rates: tuple[float | None, ...] = ()  # as `VariantTable.error_rates`
         self._served = ModelPointer(0, "").models[STABLE]
         self.detectors: list[ErrorDetector] = []
-        self._labelled_version = 0  # the newest version whose answers have had a label
+        self._labelled_versions: dict[int, int] = {}  # by task: the newest that has had a label
+        self._stable_digest = ""
+        self._lineage_version = 0  # since which only rounds have changed the stable model
 
     def list_tasks(self) -> tuple[int, ...]:
         """Return the tasks that alarm."""
         return tuple(task for task, item in enumerate(self.detectors) if item.is_alarmed)
 
     def accept_pointer(self, pointer: ModelPointer, variant: int, task_count: int) -> None:
-        self._gate_rates = pointer.error_rates or self._gate_rates  # a publish has none at first
-        self._served = pointer.models[variant]
+        old_rates = self._gate_rates
+        self._gate_rates = pointer.error_rates or old_rates  # a publish has none at first
+        is_trained = self._stable_digest in {pointer.digest, pointer.delta_base_digest} - {""}
+        if not is_trained or variant != self._served.variant:
+            self._lineage_version = pointer.version
+        self._served, self._stable_digest = pointer.models[variant], pointer.digest
         for task in range(task_count):
             has_gate_data = _get_rate(self._gate_rates, task, -1) >= 0
             if task == len(self.detectors):
                 self.detectors.append(ErrorDetector(has_gate_data))
-            self.detectors[task].has_gate_data = has_gate_data
+            change = _get_rate(self._gate_rates, task, -1) - _get_rate(old_rates, task, -1)
+            if abs(change) > _GATE_CHANGE_MAX:
+                self.detectors[task].reset_ratio(has_gate_data)
 
     def observe_labels(
         self, examples: Examples, drifted: Collection[int], stable: Collection[int], now_s: float
@@ -45,10 +55,16 @@ class TaskAlarms:
         for task, is_wrong, version, variant in np.column_stack(columns).tolist():
             # A label may arrive long after its answer, which another model may have given.
             expected = STABLE if task in stable else self._served.variant
-            if variant != expected or version < self._labelled_version or task >= len(detectors):
+            newest = self._labelled_versions.get(task, 0)
+            # Unlike a variant, the stable model changes little from round to round.
+            version_min = min(newest, self._lineage_version) if variant == STABLE else newest
+            if variant != expected or version < version_min or task >= len(detectors):
                 continue
-            self._labelled_version = version
-            if task in drifted:
+            self._labelled_versions[task] = max(newest, version)
+            if task in drifted and task not in self._served.task_indices:
+                # The variant's rate for this task may be this box's alone.
+                detectors[task].score_label(is_wrong, self.predict_stable_error([task]), now_s)
+            elif task in drifted:
                 # Only its other boxes set a variant's level, which a commit or a rollback changes.
                 accuracy = 1 - _get_rate(self._served.error_rates, task, 1)
                 detectors[task].score_label(is_wrong, 1 - RATIO_MIN * accuracy, now_s)

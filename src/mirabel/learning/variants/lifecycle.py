@@ -23,12 +23,16 @@ from mirabel.learning.exchange.variants import (
 from mirabel.learning.variants.clustering import cluster_sketches, find_agreeing_rows
 from mirabel.scheduling.detection import ALARM_SCORE, CERTAIN_SCORE
 
+# After this many rounds with no step, a public variant's few contributors continue it in private.
+_STALLED_ROUND_COUNT = 2
+
 
 class RoundUpdates(NamedTuple):
     summaries: Mapping[str, UpdateSummary]  # by box
     contributor_ids: Collection[str]  # the boxes whose updates have a weight and are not zero
     shares_small_steps: bool = False  # a public model may take a step that few boxes made
     serving_counts: Mapping[int, int] = {}  # by variant: its boxes, with an update or without
+    skipped_round_count: int = 0  # since the base version's commit
 
 
 class Route(NamedTuple):
@@ -51,6 +55,7 @@ class _Group(NamedTuple):
     box_ids: list[str]
     is_new: bool = False
     absent_count: int = 0  # of the boxes that serve its model and have no update
+    may_evict_parent: bool = True
 
 
 def route_updates(
@@ -69,14 +74,18 @@ def route_updates(
     # Few boxes upload in an early round, so updates alone do not show that a variant is in use.
     absent = Counter(updates.serving_counts) - Counter({n: len(ids) for n, ids in members.items()})
     groups = {number: _Group(number, ids, False, absent[number]) for number, ids in members.items()}
-    forks = [
-        fork
-        for number in (STABLE, *variants)
-        if can_fork and (number == STABLE or variants[number].private_box_ids is None)
-        for fork in _split_group(groups[number], updates)
-    ]
+    forks = []
+    for number in (STABLE, *variants) if can_fork else ():
+        variant = variants.get(number)
+        forks += _split_group(groups[number], updates, variant.private_box_ids if variant else None)
     for fork in sorted(forks, key=lambda fork: -len(fork.box_ids)):
         rejected |= _assign_number(variants, groups, fork)
+    for number, variant in variants.items():
+        if can_fork and variant.private_box_ids is None and not groups[number].is_new:
+            for fork in _fork_stalled_group(
+                groups[number], updates, version - variant.trained_version
+            ):
+                rejected |= _assign_number(variants, groups, fork)
     routes = {}
     for number, group in groups.items():
         contributor_ids = frozenset(key for key in group.box_ids if key in updates.contributor_ids)
@@ -90,22 +99,32 @@ def route_updates(
             parent_tasks = () if group.parent == STABLE else variants[group.parent].task_indices
             entry = _add_drifted_tasks(entry, records, parent_tasks)
         is_public = entry is None or entry.private_box_ids is None
-        is_small = 0 < len(contributor_ids) < PUBLIC_CONTRIBUTOR_COUNT_MIN
-        if is_public and is_small and not updates.shares_small_steps:
+        if is_public and _is_private_step(contributor_ids, updates):
             rejected |= dict.fromkeys(group.box_ids, "too_few_contributors")
         elif group.box_ids:
             routes[number] = Route(group.parent, group.box_ids, entry)
     return Routing(routes, rejected)
 
 
-def advance_variants(old: Iterable[Variant], entries: Iterable[Variant]) -> tuple[Variant, ...]:
-    """Return the next table's variants. `entries` has the `Route.entry` of each committed step."""
+def advance_variants(
+    old: Iterable[Variant], entries: Iterable[Variant], parents: Collection[int] = ()
+) -> tuple[Variant, ...]:
+    """Return the next table's variants. `entries` and `parents` are the committed routes'."""
     variants = {item.variant: replace(item, assigned_box_ids=frozenset()) for item in old}
+    # A variant that its contributors left must not draw them back as the one of more boxes.
+    variants |= {key: replace(variants[key], contributor_count=0) for key in {*parents} - {STABLE}}
     variants |= {entry.variant: entry for entry in entries}
     return tuple(variants[number] for number in sorted(variants))
 
 
-def _split_group(group: _Group, updates: RoundUpdates) -> list[_Group]:
+def _is_private_step(contributor_ids: Collection[str], updates: RoundUpdates) -> bool:
+    is_small = 0 < len(contributor_ids) < PUBLIC_CONTRIBUTOR_COUNT_MIN
+    return is_small and not updates.shares_small_steps
+
+
+def _split_group(
+    group: _Group, updates: RoundUpdates, private_box_ids: frozenset[str] | None
+) -> list[_Group]:
     """Remove from `group`, and return, the boxes of each drift that its model does not fit."""
     summaries, contributor_ids = updates.summaries, updates.contributor_ids
     box_ids = np.array([k for k in group.box_ids if k in contributor_ids and summaries[k].sketch])
@@ -115,10 +134,30 @@ def _split_group(group: _Group, updates: RoundUpdates) -> list[_Group]:
     others = cluster_sketches(sketches, np.flatnonzero(scores < ALARM_SCORE))[1:]
     drifts = [rows for rows in others if len(rows) >= PUBLIC_CONTRIBUTOR_COUNT_MIN]
     for rows in cluster_sketches(sketches, np.flatnonzero(scores >= ALARM_SCORE)):
-        rows = rows[(scores[rows] >= CERTAIN_SCORE) | find_agreeing_rows(sketches[rows])]
-        if (scores[rows] - ALARM_SCORE).sum() >= CERTAIN_SCORE - ALARM_SCORE:
-            drifts.append(rows)
+        agrees = find_agreeing_rows(sketches[rows])
+        for part in (rows[agrees], *rows[~agrees, None]):
+            if (scores[part] - ALARM_SCORE).sum() >= CERTAIN_SCORE - ALARM_SCORE:
+                drifts.append(part)
     forks = [_Group(group.parent, box_ids[rows].tolist(), True) for rows in drifts]
+    # A private variant already is the model of a drift that all of its boxes share.
+    forks = [fork for fork in forks if frozenset(fork.box_ids) != private_box_ids]
+    return _remove_forks(group, forks)
+
+
+def _fork_stalled_group(group: _Group, updates: RoundUpdates, version_gap: int) -> list[_Group]:
+    """Remove from `group`, and return, contributors too few to ever move their public variant.
+
+    `version_gap` is from the variant's last step to the version that this round would commit.
+    """
+    box_ids = [key for key in group.box_ids if key in updates.contributor_ids]
+    is_stalled = version_gap + updates.skipped_round_count > _STALLED_ROUND_COUNT
+    is_stalled |= 0 < updates.serving_counts.get(group.parent, 0) < PUBLIC_CONTRIBUTOR_COUNT_MIN
+    if not (is_stalled and _is_private_step(box_ids, updates)):
+        return []
+    return _remove_forks(group, [_Group(group.parent, box_ids, True, may_evict_parent=False)])
+
+
+def _remove_forks(group: _Group, forks: list[_Group]) -> list[_Group]:
     leaving = {key for fork in forks for key in fork.box_ids}
     group.box_ids[:] = [key for key in group.box_ids if key not in leaving]
     return forks
@@ -138,14 +177,17 @@ def _assign_number(
         return count_boxes(number), is_public, item.trained_version if item else 0
 
     canaries = {number for number, item in variants.items() if item.canary_tag is not None}
-    number = min(set(range(1, VARIANT_COUNT_MAX + 1)) - canaries, key=rank_number)
+    kept = canaries if fork.may_evict_parent else canaries | {fork.parent}
+    number = min(set(range(1, VARIANT_COUNT_MAX + 1)) - kept, key=rank_number)
     if count_boxes(number) < len(fork.box_ids):
         evicted, groups[number] = groups[number], fork
         return dict.fromkeys(evicted.box_ids, "variant_evicted")
-    if fork.parent == STABLE or groups[fork.parent].is_new:
-        return dict.fromkeys(fork.box_ids, "no_free_variant")
-    groups[fork.parent].box_ids.extend(fork.box_ids)
-    return {}
+    if fork.parent != STABLE and not (parent := groups[fork.parent]).is_new:
+        if len(fork.box_ids) >= PUBLIC_CONTRIBUTOR_COUNT_MIN:  # fewer boxes may be faulty
+            parent.box_ids.extend(fork.box_ids)
+            return {}
+        groups[fork.parent] = parent._replace(absent_count=parent.absent_count + len(fork.box_ids))
+    return dict.fromkeys(fork.box_ids, "no_free_variant")
 
 
 def _create_entry(number: int, version: int, founder_ids: frozenset[str]) -> Variant:
@@ -176,11 +218,17 @@ def _update_entry(
 def _add_drifted_tasks(
     entry: Variant, records: Sequence[TrainingRecord], parent_tasks: tuple[int, ...]
 ) -> Variant:
-    """Add each task that has over a quarter of the evidence of the most drifted one."""
+    """Add each task that has over a quarter of the evidence of the most drifted one.
+
+    The gate no longer protects such a task, so one box's evidence does not add it for others.
+    """
     tasks = range(len(records[0].example_counts))
-    scores = np.sum([record.drift_scores or [0] * len(tasks) for record in records], 0, float)
+    scores = np.array([record.drift_scores or [0] * len(tasks) for record in records], float)
     # A box or a replica that runs 0.2.0 omits `variant_task_indices`.
     needed_tasks = [record.variant_task_indices or parent_tasks for record in records]
-    scores += [CERTAIN_SCORE * sum(task in item for item in needed_tasks) for task in tasks]
-    drifted = {*entry.task_indices, *np.flatnonzero(4 * scores > scores.max()).tolist()}
+    scores += [[CERTAIN_SCORE * (task in item) for task in tasks] for item in needed_tasks]
+    totals, runner_ups = scores.sum(axis=0), np.sort(scores, axis=0)[:-1].max(axis=0, initial=0)
+    is_confirmed = (runner_ups >= min(ALARM_SCORE, runner_ups.max())) | np.isin(tasks, parent_tasks)
+    is_drifted = (4 * totals > totals.max()) & is_confirmed
+    drifted = {*entry.task_indices, *np.flatnonzero(is_drifted).tolist()}
     return replace(entry, task_indices=tuple(sorted(drifted)))

@@ -60,7 +60,6 @@ class VariantSelector:
         self._switches: list[Switch] = []
         self._task_count = task_count
         self._models = ModelPointer(0, "").models
-        self._unmeasured_tasks = frozenset[int]()  # by the gate: the variant's, at the last switch
         self._requested: Switch | None = None
         self._cameras = defaultdict[int, SignatureMemory](SignatureMemory)
         self._onsets_s: dict[int, float] = {}
@@ -82,8 +81,8 @@ class VariantSelector:
     def stable_task_indices(self) -> tuple[int, ...]:
         """The cameras that the stable model should answer while the box has a variant."""
         cameras = self._cameras.keys() - self.task_indices - {ALL_TASKS_CAMERA}
-        if self._models[self.variant].is_harmless:
-            cameras &= self._unmeasured_tasks
+        if (served := self._models[self.variant]).is_harmless:
+            cameras &= {*served.task_indices}  # which the gate did not measure
         return () if self.variant == STABLE else tuple(sorted(cameras))
 
     @property
@@ -110,6 +109,7 @@ class VariantSelector:
         """Record that the box serves `variant` of `pointer`. It is harmless to repeat this."""
         switch, kept = self._requested, pointer.list_kept_variants(self.version)
         is_other_model = variant != self.variant or variant not in kept
+        is_booting = self.version == 0
         # A tag for a canary changes the models within a version.
         if pointer.version != self.version or pointer.models.keys() != self._models.keys():
             self._requested, self.trial, self._tried_tasks = None, None, ()
@@ -121,7 +121,10 @@ class VariantSelector:
         if is_other_model:
             if switch is None or switch.variant != variant:
                 reason: Reason = "withdrawn" if variant == STABLE else "assigned"
-                switch = Switch(variant, self._list_variant_tasks(variant), reason)
+                onsets_s = [item.onset_s for item in self.alarms.detectors if item.is_alarmed]
+                since_s = math.inf if is_booting else min(onsets_s, default=-math.inf)
+                tasks = self._select_tasks(variant, since_s) or self._list_variant_tasks(variant)
+                switch = Switch(variant, tasks, reason)
             self._apply_switch(switch, switch.task_indices | self.task_indices, now_s)
 
     def observe_frames(self, camera: int, samples: Array, now_s: float) -> None:
@@ -207,17 +210,20 @@ class VariantSelector:
         self._tried_at_s, self._untried_label_count = now_s, 0
 
     def _request_variant(self, variant: int, trial: Trial, reason: Reason, now_s: float) -> None:
-        """Move the variant's tasks to it, except a camera whose recent labels show no drift."""
+        tasks = self._select_tasks(variant, trial.since_s)
+        self._request_switch(Switch(variant, tasks, reason), now_s)
+
+    def _select_tasks(self, variant: int, since_s: float) -> frozenset[int]:
+        """Return the variant's tasks, except a camera whose labels `since_s` show no drift."""
         detectors = self.alarms.detectors
-        tasks = frozenset(
+        return frozenset(
             task
             for task in self._list_variant_tasks(variant)
             if task in self.task_indices
             or task not in self._cameras
-            or detectors[task].labelled_at_s < trial.since_s
+            or detectors[task].labelled_at_s < since_s
             or detectors[task].score >= SUSPECTED_SCORE
         )
-        self._request_switch(Switch(variant, tasks, reason), now_s)
 
     def _request_switch(self, switch: Switch, now_s: float) -> None:
         self._requested, self.trial = switch, None
@@ -226,11 +232,12 @@ class VariantSelector:
 
     def _apply_switch(self, switch: Switch, moved_tasks: Iterable[int], now_s: float) -> None:
         self.task_indices, self._requested, self.trial = switch.task_indices, None, None
-        self._unmeasured_tasks = frozenset(self._models[self.variant].task_indices)
         for task in moved_tasks:
             if switch.reason == "inputs" or task not in switch.task_indices:
                 self._onsets_s[task] = now_s
-            self.alarms.detectors[task].reset_scores()
+            # On a variant that was not trained for the task, its alarm stands, and founds another.
+            if task not in switch.task_indices or task in self._models[self.variant].task_indices:
+                self.alarms.detectors[task].reset_scores()
         # The labels overrule a signature, which would otherwise undo the switch.
         for camera, memory in self._cameras.items():
             model = self._get_camera_model(camera)
