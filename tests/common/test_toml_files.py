@@ -1,8 +1,10 @@
+import errno
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
-from mirabel.common.errors import InputError
+from mirabel.common.errors import InputError, OperationError
 from mirabel.common.structs import Identifier, PositiveFloat, Settings
 from mirabel.common.toml_files import FILE_BYTES_MAX, encode_toml, read_toml
 
@@ -54,3 +56,10 @@ def test_error_names_the_file_and_the_cause(tmp_path, content, expected_text):
     with pytest.raises(InputError, match=r"example\.toml") as error:
         read_example(tmp_path, content)
     assert expected_text in str(error.value)
+
+
+def test_failed_read_is_not_reported_as_invalid_input():
+    path = Mock(**{"open.side_effect": OSError(errno.EIO, "Input/output error")})
+    with pytest.raises((InputError, OperationError), match="Input/output error") as raised:
+        read_toml(path, dict)
+    assert raised.type is OperationError

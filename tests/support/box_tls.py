@@ -40,8 +40,9 @@ class RecordClient:
             with contextlib.suppress(ssl.SSLWantReadError):
                 self._session.do_handshake()
             self.socket.sendall(outgoing.read())
-            if not self._session.version():
-                assert self._incoming.write(self.socket.recv(1 << 16))
+            if not (self._session.version() or self._incoming.write(self.socket.recv(1 << 16))):
+                self.close()
+                raise ConnectionError("the server closed the connection during the handshake")
         assert self._session.cipher()[0] == "TLS_AES_256_GCM_SHA384"
         key_log = context.keylog_filename.read_text()
         secret = bytes.fromhex(key_log.rpartition("CLIENT_TRAFFIC_SECRET_0")[2].split()[1])

@@ -43,6 +43,13 @@ _LEAD_FACTOR = 2.0
 # Input is refused undecoded at the second fraction of the deadline. A saturated loop uses the
 # first, which keeps the backlog in its sockets short.
 SATURATED_FRACTION, _STALE_FRACTION = 0.3, 0.75
+# A batch on the caller's thread can take a quarter of the deadline, so before one, a request that
+# is still being decoded is refused at this fraction.
+_DECODING_FRACTION = 0.6
+# A backlog of input gets the first fraction of the deadline between two batches, while the plan
+# has the second as slack.
+_INPUT_FRACTION, _INPUT_SLACK_FRACTION = 0.2, 0.1
+_INPUT_SLICE_S = 0.005  # it gets this much before each batch, whatever the slack
 _READ_INTERVAL_FRACTION = 0.6  # of the shortest recent timeout
 _TIMEOUT_GAIN = 0.2  # with which each update forgets that timeout
 
@@ -60,6 +67,7 @@ class ServingCore(Generic[R]):
         self.latency = latency
         self.has_drift = False  # the caller sets this while the box has a drift to learn
         self.is_saturated = False  # the caller sets this while input waits for its loop
+        self.has_backlog: Callable[[], bool] = lambda: False  # of input that will delay batches
         self.is_replaying = False  # the caller sets this while batches need little CPU time
         self.stable_task_indices: tuple[int, ...] = ()  # the routes that a second model answers
         self.is_lazy = False
@@ -83,6 +91,7 @@ class ServingCore(Generic[R]):
         self._early_s = 0.0  # with a target: how long before its deadline a batch should end
         self.utilization = 0.0  # by the offered work, without the overhead of batches
         self._is_overloaded = self._needs_probe = self._is_shedding = False
+        self._overloading_tasks: set[tuple[int, ...]] = set()  # refused since a batch last ended
         self._overlapped_at_s = self._updated_at_s = -math.inf
         # The last batch: its start, its predicted or actual end, and the stalls that it has met.
         self._started_at_s = self._free_at_s = -math.inf
@@ -105,7 +114,7 @@ class ServingCore(Generic[R]):
     ) -> Refusal | None:
         """Add `request` to the plan, or return why not. Its tasks share one backbone pass.
 
-        `decode_s` is the CPU time by which decoding it will lengthen its batch.
+        `decode_s` is the CPU time by which its decoding and its outputs will lengthen its batch.
         """
         host, latency, arrivals, plan = self.host, self.latency, self._arrivals, self._plan
         if now_s - self._read_at_s > host.stall_min_s:
@@ -128,6 +137,8 @@ class ServingCore(Generic[R]):
         if is_queued := bool(plan.batches or self._running):
             self._overlapped_at_s = time_s
         batch, finish_s = plan.find_batch(row_count, max(self._free_at_s, time_s) + work_s)
+        if is_queued and not self.is_replaying and self.has_backlog():
+            finish_s += _INPUT_SLICE_S * len(plan.batches)
         if finish_s > due_s or now_s > due_s or row_count > plan.batch_rows_max:
             return self._refuse_rows("deadline", row_count, work_s, time_s)
 
@@ -139,6 +150,8 @@ class ServingCore(Generic[R]):
             slack_s = fraction * (finish_s - arrival_s - work_s)
         route = task_indices[0] if len(task_indices) == 1 else ALL_TASKS_ROUTE
         if finish_s + slack_s > due_s and arrivals.is_heavy(route):
+            if is_queued:
+                self._overloading_tasks.add(task_indices)
             return self._refuse_rows("overload", row_count, work_s, time_s)
 
         if not plan.batches:
@@ -157,6 +170,33 @@ class ServingCore(Generic[R]):
         self._record_stall(max(arrival_s, self._read_at_s), now_s)
         self._arrivals.offered_row_count += 1
         return "stale" if is_stale else "overload"
+
+    def check_overload(self, task_indices: tuple[int, ...]) -> Refusal | None:
+        """In a backlog, repeat an `overload` refusal without the cost of decoding a request."""
+        is_overloading = self._plan.batches and task_indices in self._overloading_tasks
+        if not (is_overloading and self.has_backlog()):
+            return None
+        self._arrivals.offered_row_count += 1
+        return self._refuse_rows("overload", 1, self.latency.row_s, self._offered_at_s)
+
+    def check_decoding(self, arrival_s: float, now_s: float) -> Refusal | None:
+        """Refuse a request that is still being decoded, if a later refusal could be late."""
+        fraction = _DECODING_FRACTION if self._plan.batches else _STALE_FRACTION
+        if now_s - arrival_s <= fraction * self._deadline_s:
+            return None
+        self._arrivals.offered_row_count += 1
+        return "stale"
+
+    def can_postpone_batch(self, now_s: float) -> bool:
+        """Return whether the caller may handle more of its backlog of input before `start_batch`.
+
+        Each of those requests needs its reply in time too, even if that is a refusal.
+        """
+        if self.is_replaying or not self.has_backlog():
+            return False
+        if now_s - self._free_at_s > _INPUT_FRACTION * self._deadline_s:
+            return False
+        return self._plan.compute_slack(now_s) > _INPUT_SLACK_FRACTION * self._deadline_s
 
     def plan_wait(
         self, now_s: float, completion_s: float, may_defer_input: bool = True
@@ -237,6 +277,7 @@ class ServingCore(Generic[R]):
         end_s = self._started_at_s + duration_s if self.is_replaying else now_s
         self._record_stall(self._free_at_s, end_s)
         self._free_at_s = end_s
+        self._overloading_tasks.clear()
         if not self.is_replaying:  # a batch on the caller's thread is not a stall
             self._wake_at_s = self._read_at_s = now_s
         # The usual wake-up latency is part of the service time. Anything longer is a stall.

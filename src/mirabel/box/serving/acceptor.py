@@ -2,11 +2,12 @@
 
 import errno
 import fcntl
+import functools
+import itertools
 import logging
 import math
 import os
 import resource
-import select
 import socket
 import struct
 import time
@@ -18,10 +19,12 @@ logger = logging.getLogger(__name__)
 
 # Per iteration of the event loop. Accepting costs about a tenth of answering a first request.
 _ACCEPT_COUNT_MAX = 256
-_READ_COUNT_MAX = 8
-# Between two reads of connections that are already late, which then take a few per cent of a core.
-_EXPIRED_INTERVAL_S = 0.025
-_LAST_DATA_RECEIVED = struct.Struct("52xI")  # tcpi_last_data_recv in struct tcp_info, in ms
+_TIME_SLICE_S = 0.0025
+_BACKLOG_CONNECTION_COUNT = 8
+# Connections that are already late are read at this pace, which takes a few per cent of a core.
+_EXPIRED_READ_COUNT, _EXPIRED_INTERVAL_S = 8, 0.025
+# tcpi_last_data_sent and tcpi_last_data_recv in struct tcp_info, in ms
+_LAST_DATA_TIMES = struct.Struct("44xI4xI")
 # Connections over the limit stay open until the client has read their refusal, up to this many.
 _REFUSED_CONNECTION_COUNT_MAX = 64
 _RESERVED_DESCRIPTOR_COUNT = 128
@@ -31,8 +34,8 @@ class Acceptor:
     """After a pause, the listen queue holds thousands of requests that have already expired.
 
     Taking them in order would make new requests late too, so the whole queue is accepted quickly
-    and the newest connections are read first. The others stay out of the event loop's queue,
-    and a few are read in each of its iterations, or more slowly once they are late anyway.
+    and the newest connections are read first. Those that are late anyway are read slowly, unless
+    a new request arrives on them.
     """
 
     def __init__(self, listener: socket.socket, pool: ConnectionPool, deadline_s: float) -> None:
@@ -41,6 +44,7 @@ class Acceptor:
         self._listener: socket.socket | None = listener
         self._pool = pool
         self._waiting: list[tuple[socket.socket, HttpError | None]] = []
+        self._expired: dict[socket.socket, HttpError | None] = {}
         self._expired_read_at_s = -math.inf
         descriptor_count_max, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._count_max = min(
@@ -56,26 +60,30 @@ class Acceptor:
     def accept_connections(self) -> None:
         """Also call this periodically: no event follows a failure such as ENFILE."""
         is_drained, now_s = self._accept_queue(), time.monotonic()
-        may_read_expired = now_s >= self._expired_read_at_s
-        self.resume_at_s = now_s
-        for _ in range(min(len(self._waiting), _READ_COUNT_MAX)):
+        while self._waiting:
             client, refusal = self._waiting[-1]
-            if _measure_input_age(client) > self._deadline_s:
-                if may_read_expired:
-                    self._expired_read_at_s = now_s + _EXPIRED_INTERVAL_S
-                self.resume_at_s = self._expired_read_at_s
-                if not may_read_expired:
-                    break
-            self._waiting.pop()
-            connection = self._pool.add_connection(client)
-            if refusal is not None:
-                connection.refuse(refusal)
+            if _measure_ages(client)[1] <= self._deadline_s:
+                self._read_connection(client, refusal)
+            elif is_drained:
+                self._expired[client] = refusal
+                handler = functools.partial(self._handle_expired_events, client)
+                self._pool.loop.register(client.fileno(), handler)
             else:
-                connection.handle_events(select.EPOLLIN)  # the request has usually arrived
-        if not is_drained:
+                break
+            self._waiting.pop()
+            if time.monotonic() > now_s + _TIME_SLICE_S:
+                break
+        if self._expired and now_s >= self._expired_read_at_s:
+            self._expired_read_at_s = now_s + _EXPIRED_INTERVAL_S
+            for client in list(itertools.islice(self._expired, _EXPIRED_READ_COUNT)):
+                self._read_expired_connection(client)
+        if self._waiting or not is_drained:
             self.resume_at_s = now_s
-        elif not self._waiting:
-            self.resume_at_s = math.inf
+        else:
+            self.resume_at_s = self._expired_read_at_s if self._expired else math.inf
+
+    def has_backlog(self) -> bool:
+        return len(self._waiting) > _BACKLOG_CONNECTION_COUNT
 
     def stop_listening(self) -> None:
         self.accept_connections()
@@ -84,6 +92,22 @@ class Acceptor:
             # Unlike close(), this also affects the copies that other processes inherited.
             self._listener.shutdown(socket.SHUT_RD)
             self._listener = None
+
+    def _read_connection(self, client: socket.socket, refusal: HttpError | None) -> None:
+        connected_at_s = time.monotonic() - _measure_ages(client)[0]
+        connection = self._pool.add_connection(client)
+        if refusal is not None:
+            connection.refuse(refusal)
+        else:  # the request has usually arrived
+            connection.read_first_input(connected_at_s)
+
+    def _read_expired_connection(self, client: socket.socket) -> None:
+        self._pool.loop.unregister(client.fileno())
+        self._read_connection(client, self._expired.pop(client))
+
+    def _handle_expired_events(self, client: socket.socket, mask: int) -> None:
+        if _measure_ages(client)[1] <= self._deadline_s:
+            self._read_expired_connection(client)
 
     def _accept_queue(self) -> bool:
         """Return False if the listen queue may hold more connections."""
@@ -101,7 +125,8 @@ class Acceptor:
         return False
 
     def _queue_connection(self, client: socket.socket) -> None:
-        excess_count = len(self._pool.connections) + len(self._waiting) - self._count_max
+        unread_count = len(self._waiting) + len(self._expired)
+        excess_count = len(self._pool.connections) + unread_count - self._count_max
         if excess_count < 0 or self._pool.evict_connection():
             self._waiting.append((client, None))
         elif excess_count < _REFUSED_CONNECTION_COUNT_MAX and self._pool.tls_context is None:
@@ -110,7 +135,8 @@ class Acceptor:
             client.close()
 
 
-def _measure_input_age(client: socket.socket) -> float:
-    """Return the time since `client` last received data, or was connected."""
-    info = client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECEIVED.size)
-    return float(_LAST_DATA_RECEIVED.unpack(info)[0]) / 1000
+def _measure_ages(client: socket.socket) -> tuple[float, float]:
+    """Return the times since the unanswered `client` was connected, and since it got data."""
+    info = client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_TIMES.size)
+    connection_age_ms, input_age_ms = _LAST_DATA_TIMES.unpack(info)
+    return connection_age_ms / 1000, input_age_ms / 1000

@@ -93,6 +93,11 @@ class Connection:
         elif mask & select.EPOLLIN and self._unread_since_s is None:
             self._unread_since_s = max(self._read_at_s, self._pool.loop.unread_since_s)
 
+    def read_first_input(self, connected_at_s: float) -> None:
+        """Read the requests that have arrived since `connected_at_s`, unseen by the event loop."""
+        self._unread_since_s = connected_at_s
+        self.handle_events(select.EPOLLIN)
+
     def _read_input(self, mask: int) -> None:
         pool = self._pool
         if self._tls is not None and self._tls.has_input_ended and not self._is_closing:
@@ -101,6 +106,7 @@ class Connection:
         try:
             data, ancillary, _, _ = self._socket.recvmsg(_READ_BYTES, ANCILLARY_BYTES)
         except BlockingIOError:
+            self._unread_since_s = None
             return
         except OSError:
             self.close()

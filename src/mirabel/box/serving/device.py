@@ -78,14 +78,22 @@ class Device:
         return completion.duration_s
 
     def start_batch(
-        self, loaded: LoadedModel, requests: Sequence[Inference], predicted_s: float, now_s: float
+        self,
+        loaded: LoadedModel,
+        requests: Sequence[Inference],
+        predicted_s: float,
+        now_s: float,
+        decode_s: float = 0.0,
     ) -> None:
-        """`predicted_s` is the time of its rows on the device, at the present speed."""
+        """`predicted_s` is the time of its rows on the device, at the present speed.
+
+        `decode_s` is the CPU time that its images and outputs are planned to add.
+        """
         row_count = sum([request.row_count for request in requests])
         metered_s = self._start_meter(row_count, now_s)
-        decode_s = sum([request.images.decode_s for request in requests if request.images])
+        images_s = sum([request.images.decode_s for request in requests if request.images])
         fraction = _REPLAY_COMPUTE_FRACTION_MAX if self.can_replay else 1.0
-        if fraction * predicted_s + decode_s <= _INLINE_COMPUTE_MAX_S:
+        if fraction * predicted_s + max(images_s, decode_s) <= _INLINE_COMPUTE_MAX_S:
             self._completion = self._compute_batch(loaded, requests, now_s, metered_s)
         else:
             compute = functools.partial(self._compute_batch, loaded, requests, now_s, metered_s)

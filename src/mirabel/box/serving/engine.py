@@ -85,12 +85,23 @@ class InferenceEngine:
         """Refuse a request that is not worth decoding. Call this before each `submit`."""
         if self.core and self.core.is_replaying and self._running is None:
             self._run_device(self.core, now_s, arrival_s)
-        if self.core and (reason := self.core.check_arrival(arrival_s, now_s)):
+        if not self.core:
+            return None
+        reason = self.core.check_arrival(arrival_s, now_s) or self.core.check_overload(task_indices)
+        return self.count_refusal(reason, task_indices, 1) if reason else None
+
+    def check_decoding(
+        self, task_indices: tuple[int, ...], arrival_s: float, now_s: float
+    ) -> str | None:
+        """Refuse a request whose decoding has taken too long."""
+        if self.core and (reason := self.core.check_decoding(arrival_s, now_s)):
             return self.count_refusal(reason, task_indices, 1)
+        if not self.core and now_s - arrival_s > self._saturated_s:
+            return self.count_refusal(self.closed_reason or "no_model", task_indices, 1)
         return None
 
-    def submit(self, request: Inference, now_s: float) -> str | None:
-        """Admit `request`, or return why not."""
+    def submit(self, request: Inference, now_s: float, output_s: float = 0.0) -> str | None:
+        """Admit `request`, or return why not. `output_s` is that of its `Layout`."""
         core, task_indices, row_count = self.core, request.task_indices, request.row_count
         is_swapping = self.next_loaded and (self.is_swap_overdue or self._needs_empty_queue())
         if self.closed_reason or not core or is_swapping:
@@ -98,6 +109,7 @@ class InferenceEngine:
         decode_s = request.images.decode_s * get_cpu_slowdown() if request.images else 0.0
         if decode_s and self._device.is_metered:  # the CPU decodes while that device works
             decode_s = max(0.0, decode_s - row_count * core.latency.row_s)
+        decode_s += output_s * get_cpu_slowdown()
         if reason := core.submit(
             request, task_indices, row_count, request.arrival_s, request.deadline_s, now_s, decode_s
         ):
@@ -156,7 +168,9 @@ class InferenceEngine:
             self.counters.batch_count += 1
             selected = loaded.stable if batch.is_stable and loaded.stable else loaded
             inputs = self._running or [create_probe(loaded.model, 1)]
-            self._device.start_batch(selected, inputs, self._predicted_s, batch.start_s)
+            self._device.start_batch(
+                selected, inputs, self._predicted_s, batch.start_s, decode_s=batch.decode_s
+            )
             self._finish_batch(core, time.monotonic())
             if not core.is_replaying:  # input is read between two batches
                 break

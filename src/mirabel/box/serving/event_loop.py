@@ -13,10 +13,13 @@ from collections.abc import Callable
 
 _EVENT_MASK = select.EPOLLIN | select.EPOLLOUT | select.EPOLLRDHUP | select.EPOLLET
 _EVENT_COUNT_MAX = 1024
+_BACKLOG_EVENT_COUNT = 32
 # `handle_events` returns after this much work, so that a flood of input cannot delay a batch.
 _TIME_SLICE_S = 0.005
 # A poll that took longer than this has blocked, so no input was waiting before it.
 _BLOCKED_POLL_S = 0.001
+# One that ended this long after its timeout was stalled, so input may have waited throughout.
+_STALLED_POLL_S = 0.003
 
 
 class EventLoop:
@@ -28,7 +31,8 @@ class EventLoop:
         self._events: deque[tuple[int, int]] = deque()
         self._deferred: deque[Callable[[], None]] = deque()
         self._is_rearmed = False  # since the last poll
-        self._emptied_at_s = time.monotonic()
+        self._was_stopped = False  # during the current poll
+        self._emptied_at_s = self._previously_emptied_at_s = time.monotonic()
         # The input that is being handled arrived no earlier than this, scheduling delay aside.
         self.unread_since_s = self._emptied_at_s
         self.busy_since_s = self._emptied_at_s  # the end of the last wait
@@ -50,8 +54,16 @@ class EventLoop:
         self._is_rearmed = True
 
     def defer(self, callback: Callable[[], None]) -> None:
-        """Run `callback` in a later iteration. Each iteration runs one."""
+        """Run `callback` after those that were deferred before it."""
         self._deferred.append(callback)
+
+    def has_backlog(self) -> bool:
+        return len(self._events) > _BACKLOG_EVENT_COUNT or bool(self._deferred)
+
+    def record_stop(self) -> None:
+        """Call this on SIGCONT. A poll during which the process was stopped only seems to block."""
+        self._was_stopped = True
+        self.unread_since_s = self._previously_emptied_at_s
 
     def wait(self, wake_at_s: float, defers_input: bool) -> None:
         """Wait for `wake_at_s`, or for input unless `defers_input`."""
@@ -67,8 +79,10 @@ class EventLoop:
         """Handle one time slice of input."""
         events, handlers = self._events, self._handlers
         slice_end_s = time.monotonic() + _TIME_SLICE_S
-        if self._deferred:
+        while self._deferred:
             self._deferred.popleft()()
+            if time.monotonic() > slice_end_s - _TIME_SLICE_S / 2:
+                break
         while events:
             descriptor, mask = events.popleft()
             if handler := handlers.get(descriptor):
@@ -79,7 +93,7 @@ class EventLoop:
                 self._poll(-math.inf, False)
 
     def _poll(self, wake_at_s: float, defers_input: bool) -> None:
-        before_s, self._is_rearmed = time.monotonic(), False
+        before_s, self._is_rearmed, self._was_stopped = time.monotonic(), False, False
         timeout_s = max(0.0, wake_at_s - before_s)
         if defers_input and timeout_s:
             time.sleep(timeout_s)
@@ -89,7 +103,11 @@ class EventLoop:
         has_waited = now_s - before_s > _BLOCKED_POLL_S
         if has_waited:
             self._running_since_s = now_s
-        has_blocked = has_waited and timeout_s > 0
+        was_stalled = self._was_stopped or now_s - before_s > timeout_s + _STALLED_POLL_S
+        if was_stalled and not events:  # an interrupted poll is not repeated after its timeout
+            events = self._epoll.poll(0.0, _EVENT_COUNT_MAX)
+        has_blocked = has_waited and timeout_s > 0 and not was_stalled
+        self._previously_emptied_at_s = self._emptied_at_s
         self.unread_since_s = now_s if has_blocked else self._emptied_at_s
         if len(events) < _EVENT_COUNT_MAX:
             self._emptied_at_s = now_s

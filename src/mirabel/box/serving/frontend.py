@@ -72,6 +72,10 @@ class HttpFrontend:
         labels_at_s = self.label_requests.poll_requests()
         return min(jobs_at_s, labels_at_s) if self.jobs.job_count == job_count else -math.inf
 
+    def has_backlog(self) -> bool:
+        """Return whether the input that is waiting needs a large part of a time slice, or more."""
+        return self.jobs.has_backlog or self.pool.loop.has_backlog() or self.acceptor.has_backlog()
+
     def has_unfinished_work(self) -> bool:
         """Return whether an exit now would lose a reply, a label or a stored frame."""
         is_writing = self.label_requests.is_busy or (self._frames and self._frames.is_busy)

@@ -1,5 +1,7 @@
 """HTTP/1.1 request framing and replies. httptools parses; this module holds no socket."""
 
+import contextlib
+import re
 import zlib
 from collections.abc import Callable, Generator
 from dataclasses import dataclass
@@ -16,6 +18,8 @@ Body = bytes | bytearray
 CONTINUE_REPLY = b"HTTP/1.1 100 Continue\r\n\r\n"
 
 _HEAD_END = b"\r\n\r\n"
+_LINE_BREAKS = re.compile(rb"[\r\n]+")
+_GZIP_MAGIC = b"\x1f\x8b"
 _HEAD_CACHE_COUNT_MAX = 128
 _HEADER_COUNT_MAX = 128
 # The parser skips the body of a request that offers an upgrade, so chunks follow this head instead.
@@ -92,14 +96,27 @@ class _HeadCallbacks:
             self.request_line = (parser.get_method(), version, parser.should_keep_alive())
 
 
-class _ChunkCallbacks:
-    def __init__(self) -> None:
-        self.body = bytearray()
-        self.on_body = self.body.extend
-        self.is_complete = False
+class _EndCallbacks:
+    is_complete = False
 
     def on_message_complete(self) -> None:
         self.is_complete = True
+
+
+class _ChunkCallbacks(_EndCallbacks):
+    def __init__(self) -> None:
+        self.body = bytearray()
+        self.on_body = self.body.extend
+        self._lookahead = _EndCallbacks()
+        self._lookahead_parser = httptools.HttpRequestParser(self._lookahead)
+        self.find_end(_CHUNKED_HEAD)
+
+    def find_end(self, data: Body) -> bool:
+        """Return whether the body ends in `data`, or in the data of an earlier call."""
+        if not self._lookahead.is_complete:
+            with contextlib.suppress(HttpError):  # the error may be the next request's
+                _feed_parser(self._lookahead_parser, data)
+        return self._lookahead.is_complete
 
 
 def _feed_parser(parser: httptools.HttpRequestParser, data: Body) -> None:
@@ -161,10 +178,14 @@ def decompress_body(head: RequestHead, body: Body) -> Generator[float, None, Bod
         output += part
         head.check_body_size(len(output))
         if decompressor.eof:
-            return output
-        if not data and not part:
+            offset += len(data) - len(decompressor.unused_data)
+            if not body.startswith(_GZIP_MAGIC, offset):
+                return output
+            decompressor = zlib.decompressobj(zlib.MAX_WBITS | 16)  # for the next gzip member
+        elif not data and not part:
             raise HttpError(400, "the compressed body is truncated")
-        offset += len(data) - len(decompressor.unconsumed_tail)
+        else:
+            offset += len(data) - len(decompressor.unconsumed_tail)
         yield _DECOMPRESSION_STEP_S
 
 
@@ -260,6 +281,8 @@ class RequestReader(Generic[H]):
         return data
 
     def _read_head(self) -> tuple[RequestHead, H] | None:
+        if line_breaks := _LINE_BREAKS.match(self.buffer):  # some clients end a body with one
+            del self.buffer[: line_breaks.end()]
         end = self.buffer.find(_HEAD_END, self._scanned_bytes)
         if end < 0:
             self._cache.check_head_size(len(self.buffer))
@@ -280,10 +303,12 @@ class RequestReader(Generic[H]):
     def _read_chunks(
         self, head: RequestHead, parser: httptools.HttpRequestParser, callbacks: _ChunkCallbacks
     ) -> Body | None:
-        """Feed the parser up to a blank line, so that it never reads into the next request."""
+        """Near the end, feed the parser up to each blank line, and not into the next request."""
         start = self._scanned_bytes
         limit = min(start + _CHUNK_STEP_BYTES, len(self.buffer))
-        end = self.buffer.find(_HEAD_END, max(0, start - len(_HEAD_END) + 1), limit)
+        end = -1
+        if callbacks.find_end(self.buffer[start:limit]):
+            end = self.buffer.find(_HEAD_END, max(0, start - len(_HEAD_END) + 1), limit)
         end = self._scanned_bytes = limit if end < 0 else end + len(_HEAD_END)
         head.check_body_size(end)
         _feed_parser(parser, self.buffer[start:end])

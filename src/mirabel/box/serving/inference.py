@@ -117,7 +117,9 @@ class InferenceEndpoint:
         if request is not None:
             return self._submit(route, connection, request, arrival_s, now_s)
         steps = self._decode_request(route, connection, decoder, body, arrival_s)
-        return Job(steps, len(body), functools.partial(self._check_arrival, decoder, arrival_s))
+        check_deadline = functools.partial(self._check_arrival, decoder, arrival_s)
+        check_expiry = functools.partial(self._check_decoding, decoder, arrival_s)
+        return Job(steps, len(body), check_deadline, check_expiry=check_expiry)
 
     def send_answers(self, exchanges: Sequence[Any], result: BatchResult | None) -> None:
         """Without `result`, the model has raised an exception."""
@@ -174,6 +176,12 @@ class InferenceEndpoint:
         self, decoder: RequestDecoder, arrival_s: float, now_s: float
     ) -> bytes | None:
         reason = self._engine.check_arrival(decoder.task_indices, arrival_s, now_s)
+        return REFUSAL_REPLIES[reason] if reason else None
+
+    def _check_decoding(
+        self, decoder: RequestDecoder, arrival_s: float, now_s: float
+    ) -> bytes | None:
+        reason = self._engine.check_decoding(decoder.task_indices, arrival_s, now_s)
         return REFUSAL_REPLIES[reason] if reason else None
 
     def _decode_request(
@@ -244,7 +252,7 @@ class InferenceEndpoint:
             request_id,
             layout,
         )
-        reason = self._engine.submit(exchange, now_s)
+        reason = self._engine.submit(exchange, now_s, layout.output_s)
         return REFUSAL_REPLIES[reason] if reason else exchange
 
 

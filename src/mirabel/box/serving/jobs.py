@@ -24,8 +24,9 @@ Steps = Generator[float | Future[Any], None, T]
 _FIRST_SLICE_S = 0.0003
 _TIME_SLICE_S = 0.001
 _RETRY_INTERVAL_S = 0.005
-# Each long step can delay a batch, so they take at most this part of the time.
-_LONG_STEP_FRACTION_MAX = 0.3
+# A job is large if it needs more than one time slice. Large jobs get this part of the time, of
+# which they can save up the second amount.
+_LARGE_JOB_FRACTION_MAX, _CREDIT_MAX_S = 0.3, 0.05
 _INTERNAL_ERROR_REPLY = HttpError(500, "internal error; see the box's log").encode_reply()
 
 
@@ -44,9 +45,20 @@ class Job:
     steps: Steps[Reply]
     byte_count: int
     # A job with a deadline has this. It takes the time, and returns a reply that ends the job. It
-    # is called once, when the job's turn comes, so that no work is begun and then discarded.
+    # is called when the job's turn comes, so that work is rarely begun and then discarded.
     check_deadline: Callable[[float], bytes | None] | None = None
     next_step: float | Future[Any] = 0.0
+    # The same for a job that is about to miss its deadline. It is called throughout.
+    check_expiry: Callable[[float], bytes | None] | None = None
+    has_started: bool = False  # in its present queue
+    spent_s: float = 0.0  # CPU time in the queues
+
+    def is_large(self) -> bool:
+        step_s = 0.0 if isinstance(self.next_step, Future) else self.next_step
+        return self.spent_s + step_s > _TIME_SLICE_S
+
+
+_Queue = deque[tuple[Job, Callable[[Reply], None]]]
 
 
 def wait_for(future: Future[T]) -> Steps[T]:
@@ -69,56 +81,108 @@ class JobRunner:
         self._get_slack_s = get_slack_s
         self._bytes_max = bytes_max
         self.byte_count = self.job_count = 0
-        self._long_step_at_s = -math.inf  # the earliest start of the next
-        # Jobs with a deadline never wait behind those without one.
-        self._queues: list[deque[tuple[Job, Callable[[Reply], None]]]] = [deque(), deque()]
+        self.has_backlog = False  # a job with a deadline can run at once
+        self._credit_s = _CREDIT_MAX_S  # large jobs wait while it is negative
+        self._credited_at_s = self._expiry_checked_at_s = -math.inf
+        # Jobs with a deadline never wait behind those without one, nor small behind large ones.
+        self._small_jobs, self._large_jobs, self._untimed_jobs = _Queue(), _Queue(), _Queue()
 
     def start_job(self, job: Job, on_done: Callable[[Reply], None]) -> Reply | None:
         """Return the reply if the job is short. Otherwise `on_done` gets it later."""
-        slice_end_s = time.monotonic() + _FIRST_SLICE_S
-        while not job.next_step and time.monotonic() < slice_end_s:
-            if (reply := _run_step(job)) is not None:
-                return reply
+        if (reply := _run_small_steps(job, time.monotonic() + _FIRST_SLICE_S)) is not None:
+            return reply
         # The factor makes large bodies leave room for smaller ones.
         if self.job_count and self.byte_count + 8 * job.byte_count > self._bytes_max:
             message = f"refused: memory (waiting bodies near buffered_bytes_max={self._bytes_max})"
             return HttpError(503, message).encode_reply()
-        self._queues[job.check_deadline is None].append((job, on_done))
+        (self._small_jobs if job.check_deadline else self._untimed_jobs).append((job, on_done))
         self.byte_count += job.byte_count
         self.job_count += 1
         return None
 
     def run_jobs(self) -> float:
         """Give each queue one time slice. Return when to call this again."""
-        return min(map(self._run_queue, self._queues)) if self.job_count else math.inf
+        if not self.job_count:
+            self.has_backlog = False
+            return math.inf
+        now_s = time.monotonic()
+        earned_s = _LARGE_JOB_FRACTION_MAX * (now_s - self._credited_at_s)
+        self._credit_s, self._credited_at_s = min(self._credit_s + earned_s, _CREDIT_MAX_S), now_s
+        if now_s - self._expiry_checked_at_s >= _RETRY_INTERVAL_S:
+            self._expire_jobs(now_s)
+        has_credit = self._credit_s >= 0
+        small_at_s = self._run_queue(self._small_jobs, has_credit)
+        timed_at_s = min(small_at_s, self._run_queue(self._large_jobs, has_credit))
+        self.has_backlog = timed_at_s <= time.monotonic()
+        resume_at_s = min(timed_at_s, self._run_queue(self._untimed_jobs, has_credit))
+        # `on_done` may have started a job in a queue whose turn had passed.
+        return now_s if self._small_jobs and small_at_s == math.inf else resume_at_s
 
-    def _run_queue(self, queue: deque[tuple[Job, Callable[[Reply], None]]]) -> float:
+    def _expire_jobs(self, now_s: float) -> None:
+        self._expiry_checked_at_s = now_s
+        expired = []
+        for queue in (self._small_jobs, self._large_jobs):
+            for _ in range(len(queue)):
+                job, on_done = queue.popleft()
+                if job.check_expiry and (reply := job.check_expiry(now_s)):
+                    expired.append((job, on_done, reply))
+                else:
+                    queue.append((job, on_done))
+        for job, on_done, reply in expired:
+            self._finish_job(job, on_done, reply)
+
+    def _run_queue(self, queue: _Queue, has_credit: bool) -> float:
         slice_end_s = time.monotonic() + _TIME_SLICE_S
         while queue:
             if (now_s := time.monotonic()) > slice_end_s:
                 return now_s
             job, on_done = queue[0]
-            reply: Reply | None = job.check_deadline(now_s) if job.check_deadline else None
+            if queue is self._small_jobs and job.is_large():
+                job.has_started = False
+                self._large_jobs.append(queue.popleft())
+                continue
+            reply: Reply | None = None
+            if job.check_deadline and not job.has_started:
+                reply = job.check_deadline(now_s)
             if reply is None:
-                if not self._try_start(job.next_step, now_s):
+                if not self._can_run_step(job, has_credit, now_s):
                     return now_s + _RETRY_INTERVAL_S
-                job.check_deadline = None
-                reply = _run_step(job)
+                reply = self._run_charged_steps(job, slice_end_s)
             if reply is not None:
                 queue.popleft()
-                self.byte_count -= job.byte_count
-                self.job_count -= 1
-                on_done(reply)
+                self._finish_job(job, on_done, reply)
         return math.inf
 
-    def _try_start(self, step: float | Future[Any], now_s: float) -> bool:
-        if isinstance(step, Future):
+    def _can_run_step(self, job: Job, has_credit: bool, now_s: float) -> bool:
+        # A job with a deadline finishes what it has started, and the next ones wait for longer.
+        if not has_credit and job.is_large() and not (job.check_deadline and job.has_started):
+            return False
+        if isinstance(step := job.next_step, Future):
             return step.done()
-        if step > _TIME_SLICE_S:
-            if now_s < self._long_step_at_s or step > self._get_slack_s(now_s):
-                return False
-            self._long_step_at_s = now_s + step / _LONG_STEP_FRACTION_MAX
-        return True
+        return step <= _TIME_SLICE_S or step <= self._get_slack_s(now_s)
+
+    def _run_charged_steps(self, job: Job, slice_end_s: float) -> Reply | None:
+        """Run the next step, and the small ones after it."""
+        job.has_started, cpu_before_s = True, time.thread_time()
+        if (reply := _run_step(job)) is None:
+            reply = _run_small_steps(job, slice_end_s)
+        cpu_s = time.thread_time() - cpu_before_s
+        job.spent_s += cpu_s
+        if job.spent_s > _TIME_SLICE_S:
+            self._credit_s -= cpu_s
+        return reply
+
+    def _finish_job(self, job: Job, on_done: Callable[[Reply], None], reply: Reply) -> None:
+        self.byte_count -= job.byte_count
+        self.job_count -= 1
+        on_done(reply)
+
+
+def _run_small_steps(job: Job, slice_end_s: float) -> Reply | None:
+    while not job.next_step and time.monotonic() < slice_end_s:
+        if (reply := _run_step(job)) is not None:
+            return reply
+    return None
 
 
 def _run_step(job: Job) -> Reply | None:

@@ -10,12 +10,16 @@ import numpy as np
 
 from mirabel.box.serving.batches import BatchResult
 from mirabel.box.serving.http import HttpError, encode_head
+from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import ModelSpec
 
 ALL_TASKS = "_all"  # a task's name cannot start with an underscore
 
 _FIELD = msgspec.Raw(b"\0")
 _ELEMENT_BYTES = {"BOOL": 1, "INT64": 8, "FP32": 4}
+# Upper fits, on the reference CPU, of a (row, task) pair; of each of its logits, padded to
+# the largest task; of each weight of the heads; and of each number in a JSON reply.
+_PAIR_S, _LOGIT_S, _HEAD_WEIGHT_S, _JSON_ELEMENT_S = 1e-6, 4e-8, 6e-11, 1.6e-7
 _encode_json = msgspec.json.Encoder().encode
 
 
@@ -67,19 +71,26 @@ def encode_provenance(version: int, variant: int, precision: str, is_adapted: bo
 class Layout:
     """The validated shape of a request and of its reply, which many requests share."""
 
-    def __init__(self, model_name: str, row_count: int, outputs: dict[Output, bool]) -> None:
+    def __init__(
+        self, model: Model, model_name: str, row_count: int, outputs: dict[Output, bool]
+    ) -> None:
         """`outputs` tells whether each is binary."""
         self.row_count = row_count
         self.task_indices = tuple(sorted({output.task_index for output in outputs}))
         self.needs_probabilities = not all(
             output.is_classifier and output.datatype == "INT64" for output in outputs
         )
+        head_weight_count = model.feature_count * sum(model.class_counts)
+        pair_s = _PAIR_S + _LOGIT_S * model.class_count_max + _HEAD_WEIGHT_S * head_weight_count
+        # The predicted CPU time beyond the calibration's, which has one task and no reply.
+        self.output_s = pair_s * row_count * (len(self.task_indices) - 1)
         self._pack_labels = struct.Struct(f"<{row_count}q").pack
         self._outputs, tensors = [], []
         for output, is_binary in outputs.items():
             column_count = output.row_shape[0] if output.row_shape else 1
             offset = self.task_indices.index(output.task_index) * row_count
             self._outputs.append((output.datatype, offset, column_count, is_binary))
+            self.output_s += 0.0 if is_binary else _JSON_ELEMENT_S * row_count * column_count
             byte_count = row_count * column_count * _ELEMENT_BYTES[output.datatype]
             binary = {"parameters": {"binary_data_size": byte_count}}
             data = binary if is_binary else {"data": _FIELD}

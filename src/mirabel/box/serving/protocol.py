@@ -163,7 +163,9 @@ class RequestDecoder:
             if len(self._layouts) >= _LAYOUT_COUNT_MAX:
                 self._layouts.clear()
             outputs = self._select_outputs(request.outputs or (), is_binary)
-            layout = self._layouts[key] = Layout(self.model_name, tensor.shape[0], outputs)
+            layout = self._layouts[key] = Layout(
+                self.model, self.model_name, tensor.shape[0], outputs
+            )
         return layout
 
     def create_template(self, request: Request, text: bytes, size: int) -> RequestTemplate | None:

@@ -20,6 +20,7 @@ from mirabel.box.serving.device import Device
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.event_loop import EventLoop
 from mirabel.box.serving.frontend import HttpFrontend
+from mirabel.box.serving.inputs import get_cpu_slowdown
 from mirabel.box.serving.models import ModelLoader
 from mirabel.box.serving.priority import (
     SERVER_REAL_TIME_PRIORITY,
@@ -78,7 +79,10 @@ def create_listener(config: BoxConfig) -> socket.socket:
         )
     if config.server.label_credential_file and not is_loopback(str(address[0])):
         read_label_credential(config.server.label_credential_file)  # fails before the box starts
-    listener = socket.create_server(address, family=family, backlog=_LISTEN_BACKLOG)
+    is_dual_stack = address[0] == "::" and socket.has_dualstack_ipv6()
+    listener = socket.create_server(
+        address, family=family, backlog=_LISTEN_BACKLOG, dualstack_ipv6=is_dual_stack
+    )
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     listener.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
     listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _RECEIVE_BUFFER_BYTES)
@@ -167,6 +171,7 @@ class _Server:
     def run(self) -> None:
         self._loop.register(self._wake_descriptor, self._handle_wake)
         signal.signal(signal.SIGTERM, self._handle_signal)
+        signal.signal(signal.SIGCONT, lambda *_: self._loop.record_stop())
         signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGTERM})
         engine, pool, loop = self._engine, self._pool, self._loop
         acceptor = self._frontend.acceptor
@@ -187,7 +192,9 @@ class _Server:
                 acceptor.accept_connections()
             if engine.next_loaded is not None:
                 self._try_swap(time.monotonic())
-            engine.run_batches(now_s := time.monotonic(), math.inf)
+            now_s = time.monotonic()
+            is_postponed = engine.core is not None and engine.core.can_postpone_batch(now_s)
+            engine.run_batches(now_s, -math.inf if is_postponed else math.inf)
             if now_s >= self._check_at_s and not self._enforce_timeouts(now_s):
                 break
         for connection in list(pool.connections):
@@ -218,6 +225,7 @@ class _Server:
             measure_wait = functools.partial(next, generate_queue_waits())
             core = ServingCore[Inference](self._serving, self._deadline_s, latency, measure_wait)
             core.host.crowded_wait_s = compute_crowded_wait()
+            core.has_backlog = self._frontend.has_backlog
             self._engine.start_serving(core)
 
     def _start_calibration(self, loaded: LoadedModel) -> None:
@@ -226,6 +234,7 @@ class _Server:
 
     def _calibrate_device(self, loaded: LoadedModel) -> LatencyModel:
         """Measure and warm the device. This runs in a thread while the loop refuses requests."""
+        get_cpu_slowdown()  # or the first request would wait for this measurement
         measure_batch = functools.partial(self._device.measure_batch, loaded)
         fits = [
             calibrate_latency(measure_batch, self._deadline_s, self._serving.batch_rows_max)
