@@ -145,6 +145,42 @@ def test_a_graph_serves_every_version_that_has_its_constants(load_model):
         assert model.prepare(weights).runtime == "onnxruntime"
 
 
+class DarkRowCount(Dense):
+    def forward(self, images):
+        rows = torch.nonzero(images.flatten(1).amax(1) == 0).flatten()
+        return super().forward(images.index_fill(0, rows, 1) if len(rows) else images)
+
+
+class SlicedBatch(Dense):
+    def forward(self, images):
+        starts = range(0, len(images), 8)
+        return torch.cat([Dense.forward(self, images[start : start + 8]) for start in starts])
+
+
+class SplitBatch(Dense):
+    def forward(self, images):
+        return torch.cat([Dense.forward(self, part) for part in images.split(8)])
+
+
+class CheckedRowCount(Dense):
+    def __init__(self):
+        super().__init__()
+        self.offset = torch.ones(6)
+
+    def forward(self, images):
+        assert len(images)
+        return super().forward(images + self.offset)
+
+
+@pytest.mark.parametrize("module_type", [DarkRowCount, SlicedBatch, SplitBatch, CheckedRowCount])
+def test_control_flow_that_depends_on_a_length_is_served_as_written(load_model, module_type):
+    model = load_model(module_type)
+    weights, inputs = draw_weights(model, 1), np.concatenate([INPUTS, 0 * INPUTS] * 3)
+    prepared, expected = model.prepare(weights), model.compute_features(weights, inputs)
+    assert (prepared.runtime == "onnxruntime") == (module_type is CheckedRowCount)
+    np.testing.assert_allclose(prepared.compute_features(inputs), expected, atol=1e-5)
+
+
 def compute_scale_gradients(load_model, module_type):
     model, frames = load_model(module_type, create_spec(FACTORY)), create_frames(32, 0)
     weights = model.initialize_weights(0)

@@ -17,6 +17,7 @@ from mirabel.learning.fitting.initial_model import (
     create_weights,
     read_model_inputs,
 )
+from mirabel.learning.fitting.reproducibility import check_reproducibility
 from mirabel.learning.model.backbone import Array, Weights
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.model import Model, PreparedModel
@@ -76,6 +77,7 @@ def create_model(sources: ModelSources, print_line: Callable[[str], None]) -> Cr
     defects = acceptance.find_training_defects(inputs.model, initial_weights)
     acceptance.require_force(defects, sources.force)
     weights = create_weights(sources, inputs, print_line)
+    check_reproducibility(inputs.model, weights, inputs.data or inputs.validation)
     prepared = inputs.model.prepare(weights)
     is_unchanged = acceptance.is_unchanged(inputs, weights)
     assessment = acceptance.assess_new_model(inputs, prepared)

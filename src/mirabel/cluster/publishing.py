@@ -71,7 +71,11 @@ def replace_gate_data(
     content = bytes(encode_dataset(msgspec.structs.replace(file_spec, tasks=tasks), data))
     _check_size(path, len(content))
     print_step(f"Sending {len(content) / 1e6:.1f} MB")
-    reply = client.send_with_failover("POST", "/v1/admin/gate-data", content, REPLY_TIMEOUT_S)
+    # `fit` lists the tasks of the model that it extends, also those that it has no label for.
+    is_extension = spec.task_names[0] in file_spec.task_names
+    has_new_tasks = is_extension and any(task.name not in spec.task_names for task in tasks)
+    route = f"/v1/admin/gate-data?new_tasks={str(has_new_tasks).lower()}"
+    reply = client.send_with_failover("POST", route, content, REPLY_TIMEOUT_S)
     return msgspec.json.decode(reply, type=GateData)
 
 

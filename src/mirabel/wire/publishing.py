@@ -3,7 +3,7 @@
 GET  /v1/architecture                        ModelSpec, with every task and class so far
 POST /v1/admin/publish?canary=KEY=VALUE      a model file -> Publication; `canary` is optional
 POST /v1/admin/promote                       Publication
-POST /v1/admin/gate-data                     an .npz dataset -> GateData
+POST /v1/admin/gate-data[?new_tasks=true]    an .npz dataset -> GateData
 
 Publish, promote and rollback take `force=true`. Revisions are as in `mirabel.wire.operator`.
 """

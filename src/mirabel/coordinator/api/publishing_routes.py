@@ -82,7 +82,12 @@ class PublishingRoutes:
         await self._node.authorize_change(request)
         content = await read_large_body(request, BODY_BYTES_MAX)
         operations = self._replica.operations
-        counts = await operations.replace_gate_data(content, parse_precondition(request))
+        is_for_new_tasks = parse_parameter(
+            "new_tasks", request.query.get("new_tasks", "false"), bool
+        )
+        counts = await operations.replace_gate_data(
+            content, parse_precondition(request), is_for_new_tasks
+        )
         return create_json_reply(GateData(counts))
 
     async def _describe_publication(

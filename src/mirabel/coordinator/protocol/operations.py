@@ -8,6 +8,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from mirabel.common.errors import InputError
 from mirabel.coordinator.commands import NO_PRECONDITION, CommandRefusedError, Precondition
 from mirabel.coordinator.protocol.aggregator import Aggregator, RoundBase
 from mirabel.coordinator.protocol.archive import NewBlobs
@@ -97,9 +98,15 @@ class Operations:
         await self._run_command(precondition, swap_flag)
 
     async def replace_gate_data(
-        self, content: bytes, precondition: Precondition = NO_PRECONDITION
+        self,
+        content: bytes,
+        precondition: Precondition = NO_PRECONDITION,
+        is_for_new_tasks: bool = False,
     ) -> dict[str, int]:
-        """Return the label counts by task. The next close measures its reference again."""
+        """Return the label counts by task. The next close measures its reference again.
+
+        With `is_for_new_tasks`, the data may label only tasks that a later model adds.
+        """
         counts: dict[Tasks, dict[str, int]] = {}
 
         async def count_labels(head: Head) -> dict[str, int]:
@@ -112,7 +119,10 @@ class Operations:
 
         async def swap_catalog(head: Head, revision: int) -> bool:
             await self._require_format_2(head)
-            await count_labels(head)
+            label_counts = await count_labels(head)
+            if not (any(label_counts.values()) or is_for_new_tasks):
+                names = ", ".join(label_counts)
+                raise InputError(f"the data has no label for any of the tasks {names}")
             blobs = NewBlobs(head.round)
             catalog = replace(
                 await self.committer.archive.read_catalog(head),

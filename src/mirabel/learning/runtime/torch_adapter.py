@@ -265,7 +265,11 @@ class TorchBackbone:
         """Return a graph that agrees with PyTorch at another batch size than the traced one."""
         inputs = create_probe_inputs(self._spec, 3)
         try:
-            graph = export_module(self.create_module(weights), self._scale_inputs(inputs[:2]))
+            graph = export_module(
+                self.create_module(weights),
+                self._scale_inputs(inputs[:2]),
+                max(_PASS_VALUE_COUNT_MAX // inputs[0].size, 2),
+            )
             session = graph.create_session(weights, 1, is_optimized=False)
             self._check_session(session, weights, inputs)
             self._constant_digests = self._identify_constants(weights)

@@ -13,7 +13,7 @@ from mirabel.learning.runtime.torch_modules import SCRIPT_MODULE_TYPE, get_tenso
 _ONNX_OPSET = 17
 
 
-def export_module(module: Any, inputs: FloatArray) -> OnnxGraph:
+def export_module(module: Any, inputs: FloatArray, row_count_max: int = 1024) -> OnnxGraph:
     """Return a graph in which every parameter and buffer of `module` is an input."""
     if not isinstance(module, SCRIPT_MODULE_TYPE):
         # A buffer that is not persistent would become a constant of the graph.
@@ -23,7 +23,9 @@ def export_module(module: Any, inputs: FloatArray) -> OnnxGraph:
     output = io.BytesIO()
     with warnings.catch_warnings(record=True) as conversions:
         warnings.simplefilter("ignore")
-        warnings.filterwarnings("always", "Converting a tensor to")
+        warnings.filterwarnings(
+            "always", "Converting a tensor to|Using len|Iterating over a tensor"
+        )
         torch.onnx.export(
             module,
             (torch.from_numpy(inputs),),
@@ -36,17 +38,39 @@ def export_module(module: Any, inputs: FloatArray) -> OnnxGraph:
             do_constant_folding=False,
             dynamo=False,
         )
-    # A trace keeps one branch of each condition. That is right for a check of a shape.
-    if conversions and not _can_run_without_values(module, inputs.shape):
-        raise ValueError("the module's control flow depends on the values of a tensor")
-    return OnnxGraph(output.getvalue())
+    graph = OnnxGraph(output.getvalue())
+    # A trace keeps one branch of each condition, and one count of each loop's iterations. That is
+    # right for a check of a row's shape.
+    if conversions:
+        calls = _list_calls(module, inputs.shape)
+        if calls is None:
+            raise ValueError("the module's control flow depends on the values of a tensor")
+        if calls != _list_calls(module, (row_count_max, *inputs.shape[1:])):
+            raise ValueError("the module's control flow depends on the number of rows")
+    return graph
 
 
-def _can_run_without_values(module: Any, input_shape: tuple[int, ...]) -> bool:
+class _CallRecorder(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
+    def __init__(self) -> None:
+        super().__init__()
+        self.functions: list[Any] = []
+
+    def __torch_function__(
+        self, function: Any, types: Any, arguments: Any = (), keywords: Any = None
+    ) -> Any:
+        self.functions.append(function)
+        # A tensor that the module has not registered is still on the CPU.
+        if any(torch.is_tensor(item) and item.is_meta for item in arguments):
+            arguments = [item.to("meta") if torch.is_tensor(item) else item for item in arguments]
+        return function(*arguments, **(keywords or {}))
+
+
+def _list_calls(module: Any, input_shape: tuple[int, ...]) -> list[Any] | None:
+    """Return the functions that a pass calls, or `None` if it needs the values of a tensor."""
     tensors = {name: tensor.to("meta") for name, tensor in get_tensors(module).items()}
     try:
-        with torch.device("meta"), torch.no_grad():
+        with torch.device("meta"), torch.no_grad(), _CallRecorder() as recorder:
             torch.func.functional_call(module, tensors, (torch.empty(input_shape),))
     except (RuntimeError, TypeError):
-        return False
-    return True
+        return None
+    return list(recorder.functions)

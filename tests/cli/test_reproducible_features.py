@@ -1,0 +1,46 @@
+"""`fit` refuses a backbone whose features depend on anything but the weights and the row."""
+
+import numpy as np
+import pytest
+
+from mirabel.common.errors import InputError
+from mirabel.learning import reference
+from tests.support.commands import invoke_command
+
+PERMUTATION = np.random.default_rng().permutation(16)  # differs in each process
+
+
+def wrap_backbone(spec, convert_inputs):
+    backbone = reference.create_backbone(spec)
+    compute_features = backbone.compute_features
+    backbone.compute_features = lambda weights, rows: compute_features(
+        weights, convert_inputs(rows)
+    )
+    return backbone
+
+
+def create_indexed_backbone(spec):
+    return wrap_backbone(spec, lambda rows: rows + np.arange(len(rows), dtype="f4")[:, None])
+
+
+def create_counting_backbone(spec):
+    return wrap_backbone(spec, lambda rows: rows / len(rows))
+
+
+def create_shuffling_backbone(spec):
+    return wrap_backbone(spec, lambda rows: rows[:, PERMUTATION])
+
+
+@pytest.mark.parametrize(
+    ("factory", "message"),
+    [
+        (create_indexed_backbone, "index in its batch"),
+        (create_counting_backbone, "batch's size"),
+        (create_shuffling_backbone, "another process computes other features"),
+    ],
+)
+def test_features_that_boxes_would_not_reproduce_are_refused(tmp_path, factory, message):
+    np.savez(tmp_path / "data.npz", inputs=np.eye(16), labels_kind=np.arange(16) % 2)
+    options = ("--dataset", tmp_path / "data.npz", "--training-steps", 1, "-o", tmp_path / "model")
+    with pytest.raises(InputError, match=message):
+        invoke_command("fit", "--model", f"{__name__}:{factory.__name__}", "--force", *options)
