@@ -94,10 +94,7 @@ class ModelAggregator:
             file.flush()
             data = self._read_gate_data(Path(file.name), known_tasks)
         names = self.list_task_names(known_tasks)
-        counts = {name: len(data.get_labelled_rows(index)) for index, name in enumerate(names)}
-        if not any(counts.values()):
-            raise InputError(f"the data has no label for any of the tasks {', '.join(names)}")
-        return counts
+        return {name: len(data.get_labelled_rows(index)) for index, name in enumerate(names)}
 
     def load_gate_data(self, content: bytes) -> None:
         with self._gate_lock:

@@ -133,6 +133,15 @@ def test_fit_does_not_guess_the_image_size_of_a_model_file(tmp_path):
     assert "rows of UINT8 [8, 8, 3]" in fit_model(tmp_path, *options)
 
 
+async def test_the_gate_takes_a_file_from_fit_that_labels_only_a_new_task(torch_replica, tmp_path):
+    options = ("--image-size", 8, "--validation-output", tmp_path / "gate.npz")
+    fit_model(tmp_path, "--dataset", write_images(tmp_path), *options)
+    result = await run_command(torch_replica, "gate-data", tmp_path / "gate.npz")
+    assert result["label_counts"] == {"kind": 0}
+    publication = await run_command(torch_replica, "publish", tmp_path / "next")
+    assert list(publication["gate_accuracies"]) == ["light"]
+
+
 def create_wide_backbone(spec):
     return TorchBackbone(lambda: PooledConvolution(3, 4200, 1), spec)
 
