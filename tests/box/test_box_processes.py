@@ -330,6 +330,20 @@ async def test_model_with_a_thread_pool_serves(box, monkeypatch):
     assert (await box.infer(create_images(2)))[0] == 200
 
 
+async def test_native_box_uses_no_more_cores_than_its_quota(box, tmp_path, monkeypatch):
+    (tmp_path / "cpu.max").write_text("150000 100000")
+    (tmp_path / "membership").write_text("0::/")
+    prefix = f"""
+from mirabel.common import cores
+cores._CGROUP_ROOT = cores.Path({str(tmp_path)!r})
+cores._MEMBERSHIP_FILE = cores._CGROUP_ROOT / "membership"
+"""
+    monkeypatch.setitem(globals(), "PROGRAM", prefix + PROGRAM)
+    box.config = msgspec.structs.replace(box.config, device=DeviceSettings(kind="native"))
+    await box.start()
+    assert len({core for pid in box.pids.values() for core in os.sched_getaffinity(pid)}) == 1
+
+
 async def test_plaintext_coordinator_off_loopback_is_refused(box):
     config = msgspec.structs.replace(box.config, coordinator_urls=("http://fleet.invalid:8400",))
     with pytest.raises(InputError, match="plaintext"):

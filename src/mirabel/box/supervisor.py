@@ -21,6 +21,7 @@ from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.label_log import find_log_end
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.trainer import run_trainer
+from mirabel.common.cores import restrict_cores_to_quota
 from mirabel.common.errors import OperationError
 from mirabel.common.files import open_data_directory
 from mirabel.common.processes import fork_process
@@ -145,6 +146,8 @@ def run_box(
     each change. A pid is 0 while that process waits for its restart.
     """
     hooks = hooks or BoxHooks()
+    if config.device.kind == "native":
+        restrict_cores_to_quota()
     # A bad setting must stop the box here, rather than fail a child on every restart.
     model = preload_model(config.fleet.model)
     get_policy(config.fleet.policy, config.fleet.policy_overrides)

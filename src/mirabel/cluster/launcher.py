@@ -29,6 +29,7 @@ from mirabel.cluster.hooks import ClusterHooks
 from mirabel.cluster.layout import BoxNode, ClusterNodes, FleetLayout, Node
 from mirabel.cluster.plan import LOOPBACK_HOST, format_url
 from mirabel.cluster.readiness import check_node_ready
+from mirabel.common.cores import restrict_cores_to_quota
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import lock_directory
 from mirabel.common.logs import configure_logging
@@ -113,6 +114,8 @@ class Launcher:
         boxes = [config for config in self._configs.values() if isinstance(config, BoxConfig)]
         if cores_per_box is None and any(box.device.kind == "metered" for box in boxes):
             cores_per_box = 0
+        if any(box.device.kind == "native" for box in boxes):
+            restrict_cores_to_quota()
         assignment = assign_cores(os.sched_getaffinity(0), len(boxes), cores_per_box)
         os.sched_setaffinity(0, assignment.shared_cores)
         return {box.id: cores for box, cores in zip(boxes, assignment.box_cores, strict=True)}

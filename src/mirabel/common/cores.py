@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import zlib
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -11,11 +12,25 @@ _MEMBERSHIP_FILE = Path("/proc/self/cgroup")
 
 def count_available_cores() -> int:
     """Return the size of the affinity mask, or the whole cores of a cgroup quota if fewer."""
-    return max(1, min([len(os.sched_getaffinity(0)), *_list_quota_core_counts()]))
+    counts = [count for count, _ in _list_quota_core_counts()]
+    return max(1, min([len(os.sched_getaffinity(0)), *counts]))
 
 
-def _list_quota_core_counts() -> Iterator[int]:
-    """Yield the quota of each cgroup that contains this process, under version 1 or 2."""
+def restrict_cores_to_quota() -> None:
+    """Shrink the affinity mask, so that this process and its children cannot exhaust the quota.
+
+    A quota charges idle-priority time too, and then stops every process of the cgroup. Processes
+    that share a quota choose the same cores, and those of different cgroups seldom do.
+    """
+    cores = sorted(os.sched_getaffinity(0))
+    count, cgroup_id = min(_list_quota_core_counts(), default=(len(cores), 0))
+    if count < len(cores):
+        start = zlib.crc32(cgroup_id.to_bytes(8)) % len(cores)
+        os.sched_setaffinity(0, (2 * cores)[start : start + max(count, 1)])
+
+
+def _list_quota_core_counts() -> Iterator[tuple[int, int]]:
+    """Yield the quota and id of each cgroup that contains this process, under version 1 or 2."""
     try:
         memberships = _MEMBERSHIP_FILE.read_text().splitlines()
     except OSError:
@@ -35,4 +50,4 @@ def _list_quota_core_counts() -> Iterator[int]:
                 text = " ".join((root / directory / name).read_text() for name in file_names)
                 quota_us, period_us = map(int, text.split())
                 if quota_us > 0:
-                    yield quota_us // period_us
+                    yield quota_us // period_us, (root / directory).stat().st_ino
