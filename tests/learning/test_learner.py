@@ -193,6 +193,18 @@ def test_outlying_frames_do_not_stop_later_training(value, outlier_count):
     assert np.mean(probabilities.argmax(axis=1) == test.labels) > 0.85
 
 
+def test_a_dark_camera_does_not_make_another_camera_s_frames_outliers():
+    model = load_model(msgspec.structs.replace(MODEL.spec, input_datatype="FP32"))
+    weights = model.initialize_weights(0)
+    learner = LocalLearner(model, get_policy("dpp"), ComputeCosts(), seed=0)
+    learner.start_round(weights, 1)
+    for task_index, scale in enumerate((1, 0.005)):
+        data = create_data(40, task_index)
+        data = dataclasses.replace(data, inputs=data.inputs * np.float32(scale / 255))
+        learner.add_examples(serve_examples(model, weights, data, task_index), 0.0)
+    assert {task for step in run_steps(learner) for task in step.batch.task_indices} == {0, 1}
+
+
 def test_the_first_adam_step_of_each_round_moves_a_parameter_by_the_learning_rate():
     overrides = {
         "training.optimizer": "adam",

@@ -24,7 +24,7 @@ _ADMISSION_BURST = 16
 _ORDERED_USE_COUNT = 3
 _UNORDERED_SPREAD = 100
 
-# A row whose largest value is this multiple of the recent rows' median is a sensor fault.
+# A row whose largest value is this multiple of its task's recent median is a sensor fault.
 _OUTLIER_RATIO = 100.0
 _MAGNITUDE_ROW_COUNT = 63
 
@@ -84,7 +84,8 @@ class ExampleStore:
             self._history_count += len(rows)
             self._write_rows(self._ring_capacity + slots, newest.select_rows(np.array(rows)), now_s)
         if self._input_dtype.kind == "f":
-            self._drop_outliers()
+            for task_index in set(newest.task_indices.tolist()):
+                self._drop_outliers(task_index)
 
     def discard_examples(self, task_index: int, before_s: float) -> bool:
         """Return whether any recent example was dropped."""
@@ -189,12 +190,15 @@ class ExampleStore:
         content = bytearray().join([self._inputs[slot] for slot in slots.tolist()])
         return np.frombuffer(content, self._input_dtype).reshape(-1, *self._input_shape)
 
-    def _drop_outliers(self) -> None:
+    def _drop_outliers(self, task_index: int) -> None:
         """Dropped rows stay in the median, so that a lasting change of scale is accepted."""
-        indices = np.arange(max(self._ring_count - _MAGNITUDE_ROW_COUNT, 0), self._ring_count)
-        newest = self._magnitudes[indices % self._ring_capacity]
+        count, capacity = self._ring_count, self._ring_capacity
+        slots = np.arange(max(count - capacity, 0), count) % capacity
+        is_task = self._task_indices == task_index
+        newest = self._magnitudes[slots[is_task[slots]][-_MAGNITUDE_ROW_COUNT:]]
         if newest.any():
-            self._drop_rows(self._magnitudes >= _OUTLIER_RATIO * np.median(newest[newest > 0]))
+            magnitude_max = _OUTLIER_RATIO * np.median(newest[newest > 0])
+            self._drop_rows(is_task & (self._magnitudes >= magnitude_max))
 
     def _find_outdated_slots(self, now_s: float) -> Array:
         slots = np.flatnonzero(self._is_outdated)
