@@ -128,6 +128,20 @@ def test_a_huge_update_among_empty_ones_neither_blocks_nor_harms(idle_examples):
     assert min(result.gate_accuracies.values()) > 0.97
 
 
+@pytest.mark.parametrize(
+    "others",
+    [[(1, 0.3), (1, 0.3)], [(100, 1e-6), (1, 1.0)], [(100, 1e-6), (1, 1.0), (1, 1.0)]],
+    ids=["little_weight", "one_short_and_one_light", "light_majority"],
+)
+def test_one_box_makes_up_at_most_two_thirds_of_a_shared_step(others):
+    counts, norms = zip((100, 1.0), *others, strict=True)
+    summaries = [create_summary((n, 0, 0), norm=x) for n, x in zip(counts, norms, strict=True)]
+    weights, coefficients, _ = plan_weights(*summaries)
+    energies = np.square(np.multiply(coefficients, norms))
+    assert energies[0] / energies.sum() == pytest.approx(2 / 3)
+    assert (len(weights), sum(weights)) == (len(counts), pytest.approx(1))
+
+
 def test_the_plan_ignores_arrival_order():
     summaries = {
         str(seed): inspect_update(MODEL, create_random_update(MODEL, seed, [None, 3][seed % 2]))

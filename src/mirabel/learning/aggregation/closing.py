@@ -186,7 +186,8 @@ class RoundCloser:
         coefficients = dict(zip(summaries, weighting.coefficients.tolist(), strict=True))
         lengths = {key: coefficients[key] * summary.norm for key, summary in summaries.items()}
         longest = max(lengths, key=lengths.__getitem__)
-        dominant_id = longest if 2 * lengths[longest] > sum(lengths.values()) else None
+        energy = sum(length**2 for length in lengths.values())
+        dominant_id = longest if 2 * lengths[longest] ** 2 > energy else None
         plan.targets[variant] = TargetPlan(
             route.parent, coefficients, weighting.effective_count, dominant_id, route.entry
         )

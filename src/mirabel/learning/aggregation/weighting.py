@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary
-from mirabel.learning.exchange.variants import STABLE
+from mirabel.learning.exchange.variants import PUBLIC_CONTRIBUTOR_COUNT_MIN, STABLE
 from mirabel.learning.model.backbone import Array, Weights
 from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import Policy
@@ -22,6 +22,8 @@ WEIGHTED_NORM_RATIO_MAX = 3.0
 UNWEIGHTED_NORM_RATIO_MAX = 10.0
 # With no other update to compare it with, one is clipped to this share of the model's norm.
 SOLE_NORM_RATIO_MAX = 0.25
+# In a shared step, one update's squared length is at most this multiple of the others' total.
+ENERGY_RATIO_MAX = 2.0
 # Added to the squared error rate, so that labels with no wrong answer have some weight.
 _LABEL_SCORE_MIN = 0.02
 _LABEL_FRACTION_MIN = 1e-3
@@ -80,6 +82,10 @@ def weight_updates(
     others = np.array([summary.statistics_norm for summary in summaries])
     others_max = _get_norm_max(others, weights, math.inf)
     norm_factors = np.minimum(norm_factors, _compute_clip_factors(others, others_max))
+    if not policy.variants.shares_small_steps:
+        lengths = weights * norm_factors * norms
+        score_factors *= _compute_clip_factors(lengths, _get_length_max(lengths))
+        weights = _normalize_sum(scores * score_factors)
     coefficients = weights * norm_factors
     notes: list[str | None] = [None] * len(records)
     for note, factors in (("weight_capped", score_factors), ("norm_clipped", norm_factors)):
@@ -120,6 +126,13 @@ def _get_norm_max(norms: Array, weights: Array, model_norm: float) -> float:
     median = min(np.quantile(norms, 0.5, weights=weights, method="inverted_cdf"), counted[-2])
     plain_median = np.quantile(counted, 0.5, method="lower")
     return float(min(WEIGHTED_NORM_RATIO_MAX * median, UNWEIGHTED_NORM_RATIO_MAX * plain_median))
+
+
+def _get_length_max(lengths: Array) -> float:
+    """A step of fewer contributors goes only to them, so it has no limit."""
+    if np.count_nonzero(lengths) < PUBLIC_CONTRIBUTOR_COUNT_MIN:
+        return np.inf
+    return math.sqrt(ENERGY_RATIO_MAX) * float(np.linalg.norm(np.sort(lengths)[:-1]))
 
 
 def _compute_clip_factors(values: Array, limit: float) -> Array:
