@@ -1,6 +1,7 @@
 """Replicas behind real worker processes."""
 
 import asyncio
+import math
 from unittest.mock import Mock
 
 import msgspec
@@ -9,8 +10,10 @@ import pytest
 
 from mirabel.common.errors import InputError
 from mirabel.common.files import compute_digest
+from mirabel.coordinator import main
 from mirabel.coordinator.api.bodies import DEFERRED_BODY_HEADER
 from mirabel.coordinator.api.ingest import Ingest
+from mirabel.coordinator.node import Node
 from mirabel.coordinator.transport import frontend, worker
 from mirabel.coordinator.transport.transfers import (
     BACKLOG_BYTES_MAX,
@@ -143,6 +146,21 @@ async def test_a_hung_worker_is_replaced_even_if_the_tls_files_have_changed(tmp_
         process.suspend()
         await replica.send_upload(replica.create_upload("box-a"))
         assert not is_alive(process)
+
+
+async def test_heartbeats_show_a_hung_workers_uploads_and_then_its_failure(tmp_path, monkeypatch):
+    nodes = []
+    monkeypatch.setattr(main, "Node", lambda *items: nodes.append(Node(*items)) or nodes[0])
+    monkeypatch.setattr(frontend, "MISSED_INTERVAL_COUNT_MAX", 1000)
+    async with run_embedded_replica(tmp_path, worker_count=1):
+        (node,), (process,) = nodes, list_workers()
+        await node.frontend.release_worker_memory()  # it follows the first ping
+        process.suspend()
+        await wait_until_async(lambda: node.frontend.has_silent_worker)
+        assert node.create_heartbeat().has_uploads_in_flight
+        process.resume()
+        await wait_until_async(lambda: math.isfinite(node.create_heartbeat().failure_age_s))
+        await wait_until_async(lambda: not node.create_heartbeat().has_uploads_in_flight)
 
 
 @pytest.mark.cluster

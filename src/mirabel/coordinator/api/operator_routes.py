@@ -47,7 +47,9 @@ class OperatorRoutes:
         self._node.check_ready()
         if status.fault:
             raise RequestError(503, "replica_fault", f"{status.id}: {status.fault}")
-        return create_json_reply(Health(has_upload_backlog=self._node.ingest.has_backlog))
+        # An upload that waits in a silent worker should reconnect.
+        has_backlog = self._node.ingest.has_backlog and not self._node.frontend.has_silent_worker
+        return create_json_reply(Health(has_upload_backlog=has_backlog))
 
     async def _get_status(self, request: web.Request) -> web.Response:
         # The status matters most without a quorum. This error follows the signature check.

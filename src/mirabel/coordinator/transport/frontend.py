@@ -79,13 +79,19 @@ class Frontend:
         self._channels: dict[int, Channel] = {}  # of the running workers, by index
         self._post_counter = itertools.count()
         self._tls_descriptors: list[int] = []
-        # By worker: since when it has had uploads in its queue, or has owed the reply to a ping.
+        # By worker: since when it has had uploads in its queue, and has owed the reply to a ping.
         self._busy_times_s = [math.inf] * self._worker_count
+        self._ping_times_s = [math.inf] * self._worker_count
+
+    @property
+    def has_silent_worker(self) -> bool:
+        return time.monotonic() - min(self._ping_times_s, default=math.inf) > PAUSE_DURATION_MAX_S
 
     @property
     def has_backlog(self) -> bool:
         """Whether uploads wait for their turn, or may wait in a worker that does not answer."""
-        worker_duration_s = time.monotonic() - min(self._busy_times_s, default=math.inf)
+        times_s = self._busy_times_s + self._ping_times_s
+        worker_duration_s = time.monotonic() - min(times_s, default=math.inf)
         own_duration_s = self.transfers.upload_turns.get_busy_duration_s()
         return max(worker_duration_s, own_duration_s) > BACKLOG_DURATION_MIN_S
 
@@ -216,9 +222,9 @@ class Frontend:
             while True:
                 interval_count = MISSED_INTERVAL_COUNT_MAX
                 await asyncio.sleep(PING_INTERVAL_S / PINGS_PER_INTERVAL)
-                sent_s = time.monotonic()
-                self._busy_times_s[index] = min(self._busy_times_s[index], sent_s)
+                sent_s = self._ping_times_s[index] = time.monotonic()
                 busy_s = await channel.call("answer_ping")
+                self._ping_times_s[index] = math.inf
                 self._busy_times_s[index] = time.monotonic() - busy_s if busy_s else math.inf
                 if time.monotonic() - sent_s > PAUSE_DURATION_MAX_S:
                     self._on_worker_failure()
