@@ -31,7 +31,7 @@ async def test_a_conflict_is_final_only_once_the_register_has_the_other_update(
         # The third replica stores this one, so a close without the first replica could count it.
         with pytest.raises((client.UnavailableError, client.RefusedError)) as raised:
             await box.put_update(fleet.urls[2], second)
-        assert raised.type is client.UnavailableError
+        assert isinstance(raised.value, client.UnavailableError)
 
         await fleet.send_upload(first)
         with pytest.raises(client.RefusedError, match="conflicting_update"):

@@ -122,6 +122,25 @@ async def test_a_skipped_round_lists_its_receipts(replica):
     assert [item.box_id for item in manifest.rejected] == ["box-a"]
 
 
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+async def test_a_rejected_upload_still_gets_its_receipt_when_it_is_repeated(
+    replica, is_rolled_back
+):
+    await replica.send_upload(replica.create_upload("box-a"))
+    await replica.decide_round(1)
+    record = TrainingRecord((0, 0), (0, 0), (0.5, 0.5), 0)
+    payload = encode_update(replica.model, record, np.zeros(replica.model.parameter_count))
+    upload = replica.create_upload("box-a", 2, 2, payload)
+    receipt = await replica.send_upload(upload)
+    if is_rolled_back:
+        await asyncio.to_thread(replica.operator.roll_back, 1)
+    else:
+        await replica.decide_round(2)
+    assert await asyncio.gather(replica.send_upload(upload), return_exceptions=True) == [receipt]
+    assert (await replica.create_client("box-a").read_upload_status(upload)).state == "rejected"
+    assert await get_refusal(replica, replica.create_upload("box-a", 2, 2)) == (409, "round_closed")
+
+
 async def test_a_box_uploads_only_as_itself_and_only_until_it_is_revoked(replica):
     upload = replica.create_upload("box-a")
     with pytest.raises(RefusedError, match="403"):

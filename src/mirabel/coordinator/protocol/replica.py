@@ -231,7 +231,7 @@ class Replica:
     async def check_upload(
         self, round_number: int, box_id: str, digest: str, base_version: int
     ) -> bool:
-        """Return whether the upload must still be stored: `False` if a manifest counts it."""
+        """Return whether the upload must still be stored: `False` if a manifest lists it."""
         head = self.view.get_head()
         if round_number > head.round:
             head, _ = await self.head_store.read_existing_head()
@@ -328,5 +328,5 @@ def _create_conflict_error(round_number: int, box_id: str) -> UploadRefusedError
 def _index_statuses(manifest: Manifest) -> dict[str, UploadStatus]:
     statuses = {item.box_id: UploadStatus("counted", item.digest) for item in manifest.updates}
     for item in manifest.rejected:
-        statuses[item.box_id] = UploadStatus("rejected", reason=item.reason)
+        statuses[item.box_id] = UploadStatus("rejected", item.digest, reason=item.reason)
     return statuses
