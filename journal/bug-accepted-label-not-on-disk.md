@@ -25,4 +25,15 @@ the time and the log position of each flush, and the trainer reads and dates lab
 
 **Cost.** Label records have format 3, which 0.3.0 skips. Clients must post again after a 504.
 
+One box with the reference model at 250 requests/s, on three cores and a virtual disk whose fsync takes 0.3 ms;
+three alternating runs of 10 s. No request was late or refused in either version.
+
+| | Every label alone: before | After | A fifth, in bodies of 25: before | After |
+| --- | --- | --- | --- | --- |
+| Label request, median, ms | 0.6-0.7 | 2.1-2.2 | 1.6-1.8 | 4.4-4.6 |
+| Label request, slowest, ms | 4-6 | 9-69 | 3-5 | 8-255 |
+| Inference, 99th percentile, ms | 2.0-2.7 | 2.6-2.9 | 2.1-2.5 | 2.4-2.9 |
+| Bytes written per label | 825 | 5,590 | 835-917 | 1,032-1,073 |
+| CPU of server and agent, s | 3.1-3.6 | 6.1-6.4 | 2.5-2.7 | 2.7-2.8 |
+
 **Test.** tests/box/serving/test_label_durability.py.

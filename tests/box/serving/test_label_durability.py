@@ -224,3 +224,16 @@ def test_abandoned_label_requests_release_their_connections(tmp_path, frames_dis
                 return None
 
         wait_until(lambda: get_status() == 200)
+
+
+def test_refusal_of_an_incomplete_request_waits_for_the_label(tmp_path, monkeypatch, disk):
+    monkeypatch.setattr("mirabel.box.serving.label_requests.DISK_TIMEOUT_S", 3600)
+    with run_server_process(tmp_path, buffered_bytes_max=1000, transfer_timeout_s=0.2) as server:
+        answer_frames(server, "a")
+        disk.state["is_hung"] = True
+        client = server.connect()
+        client.socket.sendall(encode_label("a") + encode_inference(create_images(4))[:-1])
+        wait_until(lambda: read_logged_labels(tmp_path))
+        time.sleep(0.5)  # longer than a transfer may take, or a label may delay an answer
+        disk.state["is_hung"] = False
+        assert [client.read_reply().status for _ in range(2)] == [200, 503]

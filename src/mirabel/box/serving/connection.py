@@ -78,6 +78,7 @@ class Connection:
         self._buffered_bytes = 0
         self._is_paused = False  # input is left unread until `_resume` runs
         self._is_closing = False  # no further request will be parsed
+        self._is_refused = False  # the last reply is from `refuse`
         self._keeps_alive = True  # after the newest request
         self._has_input_ended = self._is_shut_down = self._is_closed = False
         self._accepted_at_s = time.monotonic()
@@ -190,13 +191,14 @@ class Connection:
     def refuse(self, error: HttpError) -> None:
         """Answer with `error` after the pending replies, and end the connection."""
         self._replies.append(error.encode_reply())
-        self._is_closing = True
+        self._is_closing = self._is_refused = True
+        self._transfer_started_at_s = math.inf  # a pending reply may take longer than a transfer
         self._discard_input()
         self.flush()
 
     def get_replies(self) -> Sequence[Reply]:
-        """Return the unsent replies, in request order."""
-        return self._replies
+        """Return the unsent replies to complete requests, in order."""
+        return self._replies[:-1] if self._is_refused else self._replies
 
     def get_idle_order(self) -> tuple[float, float]:
         """Sort connections that were never used first, and then the least recently used."""
