@@ -46,10 +46,9 @@ SATURATED_FRACTION, _STALE_FRACTION = 0.3, 0.75
 # A batch on the caller's thread can take a quarter of the deadline, so before one, a request that
 # is still being decoded is refused at this fraction.
 _DECODING_FRACTION = 0.6
-# A backlog of input gets the first fraction of the deadline between two batches, while the plan
-# has the second as slack.
-_INPUT_FRACTION, _INPUT_SLACK_FRACTION = 0.2, 0.1
-_INPUT_SLICE_S = 0.005  # it gets this much before each batch, whatever the slack
+# A backlog of input gets one time slice before each batch. While the plan has the slack for more,
+# it gets up to this fraction of the deadline.
+_INPUT_SLICE_S, _INPUT_FRACTION = 0.005, 0.2
 _READ_INTERVAL_FRACTION = 0.6  # of the shortest recent timeout
 _TIMEOUT_GAIN = 0.2  # with which each update forgets that timeout
 
@@ -136,9 +135,10 @@ class ServingCore(Generic[R]):
 
         if is_queued := bool(plan.batches or self._running):
             self._overlapped_at_s = time_s
-        batch, finish_s = plan.find_batch(row_count, max(self._free_at_s, time_s) + work_s)
+        start_s = max(self._free_at_s, time_s)
         if is_queued and not self.is_replaying and self.has_backlog():
-            finish_s += _INPUT_SLICE_S * len(plan.batches)
+            start_s += _INPUT_SLICE_S * len(plan.batches)
+        batch, finish_s = plan.find_batch(row_count, start_s + work_s)
         if finish_s > due_s or now_s > due_s or row_count > plan.batch_rows_max:
             return self._refuse_rows("deadline", row_count, work_s, time_s)
 
@@ -196,7 +196,7 @@ class ServingCore(Generic[R]):
             return False
         if now_s - self._free_at_s > _INPUT_FRACTION * self._deadline_s:
             return False
-        return self._plan.compute_slack(now_s) > _INPUT_SLACK_FRACTION * self._deadline_s
+        return self._plan.compute_slack(now_s) > _INPUT_SLICE_S * (len(self._plan.batches) + 2)
 
     def plan_wait(
         self, now_s: float, completion_s: float, may_defer_input: bool = True

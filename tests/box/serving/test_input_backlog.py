@@ -129,6 +129,16 @@ def test_admission_leaves_time_for_a_backlog_between_the_batches():
     assert 0.1 < batch_count * 0.016 + (batch_count - 1) * 0.005 <= 0.13
 
 
+def test_request_that_joins_a_batch_does_not_take_the_time_that_was_left_for_a_backlog():
+    core = create_core()
+    core.has_backlog = lambda: True
+    for task in range(3):
+        assert core.submit(None, (task,), 4, 1.0, 1.15, 1.0) is None
+    assert core.submit("old", (3,), 1, 0.938, 1.088, 1.0) is None
+    assert core.submit("new", (4,), 2, 1.0, 1.15, 1.0) is None
+    assert core.get_slack(1.0) >= 3 * 0.005
+
+
 def test_overload_refusal_is_repeated_undecoded_only_in_a_backlog_and_until_a_batch_ends():
     core = create_core()
     while (refusal := core.submit(None, (0,), 1, 1.0, 1.15, 1.0)) is None:
