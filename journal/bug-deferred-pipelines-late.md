@@ -10,7 +10,7 @@
 **Fix.** Deferred pipelines get half of each time slice, and count as a backlog: see [the starving
 connections](bug-new-connections-starve.md).
 
-That still left late refusals in six of eight runs. The time that admission left for the backlog was not applied
+That still left late refusals in five of seven runs. The time that admission left for the backlog was not applied
 when a request joined an older one's batch, so the plan was repaired, the older request expired, and the refusals
 behind it were late too. With that corrected, four runs had no late refusal. Two had 3 and 5 replies of
 `late: slowdown` on a heavily loaded host, as the same bursts had without pipelining.

@@ -103,3 +103,16 @@ def test_file_that_cannot_be_reduced_is_predicted_at_its_full_size():
     square.add_file(file.replace(struct.pack(">HH", 180, 320), struct.pack(">HH", 1600, 1600), 1))
     strip.add_file(file.replace(struct.pack(">HH", 180, 320), struct.pack(">HH", 40, 64000), 1))
     assert strip.decode_s > 4 * square.decode_s
+
+
+def test_long_run_of_fill_bytes_before_a_marker_is_skipped():
+    file = encode_jpeg()
+    assert decode_request_file(file[:20] + b"\xff" * 5000 + file[20:]) == decode_request_file(file)
+
+
+@pytest.mark.parametrize("decode_file", [decode_request_file, decode_dataset_file])
+@pytest.mark.parametrize("attribute", [b"tiff:Orientation='3'", b'tiff:Orientation = "3"'])
+def test_xmp_orientation_may_have_single_quotes_or_spaces(decode_file, attribute):
+    expected = decode_file(encode_jpeg(xmp=b'<x tiff:Orientation="3"/>'))
+    assert decode_file(encode_jpeg(xmp=b"<x %b/>" % attribute)) == expected
+    assert expected != decode_file(encode_jpeg())

@@ -8,7 +8,6 @@ segments that determine the pixels, and the orientation.
 import contextlib
 import itertools
 import math
-import re
 import struct
 import zlib
 from dataclasses import dataclass, field
@@ -20,7 +19,12 @@ from PIL import Image, JpegImagePlugin, PngImagePlugin, TiffImagePlugin  # noqa:
 
 from mirabel.common.errors import InputError
 from mirabel.learning.datasets import jpeg
-from mirabel.learning.datasets.images import check_pixel_count, decode_image, open_image
+from mirabel.learning.datasets.images import (
+    check_pixel_count,
+    decode_image,
+    open_image,
+    read_xmp_orientation,
+)
 
 PIXEL_COUNT_MAX = 1 << 25  # 8K UHD fits
 
@@ -40,7 +44,6 @@ _METADATA_BYTES_MAX = 1 << 16
 _EXIF_TAG_COUNT_MAX = 256
 _ORIENTATION_TAG, _SHORT_TYPE = 0x0112, 3
 _ORIENTATION_EXIF = b"MM\0*\0\0\0\x08\0\x01\x01\x12\0\x03\0\0\0\x01\0%c\0\0\0\0\0\0"
-_XMP_ORIENTATION = re.compile(rb'tiff:Orientation(?:="|>)([0-9])')
 
 Image.preinit()
 
@@ -170,5 +173,4 @@ def _read_orientation(file: _StrippedFile) -> int:
                 if tag == _ORIENTATION_TAG:
                     code = "H" if kind == _SHORT_TYPE else "I"
                     return int(struct.unpack_from(order + code, value)[0])
-    match = _XMP_ORIENTATION.search(file.xmp or _read_png_text(file, _XMP_KEYWORD))
-    return int(match[1]) if match else 1
+    return read_xmp_orientation(file.xmp or _read_png_text(file, _XMP_KEYWORD))

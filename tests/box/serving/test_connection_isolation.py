@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import re
 import select
 import socket
 import time
@@ -35,6 +36,7 @@ from tests.support.serving import (
     encode_request,
     run_server_process,
 )
+from tests.support.waiting import wait_until
 
 INFERENCE = encode_inference(create_images(1))
 REQUEST = encode_request("/")
@@ -207,3 +209,19 @@ def test_cached_routing_error_does_not_keep_the_frames_of_its_request(request_by
     reference = read_request()
     gc.collect()
     assert reference() is None
+
+
+def test_refusals_at_the_limits_are_counted(tmp_path):
+    with run_server_process(tmp_path, connection_count_max=2, buffered_bytes_max=100) as server:
+        with server.pause(0):
+            clients = [server.connect() for _ in range(3)]
+            for client in clients:
+                client.socket.sendall(INFERENCE[:-1])
+        assert [client.read_reply().status for client in clients] == [503] * 3
+        with server.pause(0):
+            for client in clients:
+                client.close()
+        wait_until(lambda: server.connect().send_request(INFERENCE).status == 200)
+        text = server.clients[-1].send_request(encode_request("/metrics")).body.decode()
+        assert 'refused_requests_total{reason="memory"} 2.0' in text
+        assert re.search(r'refused_requests_total{reason="connections"} [1-9]', text)

@@ -129,7 +129,9 @@ class Acceptor:
         excess_count = len(self._pool.connections) + unread_count - self._count_max
         if excess_count < 0 or self._pool.evict_connection():
             self._waiting.append((client, None))
-        elif excess_count < _REFUSED_CONNECTION_COUNT_MAX and self._pool.tls_context is None:
+            return
+        self._pool.refusal_counts["connections"] += 1
+        if excess_count < _REFUSED_CONNECTION_COUNT_MAX and self._pool.tls_context is None:
             self._waiting.append((client, self._refusal))
         else:
             client.close()

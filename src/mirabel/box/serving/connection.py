@@ -8,6 +8,7 @@ import select
 import socket
 import ssl
 import time
+from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import Concatenate, ParamSpec
 
@@ -296,6 +297,7 @@ class Connection:
                     self._pool.loop.defer(self._resume)
                     break
             if len(replies) > _QUEUED_REPLY_COUNT_MAX and not self._is_paused:
+                self._pool.refusal_counts["pipeline"] += 1
                 raise HttpError(503, f"refused: pipeline (over {_QUEUED_REPLY_COUNT_MAX} replies)")
         except Exception as error:
             replies.append(encode_exception(error))
@@ -432,6 +434,7 @@ class ConnectionPool:
         self._eviction_order: list[Connection] = []  # the next to be evicted is last
         self._sorted_at_s = -math.inf
         self.buffered_bytes = self.unsent_bytes = 0
+        self.refusal_counts: dict[str, int] = Counter()  # by reason
         # The last time at which a client could not continue until the server read or wrote.
         self.waited_on_at_s = -math.inf
 
@@ -440,6 +443,7 @@ class ConnectionPool:
         while self.buffered_bytes > self.settings.buffered_bytes_max:
             limit = f"buffered_bytes_max={self.settings.buffered_bytes_max}"
             error = HttpError(503, f"refused: memory (incomplete requests exceed {limit})")
+            self.refusal_counts["memory"] += 1
             next(iter(self.receiving_connections)).refuse(error)
 
     def limit_unsent_bytes(self) -> None:

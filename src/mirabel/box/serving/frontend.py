@@ -61,6 +61,7 @@ class HttpFrontend:
         router = Router(settings, listener, shared_state, engine, inference, self.label_requests)
         heads = HeadCache(router.route_request, settings.header_bytes_max)
         self.pool = ConnectionPool(loop, clock, heads, self.jobs, settings, tls_context)
+        self.pool.refusal_counts = self.jobs.refusal_counts = engine.counters.refusals
         self.acceptor = Acceptor(listener, self.pool, deadline_s)
 
     def run_jobs(self) -> float:

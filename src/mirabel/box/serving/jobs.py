@@ -7,7 +7,7 @@ steps, so the memory into which bodies expand does not grow with the number of c
 import logging
 import math
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Generator
 from concurrent.futures import Future
 from dataclasses import dataclass
@@ -81,6 +81,7 @@ class JobRunner:
         self._get_slack_s = get_slack_s
         self._bytes_max = bytes_max
         self.byte_count = self.job_count = 0
+        self.refusal_counts: dict[str, int] = Counter()  # by reason
         self.has_backlog = False  # a job with a deadline can run at once
         self._credit_s = _CREDIT_MAX_S  # large jobs wait while it is negative
         self._credited_at_s = self._expiry_checked_at_s = -math.inf
@@ -93,6 +94,7 @@ class JobRunner:
             return reply
         # The factor makes large bodies leave room for smaller ones.
         if self.job_count and self.byte_count + 8 * job.byte_count > self._bytes_max:
+            self.refusal_counts["memory"] += 1
             message = f"refused: memory (waiting bodies near buffered_bytes_max={self._bytes_max})"
             return HttpError(503, message).encode_reply()
         (self._small_jobs if job.check_deadline else self._untimed_jobs).append((job, on_done))

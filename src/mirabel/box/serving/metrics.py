@@ -7,7 +7,7 @@ import itertools
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 
-from mirabel.box.serving.refusals import LATE_CAUSES, REFUSAL_REASONS
+from mirabel.box.serving.refusals import LATE_CAUSES, LIMIT_REASONS, REFUSAL_REASONS
 from mirabel.box.shared_state import SharedState
 from mirabel.learning.variants.selection import SWITCH_REASONS
 
@@ -17,7 +17,9 @@ LATENCY_BOUNDS_S = (0.001, 0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.125, 0.15, 0.
 
 @dataclass(slots=True)
 class ServingCounters:
-    refusals: dict[str, int] = field(default_factory=lambda: dict.fromkeys(REFUSAL_REASONS, 0))
+    refusals: dict[str, int] = field(
+        default_factory=lambda: dict.fromkeys((*REFUSAL_REASONS, *LIMIT_REASONS), 0)
+    )
     late: dict[str, int] = field(default_factory=lambda: dict.fromkeys(LATE_CAUSES, 0))
     batch_count: int = 0
     latency_counts: list[int] = field(default_factory=lambda: [0] * (len(LATENCY_BOUNDS_S) + 1))

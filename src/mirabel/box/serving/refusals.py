@@ -10,6 +10,7 @@ REFUSAL_REASONS = {
     "no_model": "the box does not yet hold the current model",
     "draining": "the box is shutting down",
 }
+LIMIT_REASONS = ("connections", "memory", "pipeline")  # their replies name the limit
 LATE_CAUSES = {
     "stalled": "the server process was paused or not scheduled",
     "slowdown": "the device became slower after admission",

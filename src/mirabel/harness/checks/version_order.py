@@ -4,6 +4,9 @@ Replies on different connections may reach the client in any order, so their ord
 Real-time order does: the promise is broken if a request that was sent after the client had received
 version `n` from a box is answered by that box with a lower version. Two times per box and version
 decide that, whatever the order of the records.
+
+This includes each connection's own order, because the load generator sends a connection's next
+request only after its last reply. tools/promise_check pipelines, and compares those replies too.
 """
 
 import numpy as np

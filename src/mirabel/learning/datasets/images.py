@@ -6,7 +6,7 @@ import re
 import warnings
 
 import numpy as np
-from PIL import Image, ImageOps
+from PIL import ExifTags, Image, ImageOps
 from PIL.JpegImagePlugin import JpegImageFile
 
 from mirabel.common.errors import InputError
@@ -20,6 +20,7 @@ DATASET_FORMATS = (*REQUEST_FORMATS, "WEBP", "BMP", "TIFF", "GIF")
 
 _16_BIT_PEAK_MIN = 1 << 12  # lower values would use 16 of the model's 256 levels at most
 _16_BIT_PATTERN = re.compile(";16[BLN]")  # Pillow's raw modes, by byte order
+_XMP_ORIENTATION = re.compile(rb"""tiff:Orientation\s*(?:=\s*["']|>)\s*([0-9])""")
 _MODES_BY_CHANNELS = {(): "L", (1,): "L", (3,): "RGB", (4,): "RGBA"}
 
 # Pillow warns of each malformed EXIF tag, and only the orientation matters here.
@@ -58,6 +59,11 @@ def has_deep_pixels(image: Image.Image) -> bool:
     return image.mode[0] in "IF" or bool(_16_BIT_PATTERN.search(str(getattr(image, "tile", ""))))
 
 
+def read_xmp_orientation(xmp: bytes) -> int:
+    match = _XMP_ORIENTATION.search(xmp)
+    return int(match[1]) if match else 1
+
+
 def decode_image(content: bytes | memoryview | Image.Image, input_shape: tuple[int, ...]) -> Array:
     """Return UINT8 pixels of `input_shape`, or raise `InputError`.
 
@@ -73,7 +79,10 @@ def decode_image(content: bytes | memoryview | Image.Image, input_shape: tuple[i
         is_deep = has_deep_pixels(image)
         image.load()
         with contextlib.suppress(Exception):  # malformed EXIF has no orientation, as in a viewer
-            image.getexif()
+            exif = image.getexif()
+            if isinstance(xmp := image.info.get("xmp"), bytes) and image.format != "TIFF":
+                # Pillow misses some forms of XML. It has already turned a TIFF while loading it.
+                exif.setdefault(ExifTags.Base.Orientation, read_xmp_orientation(xmp))
             image.info.pop("exif", None)  # `exif_transpose` would take 10 ms to write it anew
             ImageOps.exif_transpose(image, in_place=True)
         if is_deep:

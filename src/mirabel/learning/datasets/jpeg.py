@@ -23,7 +23,7 @@ SEGMENT_HEADER_BYTES = 4
 _DCT_FRAMES = (*HUFFMAN_DCT_FRAMES, 0xC9, 0xCA)  # libjpeg can reduce no others
 # A JPEG may be decoded this much smaller than the input, so 16:9 frames reach 160x90 for 96 px.
 _REDUCED_FRACTION_MIN = 0.9
-_PADDING_BYTES_MAX = 512  # before a marker
+_PADDING_BYTES_MAX = 1 << 16  # between the segments, in all
 _SEGMENT = re.compile(rb"\xff([\xc0-\xcf\xda-\xfe])(..)", re.DOTALL)
 _JFIF_SEGMENT = b"\xff\xe0\0\x10JFIF\0\1\1\0\0\1\0\1\0\0"
 _BASELINE_SCAN_PARAMETERS = b"\0\x3f\0"
@@ -37,6 +37,7 @@ def generate_segments(
     while marker != START_OF_SCAN:
         if not (segment := _SEGMENT.search(content, end, end + padding_bytes_max)):
             raise InputError("the JPEG's header is truncated or damaged")
+        padding_bytes_max -= segment.start() - end
         marker, end = segment[1][0], segment.start(2) + max(int.from_bytes(segment[2]), 2)
         yield marker, segment.start(), end
 
