@@ -194,6 +194,12 @@ async def test_checksum_covers_the_record_that_was_written_with_it(value, mod_re
     assert await has_valid_checksums(None, RangeResult(ALL_KEYS, raw_records)) == is_valid
 
 
+async def test_record_cannot_be_newer_than_the_revision_at_which_it_was_read():
+    raw_records = [msgspec.to_builtins({"key": b"key", "mod_revision": "10"})]
+    key_range = msgspec.structs.replace(ALL_KEYS, revision=9)
+    assert not await has_valid_checksums(None, RangeResult(key_range, raw_records))
+
+
 @contextlib.asynccontextmanager
 async def serve_peers(directory, *handlers):
     """Yield a client, and the address of the peer that each of `handlers` answers for."""

@@ -126,6 +126,8 @@ def decode_entries(result: RangeResult) -> dict[str, Entry]:
 async def has_valid_checksums(gateway: EtcdGateway, result: RangeResult) -> bool:
     """A record that is newer than its checksum, or has none, was written by release 0.2.0."""
     key_range, records = result.key_range, result.decode_records()
+    if any(record.mod_revision > key_range.revision > 0 for record in records):
+        return False
     if records and not key_range.has_all_keys:
         range_end = key_range.range_end and CHECKSUM_PREFIX + key_range.range_end
         key_range = replace(key_range, key=CHECKSUM_PREFIX + key_range.key, range_end=range_end)

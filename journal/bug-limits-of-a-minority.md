@@ -1,0 +1,14 @@
+# Four limits of what replicas can know
+
+**Found by.** The developers of earlier releases (models). All four remain, with tests in
+tests/known_issues/test_two_faults_of_three.py and test_undetected_old_state.py.
+
+| Symptom | Why it remains |
+| --- | --- |
+| One of three is being replaced and another dies, so there is no quorum until it returns | The last commit may be on only those two. The third cannot tell, so going on could lose it |
+| A damaged log loses an entry that no replica confirmed, and a member diverges and is replaced | etcd acknowledges entries by itself, so any record of ours is later. The only remedy is never to restart on the second record alone, which breaks the promise that any majority resumes. No confirmed write is lost |
+| A majority of old copies, with no second record and no box online, reuses version numbers | The state is exactly that of a fleet that was switched off when the copies were taken, which must resume. Numbers from a wall clock would make the promise depend on one |
+| Two databases that differ in a revision wait for a third | Narrowed: a revision below its checksum's, or above the database's own, is now damage. One in between looks like a write by release 0.2.0. A checksum cannot include the revision, which etcd assigns at the commit, and release 0.3.0 would take another checksum format for damage during an upgrade |
+
+`test_checksum_covers_the_record_that_was_written_with_it` and the next test in
+tests/coordinator/consensus/test_agreement.py show the narrowing. It costs nothing.

@@ -1,0 +1,45 @@
+"""Old or damaged state that a replica cannot tell from intact state by itself."""
+
+import asyncio
+import shutil
+
+import msgspec
+import pytest
+
+from mirabel.coordinator.consensus.etcd_client import ALL_KEYS, KeyValue, RangeResult
+from mirabel.coordinator.consensus.etcd_store import _compute_checksum, has_valid_checksums
+from tests.support.coordinators import run_embedded_replica
+
+
+@pytest.mark.xfail(
+    reason="without the second record or a box, an old copy equals a replica that was switched off",
+    strict=True,
+    raises=AssertionError,
+)
+async def test_old_copy_without_a_witness_reuses_no_version_number(tmp_path):
+    async with run_embedded_replica(tmp_path) as replica:
+        await replica.stop()
+        shutil.copytree(replica.config.data_dir, tmp_path / "old")
+        await replica.start()
+        first = await asyncio.to_thread(replica.operator.roll_back, 1)
+        await replica.stop_and_delete_data()
+        (tmp_path / "old").rename(replica.config.data_dir)
+        await replica.start()
+        second = await asyncio.to_thread(replica.operator.roll_back, 1)
+        assert second.model.version != first.model.version
+
+
+@pytest.mark.xfail(
+    reason="a record that is newer than its checksum may have been written by release 0.2.0",
+    strict=True,
+    raises=AssertionError,
+)
+async def test_slightly_raised_revision_is_detected_without_a_third_replica():
+    records = [
+        KeyValue(b"key", b"20", 7),
+        KeyValue(b"\xffkey", _compute_checksum(b"key", b"20"), 6),
+    ]
+    result = RangeResult(
+        msgspec.structs.replace(ALL_KEYS, revision=9), msgspec.to_builtins(records)
+    )
+    assert not await has_valid_checksums(None, result)
