@@ -24,6 +24,8 @@ _TEXT_BYTES_PER_ELEMENT_MAX = 128  # enough for nested arrays with one indented 
 _REFERENCE_SCAN_S_PER_BYTE = 7e-9
 _NESTED_START = re.compile(rb"\[\s*\[")
 _NOT_STRUCTURE = bytes(set(range(256)) - set(b"[],"))
+# Products of smaller values and weights are subnormal, which is many times slower on some CPUs.
+_MAGNITUDE_MIN = 1e-30
 _UINT8 = np.dtype(np.uint8)
 _decode_integers = msgspec.json.Decoder(list[int]).decode
 _BASE64_DECODER = msgspec.json.Decoder(list[bytes | tuple[bytes]])  # flat, or nested as [n, 1]
@@ -62,9 +64,15 @@ def check_inputs(inputs: Body, shape: tuple[int, ...], dtype: np.dtype[Any]) -> 
 
 
 def check_finite(inputs: Body, dtype: np.dtype[Any]) -> Body:
-    if dtype is not _UINT8 and not np.isfinite(np.frombuffer(inputs, dtype)).all():
+    """Return `inputs`, with zeros for the magnitudes below `_MAGNITUDE_MIN`."""
+    if dtype is _UINT8:
+        return inputs
+    values = np.frombuffer(inputs, dtype)
+    magnitudes = np.abs(values)
+    if not math.isfinite(magnitudes.max()):
         raise HttpError(400, "the input holds a value that is not a finite FP32")
-    return inputs
+    is_tiny = (magnitudes < _MAGNITUDE_MIN) & (magnitudes > 0)
+    return np.where(is_tiny, 0, values).tobytes() if is_tiny.any() else inputs
 
 
 def convert_data(data: msgspec.Raw, shape: tuple[int, ...], dtype: np.dtype[Any]) -> Steps[Body]:
@@ -85,10 +93,10 @@ def convert_data(data: msgspec.Raw, shape: tuple[int, ...], dtype: np.dtype[Any]
         inputs += _convert_numbers(b"[%b]" % part, dtype)
         if len(inputs) > element_count * dtype.itemsize:
             raise _create_count_error(f"more than {element_count} elements", shape)
-    check_inputs(inputs, shape, dtype)
+    rows = check_inputs(inputs, shape, dtype)
     if is_nested and b"[" + structure[:-1] + b"]" not in _list_structures(shape):
         raise HttpError(400, f"input data is nested unevenly, or not as shape {list(shape)}")
-    return inputs
+    return rows
 
 
 def split_files(data: msgspec.Raw | None, binary: Body, file_count: int) -> Steps[list[bytes]]:
