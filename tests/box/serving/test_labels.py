@@ -226,3 +226,21 @@ def test_mask_may_have_any_length_that_its_task_has_had(tmp_path):
             assert post_labels(server, ("after", label)).status == 400
         post_labels(server, ("after", [True, True]), ("during", [False, False, True]))
         assert server.shared_state.read_examples().labels.tolist() == [0b10, 0b11, 0b100]
+
+
+@pytest.mark.parametrize(
+    ("task", "label", "expected"),
+    [
+        (TaskSpec("crowding", 1, kind="count"), 2.0, [2]),
+        (TaskSpec("crowding", 1, kind="count"), [2.0], [2]),
+        (TaskSpec("crowding", 1, kind="count"), 2.5, []),
+        (TaskSpec("crowding", 2), 1.0, []),
+        (TaskSpec("crowding", 2, class_names=("Depot", "Straße")), "STRASSE", [1]),
+        (TaskSpec("crowding", 2, class_names=("Maße", "Masse")), "maße", [0]),
+    ],
+)
+def test_other_spellings_of_a_count_and_a_class(tmp_path, task, label, expected):
+    with run_server_process(tmp_path, spec=msgspec.structs.replace(SPEC, tasks=(task,))) as server:
+        server.send_request(encode_inference(create_images(1), id="a"))
+        assert post_labels(server, ("a", label)).status == (200 if expected else 400)
+        assert server.shared_state.read_examples().labels.tolist() == expected

@@ -41,7 +41,9 @@ class _LabelsRequest(msgspec.Struct, gc=False):
 
 
 _REQUEST_DECODER = msgspec.json.Decoder(_LabelsRequest)
-_VALUE_DECODER = msgspec.json.Decoder(int | str | list[bool | int | str | list[bool | int | str]])
+_VALUE_DECODER = msgspec.json.Decoder(
+    int | float | str | list[bool | int | float | str | list[bool | int | str]]
+)
 
 
 class LabelEndpoint:
@@ -303,6 +305,8 @@ def _encode_labels(
         values = value if is_per_row else [value]
         if len(values) != row_count:
             raise ValueError(f"{len(values)} labels for {row_count} rows")
+        if task.kind == "count":
+            values = [int(v) if isinstance(v, float) and v.is_integer() else v for v in values]
         return [task.encode_label(item, class_count_min) for item in values]
     except ValueError as error:
         raise _create_error(entry, str(error)) from None

@@ -158,6 +158,10 @@ class TaskSpec(Settings, frozen=True, omit_defaults=True):
             return value
         if isinstance(value, str) and (index := self.find_class_name(value)) is not None:
             return index
+        if isinstance(value, str):  # upper case can change the letters, as from "ß" to "SS"
+            folded_names = list(map(str.casefold, self.class_names))
+            if folded_names.count(value.casefold()) == 1:
+                return folded_names.index(value.casefold())
         names = f" or one of {reprlib.repr(list(self.class_names))}" if self.class_names else ""
         raise ValueError(
             f"{reprlib.repr(value)} is not a class of {self.name}, "
