@@ -59,6 +59,13 @@ def _index_class_names(names: tuple[str, ...]) -> dict[str, int]:
     return indices | {name: index for index, name in enumerate(names)}
 
 
+@functools.lru_cache(maxsize=4 * TASK_COUNT_MAX)
+def _index_folded_class_names(names: tuple[str, ...]) -> dict[str, int]:
+    """Map each case-folded name that only one class has to its index."""
+    counts = Counter(folded := list(map(str.casefold, names)))
+    return {name: index for index, name in enumerate(folded) if counts[name] == 1}
+
+
 class TaskSpec(Settings, frozen=True, omit_defaults=True):
     name: Identifier
     class_count: int = 1  # the task's columns in the head; a count has one
@@ -159,9 +166,9 @@ class TaskSpec(Settings, frozen=True, omit_defaults=True):
         if isinstance(value, str) and (index := self.find_class_name(value)) is not None:
             return index
         if isinstance(value, str):  # upper case can change the letters, as from "ß" to "SS"
-            folded_names = list(map(str.casefold, self.class_names))
-            if folded_names.count(value.casefold()) == 1:
-                return folded_names.index(value.casefold())
+            folded_indices = _index_folded_class_names(self.class_names)
+            if value.casefold() in folded_indices:
+                return folded_indices[value.casefold()]
         names = f" or one of {reprlib.repr(list(self.class_names))}" if self.class_names else ""
         raise ValueError(
             f"{reprlib.repr(value)} is not a class of {self.name}, "
