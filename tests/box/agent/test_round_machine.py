@@ -149,6 +149,16 @@ def test_only_a_box_with_a_drift_uploads_in_a_short_round(
     assert effects == [StoreUpdate(key, b"update") if is_sent else UploadResult(6, "nothing_new")]
 
 
+@pytest.mark.parametrize(("rollback_s", "heard_s"), [(20.0, 65.0), (80.0, 125.0)])
+def test_a_full_round_that_a_box_hears_of_late_is_not_taken_for_an_early_one(
+    machine, rollback_s, heard_s
+):
+    key, end_s = RoundKey(6, 1), rollback_s + 120
+    machine.accept_directive(create_directive(end_s - heard_s, 6), heard_s)
+    effects = machine.accept_checkpoint(create_checkpoint(key=key), end_s - 12)
+    assert effects == [StoreUpdate(key, b"update")]
+
+
 def test_a_quiet_box_does_not_upload_when_its_first_round_is_shortened(machine):
     machine.accept_directive(create_directive(12.0), 38.0)
     assert machine.accept_checkpoint(create_checkpoint(), 39.0) == [UploadResult(5, "nothing_new")]

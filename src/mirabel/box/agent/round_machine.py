@@ -98,6 +98,7 @@ class RoundMachine:
         self._pending_upload = stored  # until the box knows whether it was accepted
         self._phase = _Phase.FINISHED if stored is None else _Phase.SUSPENDED
         self._directive: Directive | None = None
+        self._heard_time_s = -math.inf  # of that directive
         self._start_time_s, self._end_time_s = -math.inf, math.inf
         self._is_shortened = False  # whether this round's end has moved forward
         self._checkpoint: Checkpoint | None = None
@@ -121,14 +122,15 @@ class RoundMachine:
         self._models.offer_pointer(directive.model)
         key = RoundKey(directive.round, directive.model.version)
         if key != self.key and self._directive is not None:
-            self._start_time_s = min(self._end_time_s, now_s)
+            # A command may have ended the previous round at any time since the box last heard.
+            self._start_time_s = min(self._end_time_s, self._heard_time_s)
         end_time_s = now_s + directive.remaining_s
         # After a boot or a freeze the box has not seen the start, and no round outlasts the period.
         self._start_time_s = max(self._start_time_s, min(end_time_s - self._round_period_s, now_s))
         if key == self.key and self._directive is not None:
             self._is_shortened |= end_time_s < self._end_time_s - GRACE_MAX_S
         effects = [] if key == self.key else self._start_round(key)
-        self._directive, self._end_time_s = directive, end_time_s
+        self._directive, self._heard_time_s, self._end_time_s = directive, now_s, end_time_s
         return effects + self.handle_timer(now_s)
 
     def accept_checkpoint(self, checkpoint: Checkpoint, now_s: float) -> list[Effect]:
