@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from mirabel.coordinator.protocol.publishing import restore_table
+from mirabel.coordinator.protocol.publishing import add_canary, restore_table
 from mirabel.learning.aggregation import closing
 from mirabel.learning.aggregation.closing import BaseVersion, RoundCloser
 from mirabel.learning.aggregation.head_refitting import compute_head_corrections
@@ -570,3 +570,9 @@ def test_with_no_free_number_a_box_that_alarms_does_not_count_in_its_shared_vari
     payloads = create_members((3, 3, 3, 3)) | create_updates("faulty", 1, 1, score=20)
     result = close_round(CLOSER, create_base({}, {}, {}, {}), payloads)
     assert result.rejected == {"faulty0": "no_free_variant"}
+
+
+def test_a_canary_does_not_return_founders_to_a_variant_that_they_have_left():
+    result = close_round(CLOSER, create_base(), create_updates("rain", 3, score=20))
+    offer = create_pointer(add_canary(result.table, "depot=a", 11)[1], 11, "rain0")
+    assert offer.resolve_variant(0, 10) == 0

@@ -8,6 +8,7 @@ from mirabel.coordinator.commands import CommandRefusedError
 from mirabel.coordinator.protocol.records import Tasks
 from mirabel.learning.exchange.variants import VARIANT_COUNT_MAX, Variant, VariantTable
 from mirabel.learning.model.spec import TaskSpec, find_task_conflict
+from mirabel.learning.variants.lifecycle import advance_variants
 
 
 def restore_table(old: VariantTable, current: VariantTable, version: int) -> VariantTable:
@@ -39,7 +40,7 @@ def add_canary(table: VariantTable, tag: str, version: int) -> tuple[int, Varian
 
     It replaces an earlier canary, or takes a free number, or evicts the variant in least use.
     """
-    variants = {item.variant: item for item in table.variants}
+    variants = {item.variant: item for item in advance_variants(table.variants, ())}
 
     def rank_number(number: int) -> tuple[bool, bool, int, int]:
         item = variants.get(number)
