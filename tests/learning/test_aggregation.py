@@ -142,6 +142,11 @@ def test_one_box_makes_up_at_most_two_thirds_of_a_shared_step(others):
     assert (len(weights), sum(weights)) == (len(counts), pytest.approx(1))
 
 
+def test_a_box_that_has_heard_no_label_fractions_weighs_as_much_as_its_equals():
+    informed = create_summary(label_fractions=(0.05,) * 3)
+    assert plan_weights(informed, informed, create_summary())[0] == pytest.approx([1 / 3] * 3)
+
+
 def test_the_plan_ignores_arrival_order():
     summaries = {
         str(seed): inspect_update(MODEL, create_random_update(MODEL, seed, [None, 3][seed % 2]))

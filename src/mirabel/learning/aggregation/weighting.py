@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from mirabel.learning.exchange.updates import TrainingRecord, UpdateSummary
 from mirabel.learning.exchange.variants import PUBLIC_CONTRIBUTOR_COUNT_MIN, STABLE
@@ -72,7 +73,7 @@ def weight_updates(
     policy: Policy, summaries: Sequence[UpdateSummary], model_norm: float
 ) -> Weighting:
     """`model_norm` is `compute_model_norm` of the weights that the updates were trained from."""
-    records = [summary.record for summary in summaries]
+    records = _fill_label_fractions([summary.record for summary in summaries])
     scores = np.array([compute_score(policy, record) for record in records])
     score_factors = _compute_clip_factors(scores, _get_score_max(scores))
     weights = _normalize_sum(scores * score_factors)
@@ -102,6 +103,18 @@ def average_task_weights(
     """Each update's weights count equally, whatever their sum."""
     sums = np.sum([_normalize_sum(np.array(item)) for item in task_weights], axis=0)
     return tuple(_normalize_sum(sums if sums.any() else np.ones(task_count)).tolist())
+
+
+def _fill_label_fractions(records: list[TrainingRecord]) -> list[TrainingRecord]:
+    """A restarted controller has none at first, and scores without them are in another unit."""
+    known = [item for item in records if len(item.label_fractions) == len(item.example_counts)]
+    if len(known) in (0, len(records)):
+        return records
+    median = tuple(np.median([item.label_fractions for item in known], axis=0).tolist())
+    return [
+        item if len(item.label_fractions) == len(median) else replace(item, label_fractions=median)
+        for item in records
+    ]
 
 
 def _normalize_sum(values: Array) -> Array:
