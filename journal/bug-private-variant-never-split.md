@@ -12,7 +12,8 @@ their updates had nothing in common.
 founders, so the new variant is private too. A certain box that disagrees with its group founds its own. Two existing
 tests asserted the old rules, and changed with them.
 
-**Cost.** More private variants. A larger group still takes their numbers.
+**Cost.** More private variants; a larger group still takes their numbers. Very short updates of one drift can disagree:
+with 6 s rounds on busy cores, three healthy founders were split in one of four runs.
 
 **Tests.** In `tests/learning/test_closing.py`: `test_a_box_that_alarms_leaves_the_private_variant_to_the_other_box`,
 `test_a_certain_box_that_disagrees_with_the_founders_is_isolated`.

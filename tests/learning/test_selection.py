@@ -42,6 +42,7 @@ class Box:
         self.tasks, self.cameras = tasks, tasks
         self.now_s = 0.0
         self.trials = []
+        self.brightnesses, self.input_generator = {}, np.random.default_rng([seed, 1])
 
     def run(self, duration_s, error_rates, brightness=DAY, has_compute=True):
         """`error_rates` is by variant. It and `brightness` may be a dict by task."""
@@ -50,6 +51,7 @@ class Box:
             self.now_s += 1
             for camera in self.cameras:
                 mean = brightness[camera] if isinstance(brightness, dict) else brightness
+                self.brightnesses[camera] = mean
                 samples = self.generator.normal(mean, 30, (8, SAMPLE_VALUE_COUNT))
                 selector.observe_frames(camera, samples, self.now_s)
             rates = error_rates if isinstance(error_rates, dict) else [error_rates] * 2
@@ -73,7 +75,10 @@ class Box:
             self.run(1, error_rates, has_compute=False)
 
     def add_label(self, task, is_wrong, version, variant=0, difficulty=0.0):
-        values = ([difficulty], task, 0, is_wrong, version, variant)
+        mean = self.brightnesses.get(task, self.brightnesses.get(ALL_TASKS_CAMERA, DAY))
+        frame = self.input_generator.normal(mean, 30, 4 * SAMPLE_VALUE_COUNT)
+        frame[0] = difficulty
+        values = (frame, task, 0, is_wrong, version, variant)
         examples = Examples(*(np.array([value]) for value in values))
         self.selector.observe_labels(examples, self.now_s)
         self.rows.add_examples(examples, self.now_s)
@@ -660,3 +665,33 @@ def test_a_founder_keeps_a_camera_with_clean_labels_on_the_stable_model():
     box.run(20, {0: [1], 1: [0]})
     box.start_version(1, variants=(create_offer(1, task_indices=(0, 1)),))
     assert box.selector.stable_task_indices == (1,)
+
+
+def add_wrong_labels(box, brightness):
+    """Add labels for 20 frames that the stable model answered wrongly."""
+    zeros = np.zeros(20, np.int64)
+    inputs = box.generator.normal(brightness, 30, (20, 96, 96))
+    examples = Examples(inputs, zeros, zeros, zeros == 0, zeros + 5, zeros)
+    box.selector.observe_labels(examples, box.now_s)
+    box.selector.review_choice(box.now_s)
+
+
+@pytest.mark.parametrize("camera", [0, ALL_TASKS_CAMERA])
+@pytest.mark.parametrize(
+    ("labelled", "present", "expected"), [(NIGHT, DAY, 0), (NIGHT, NIGHT, 1), (DAY, DAY, 1)]
+)
+def test_late_labels_of_an_ended_drift_found_a_variant_for_its_return(
+    camera, labelled, present, expected
+):
+    box = Box(tasks=())
+    box.cameras = (camera,)
+    for brightness in (DAY, DAY, DAY, labelled, present):
+        box.run(30, [], brightness)
+    add_wrong_labels(box, labelled)
+    assert box.selector.get_focus().is_alarmed
+    box.start_version(1, variants=(create_offer(1),))
+    assert box.run(1, [], present) == expected
+    add_wrong_labels(box, labelled)
+    assert not box.selector.get_focus().is_alarmed
+    assert box.run(30, [], present, has_compute=False) == expected
+    assert box.run(4, [], labelled) == 1

@@ -10,11 +10,17 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable
 from typing import Literal, NamedTuple, get_args
 
+import numpy as np
+
 from mirabel.learning.exchange.variants import STABLE, ModelPointer
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.variants.alarms import TaskAlarms
-from mirabel.learning.variants.signatures import ALL_TASKS_CAMERA, SignatureMemory
+from mirabel.learning.variants.signatures import (
+    ALL_TASKS_CAMERA,
+    SignatureMemory,
+    list_sample_indices,
+)
 from mirabel.learning.variants.trials import TRIAL_ROW_COUNT, Trial, TrialResult
 from mirabel.scheduling.detection import ALARM_SCORE, CERTAIN_SCORE, SUSPECTED_SCORE
 
@@ -149,6 +155,17 @@ class VariantSelector:
         self.alarms.observe_labels(examples, self.task_indices, self.stable_task_indices, now_s)
         drifted = self.task_indices.union(self.alarms.list_tasks())
         self._untried_label_count += sum(task in drifted for task in examples.task_indices.tolist())
+        detectors = self.alarms.detectors
+        suspected = {task for task, item in enumerate(detectors) if item.score >= SUSPECTED_SCORE}
+        for camera, memory in self._cameras.items():
+            tasks = suspected & self._list_camera_tasks(camera) - self.task_indices
+            if not tasks:
+                memory.clear_labelled_frames()
+            elif len(inputs := examples.inputs[np.isin(examples.task_indices, [*tasks])]):
+                indices = list_sample_indices(inputs.shape[1:])
+                memory.add_labelled_frames(inputs.reshape(len(inputs), -1)[:, indices])
+                for task in tasks if memory.has_model_for_ended_drift() else ():
+                    detectors[task].reset_scores()
 
     def review_choice(self, now_s: float) -> None:
         """Act on the alarms. Call this after new labels, and regularly."""
@@ -238,10 +255,12 @@ class VariantSelector:
             # On a variant that was not trained for the task, its alarm stands, and founds another.
             if task not in switch.task_indices or task in self._models[self.variant].task_indices:
                 self.alarms.detectors[task].reset_scores()
-        # The labels overrule a signature, which would otherwise undo the switch.
+        # Labels of the present conditions overrule a signature, which would undo the switch.
         for camera, memory in self._cameras.items():
             model = self._get_camera_model(camera)
-            if switch.reason != "inputs" and memory.find_match(model) != model:
+            if switch.reason == "inputs" or (model != STABLE and memory.record_ended_drift(model)):
+                continue
+            if memory.find_match(model) != model:
                 memory.retain_models(())
         self._reset_trials(now_s)
         self._switches.append(switch)

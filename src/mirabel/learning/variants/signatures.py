@@ -84,6 +84,7 @@ class SignatureMemory:
         self._references: dict[int, Array] = {}
         self._distances: dict[int, float] = {}
         self._recorded_at_s = -math.inf
+        self._labelled: Array = np.empty((0, size))  # the frames behind a suspected drift
 
     def add_frames(self, samples: Array) -> None:
         """Each row of `samples` has the values at `list_sample_indices` of one frame."""
@@ -94,13 +95,39 @@ class SignatureMemory:
         self._window = np.concatenate([self._window, statistics])[-WINDOW_FRAME_COUNT:]
         self._distances = {}
         if self._references.keys() - {STABLE}:
-            metric = self._covariance + np.diag(_RIDGE * self._covariance.diagonal() + 1e-12)
-            self._whitening = np.linalg.inv(np.linalg.cholesky(metric)).T
+            self._update_whitening()
             signature = self._window.mean(axis=0)
             self._distances = {
-                model: float(np.linalg.norm((signature - reference) @ self._whitening))
+                model: float(self._measure_distances(signature - reference))
                 for model, reference in self._references.items()
             }
+
+    def add_labelled_frames(self, samples: Array) -> None:
+        """`samples` is as in `add_frames`. A label may arrive long after its frame."""
+        statistics = _compute_statistics(samples[-WINDOW_FRAME_COUNT:])
+        self._labelled = np.concatenate([self._labelled, statistics])[-WINDOW_FRAME_COUNT:]
+
+    def clear_labelled_frames(self) -> None:
+        self._labelled = self._labelled[:0]
+
+    def record_ended_drift(self, model: int) -> bool:
+        """If the labelled frames' conditions have ended, make them the reference of `model`."""
+        if (signature := self._find_ended_drift()) is None:
+            return False
+        offset = signature - self._references[STABLE]
+        records = (record + offset for record in self._records[STABLE])
+        self._records[model], self._references[model] = deque(records, _RECORD_COUNT_MAX), signature
+        return True
+
+    def has_model_for_ended_drift(self) -> bool:
+        """Return whether the labelled frames are those of a variant whose drift has ended."""
+        if len(self._references) < 2 or (signature := self._find_ended_drift()) is None:
+            return False
+        distances = {
+            model: float(self._measure_distances(signature - reference))
+            for model, reference in self._references.items()
+        }
+        return min(distances.values()) < _DISTANCE_RATIO_MAX * distances[STABLE]
 
     def record_signature(self, model: int, now_s: float) -> None:
         """Note that `model` suits the latest frames."""
@@ -132,6 +159,28 @@ class SignatureMemory:
         if match == STABLE or match not in self._distances:
             return match
         offsets = np.array(self._records[match]) - self._references[match]
-        distances = np.sort(np.linalg.norm(offsets @ self._whitening, axis=1))
+        distances = np.sort(self._measure_distances(offsets))
         distance_max = _DEPARTURE_RATIO_MIN * distances[len(distances) * 9 // 10]
         return STABLE if self._distances[match] > distance_max else match
+
+    def _find_ended_drift(self) -> Array | None:
+        """Return the labelled frames' signature, if the camera has since returned to normal."""
+        if STABLE not in self._references or len(self._labelled) == 0:
+            return None
+        self._update_whitening()
+        signature, latest = self._labelled.mean(axis=0), self._window.mean(axis=0)
+        distance = self._measure_distances(signature - latest)
+        # The stable model's records include the drift's frames, since no label had shown it yet.
+        noise = np.median(self._measure_distances(np.diff(self._records[STABLE], axis=0)))
+        noise *= math.sqrt((1 + WINDOW_FRAME_COUNT / len(self._labelled)) / 2)
+        stable_distance = self._measure_distances(latest - self._references[STABLE])
+        is_ended = max(stable_distance, noise) < _DISTANCE_RATIO_MAX * distance
+        return signature if is_ended else None
+
+    def _update_whitening(self) -> None:
+        metric = self._covariance + np.diag(_RIDGE * self._covariance.diagonal() + 1e-12)
+        self._whitening = np.linalg.inv(np.linalg.cholesky(metric)).T
+
+    def _measure_distances(self, offsets: Array) -> Array:
+        distances: Array = np.linalg.norm(offsets @ self._whitening, axis=-1)
+        return distances
