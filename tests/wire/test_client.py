@@ -252,3 +252,24 @@ def test_probes_become_rare_while_an_upload_is_queued(monkeypatch):
         monkeypatch.setattr("mirabel.wire.client.time", clock)
         runner.run(client.upload_update(UPLOAD))
     assert client._check_health.call_count == 5  # after 1, 3, 7, 15 and 31 s
+
+
+def test_no_attempt_starts_after_the_upload_has_ended(monkeypatch):
+    async def time_out_when_cancelled(url):
+        """A request that is cancelled just as it times out raises only the timeout."""
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.sleep(100)
+
+    async def upload_and_wait():
+        await client.upload_update(UPLOAD)
+        client._check_health = mock.AsyncMock(return_value=None)
+        await asyncio.sleep(60)
+
+    client = CoordinatorClient(None, "abc", "credential")
+    client.put_update = mock.Mock(side_effect=lambda *_: asyncio.sleep(5))
+    client._check_health = time_out_when_cancelled
+    with asyncio.Runner(loop_factory=lambda: VirtualTimeLoop(lambda: 0.0)) as runner:
+        clock = SimpleNamespace(monotonic=runner.get_loop().time)
+        monkeypatch.setattr("mirabel.wire.client.time", clock)
+        runner.run(upload_and_wait())
+    assert client.put_update.call_count == 1

@@ -11,9 +11,11 @@ from aiohttp.test_utils import RawTestServer
 
 from mirabel.box.agent import traffic
 from mirabel.common.files import compute_digest
+from mirabel.coordinator.protocol.replica import Replica
 from mirabel.coordinator.transport import transfers
 from mirabel.wire.boxes import Receipt
 from mirabel.wire.client import CoordinatorClient, Upload, create_session
+from mirabel.wire.upload_connection import UploadConnection
 from tests.support.coordinators import run_embedded_replica
 from tests.support.fake_coordinator import BOX_ID, create_reply, serve_fake_fleet
 from tests.support.learning import load_small_model
@@ -160,3 +162,22 @@ async def test_a_queued_upload_outlasts_the_sockets_user_timeout(monkeypatch):
         attempt = client.put_update(client.current_url, upload)
         assert await asyncio.gather(attempt, return_exceptions=True) == [receipt]
         assert sockets[0].getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) == 200
+
+
+@pytest.mark.parametrize("worker_count", [0, 1])
+async def test_a_waiting_upload_sees_progress_without_a_probe(tmp_path, monkeypatch, worker_count):
+    connection, byte_counts = UploadConnection(), set()
+
+    def has_progressed():
+        byte_counts.add(connection.read_progress().transferred_bytes)
+        return len(byte_counts) > 3
+
+    async def register_late(*_):
+        with contextlib.suppress(TimeoutError):
+            await wait_until_async(has_progressed, 20)
+
+    monkeypatch.setattr(Replica, "register_receipt", register_late)
+    async with run_embedded_replica(tmp_path, tls=True, worker_count=worker_count) as replica:
+        client, upload = replica.create_client(BOX_ID), replica.create_upload(BOX_ID)
+        await client.put_update(replica.urls[0], upload, 0, connection)
+    assert len(byte_counts) > 3

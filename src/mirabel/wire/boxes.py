@@ -29,6 +29,7 @@ from mirabel.scheduling.demand import DemandReport, TaskGuidance
 DIGEST_HEADER = "Mirabel-Digest"
 BASE_VERSION_HEADER = "Mirabel-Base-Version"
 OFFSET_HEADER = "Mirabel-Offset"
+INTERIM_REPLIES_HEADER = "Mirabel-Interim-Replies"  # a PUT with it gets 102 while it waits
 
 Signature = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 SoftwareVersion = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9.+!_-]{1,64}\Z")]

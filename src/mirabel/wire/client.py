@@ -20,6 +20,7 @@ from mirabel.common.files import Bytes
 from mirabel.wire.boxes import (
     BASE_VERSION_HEADER,
     DIGEST_HEADER,
+    INTERIM_REPLIES_HEADER,
     OFFSET_HEADER,
     Directive,
     ErrorReply,
@@ -245,7 +246,10 @@ class CoordinatorClient:
         async def start_attempts() -> None:
             latest = attempts[self.current_url]
             for backoff_s in generate_backoffs(0.02, 0.5):
-                if attempt := await self._select_attempt(attempts[self.current_url], latest):
+                attempt = await self._select_attempt(attempts[self.current_url], latest)
+                if outcome.done():  # a probe that times out as it is cancelled hides the latter
+                    return
+                if attempt is not None:
                     if not attempt.is_running:
                         attempt.task = asyncio.create_task(run_attempt(attempt))
                     await self._wait_while_healthy(latest := attempt, upload, expected_s)
@@ -271,6 +275,7 @@ class CoordinatorClient:
         headers = {
             DIGEST_HEADER: upload.digest,
             BASE_VERSION_HEADER: str(upload.base_version),
+            INTERIM_REPLIES_HEADER: "1",
             "Content-Length": str(len(upload.payload) - offset),
         }
         if offset:
@@ -362,10 +367,10 @@ class CoordinatorClient:
             if not (health := await self._check_health(attempt.url)):
                 return
             progress, counts = attempt.connection.read_progress(), None
-            if progress.acknowledged_bytes and not health.has_upload_backlog:
+            if progress.transferred_bytes and not health.has_upload_backlog:
                 with contextlib.suppress(UnavailableError):
                     received_bytes = await self._read_received_bytes(attempt.url, upload)
-                    counts = (attempt.connection.read_progress().acknowledged_bytes, received_bytes)
+                    counts = (attempt.connection.read_progress().transferred_bytes, received_bytes)
             if progress.silence_s > dead_timeout_s or (counts and counts == previous_counts):
                 attempt.connection.abort()
             previous_counts = counts
@@ -379,11 +384,11 @@ class CoordinatorClient:
         progress_time_s = now_s = time.monotonic()
         margin_s = self._base_timeout_s / 2
         overdue_time_s = now_s + max(expected_s, now_s - self.upload_start_time_s) + margin_s
-        acknowledged_bytes = attempt.connection.read_progress().acknowledged_bytes
-        while attempt.task and not (await asyncio.wait([attempt.task], timeout=margin_s / 4))[0]:
-            now_s, previous_bytes = time.monotonic(), acknowledged_bytes
-            acknowledged_bytes = attempt.connection.read_progress().acknowledged_bytes
-            if acknowledged_bytes != previous_bytes:
+        transferred_bytes = attempt.connection.read_progress().transferred_bytes
+        while attempt.task and not (await asyncio.wait([attempt.task], timeout=margin_s / 2))[0]:
+            now_s, previous_bytes = time.monotonic(), transferred_bytes
+            transferred_bytes = attempt.connection.read_progress().transferred_bytes
+            if transferred_bytes != previous_bytes:
                 progress_time_s = now_s
             if attempt.url != self.current_url and now_s >= progress_time_s + margin_s:
                 break

@@ -23,6 +23,7 @@ from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.operations import UnknownVersionError
 from mirabel.coordinator.protocol.records import StoredModel, StoredVersion
 from mirabel.coordinator.storage.blobs import BlobKey
+from mirabel.coordinator.transport.interim_replies import send_interim_replies
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.security.credentials import AuthorizationError, Identity
 from mirabel.wire.boxes import (
@@ -173,7 +174,7 @@ class BoxRoutes:
             identity = await self._node.authenticate(request, "box")
             claim = _parse_claim(request, await node.ingest.read_update_bytes_max())
             _check_owner(identity, claim.box_id)
-            with node.ingest.track_request(claim.box_id):
+            with node.ingest.track_request(claim.box_id), send_interim_replies(request):
                 node.check_ready()
                 if node.peers.states and (fault := node.get_disk_fault()):
                     raise UnavailableError(f"{node.config.id} takes no uploads: {fault}")

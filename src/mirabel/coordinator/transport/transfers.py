@@ -21,6 +21,7 @@ from mirabel.common.files import Bytes
 from mirabel.coordinator.api.bodies import READ_CHUNK_BYTES, STALL_TIMEOUT_S
 from mirabel.coordinator.api.replies import RequestError
 from mirabel.coordinator.storage.disk import check_free_space
+from mirabel.coordinator.transport.interim_replies import AWAITS_BODY
 from mirabel.coordinator.transport.turns import TurnQueue
 
 CHUNKS_PER_ITERATION = 4  # a handshake takes about as long
@@ -96,7 +97,9 @@ class Transfers:
             while offset < end_offset:
                 if is_from_box:
                     await self.upload_turns.wait_for_turn(started_s)
+                request[AWAITS_BODY] = True
                 chunk = await _read_chunk(request, end_offset - offset)
+                request[AWAITS_BODY] = False
                 executor = self._box_executor if is_from_box else self._peer_executor
                 with self.upload_turns.track_backlog(
                     BACKLOG_BYTES_MAX // UNWRITTEN_CHUNK_COUNT_MAX

@@ -35,6 +35,7 @@ from mirabel.coordinator.api.replies import RequestError, convert_errors
 from mirabel.coordinator.memory import reduce_garbage_collection
 from mirabel.coordinator.transport.channel import Channel
 from mirabel.coordinator.transport.connections import cancel_on_disconnect
+from mirabel.coordinator.transport.interim_replies import send_interim_replies
 from mirabel.coordinator.transport.listener import create_event_loop, serve_sockets
 from mirabel.coordinator.transport.transfers import (
     CLIENT_KEEPALIVE_S,
@@ -43,11 +44,13 @@ from mirabel.coordinator.transport.transfers import (
     create_session,
 )
 from mirabel.security.tls import create_replica_context, create_server_context
+from mirabel.wire.boxes import INTERIM_REPLIES_HEADER
 
 # After a commit every box asks at once. Heartbeats and reports queue behind at most this many.
 DOWNLOAD_CHECKS_IN_FLIGHT_MAX = 8
 # Content stays cached this long after it was fetched, and then while any download of it lasts.
 CACHE_DURATION_S = 30.0
+REPLICA_SILENCE_MAX_S = 1.0  # without a ping for this long, waiting boxes are left to probe
 _CONNECTION_HEADERS = (hdrs.CONNECTION, hdrs.TRANSFER_ENCODING, hdrs.EXPECT, hdrs.UPGRADE)
 
 
@@ -67,6 +70,7 @@ class Worker:
         self._index = index
         self._session = session
         self._transfers = transfers
+        self._ping_time_s = time.monotonic()
         # By token. The stack has an upload's entry in the backlog.
         self._deferred: dict[str, tuple[web.Request, contextlib.ExitStack]] = {}
         self._download_checks = asyncio.Semaphore(DOWNLOAD_CHECKS_IN_FLIGHT_MAX)
@@ -88,6 +92,7 @@ class Worker:
 
     async def answer_ping(self) -> float:
         """Return for how long uploads have been queueing here."""
+        self._ping_time_s = time.monotonic()
         return self._transfers.upload_turns.get_busy_duration_s()
 
     async def release_memory(self) -> None:
@@ -104,8 +109,11 @@ class Worker:
             backlog.enter_context(self._transfers.track_upload(request))
 
     async def _relay_upload(self, request: web.Request) -> web.StreamResponse:
-        await self._transfers.upload_turns.wait_for_turn(time.monotonic())
-        with contextlib.ExitStack() as backlog:
+        def is_replica_alive() -> bool:
+            return time.monotonic() - self._ping_time_s < REPLICA_SILENCE_MAX_S
+
+        with send_interim_replies(request, is_replica_alive), contextlib.ExitStack() as backlog:
+            await self._transfers.upload_turns.wait_for_turn(time.monotonic())
             backlog.enter_context(self._transfers.track_upload(request))
             return await self._relay_head(request, backlog)
 
@@ -179,7 +187,12 @@ class Worker:
 
 def _copy_headers(headers: Mapping[str, str], *omitted_names: str) -> CIMultiDict[str]:
     copy = CIMultiDict(headers)
-    for name in (*_CONNECTION_HEADERS, DEFERRED_BODY_HEADER, *omitted_names):
+    for name in (
+        *_CONNECTION_HEADERS,
+        DEFERRED_BODY_HEADER,
+        INTERIM_REPLIES_HEADER,
+        *omitted_names,
+    ):
         copy.popall(name, None)
     return copy
 
