@@ -46,9 +46,14 @@ async def test_drill_at_a_stopped_replicas_address_does_not_change_the_fleet(tmp
 @contextlib.asynccontextmanager
 async def serve_old_peer(config, cluster_suffix, head):
     """Answer as release 0.3.0, which checks no request. Yield the decoded requests by path."""
-    requests = []
+    requests, aware_senders = [], set()
 
     async def handle_request(request):
+        # A real process misses at least one heartbeat from each peer while it starts.
+        if (sender := request.headers["Authorization"]) not in aware_senders:
+            if request.path == HEARTBEAT_PATH:
+                aware_senders.add(sender)
+            raise web.HTTPServiceUnavailable
         if request.path == "/v1/membership/status":
             flags = dict.fromkeys(("is_running", "has_quorum", "is_reset", "may_bootstrap"), False)
             status = PeerStatus(
@@ -94,8 +99,12 @@ async def test_peer_that_runs_0_3_0_is_accepted_only_with_the_same_restore_table
             assert (await read_status(running)).fleet.model.version == 1
             url = running.config.address.url
             await running.send_upload(running.create_upload("box-a"), [url])
-            has_state = any(path != HEARTBEAT_PATH or item["head"] for path, item in requests)
-            assert has_state != is_restored
+
+            def has_received_state():
+                return any(path != HEARTBEAT_PATH or item["head"] for path, item in requests)
+
+            await wait_until_async(lambda: is_restored or has_received_state())
+            assert has_received_state() != is_restored
 
 
 async def test_restore_finishes_although_an_old_replica_ran_beside_it(tmp_path):

@@ -149,7 +149,9 @@ class PeerClient:
                 state.is_same_cluster = False
                 await self._verify_cluster(replica_id, reply.cluster_id)
             state.heartbeat, state.is_same_cluster, state.answered_at = reply, True, loop.time()
-        except (UnavailableError, AuthorizationError, TimeoutError):
+        except (UnavailableError, AuthorizationError, TimeoutError) as error:
+            # A peer that is only slow may still answer calls. Otherwise its process may be gone.
+            state.is_same_cluster &= isinstance(error, TimeoutError)
             state.heartbeat = None
             for timeout in state.call_timeouts:
                 if not timeout.expired():
