@@ -53,6 +53,9 @@ class GuidanceService:
         self.has_early_commits = False
         # By peer and sender. Counters are cumulative, so a newer report replaces an unsent one.
         self._unsent: dict[str, dict[tuple[str, int], Report]] = {key: {} for key in peer_ids}
+        self._unforwarded: dict[str, dict[tuple[str, int], Report]] = {
+            key: {} for key in self._unsent
+        }
         self.mismatches = MismatchDetector(fleet)
         self.guidance: TaskGuidance | None = None
 
@@ -118,8 +121,16 @@ class GuidanceService:
         return index
 
     def take_unsent_reports(self, peer_id: str) -> tuple[Report, ...]:
-        unsent = self._unsent[peer_id]
-        return tuple(map(unsent.pop, list(islice(unsent, RELAYED_REPORT_COUNT_MAX))))
+        return _take_reports(self._unsent[peer_id])
+
+    def forward_report(self, report: Report, peer_ids: Iterable[str]) -> None:
+        """Take a report from a replica that cannot reach `peer_ids`."""
+        index = self.observe_report(report)
+        for peer_id in self._unforwarded.keys() & peer_ids:
+            self._unforwarded[peer_id][report.box_id, index] = report
+
+    def take_unforwarded_reports(self, peer_id: str) -> tuple[Report, ...]:
+        return _take_reports(self._unforwarded[peer_id])
 
     def compute_upload_lead_s(self, box_id: str) -> float:
         """Return how long before the round's end this box's upload should end."""
@@ -131,6 +142,10 @@ class GuidanceService:
             len(alarmed_ids if box_id in alarmed_ids else self._monitor.telemetry.boxes),
             self.update_bytes,
         )
+
+
+def _take_reports(reports: dict[tuple[str, int], Report]) -> tuple[Report, ...]:
+    return tuple(map(reports.pop, list(islice(reports, RELAYED_REPORT_COUNT_MAX))))
 
 
 def _fit_demand(demand: DemandReport, task_count: int) -> DemandReport:

@@ -27,3 +27,5 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     uploading_peer_ids: tuple[str, ...] = ()  # its peers that accept uploads and have one in flight
     failure_age_s: float = math.inf  # since it last saw a replica or one of its own workers fail
     cluster_id: str | None = None  # release 0.3.0 sends none
+    unreachable_ids: tuple[str, ...] = ()  # the receiver forwards `reports` to these peers
+    forwarded_reports: tuple[Report, ...] = ()  # another replica's, which go no further

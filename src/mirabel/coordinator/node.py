@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 
 from aiohttp import hdrs, web
@@ -12,7 +13,7 @@ from mirabel import __version__
 from mirabel.coordinator.access import AccessControl
 from mirabel.coordinator.aggregation import ModelAggregator
 from mirabel.coordinator.api.ingest import Ingest
-from mirabel.coordinator.api.peer_client import PeerClient
+from mirabel.coordinator.api.peer_client import HEARTBEAT_TIMEOUT_S, PeerClient
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.consensus.membership import Membership
 from mirabel.coordinator.consensus.peers import format_cluster_id
@@ -78,6 +79,7 @@ class Node:
         )
         self.leader_id: str | None = None
         self.is_closing = False
+        self._heartbeat_request_times_s: dict[str, float] = {}
         self.close_failures = FailureTracker()
         self._blocked_reason: str | None = None
         self._warnings: tuple[str, ...] = ()
@@ -161,7 +163,7 @@ class Node:
             has_second_record=self.config.progress_dir is not None,
         )
 
-    def create_heartbeat(self, report_recipient: str | None = None) -> Heartbeat:
+    def create_heartbeat(self) -> Heartbeat:
         return Heartbeat(
             status=self.get_status(),
             is_recovered=self.replica.acceptor.ready,
@@ -171,7 +173,9 @@ class Node:
             is_closing=self.is_closing,
             has_uploads_in_flight=self.ingest.has_uploads_in_flight,
             guidance=self.guidance.guidance if self.leader_id == self.config.id else None,
-            reports=self.guidance.take_unsent_reports(report_recipient) if report_recipient else (),
+            unreachable_ids=tuple(
+                key for key, state in self.peers.states.items() if state.heartbeat is None
+            ),
             disk_fault=self.get_disk_fault(),
             close_error=self.close_failures.get_lasting_failure(),
             missing_data=self.replica.base_failures.get_lasting_failure(),
@@ -198,11 +202,39 @@ class Node:
             heartbeat.status.id, heartbeat.settings_checksums, now_s
         )
         for report in heartbeat.reports:
+            self.guidance.forward_report(report, heartbeat.unreachable_ids)
+        for report in heartbeat.forwarded_reports:
             self.guidance.observe_report(report)
 
+    def answer_heartbeat(self, heartbeat: Heartbeat) -> Heartbeat:
+        """The reply also carries whatever a cut link keeps from the sender."""
+        self.observe_heartbeat(heartbeat)
+        reply, peer_id = self.create_heartbeat(), heartbeat.status.id
+        self._heartbeat_request_times_s[peer_id] = time.monotonic()
+        leader_id = self.leader_id or ""
+        hears_leader = leader_id not in reply.unreachable_ids or self._sends_heartbeats(leader_id)
+        if hears_leader and leader_id in heartbeat.unreachable_ids:
+            reply = replace(reply, guidance=self.guidance.guidance)
+        return self._attach_reports(reply, peer_id) if peer_id in reply.unreachable_ids else reply
+
+    def _sends_heartbeats(self, peer_id: str) -> bool:
+        request_time_s = self._heartbeat_request_times_s.get(peer_id, -math.inf)
+        return time.monotonic() - request_time_s < HEARTBEAT_TIMEOUT_S
+
+    def _attach_reports(self, heartbeat: Heartbeat, peer_id: str) -> Heartbeat:
+        return replace(
+            heartbeat,
+            reports=self.guidance.take_unsent_reports(peer_id),
+            forwarded_reports=self.guidance.take_unforwarded_reports(peer_id),
+        )
+
     async def exchange_heartbeats(self, peer_id: str) -> Heartbeat | None:
-        heartbeat = self.create_heartbeat(peer_id)
-        if self.peers.states[peer_id].heartbeat is None:
+        heartbeat = self.create_heartbeat()
+        is_reachable = peer_id not in heartbeat.unreachable_ids
+        # Reports wait only for a reply that is due soon, since an old one would pass for new.
+        if is_reachable or not self._sends_heartbeats(peer_id):
+            heartbeat = self._attach_reports(heartbeat, peer_id)
+        if not is_reachable:
             # That address may now belong to another cluster, and release 0.3.0 adopts any head.
             heartbeat = replace(heartbeat, head=None, guidance=None)
         reply = await self.peers.exchange_heartbeats(peer_id, heartbeat)

@@ -66,8 +66,7 @@ class PeerRoutes:
 
     async def _post_heartbeat(self, request: web.Request) -> web.Response:
         heartbeat, _ = await self._read_frame(request, Heartbeat)
-        self._node.observe_heartbeat(heartbeat)
-        return web.Response(body=encode_frame_header(self._node.create_heartbeat()))
+        return web.Response(body=encode_frame_header(self._node.answer_heartbeat(heartbeat)))
 
     async def _try_append(self, append: Append, payload: Bytes) -> AppendResult:
         try:
