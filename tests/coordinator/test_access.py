@@ -3,8 +3,11 @@ import asyncio
 import pytest
 
 from mirabel.coordinator.access import AccessControl
+from mirabel.coordinator.box_commands import BoxCommands
+from mirabel.coordinator.commands import NO_PRECONDITION
 from mirabel.coordinator.consensus.sqlite_store import SqliteStore
 from mirabel.coordinator.metadata import MetadataUnavailableError
+from mirabel.coordinator.registry import BoxRegistry
 from mirabel.security.credentials import (
     AuthenticationError,
     Identity,
@@ -46,7 +49,7 @@ async def test_enrollment_replaces_the_credential_on_every_replica(store):
     issuer, other = AccessControl(SECRET, store), AccessControl(SECRET, store)
     await other.refresh_cache()
     assert await other.authenticate(HEADER, "box") == BOX
-    first, second = await issuer.enroll(BOX.name), await issuer.enroll(BOX.name)
+    first, second = await issuer.enroll(BOX.name, "box"), await issuer.enroll(BOX.name, "box")
     assert (await other.authenticate(f"Bearer {second}")).name == BOX.name
     for header in (HEADER, f"Bearer {first}"):
         with pytest.raises(AuthenticationError, match="revoked or replaced"):
@@ -59,7 +62,10 @@ async def test_confirmation_never_shares_a_read_that_began_before_it(store, tmp_
     early = asyncio.create_task(access.confirm(BOX))
     await store.has_read.wait()
     other_store = SqliteStore(tmp_path / "metadata.sqlite")
-    await AccessControl(SECRET, other_store).revoke(BOX.name)
+    commands = BoxCommands(
+        other_store, AccessControl(SECRET, other_store), BoxRegistry(other_store)
+    )
+    await commands.revoke_box(BOX.name, NO_PRECONDITION)
     await other_store.close()
     late = asyncio.create_task(access.confirm(BOX))
     await asyncio.sleep(0)

@@ -2,13 +2,16 @@
 
 The metadata store holds the one valid generation of each identity that was ever enrolled or
 revoked; any other identity has generation 0. A generation's high bits count the identity's
-changes, so a restore can tell the later of two. Its low bits are the command's random id, so a
-restored store never makes a generation valid a second time.
+changes, so a restore can tell the later of two. Its low bits are a keyed hash of the command's
+random id, so a restored store never makes a generation valid a second time, and only the command's
+own client can repeat it and so get the credential.
 """
 
 import asyncio
 import contextlib
+import hmac
 import secrets
+from typing import Literal
 
 from mirabel.coordinator.commands import COMMAND_ID_BITS, NO_PRECONDITION, Precondition
 from mirabel.coordinator.metadata import MetadataStore, MetadataUnavailableError
@@ -60,38 +63,45 @@ class AccessControl:
         if not self._is_valid(identity):
             raise AuthenticationError(f"the credential of {identity.name} was revoked or replaced")
 
-    async def read_revision(self, name: str, role: Role = "box") -> int:
+    async def read_revision(self, name: str, role: Role) -> int:
         """Return a number that changes whenever `name` is enrolled or revoked."""
         entry = await self._store.read_key(get_generation_key(role, name))
         return entry.revision if entry else 0
 
-    async def read_generation(self, box_id: str) -> int:
-        entry = await self._store.read_key(get_generation_key("box", box_id))
-        return int(entry.value) if entry else 0
-
     async def enroll(
-        self, name: str, role: Role = "box", precondition: Precondition = NO_PRECONDITION
+        self, name: str, role: Role, precondition: Precondition = NO_PRECONDITION
     ) -> str:
-        """Return a new credential for `name`, which replaces every earlier one."""
-        key, command_id = get_generation_key(role, name), precondition.command_id
-        low_bits = secrets.randbits(COMMAND_ID_BITS) if command_id is None else command_id
+        """Return a credential that replaces every earlier one. `BoxCommands` enrolls a box."""
+        key = get_generation_key(role, name)
         while True:
             entry = await self._store.read_key(key)
-            revision, generation = (entry.revision, int(entry.value)) if entry else (0, 0)
-            is_stored = not precondition.check_revision(revision, generation % 2**COMMAND_ID_BITS)
-            if not is_stored:
-                change_count = (max(generation, UNORDERED_GENERATION_MAX) >> COMMAND_ID_BITS) + 1
-                generation = change_count << COMMAND_ID_BITS | low_bits
+            revision, stored = (entry.revision, int(entry.value)) if entry else (0, 0)
+            generation = self.plan_generation("enroll", stored, revision, precondition)
             credential = issue_credential(self._secret, Identity(role, name, generation))
-            if is_stored or await self._store.compare_and_swap(key, revision, b"%d" % generation):
+            value = b"%d" % generation
+            if generation == stored or await self._store.compare_and_swap(key, revision, value):
                 await self.refresh_cache()
                 return credential
 
-    async def revoke(
-        self, name: str, role: Role = "box", precondition: Precondition = NO_PRECONDITION
-    ) -> None:
-        """Replace the credential of `name` with one that nobody receives."""
-        await self.enroll(name, role, precondition)
+    def plan_generation(
+        self,
+        action: Literal["enroll", "revoke"],
+        stored_generation: int,
+        revision: int,
+        precondition: Precondition,
+    ) -> int:
+        """Return the next generation, or `stored_generation` if an earlier attempt wrote it."""
+        command_id = precondition.command_id
+        message = f"{action} {secrets.token_hex() if command_id is None else command_id}".encode()
+        hashes: list[int] = [
+            int.from_bytes(hmac.digest(key, message, "sha256")) % 2**COMMAND_ID_BITS
+            for key in self._secret.split()
+        ]
+        is_repeat = stored_generation % 2**COMMAND_ID_BITS in hashes
+        if not precondition.check_revision(revision, command_id if is_repeat else None):
+            return stored_generation
+        change_count = (max(stored_generation, UNORDERED_GENERATION_MAX) >> COMMAND_ID_BITS) + 1
+        return change_count << COMMAND_ID_BITS | hashes[0]
 
     async def refresh_periodically(self) -> None:
         """Keep the cache fresh until cancelled."""

@@ -1,5 +1,6 @@
 """The interface of the linearizable store for small metadata."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -27,6 +28,9 @@ class MetadataStore(Protocol):
 
         Return the new revision, or `None` if the comparison failed.
         """
+
+    async def swap_entries(self, entries: Mapping[str, Entry]) -> int | None:
+        """Like `compare_and_swap`, for all keys or none. Each entry has the expected revision."""
 
     async def elect_leader(self, candidate_id: str) -> str | None:
         """Take or renew leadership if possible and return the leader's id. Call it repeatedly.

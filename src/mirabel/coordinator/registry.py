@@ -6,8 +6,10 @@ The entries are in the metadata store. They inform and select; `access` alone de
 import asyncio
 import contextlib
 from collections.abc import Mapping
+from typing import Self
 
 import msgspec
+from msgspec.structs import replace
 
 from mirabel.common.errors import InputError
 from mirabel.common.structs import Message
@@ -21,6 +23,31 @@ REFRESH_PERIOD_S = 1.0
 class BoxEntry(Message, frozen=True):
     tags: dict[str, str] = {}  # noqa: RUF012 (msgspec copies empty defaults)
     revoked: bool = False
+    is_only_revoked: bool = False  # no other command has named the id, so it may be mistyped
+    change_count: int = 0
+    last_command_id: int | None = None  # set if the last change was that of `tag`
+
+    def update_tags(self, box_id: str, tags: Mapping[str, str | None]) -> Self:
+        """Set `tags`, remove those whose value is `None`, and keep the box's others."""
+        merged = {name: value for name, value in {**self.tags, **tags}.items() if value}
+        if len(merged) > TAG_COUNT_MAX:
+            raise InputError(f"{box_id} would have {len(merged)} tags, at most {TAG_COUNT_MAX}")
+        return replace(self, tags=merged, change_count=self.change_count + 1, last_command_id=None)
+
+    def mark_enrolled(self) -> Self:
+        return replace(self, revoked=False, is_only_revoked=False)
+
+
+class BoxSnapshot(Message, frozen=True):
+    """Everything that the metadata store holds about one box."""
+
+    generation: int
+    entry: BoxEntry
+
+    def is_after(self, other: Self) -> bool:
+        if self.generation != other.generation:
+            return self.generation > other.generation
+        return self.entry.change_count > other.entry.change_count
 
 
 class BoxRegistry:
@@ -33,23 +60,6 @@ class BoxRegistry:
     def get_tags(self, box_id: str) -> Mapping[str, str]:
         entry = self.entries.get(box_id)
         return entry.tags if entry else {}
-
-    async def update_entry(
-        self, box_id: str, tags: Mapping[str, str | None], revoked: bool | None = None
-    ) -> BoxEntry:
-        """Set `tags`, remove those whose value is `None`, and keep the box's others."""
-        key = REGISTRY_PREFIX + box_id
-        while True:
-            stored = await self._store.read_key(key)
-            entry = msgspec.json.decode(stored.value, type=BoxEntry) if stored else BoxEntry()
-            merged = {name: value for name, value in {**entry.tags, **tags}.items() if value}
-            if len(merged) > TAG_COUNT_MAX:
-                raise InputError(f"{box_id} would have {len(merged)} tags, at most {TAG_COUNT_MAX}")
-            entry = BoxEntry(merged, entry.revoked if revoked is None else revoked)
-            revision = stored.revision if stored else 0
-            if await self._store.compare_and_swap(key, revision, msgspec.json.encode(entry)):
-                self.entries[box_id] = entry
-                return entry
 
     async def refresh_cache(self) -> None:
         async with self._read_lock:

@@ -13,12 +13,18 @@ from mirabel.coordinator.api.replies import (
     parse_parameter,
     parse_precondition,
 )
+from mirabel.coordinator.box_commands import BoxCommands
 from mirabel.coordinator.explanation import explain_decided_round, find_corrections
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.monitoring.box_states import BOX_STATES, summarize_box
 from mirabel.coordinator.monitoring.last_reports import LAST_REPORTS_PATH
 from mirabel.coordinator.node import Node
-from mirabel.security.credentials import VIEWER_NAME, verify_authorization
+from mirabel.security.credentials import (
+    VIEWER_NAME,
+    Identity,
+    issue_credential,
+    verify_authorization,
+)
 from mirabel.wire.operator import BoxExplanation, BoxPage, BoxState, Enrollment, parse_tags
 
 
@@ -26,6 +32,7 @@ class InventoryRoutes:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._monitor = node.monitor
+        self._commands = BoxCommands(node.membership.store, node.access, node.registry)
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -124,33 +131,32 @@ class InventoryRoutes:
 
     async def _get_box_revision(self, request: web.Request) -> web.Response:
         await self._node.authenticate(request, "operator")
-        return create_json_reply(await self._node.access.read_revision(_parse_box_id(request)))
+        revision = await self._commands.read_revision(_parse_box_id(request), _parse_tags(request))
+        return create_json_reply(revision)
 
     async def _get_generation(self, request: web.Request) -> web.Response:
         await self._node.authenticate(request, "operator")
-        return create_json_reply(await self._node.access.read_generation(_parse_box_id(request)))
+        has_entry = parse_parameter("entry", request.query.get("entry", "false"), bool)
+        snapshot = await self._commands.read_snapshot(_parse_box_id(request))
+        return create_json_reply(snapshot if has_entry else snapshot.generation)
 
     async def _post_enrollment(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)
-        box_id = _parse_box_id(request)
-        # Too many tags must fail before the box's current credential stops working.
-        entry = await self._node.registry.update_entry(box_id, _parse_tags(request))
-        credential = await self._node.access.enroll(box_id, "box", parse_precondition(request))
-        if entry.revoked:
-            await self._node.registry.update_entry(box_id, {}, revoked=False)
+        box_id, tags = _parse_box_id(request), _parse_tags(request)
+        generation = await self._commands.enroll_box(box_id, tags, parse_precondition(request))
+        credential = issue_credential(self._node.secret, Identity("box", box_id, generation))
         return create_json_reply(Enrollment(box_id, credential))
 
     async def _post_revocation(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)
-        box_id = _parse_box_id(request)
-        await self._node.access.revoke(box_id, "box", parse_precondition(request))
-        await self._node.registry.update_entry(box_id, {}, revoked=True)
+        await self._commands.revoke_box(_parse_box_id(request), parse_precondition(request))
         return web.Response(status=204)
 
     async def _post_tags(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)
-        entry = await self._node.registry.update_entry(_parse_box_id(request), _parse_tags(request))
-        return create_json_reply(entry.tags)
+        box_id, precondition = _parse_box_id(request), parse_precondition(request)
+        tags = await self._commands.tag_box(box_id, _parse_tags(request), precondition)
+        return create_json_reply(tags)
 
     async def _get_viewer_revision(self, request: web.Request) -> web.Response:
         await self._node.authenticate(request, "operator")

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import zlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 
 from msgspec.structs import replace
 
@@ -40,18 +40,23 @@ class EtcdStore:
         return await self._read_entries(_select_prefix(prefix.encode(), after_revision))
 
     async def compare_and_swap(self, key: str, expected_revision: int, value: bytes) -> int | None:
-        key_range = KeyRange(name := key.encode())
-        comparison = {"target": "MOD", "result": "EQUAL", "mod_revision": expected_revision}
-        checksum = {"key": CHECKSUM_PREFIX + name, "value": _compute_checksum(name, value)}
+        return await self.swap_entries({key: Entry(value, expected_revision)})
+
+    async def swap_entries(self, entries: Mapping[str, Entry]) -> int | None:
+        key_range = KeyRange(next(iter(entries)).encode())
+        comparisons, puts = [], []
+        for key, entry in entries.items():
+            name, value = key.encode(), entry.value
+            comparisons.append(
+                {"key": name, "target": "MOD", "result": "EQUAL", "mod_revision": entry.revision}
+            )
+            puts.append({"key": name, "value": value})
+            puts.append({"key": CHECKSUM_PREFIX + name, "value": _compute_checksum(name, value)})
         reply = await self._gateway.call(
             "kv/txn",
             {
-                "compare": [{"key": name, **comparison}],
-                "success": [
-                    {"request_put": {"key": name, "value": value}},
-                    {"request_put": checksum},
-                    {"request_range": key_range},
-                ],
+                "compare": comparisons,
+                "success": [*({"request_put": put} for put in puts), {"request_range": key_range}],
                 "failure": [{"request_range": key_range}],
             },
         )

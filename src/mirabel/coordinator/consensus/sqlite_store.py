@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import sqlite3
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
@@ -75,15 +75,20 @@ class SqliteStore:
         )
 
     async def compare_and_swap(self, key: str, expected_revision: int, value: bytes) -> int | None:
-        def swap_entry(connection: sqlite3.Connection) -> int | None:
-            parameters = {"key": key, "value": value, "expected": expected_revision}
+        return await self.swap_entries({key: Entry(value, expected_revision)})
+
+    async def swap_entries(self, entries: Mapping[str, Entry]) -> int | None:
+        def run_transaction(connection: sqlite3.Connection) -> int | None:
             with connection:
-                if not connection.execute(_COMPARE_AND_SWAP, parameters).rowcount:
-                    return None
+                for key, entry in entries.items():
+                    parameters = {"key": key, "value": entry.value, "expected": entry.revision}
+                    if not connection.execute(_COMPARE_AND_SWAP, parameters).rowcount:
+                        connection.rollback()
+                        return None
                 connection.execute(_ADD_CHECKSUMS)
                 return _select_revision(connection)
 
-        return await self._execute(swap_entry)
+        return await self._execute(run_transaction)
 
     async def elect_leader(self, candidate_id: str) -> str | None:
         return candidate_id

@@ -1,0 +1,99 @@
+"""The operator's changes of a box. Each writes its generation and its entry in one transaction."""
+
+from collections.abc import Callable, Mapping
+
+import msgspec
+from msgspec.structs import replace
+
+from mirabel.coordinator.access import AccessControl, get_generation_key
+from mirabel.coordinator.commands import Precondition
+from mirabel.coordinator.metadata import Entry, MetadataStore
+from mirabel.coordinator.registry import REGISTRY_PREFIX, BoxEntry, BoxRegistry, BoxSnapshot
+
+Tags = Mapping[str, str | None]
+
+
+class BoxCommands:
+    def __init__(self, store: MetadataStore, access: AccessControl, registry: BoxRegistry) -> None:
+        self._store = store
+        self._access = access
+        self._registry = registry
+
+    async def read_snapshot(self, box_id: str) -> BoxSnapshot:
+        return _decode_snapshot(*(await self._read_entries(box_id)).values())
+
+    async def read_revision(self, box_id: str, tags: Tags) -> int:
+        """Return the revision for the `Precondition` of a command that sets `tags`."""
+        return _select_revision(tags, *(await self._read_entries(box_id)).values())
+
+    async def enroll_box(self, box_id: str, tags: Tags, precondition: Precondition) -> int:
+        """Return the generation of the box's new credential."""
+
+        def plan_change(old: BoxSnapshot, revision: int) -> BoxSnapshot:
+            number = self._access.plan_generation("enroll", old.generation, revision, precondition)
+            if number == old.generation:
+                return old
+            return BoxSnapshot(number, old.entry.update_tags(box_id, tags).mark_enrolled())
+
+        return (await self._run_command(box_id, tags, plan_change)).generation
+
+    async def revoke_box(self, box_id: str, precondition: Precondition) -> None:
+        """Replace the box's credential with one that nobody receives."""
+
+        def plan_change(old: BoxSnapshot, revision: int) -> BoxSnapshot:
+            number = self._access.plan_generation("revoke", old.generation, revision, precondition)
+            is_only_revoked = old.entry.is_only_revoked or old == BoxSnapshot(0, BoxEntry())
+            entry = replace(old.entry, revoked=True, is_only_revoked=is_only_revoked)
+            return BoxSnapshot(number, entry)
+
+        await self._run_command(box_id, {}, plan_change)
+
+    async def tag_box(self, box_id: str, tags: Tags, precondition: Precondition) -> dict[str, str]:
+        """Return all of the box's tags."""
+
+        def plan_change(old: BoxSnapshot, revision: int) -> BoxSnapshot:
+            if not precondition.check_revision(revision, old.entry.last_command_id):
+                return old
+            entry = old.entry.update_tags(box_id, tags)
+            return replace(old, entry=replace(entry, last_command_id=precondition.command_id))
+
+        return (await self._run_command(box_id, tags, plan_change)).entry.tags
+
+    async def _run_command(
+        self, box_id: str, tags: Tags, plan_change: Callable[[BoxSnapshot, int], BoxSnapshot]
+    ) -> BoxSnapshot:
+        while True:
+            entries = await self._read_entries(box_id)
+            old = _decode_snapshot(*entries.values())
+            new = plan_change(old, _select_revision(tags, *entries.values()))
+            values = (b"%d" % new.generation, msgspec.json.encode(new.entry))
+            changes = {
+                key: Entry(value, entry.revision)
+                for (key, entry), value in zip(entries.items(), values, strict=True)
+                if key.startswith(REGISTRY_PREFIX) or value != entry.value
+            }
+            if new == old or await self._store.swap_entries(changes):
+                await self._access.refresh_cache()
+                await self._registry.refresh_cache()
+                return new
+
+    async def _read_entries(self, box_id: str) -> dict[str, Entry]:
+        """Return the generation and the registry's entry by key, as they were at one moment."""
+        generation_key, entry_key = get_generation_key("box", box_id), REGISTRY_PREFIX + box_id
+        generation = await self._store.read_key(generation_key)
+        while True:
+            entry = await self._store.read_key(entry_key)
+            previous, generation = generation, await self._store.read_key(generation_key)
+            if generation == previous:
+                return {
+                    generation_key: generation or Entry(b"0", 0),
+                    entry_key: entry or Entry(b"{}", 0),
+                }
+
+
+def _decode_snapshot(generation: Entry, entry: Entry) -> BoxSnapshot:
+    return BoxSnapshot(int(generation.value), msgspec.json.decode(entry.value, type=BoxEntry))
+
+
+def _select_revision(tags: Tags, generation: Entry, entry: Entry) -> int:
+    return max(generation.revision, entry.revision) if tags else generation.revision
