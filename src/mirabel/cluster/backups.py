@@ -4,38 +4,40 @@ import contextlib
 import re
 import shutil
 import time
-import zipfile
-from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
+from mirabel.cluster.backup_download import BackupDownload, TrackProgress
+from mirabel.cluster.change_records import ChangeRecords
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.operator_client import (
-    GENERATIONS_DIRECTORY_NAME,
     OperatorClient,
     OperatorConfig,
     ReplicaUnavailableError,
 )
 from mirabel.common.errors import InputError, OperationError
-from mirabel.common.files import compute_digest, open_replacement, write_atomically
+from mirabel.common.files import open_replacement, write_atomically
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.access import UNORDERED_GENERATION_MAX, get_generation_key
 from mirabel.coordinator.backup import (
-    INDEX_NAME,
     UNCONFIRMED_BACKUP_PATH,
     BackupIndex,
     BackupReader,
     UnconfirmedIndex,
-    write_blob,
 )
+from mirabel.coordinator.commands import CommandRefusedError
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.consensus.membership import bootstrap_replica
-from mirabel.coordinator.storage.blobs import BlobKey
+from mirabel.coordinator.protocol.publishing import merge_tasks
+from mirabel.coordinator.registry import BoxEntry, BoxSnapshot
 from mirabel.security.credentials import (
+    VIEWER_NAME,
     AuthenticationError,
     Identity,
+    Role,
     issue_credential,
     read_credential,
     read_secret,
@@ -48,14 +50,15 @@ _RESTORE_TABLE_PATTERN = re.compile(r"^\s*\[restore\].*?(?=^\s*\[|\Z)", re.MULTI
 CLOCK_MIN_S = 1_750_000_000
 CLOCK_SKEW_MAX_S = 86_400
 UNCONFIRMED_INDEX_TIMEOUT_S = 60.0  # the replica runs etcd on a copy of its files
-
-TrackProgress = Callable[[list[BlobKey]], Iterable[BlobKey]]
+# A box that runs 0.3.0 cannot train a version above 2**40, and the fleet needs numbers to count on.
+FIRST_VERSION_MAX = 10**12
 
 
 def write_backup(client: OperatorClient, path: Path, track: TrackProgress = iter) -> BackupIndex:
-    """Replace `path` once the backup is complete and every blob matches its digest."""
-    index_bytes = client.send_with_failover("GET", "/v1/backup")
-    return _write_archive(client, "/v1/backup", index_bytes, path, track)
+    def fetch_index() -> BackupIndex:
+        return msgspec.json.decode(client.send_with_failover("GET", "/v1/backup"), type=BackupIndex)
+
+    return BackupDownload(client, "/v1/backup", fetch_index).write_archive(path, track)
 
 
 def is_majority_lost(client: OperatorClient) -> bool:
@@ -91,8 +94,8 @@ def write_unconfirmed_backup(
     if not copies:
         raise OperationError("; ".join(map(str, results)))
     newest = max(copies, key=lambda item: (item.index.head.sequence, item.revision))
-    index_bytes = msgspec.json.encode(newest.index)
-    return _write_archive(client, UNCONFIRMED_BACKUP_PATH, index_bytes, path, track)
+    download = BackupDownload(client, UNCONFIRMED_BACKUP_PATH, lambda: newest.index)
+    return download.write_archive(path, track)
 
 
 def create_replica_client(layout: FleetLayout) -> OperatorClient:
@@ -100,24 +103,6 @@ def create_replica_client(layout: FleetLayout) -> OperatorClient:
     config = next(iter(read_coordinator_configs(layout).values()))
     credential = issue_credential(read_secret(config.secret_file), Identity("replica", config.id))
     return OperatorClient(layout.operator_config_file, credential=credential)
-
-
-def _write_archive(
-    client: OperatorClient, route_prefix: str, index_bytes: bytes, path: Path, track: TrackProgress
-) -> BackupIndex:
-    index = msgspec.json.decode(index_bytes, type=BackupIndex)
-    # The next commits prune the oldest blobs of each kind, and the newer histories last longest.
-    lasting_keys = {item.key for item in index.catalog.histories[1:]}
-    keys = sorted(index.catalog.list_keys(), key=lambda key: (key in lasting_keys, key.round))
-    with open_replacement(path, mode=0o600) as file, zipfile.ZipFile(file, "w") as archive:
-        archive.writestr(INDEX_NAME, index_bytes)
-        for key in track(keys):
-            route = f"{route_prefix}/{key.round}/{key.digest}/{key.kind}"
-            content = client.send_with_failover("GET", route)
-            if compute_digest(content) != key.digest:
-                raise OperationError(f"the download of {key.file_name} does not match its digest")
-            write_blob(archive, key, content)
-    return index
 
 
 def prepare_restore(layout: FleetLayout, backup_file: Path, first_version: int | None) -> int:
@@ -147,9 +132,17 @@ def prepare_restore(layout: FleetLayout, backup_file: Path, first_version: int |
                     f"first_version = {first_version} must exceed that of the previous restore, "
                     f"{config.restore.first_version}"
                 )
-        generations = _merge_generations(layout, first_config, backup.index.generations)
+        previous = first_config.restore.first_version if first_config.restore else 0
+        if max(previous, backup.index.highest_number) <= FIRST_VERSION_MAX < first_version:
+            raise InputError(
+                f"first_version = {first_version} must be at most {FIRST_VERSION_MAX}; "
+                "use the Unix time in seconds"
+            )
+        records = ChangeRecords(layout.operator_config_file)
+        index = _merge_known_tasks(records, backup.index)
+        index = _merge_identities(layout, first_config, records, index)
         with open_replacement(first_file, mode=0o600) as file:
-            backup.write_copy(file, msgspec.structs.replace(backup.index, generations=generations))
+            backup.write_copy(file, index)
     for path in other_files:
         with first_file.open("rb") as source, open_replacement(path, mode=0o600) as file:
             shutil.copyfileobj(source, file)
@@ -174,21 +167,39 @@ def _read_clock(index: BackupIndex) -> int:
     return now_s
 
 
-def _merge_generations(
-    layout: FleetLayout, config: CoordinatorConfig, saved: dict[str, int]
-) -> dict[str, int]:
-    """Add the enrollments, revocations and rotations that the fleet's directory records."""
-    generations = dict(saved)
-    operator_file = layout.operator_config_file
-    for path in operator_file.with_name(GENERATIONS_DIRECTORY_NAME).glob("[!.]*"):
-        try:
-            generation = msgspec.json.decode(path.read_bytes(), type=int)
-        except msgspec.DecodeError as error:
-            raise InputError(f"{path}: expected a credential's generation: {error}") from None
-        key = get_generation_key("box", path.name)
-        generations[key] = max(generations.get(key, 0), generation)
+def _merge_known_tasks(records: ChangeRecords, index: BackupIndex) -> BackupIndex:
+    """Boxes may hold labels for tasks and classes that were published after the backup."""
+    if (tasks := records.read_tasks()) in ((), index.model.tasks):
+        return index
+    try:
+        known_tasks = merge_tasks(index.catalog.known_tasks, tasks)
+    except CommandRefusedError:
+        return index  # the record is older than a restore from another directory
+    return replace(index, catalog=replace(index.catalog, known_tasks=known_tasks))
+
+
+def _merge_identities(
+    layout: FleetLayout, config: CoordinatorConfig, records: ChangeRecords, index: BackupIndex
+) -> BackupIndex:
+    """Add the enrollments, revocations, tags and rotations that the fleet's directory records."""
+    generations, boxes = dict(index.generations), dict(index.boxes)
+
+    def advance_generation(role: Role, name: str, generation: int) -> None:
+        if generation > generations.get(key := get_generation_key(role, name), 0):
+            generations[key] = generation
+            if role == "box":
+                # Nothing shows that this was a revocation, so the rule of three must count the box.
+                boxes[name] = boxes.get(name, BoxEntry()).mark_enrolled()
+
+    advance_generation("viewer", VIEWER_NAME, records.read_viewer_generation())
+    for box_id, record in records.read_boxes().items():
+        key = get_generation_key("box", box_id)
+        if isinstance(record, int):
+            advance_generation("box", box_id, record)
+        elif record.is_after(BoxSnapshot(generations.get(key, 0), boxes.get(box_id, BoxEntry()))):
+            generations[key], boxes[box_id] = record.generation, record.entry
     credential_files = [
-        read_toml(operator_file, OperatorConfig).credential_file,
+        read_toml(layout.operator_config_file, OperatorConfig).credential_file,
         *layout.directory.glob("*/*/credential"),
     ]
     secret = read_secret(config.secret_file)
@@ -198,10 +209,11 @@ def _merge_generations(
             key = get_generation_key(identity.role, identity.name)
             known = generations.get(key, 0)
             if max(known, identity.generation) > UNORDERED_GENERATION_MAX or not known:
-                generations[key] = max(known, identity.generation)
+                advance_generation(identity.role, identity.name, identity.generation)
             elif identity.role == "operator" and identity.generation:
                 generations[key] = identity.generation  # a box may have been revoked since
-    return {key: generation for key, generation in generations.items() if generation}
+    generations = {key: generation for key, generation in generations.items() if generation}
+    return replace(index, generations=generations, boxes=boxes)
 
 
 def read_coordinator_configs(layout: FleetLayout) -> dict[Path, CoordinatorConfig]:

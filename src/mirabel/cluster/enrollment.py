@@ -26,6 +26,7 @@ _UNKNOWN_BOX_MESSAGE = (
     "no box with that id was enrolled, has reported or has files in the fleet's directory; "
     "check the id"
 )
+_REPLICA_ID_PATTERN = re.compile(r"coordinator-[0-9]+")
 _FLOOR_LINE_PATTERN = re.compile(r"^[ \t]*version_floor_file\s*=.*\n", re.MULTILINE)
 
 
@@ -67,7 +68,7 @@ def enroll_and_write_files(
     If the box already has a configuration in `directory`, only its credential is replaced, and
     with `record_root` its `version_floor_file`.
     """
-    if re.fullmatch(r"coordinator-[0-9]+", box_id):
+    if _REPLICA_ID_PATTERN.fullmatch(box_id):
         raise InputError(f"box id {box_id!r} is reserved for a coordinator; choose another id")
     config_file = _locate_config_file(client, validate_box_id(box_id))
     if directory is not None:
@@ -108,7 +109,7 @@ def tag_known_box(client: OperatorClient, box_id: str, tags: Sequence[str]) -> d
 def _is_known_box(client: OperatorClient, box_id: str) -> bool:
     """Coordinators have no record of a box that `init` created until it reports."""
     return (
-        client.read_box_revision(box_id) != 0
+        client.was_box_enrolled(box_id)
         or _locate_config_file(client, box_id).exists()
         or client.explain_box(box_id).last_report_age_s is not None
     )
@@ -117,7 +118,7 @@ def _is_known_box(client: OperatorClient, box_id: str) -> bool:
 def _locate_config_file(client: OperatorClient, box_id: str) -> Path:
     layout = FleetLayout(client.config_file.absolute().parent.parent)
     config_file = layout.get_config_file(box_id)
-    if config_file.exists():
+    if config_file.exists() and not _REPLICA_ID_PATTERN.fullmatch(box_id):
         return config_file
     return layout.directory / "enrolled" / box_id / config_file.name
 

@@ -1,6 +1,7 @@
 """A blocking client of the operator's protocol (`mirabel.wire.operator`)."""
 
 import contextlib
+import functools
 import http.client
 import logging
 import queue
@@ -10,24 +11,30 @@ import threading
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
-from typing import Annotated, TypeVar
+from typing import Annotated, NamedTuple, TypeVar
 from urllib.parse import urlencode
 
 import msgspec
 
+from mirabel.cluster.change_records import ChangeRecords
 from mirabel.common.errors import InputError, OperationError
-from mirabel.common.files import compute_digest, create_directory, write_atomically
+from mirabel.common.files import compute_digest
 from mirabel.common.structs import IDENTIFIER_DESCRIPTION, Identifier, Settings
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.commands import COMMAND_ID_BITS
+from mirabel.coordinator.registry import BoxSnapshot
+from mirabel.learning.model.spec import ModelSpec
 from mirabel.security.credentials import read_credential
 from mirabel.security.tls import check_url, create_client_context
 from mirabel.wire.boxes import ErrorReply, ModelPointer
 from mirabel.wire.manifest import Manifest
 from mirabel.wire.operator import (
+    LEASE_DURATION_S,
+    LEASE_HEADER,
+    LEASE_PATH,
     BoxExplanation,
     BoxPage,
     BoxSummary,
@@ -41,11 +48,12 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-# Beside the operator's configuration: one file for each box that was enrolled or revoked from it.
-GENERATIONS_DIRECTORY_NAME = "generations"
+# A replica answers once it has run the gate on the model and stored it on a majority.
+REPLY_TIMEOUT_S = 600.0
 _HEDGE_DELAY_S = 0.1  # a read also goes to the next replica if no reply has begun by then
 _RETRY_INTERVAL_S = 0.2
 _READ_TIMEOUT_S = 3.0
+_RENEWAL_INTERVAL_S = 1.0
 
 
 class OperatorConfig(Settings, frozen=True, kw_only=True):
@@ -67,6 +75,12 @@ class CredentialRefusedError(ReplicaUnavailableError):
     """A replica answered 401. Unless a majority does, it may be one with another secret."""
 
 
+class _Reply(NamedTuple):
+    url: str
+    body: bytes
+    lease_id: str | None  # a replica that runs 0.3.0 grants none
+
+
 class OperatorClient:
     """Fails over between the replicas until `timeout_s` has passed."""
 
@@ -76,6 +90,7 @@ class OperatorClient:
         self.config_file = config_file
         self.config = read_toml(config_file, OperatorConfig)
         self._timeout_s = timeout_s
+        self._records = ChangeRecords(config_file)
         self._urls = list(self.config.coordinator_urls)  # the last one to answer is first
         for url in self.config.coordinator_urls:
             check_url(url, allow_plaintext=self.config.allow_plaintext)
@@ -161,7 +176,10 @@ class OperatorClient:
         return self._call("GET", f"/v1/boxes?{query}", BoxPage).boxes
 
     def issue_viewer_credential(self) -> str:
-        return self._call("POST", "/v1/admin/viewer-credential", str)
+        credential = self._call("POST", "/v1/admin/viewer-credential", str)
+        with _warn_if_unrecorded("the viewer's credential"):
+            self._records.write_viewer_generation(int(credential.split(".")[-2]))
+        return credential
 
     def freeze_fleet(self) -> FleetState:
         return self._call("POST", "/v1/admin/freeze", FleetState)
@@ -171,37 +189,48 @@ class OperatorClient:
 
     def roll_back(self, version: int, force: bool = False) -> FleetState:
         query = "?force=true" if force else ""
-        return self._call("POST", f"/v1/admin/rollback/{version}{query}", FleetState)
+        path = f"/v1/admin/rollback/{version}{query}"
+        reply = self.send_with_failover("POST", path, None, REPLY_TIMEOUT_S)
+        return msgspec.json.decode(reply, type=FleetState)
 
     def enroll_box(self, box_id: str, tags: Sequence[str] = ()) -> Enrollment:
         """Each tag is `KEY=VALUE`. The box keeps its other tags."""
         path = f"/v1/admin/enroll/{validate_box_id(box_id)}{_encode_tags(tags)}"
         enrollment = self._call("POST", path, Enrollment)
-        self._record_generation(box_id)
+        self._record_box(box_id)
         return enrollment
 
     def tag_box(self, box_id: str, tags: Sequence[str]) -> dict[str, str]:
         """Like `enroll_box`, but the credential stays. Return all of the box's tags."""
         path = f"/v1/admin/tag/{validate_box_id(box_id)}{_encode_tags(tags)}"
-        return self._call("POST", path, dict[str, str])
+        result = self._call("POST", path, dict[str, str])
+        self._record_box(box_id)
+        return result
 
-    def read_box_revision(self, box_id: str) -> int:
-        """Return 0 unless `box_id` was ever enrolled or revoked."""
-        return self._call("GET", f"/v1/admin/revoke/{validate_box_id(box_id)}", int)
+    def was_box_enrolled(self, box_id: str) -> bool:
+        record = self._read_box_record(box_id)
+        if isinstance(record, int):
+            return record != 0
+        return record.generation != 0 and not record.entry.is_only_revoked
 
     def revoke_box(self, box_id: str) -> None:
         self.send_with_failover("POST", f"/v1/admin/revoke/{validate_box_id(box_id)}")
-        self._record_generation(box_id)
+        self._record_box(box_id)
 
-    def _record_generation(self, box_id: str) -> None:
-        """Let a restore from an earlier backup repeat the change, which has already succeeded."""
-        directory = self.config_file.with_name(GENERATIONS_DIRECTORY_NAME)
-        try:
-            generation = self._call("GET", f"/v1/admin/generation/{box_id}", int)
-            create_directory(directory)
-            write_atomically(directory / box_id, b"%d\n" % generation)
-        except (OperationError, OSError) as error:
-            logger.warning("A restore will not repeat this change of %s: %s", box_id, error)
+    def record_known_tasks(self) -> None:
+        with _warn_if_unrecorded("the tasks and classes"):
+            self._records.write_tasks(self._call("GET", "/v1/architecture", ModelSpec).tasks)
+
+    def _record_box(self, box_id: str) -> None:
+        with _warn_if_unrecorded(box_id):
+            self._records.write_box(box_id, self._read_box_record(box_id))
+
+    def _read_box_record(self, box_id: str) -> BoxSnapshot | int:
+        path = f"/v1/admin/generation/{validate_box_id(box_id)}?entry=true"
+        record: BoxSnapshot | int = msgspec.json.decode(
+            self.send_with_failover("GET", path), type=BoxSnapshot | int
+        )
+        return record
 
     def _call(self, method: str, path: str, reply_type: type[T]) -> T:
         return msgspec.json.decode(self.send_with_failover(method, path), type=reply_type)
@@ -212,25 +241,66 @@ class OperatorClient:
         path: str,
         body: bytes | None = None,
         reply_timeout_s: float | None = None,
+        retry_timeout_s: float | None = None,
     ) -> bytes:
         """Return the body of the first reply that is not a replica's failure.
 
         Every attempt of a POST carries one revision and command id. So the command takes effect at
         most once, and fails if a later one overtakes it while it waits for a paused replica.
         """
-        if method == "POST":
-            revision = int(self.send_with_failover("GET", path))
-            path += "&" if "?" in path else "?"
-            path += f"revision={revision}&command={secrets.randbits(COMMAND_ID_BITS)}"
-        deadline = time.monotonic() + self._timeout_s
+        timeout_s = self._timeout_s if retry_timeout_s is None else retry_timeout_s
+        reply = self._retry_replicas(functools.partial(self._read_first_reply, path), timeout_s)
+        if method == "GET":
+            return reply.body
+        query = f"revision={int(reply.body)}&command={secrets.randbits(COMMAND_ID_BITS)}"
+        command_path = f"{path}{'&' if '?' in path else '?'}{query}"
+        unused_replies = {reply.url: reply}
+
+        def send_attempt(urls: list[str], _: list[ReplicaUnavailableError]) -> bytes:
+            url = urls.pop(0)
+            grant = unused_replies.pop(url, None) or self._read_first_reply(path, [url], [])
+            return self._send_command(url, command_path, body, reply_timeout_s, grant.lease_id)
+
+        return self._retry_replicas(send_attempt, timeout_s)
+
+    def _send_command(
+        self, url: str, path: str, body: bytes | None, timeout_s: float | None, lease_id: str | None
+    ) -> bytes:
+        """Renew the lease until the replica replies. Give up once the lease has expired."""
+        if lease_id is None:
+            return self.send_request(url, "POST", path, body, timeout_s)
+        outcome = Future[bytes]()
+
+        def request_reply() -> None:
+            try:
+                outcome.set_result(self.send_request(url, "POST", path, body, timeout_s, lease_id))
+            except Exception as error:
+                outcome.set_exception(error)
+
+        threading.Thread(target=request_reply, daemon=True).start()
+        deadline_s = time.monotonic() + LEASE_DURATION_S
+        while wait([outcome], _RENEWAL_INTERVAL_S).not_done:
+            if (remaining_s := deadline_s - time.monotonic()) <= 0:
+                raise ReplicaUnavailableError(f"{url}: the command expired", request_sent=True)
+            with contextlib.suppress(OperationError), _convert_errors(url):
+                renewal_timeout_s = min(remaining_s, self._timeout_s, _READ_TIMEOUT_S)
+                self._open_reply(url, "POST", LEASE_PATH, None, renewal_timeout_s, lease_id).close()
+                deadline_s = time.monotonic() + LEASE_DURATION_S
+        return outcome.result()
+
+    def _retry_replicas(
+        self,
+        send_attempt: Callable[[list[str], list[ReplicaUnavailableError]], T],
+        timeout_s: float,
+    ) -> T:
+        """`send_attempt` consumes at least one URL, and raises the error of the last."""
+        deadline = time.monotonic() + timeout_s
         while True:
             errors: list[ReplicaUnavailableError] = []
             urls = list(self._urls)
             while urls:
                 try:
-                    if method == "GET":
-                        return self._read_first_reply(urls, path, errors)
-                    return self.send_request(urls.pop(0), method, path, body, reply_timeout_s)
+                    return send_attempt(urls, errors)
                 except ReplicaUnavailableError as error:
                     errors.append(error)
                     self._check_credential(errors)
@@ -245,14 +315,18 @@ class OperatorClient:
         path: str,
         body: bytes | None = None,
         timeout_s: float | None = None,
+        lease_id: str | None = None,
     ) -> bytes:
         """Send one request to one replica and return the body of its reply."""
-        with _convert_errors(url), self._open_reply(url, method, path, body, timeout_s) as response:
+        with (
+            _convert_errors(url),
+            self._open_reply(url, method, path, body, timeout_s, lease_id) as response,
+        ):
             return response.read()
 
     def _read_first_reply(
-        self, urls: list[str], path: str, errors: list[ReplicaUnavailableError]
-    ) -> bytes:
+        self, path: str, urls: list[str], errors: list[ReplicaUnavailableError]
+    ) -> _Reply:
         """Send a hedged GET to `urls`, which it consumes. Only the first reply's body is read."""
         outcomes = queue.SimpleQueue[tuple[str, http.client.HTTPResponse | OperationError]]()
         first_reply_lock = threading.Lock()
@@ -283,7 +357,7 @@ class OperatorClient:
             if not isinstance(outcome, OperationError):
                 self._urls = [url, *(item for item in self._urls if item != url)]
                 with _convert_errors(url), outcome:
-                    return outcome.read()
+                    return _Reply(url, outcome.read(), outcome.headers.get(LEASE_HEADER))
             if not isinstance(outcome, ReplicaUnavailableError) or not (urls or pending_count):
                 raise outcome
             errors.append(outcome)
@@ -296,8 +370,10 @@ class OperatorClient:
         path: str,
         body: bytes | None = None,
         timeout_s: float | None = None,
+        lease_id: str | None = None,
     ) -> http.client.HTTPResponse:
-        request = urllib.request.Request(url.rstrip("/") + path, body, self._headers, method=method)
+        headers = self._headers | ({LEASE_HEADER: lease_id} if lease_id else {})
+        request = urllib.request.Request(url.rstrip("/") + path, body, headers, method=method)
         timeout_s = timeout_s or self._timeout_s
         if method == "GET":
             timeout_s = min(timeout_s, _READ_TIMEOUT_S)
@@ -320,6 +396,15 @@ def _convert_errors(url: str) -> Iterator[None]:
         raise ReplicaUnavailableError(f"{url}: {error.reason}", request_sent=False) from None
     except (OSError, http.client.HTTPException) as error:
         raise ReplicaUnavailableError(f"{url}: {error}", request_sent=True) from None
+
+
+@contextlib.contextmanager
+def _warn_if_unrecorded(subject: str) -> Iterator[None]:
+    """The change has already succeeded, so a failure to record it does not fail the command."""
+    try:
+        yield
+    except (OperationError, OSError) as error:
+        logger.warning("A restore will not repeat this change of %s: %s", subject, error)
 
 
 def _encode_tags(tags: Sequence[str]) -> str:

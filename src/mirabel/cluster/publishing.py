@@ -6,7 +6,7 @@ from urllib.parse import urlencode
 
 import msgspec
 
-from mirabel.cluster.operator_client import OperatorClient
+from mirabel.cluster.operator_client import REPLY_TIMEOUT_S, OperatorClient
 from mirabel.common.errors import InputError
 from mirabel.common.progress import print_step
 from mirabel.learning.datasets.array_datasets import encode_dataset
@@ -20,9 +20,6 @@ from mirabel.learning.model.model_files import InvalidModelError, decode_tensors
 from mirabel.learning.model.spec import ModelSpec, TaskKind
 from mirabel.wire.operator import parse_tags
 from mirabel.wire.publishing import BODY_BYTES_MAX, GateData, Publication
-
-# A replica answers once it has run the gate on the model and stored it on a majority.
-REPLY_TIMEOUT_S = 600.0
 
 
 def publish_model(
@@ -42,6 +39,7 @@ def publish_model(
     reply = client.send_with_failover(
         "POST", f"/v1/admin/publish?{urlencode(query)}", content, REPLY_TIMEOUT_S
     )
+    client.record_known_tasks()
     return msgspec.json.decode(reply, type=Publication)
 
 

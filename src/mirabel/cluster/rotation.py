@@ -29,6 +29,8 @@ def rotate_secret(layout: FleetLayout, step: Step) -> list[Path]:
     """Rotate the secret behind every credential and etcd's certificates. Return changed files."""
     paths = [config.secret_file for config in read_coordinator_configs(layout).values()]
     pending_file = layout.operator_config_file.with_name("next-secret.key")
+    if step == "retire" and not pending_file.exists() and len(read_secret(paths[0]).split()) == 1:
+        return paths
     new_key = _load_pending_key(pending_file, step, generate_secret).strip()
     _write_keys(paths, _order_keys(read_secret(paths[0]).split(), new_key, step))
     if step == "retire":
@@ -46,9 +48,11 @@ def rotate_authority(layout: FleetLayout, step: Step) -> list[Path]:
         return authority.certificate_pem + authority.key_pem
 
     pending_file = layout.operator_config_file.with_name("next-ca.pem")
+    paths = [layout.ca_file, *sorted(layout.directory.glob(f"*/*/{CA_FILE}"))]
+    if step == "retire" and not pending_file.exists() and len(certificates) == 1:
+        return paths
     pending_pem = _load_pending_key(pending_file, step, create_pem)
     [new_certificate] = _CERTIFICATE_PATTERN.findall(pending_pem)
-    paths = [layout.ca_file, *sorted(layout.directory.glob(f"*/*/{CA_FILE}"))]
     _write_keys(paths, _order_keys(certificates, new_certificate, step))
     if step == "promote":
         key_pem = _CERTIFICATE_PATTERN.sub(b"", pending_pem).lstrip()

@@ -19,11 +19,14 @@ from mirabel.common.files import compute_digest
 from mirabel.common.structs import Message
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.metadata import MetadataStore, MetadataUnavailableError
+from mirabel.coordinator.protocol.archive import NewBlobs
 from mirabel.coordinator.protocol.messages import UnavailableError
-from mirabel.coordinator.protocol.records import Catalog, Head
+from mirabel.coordinator.protocol.publishing import restore_table
+from mirabel.coordinator.protocol.records import Catalog, Head, VersionDetails
 from mirabel.coordinator.protocol.replica import Replica
 from mirabel.coordinator.registry import REGISTRY_PREFIX, BoxEntry
 from mirabel.coordinator.storage.blobs import BlobKey
+from mirabel.learning.exchange.variants import VariantTable
 from mirabel.learning.model.spec import ModelSpec
 from mirabel.wire.manifest import Manifest
 
@@ -44,6 +47,8 @@ class BackupIndex(Message, frozen=True, kw_only=True):
     generations: dict[str, int]  # by metadata key
     created_at_s: float = 0.0  # Unix time, by the replica's clock
     boxes: dict[str, BoxEntry] = {}  # noqa: RUF012 (msgspec copies empty defaults)
+    last_reports: bytes = b""  # the content of a replica's file of that name
+    lost_files: tuple[str, ...] = ()  # no replica had them, so `catalog` omits them
 
     @property
     def highest_number(self) -> int:
@@ -83,7 +88,7 @@ class BackupReader:
     def write_copy(self, file: BinaryIO, index: BackupIndex) -> None:
         """Write this backup with another index, verifying every blob."""
         with zipfile.ZipFile(file, "w") as archive:
-            archive.writestr(INDEX_NAME, msgspec.json.encode(index))
+            write_index(archive, index)
             for key in dict.fromkeys(self.index.catalog.list_keys()):
                 write_blob(archive, key, self.read_blob(key))
 
@@ -108,9 +113,14 @@ class BackupReader:
         self._archive.close()
 
 
+def write_index(archive: zipfile.ZipFile, index: BackupIndex) -> None:
+    # A `ZipInfo` has a constant date. ZIP cannot store that of an unset clock.
+    archive.writestr(zipfile.ZipInfo(INDEX_NAME), msgspec.json.encode(index))
+
+
 def write_blob(archive: zipfile.ZipFile, key: BlobKey, content: bytes) -> None:
     compression = zipfile.ZIP_DEFLATED if key.kind == "manifest" else zipfile.ZIP_STORED
-    archive.writestr(key.file_name, content, compression, compresslevel=1)
+    archive.writestr(zipfile.ZipInfo(key.file_name), content, compression, compresslevel=1)
 
 
 async def seed_from_backup(
@@ -125,7 +135,7 @@ async def seed_from_backup(
     first_version = config.restore.first_version
     with BackupReader(config.restore.backup_file, config) as backup:
         backup.check_first_version(first_version)
-        head, new_blobs, catalog = _plan_restore(backup.index, first_version, config)
+        head, new_blobs, catalog = _plan_restore(backup, first_version, config)
         for key in dict.fromkeys(catalog.list_keys()):
             if key not in new_blobs:
                 content = await asyncio.to_thread(backup.read_blob, key)
@@ -141,11 +151,22 @@ async def seed_from_backup(
 
 
 def _plan_restore(
-    index: BackupIndex, number: int, config: CoordinatorConfig
+    backup: BackupReader, number: int, config: CoordinatorConfig
 ) -> tuple[Head, dict[BlobKey, bytes], Catalog]:
     """Record the restore as round `number`, which commits version `number`."""
+    index, blobs = backup.index, NewBlobs(number)
     old, task_names = index.head.current, index.model.task_names
     version = replace(old, version=number)
+    if old.details:
+        details = msgspec.json.decode(backup.read_blob(old.details), type=VersionDetails)
+        # A later version may have given any variant's number to another one.
+        table = restore_table(details.table, VariantTable(), number)
+        content = msgspec.json.encode(replace(details, table=table), order="deterministic")
+        version = replace(
+            version,
+            variants=tuple(replace(item, created_version=number) for item in old.variants),
+            details=blobs.add_blob("details", content),
+        )
     manifest = Manifest(
         round=number,
         status="committed",
@@ -157,26 +178,25 @@ def _plan_restore(
         commit_delay_s=0.0,
         variants=version.list_records(),
     )
-    manifest_bytes = msgspec.json.encode(manifest)
-    manifest_key = BlobKey.from_content(number, "manifest", manifest_bytes)
+    manifest_key = blobs.add_blob("manifest", msgspec.json.encode(manifest))
     catalog = replace(
         index.catalog,
         versions=(*index.catalog.versions, version),
         manifests=(*index.catalog.manifests, manifest_key),
     )
-    catalog_bytes = msgspec.json.encode(catalog)
-    catalog_key = BlobKey.from_content(number, "catalog", catalog_bytes)
     head = replace(
         index.head,
         sequence=number,
         round=number + 1,
         current=version,
-        catalog=catalog_key,
+        catalog=blobs.add_blob("catalog", msgspec.json.encode(catalog)),
         frozen=True,
         refuses_uploads=True,
         remaining_s=config.fleet.round_period_s,
+        command_count=number,  # no revision from before the restore is valid again
+        last_command_id=None,
     )
-    return head, {manifest_key: manifest_bytes, catalog_key: catalog_bytes}, catalog
+    return head, blobs.contents, catalog
 
 
 async def _write_values(store: MetadataStore, values: dict[str, bytes]) -> None:

@@ -15,6 +15,7 @@ from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import open_data_directory
 from mirabel.common.processes import raise_open_file_limit
 from mirabel.coordinator.api.box_routes import BoxRoutes
+from mirabel.coordinator.api.command_leases import CommandLeases
 from mirabel.coordinator.api.inventory_routes import InventoryRoutes
 from mirabel.coordinator.api.maintenance_routes import MaintenanceRoutes
 from mirabel.coordinator.api.operator_routes import OperatorRoutes
@@ -88,7 +89,7 @@ async def _run_tasks(node: Node) -> None:
         for peer_id in node.peers.states:
             tasks.create_task(node.send_heartbeats(peer_id))
             tasks.create_task(node.copy_last_reports(peer_id))
-        tasks.create_task(keep_last_reports(node.monitor, node.config.data_dir / "last-reports"))
+        tasks.create_task(keep_last_reports(node.monitor, node.config))
         loading = tasks.create_task(replica.load_files())
         await membership.start()
         tasks.create_task(membership.watch_member())
@@ -132,8 +133,10 @@ async def _restore_fleet(node: Node) -> None:
 
 
 def _create_application(node: Node) -> web.Application:
-    application = web.Application(middlewares=[convert_errors])
+    leases = CommandLeases(node.secret)
+    application = web.Application(middlewares=[convert_errors, leases.expire_commands])
     for routes in (
+        leases,
         BoxRoutes(node),
         PeerRoutes(node),
         OperatorRoutes(node),

@@ -14,11 +14,17 @@ POST /v1/admin/enroll/{box_id}       Enrollment; replaces any earlier credential
 POST /v1/admin/tag/{box_id}          the box's tags; this and enroll take `tag=KEY=VALUE` repeatedly
 POST /v1/admin/revoke/{box_id}       204
 POST /v1/admin/viewer-credential     a credential for the metrics; replaces any earlier one
-GET  /v1/admin/generation/{box_id}   the generation of the box's valid credential
+GET  /v1/admin/generation/{box_id}   the generation of the box's valid credential; with
+                                     `entry=true`, a BoxSnapshot
+POST /v1/lease                       204; renews the lease that `LEASE_HEADER` names
 
 A GET on the path of a POST returns a revision. With `?revision=NUMBER`, the POST fails with 409 if
-another command has since changed the fleet, or for enroll and revoke, that box's credential. With
-`&command=ID`, a random number of 40 bits, a repeat of the last command succeeds without effect.
+another command has since changed the fleet, or that box's credential, or the box's tags if it sets
+any. With `&command=ID`, a random number of 40 bits, a repeat of the last command succeeds without
+effect.
+
+The GET's reply also has `LEASE_HEADER`. A POST that gives it back to the same replica fails with
+503 once `LEASE_DURATION_S` pass with no renewal. Every POST is cancelled if its client disconnects.
 """
 
 import re
@@ -29,6 +35,10 @@ from mirabel.common.errors import InputError
 from mirabel.common.structs import Message
 from mirabel.wire.boxes import ModelPointer
 
+COMMAND_PATH_PREFIXES = ("/v1/admin/", "/v1/replica/operator-credential")
+LEASE_PATH = "/v1/lease"
+LEASE_HEADER = "Mirabel-Lease"
+LEASE_DURATION_S = 15.0
 TAG_COUNT_MAX = 16  # of one box
 _TAG_PATTERN = re.compile(r"([\w.-]{1,64})=([\w .:/-]{0,64})")
 

@@ -109,9 +109,9 @@ async def test_a_variant_with_one_contributor_goes_only_to_that_box(replica, tmp
     assert (await asyncio.to_thread(replica.operator.roll_back, 1)).model.variants == ()
     await asyncio.to_thread(replica.operator.roll_back, 2)
     await asyncio.to_thread(write_backup, replica.operator, tmp_path / "backup.zip")
-    await restore_replica(replica, tmp_path / "backup.zip")
+    version = await restore_replica(replica, tmp_path / "backup.zip")
     [variant] = (await read_directive(replica, "drifted")).model.variants
-    assert (variant.digest, variant.created_version) == (digest, 5)
+    assert (variant.digest, variant.created_version) == (digest, version)
     assert (await replica.send_request("GET", f"/v1/models/{digest}", "drifted", "box"))[0] == 200
 
 

@@ -49,9 +49,22 @@ def back_up_fleet(
             "copy on those that answered, and may lack the last commits, tags or revocations.",
             file=sys.stderr,
         )
+    if index.lost_files:
+        print(
+            "Warning: the backup lacks these files, of which no reachable replica has an intact "
+            f"copy: {', '.join(index.lost_files)}",
+            file=sys.stderr,
+        )
     version = index.head.current.version
     if json:
-        options.print_json({"version": version, "path": str(output), "confirmed": is_confirmed})
+        options.print_json(
+            {
+                "version": version,
+                "path": str(output),
+                "confirmed": is_confirmed,
+                "lost_files": index.lost_files,
+            }
+        )
     else:
         print(f"Wrote a backup of version {version} to {output}")
 

@@ -71,10 +71,16 @@ def list_boxes(
 
 @application.command("viewer-credential", rich_help_panel=_PANEL)
 def issue_viewer_credential(
-    data_dir: FleetDirectoryOption = None, config: OperatorConfigOption = None
+    data_dir: FleetDirectoryOption = None,
+    config: OperatorConfigOption = None,
+    json: JsonOption = False,
 ) -> None:
     """Print a credential that reads only the metrics and the dashboard. It replaces the last."""
-    print(create_operator_client(data_dir, config).issue_viewer_credential())
+    credential = create_operator_client(data_dir, config).issue_viewer_credential()
+    if json:
+        print_json({"credential": credential})
+    else:
+        print(credential)
 
 
 @application.command("versions", rich_help_panel=_PANEL)

@@ -9,17 +9,21 @@ POST /v1/replica/operator-credential          the operator's new credential, as 
 A halted replica answers them, since the fleet continues from its own backup.
 """
 
+import asyncio
 import logging
 import time
 
 import msgspec
 from aiohttp import hdrs, web
 
+from mirabel.common.files import compute_digest
 from mirabel.coordinator.access import GENERATIONS_PREFIX
 from mirabel.coordinator.api.replies import create_json_reply, parse_precondition
 from mirabel.coordinator.backup import UNCONFIRMED_BACKUP_PATH, BackupIndex, UnconfirmedIndex
 from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
+from mirabel.coordinator.monitoring.last_reports import encode_last_reports
 from mirabel.coordinator.node import Node
+from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import HEAD_KEY, Head
 from mirabel.coordinator.registry import REGISTRY_PREFIX, BoxEntry
 from mirabel.coordinator.storage.blobs import BlobKey
@@ -87,6 +91,7 @@ class MaintenanceRoutes:
                 if key.startswith(REGISTRY_PREFIX)
             },
             created_at_s=time.time(),
+            last_reports=encode_last_reports(node.monitor),
         )
 
     async def _get_blob(self, request: web.Request) -> web.StreamResponse:
@@ -100,7 +105,12 @@ class MaintenanceRoutes:
     async def _send_blob(self, request: web.Request) -> web.StreamResponse:
         fields = [request.match_info[name] for name in ("round", "digest", "kind")]
         key = msgspec.convert(fields, BlobKey, strict=False)
-        content = await self._node.replica.archive.read_uncached_blob(key)
+        try:
+            content = await self._node.replica.archive.read_uncached_blob(key)
+        except UnavailableError:
+            content = self._node.aggregator.initial_model  # a further copy of version 1
+            if await asyncio.to_thread(compute_digest, content) != key.digest:
+                raise
         return await self._node.frontend.transfers.send_content(request, key.digest, content)
 
     async def _get_operator_revision(self, request: web.Request) -> web.Response:

@@ -1,6 +1,7 @@
 """Every box's last report, kept across restarts so that a dead box stays in view.
 
-A starting replica merges its own file with its peers' tables. Losing them costs only that view.
+A starting replica merges its own file with its peers' tables. The rule of three contributors and
+the checks for old releases count these boxes, so a backup has them too.
 """
 
 import asyncio
@@ -12,8 +13,11 @@ from typing import Literal
 
 import msgspec
 
+from mirabel.common.errors import InputError
 from mirabel.common.files import write_atomically
 from mirabel.common.structs import Message
+from mirabel.coordinator.backup import BackupReader
+from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
 from mirabel.coordinator.monitoring.telemetry import AgedReport
 
@@ -31,19 +35,33 @@ class _SavedReports(Message, frozen=True):
     reports: AgedReports
 
 
-async def keep_last_reports(monitor: FleetMonitor, path: Path) -> None:
-    """Restore the reports in `path`, and then rewrite it periodically until cancelled."""
+def encode_last_reports(monitor: FleetMonitor) -> bytes:
+    return msgspec.msgpack.encode(_SavedReports(2, time.time(), monitor.list_reports()))
+
+
+def _read_saved_reports(config: CoordinatorConfig, path: Path) -> bytes:
+    if config.restore and config.restore.backup_file.exists() and not path.exists():
+        with BackupReader(config.restore.backup_file, config) as backup:
+            if backup.index.last_reports:
+                return backup.index.last_reports
+    return path.read_bytes()
+
+
+async def keep_last_reports(monitor: FleetMonitor, config: CoordinatorConfig) -> None:
+    """Restore the saved reports, and then rewrite their file periodically until cancelled."""
+    path = config.data_dir / "last-reports"
     try:
-        saved = msgspec.msgpack.decode(await asyncio.to_thread(path.read_bytes), type=_SavedReports)
+        content = await asyncio.to_thread(_read_saved_reports, config, path)
+        saved = msgspec.msgpack.decode(content, type=_SavedReports)
     except FileNotFoundError:
         pass
-    except (OSError, msgspec.DecodeError) as error:
+    except (OSError, InputError, msgspec.DecodeError) as error:
         logger.warning("last_reports_unreadable", extra={"error": str(error)})
     else:
         monitor.restore_reports(saved.reports, elapsed_s=max(time.time() - saved.saved_at, 0.0))
     interval_s = min(SAVE_INTERVAL_S, monitor.fleet.round_period_s)
     while True:
         await asyncio.sleep(interval_s)
-        content = msgspec.msgpack.encode(_SavedReports(2, time.time(), monitor.list_reports()))
+        content = encode_last_reports(monitor)
         with contextlib.suppress(OSError):  # the replica's health reports a failing disk
             await asyncio.to_thread(write_atomically, path, content)

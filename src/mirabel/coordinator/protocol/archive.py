@@ -19,6 +19,7 @@ CACHE_BLOB_COUNT_MAX = 12  # the models and deltas of one version
 FETCHED_HISTORY_COUNT_MAX = 8
 # A replica beyond the majority that misses this fetches the blobs after the commit.
 STORE_LINGER_S = 0.05
+MISSING_BLOB_MESSAGE = "no reachable replica has an intact copy of"  # `mirabel backup` matches it
 
 
 class NewBlobs:
@@ -125,4 +126,4 @@ class Archive:
                 continue
             if compute_digest(content) == key.digest:
                 return bytes(content)
-        return UnavailableError(f"no reachable replica has an intact copy of {key.file_name}")
+        return UnavailableError(f"{MISSING_BLOB_MESSAGE} {key.file_name}")

@@ -45,6 +45,7 @@ from mirabel.coordinator.transport.transfers import (
 )
 from mirabel.security.tls import create_replica_context, create_server_context
 from mirabel.wire.boxes import INTERIM_REPLIES_HEADER
+from mirabel.wire.operator import COMMAND_PATH_PREFIXES
 
 # After a commit every box asks at once. Heartbeats and reports queue behind at most this many.
 DOWNLOAD_CHECKS_IN_FLIGHT_MAX = 8
@@ -136,6 +137,8 @@ class Worker:
             del self._deferred[token]
 
     async def _relay_request(self, request: web.Request) -> web.StreamResponse:
+        if request.path.startswith(COMMAND_PATH_PREFIXES):
+            cancel_on_disconnect()  # which closes the connection to the replica
         content = request.content
         is_whole = content.is_eof() and hdrs.TRANSFER_ENCODING not in request.headers
         body = content.read_nowait() or None if is_whole else iterate_body(request)

@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 
 from mirabel.common.files import Bytes
-from mirabel.common.structs import Fraction, Message
+from mirabel.common.structs import Fraction, Message, NonNegativeInt
 from mirabel.learning.exchange.quantization import (
     QuantizedVector,
     dequantize_vector,
@@ -45,7 +45,8 @@ class TrainingRecord(Message, frozen=True, array_like=True):
     wrong_counts: tuple[Count, ...]
     task_weights: tuple[Fraction, ...]  # the mean of the fleet's weights over the box's steps
     step_count: Count
-    base_version: Count = 0  # makes the updates of different rounds differ, even if they are zero
+    # This makes the updates of different rounds differ, even if they are zero.
+    base_version: NonNegativeInt = 0
     variant: Annotated[int, msgspec.Meta(ge=0, le=VARIANT_COUNT_MAX)] = STABLE  # its base
     # The `ErrorDetector.score` of that variant on the box, or empty if it has no detectors.
     drift_scores: tuple[Annotated[int, msgspec.Meta(ge=0, le=int(SCORE_MAX))], ...] = ()

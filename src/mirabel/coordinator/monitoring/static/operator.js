@@ -18,8 +18,10 @@ class ReplyError extends Error {
   }
 }
 
-async function fetchJson(path, method = "GET") {
+// `lease.id` is sent if it is set, and is otherwise taken from the reply.
+async function fetchJson(path, method = "GET", lease = {}) {
   const headers = credential ? { Authorization: `Bearer ${credential}` } : {};
+  if (lease.id) headers["Mirabel-Lease"] = lease.id;
   const signal = AbortSignal.timeout(method === "GET" ? REQUEST_TIMEOUT_MS : COMMAND_TIMEOUT_MS);
   let response, reply;
   try {
@@ -29,6 +31,7 @@ async function fetchJson(path, method = "GET") {
     throw new ReplyError("this replica does not answer");
   }
   if (!response.ok) throw new ReplyError(reply.error ?? `HTTP status ${response.status}`, response.status);
+  lease.id ??= response.headers.get("Mirabel-Lease");
   return reply;
 }
 
@@ -138,20 +141,26 @@ function expireCommandMessage(state, requestedAt) {
   if (isOutdated || requestedAt > endedAt + MESSAGE_DURATION_MS) showMessage("command-message", "");
 }
 
-// The revision keeps a request that timed out from taking effect after a later command.
+// The revision keeps a request that timed out from taking effect after a later command,
+// and the lease makes it expire.
 async function runCommand(path, question, describeResult) {
   let result = null;
+  let renewalTimer;
   try {
     requireOperator();
     if (!confirm(question)) return;
     lastCommand = null;
     showMessage("command-message", "Working…", "muted");
-    const revision = await fetchJson(`v1/admin/${path}`);
-    result = await fetchJson(`v1/admin/${path}?revision=${revision}`, "POST");
+    const lease = {};
+    const revision = await fetchJson(`v1/admin/${path}`, "GET", lease);
+    // The command's own reply reports a lease that has expired.
+    renewalTimer = setInterval(() => fetchJson("v1/lease", "POST", lease).catch(() => {}), 1000);
+    result = await fetchJson(`v1/admin/${path}?revision=${revision}`, "POST", lease);
     showMessage("command-message", describeResult(result), "good");
   } catch (error) {
     showMessage("command-message", `Not confirmed: ${error.message}`, "bad");
   }
+  clearInterval(renewalTimer);
   lastCommand = { endedAt: Date.now(), result };
 }
 

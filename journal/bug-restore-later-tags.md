@@ -1,0 +1,14 @@
+# A restore discarded later tags
+
+**Found by.** A review of the project's journal and documents (a model).
+
+**Symptom.** After `backup`, `tag` and `restore`, the box had its old tags, which may select a canary.
+
+**Cause.** Nothing outside the metadata store recorded tags.
+
+**Fix.** An entry counts its changes. `tag` and `enroll` record it in the directory, and the restore takes the
+later entry.
+
+**Cost.** One read after each `tag`.
+
+**Test.** `tests/coordinator/test_restored_state.py`: `test_tags_are_the_latest`.

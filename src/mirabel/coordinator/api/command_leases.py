@@ -1,0 +1,93 @@
+"""Ends an operator's command when its client disconnects, or stops renewing its lease.
+
+A lease is a deadline on this replica's monotonic clock, so it is valid on no other replica.
+"""
+
+import asyncio
+import secrets
+from dataclasses import dataclass
+
+from aiohttp import hdrs, web
+from aiohttp.typedefs import Handler
+
+from mirabel.coordinator.api.replies import RequestError
+from mirabel.coordinator.transport.connections import cancel_on_disconnect
+from mirabel.security.credentials import verify_authorization
+from mirabel.wire.operator import (
+    COMMAND_PATH_PREFIXES,
+    LEASE_DURATION_S,
+    LEASE_HEADER,
+    LEASE_PATH,
+)
+
+
+@dataclass
+class _Lease:
+    deadline_s: float
+    timeout: asyncio.Timeout | None = None  # of the command that runs under it
+
+
+class CommandLeases:
+    def __init__(self, secret: bytes) -> None:
+        self._secret = secret
+        self._leases: dict[str, _Lease] = {}
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [web.post(LEASE_PATH, self._renew_lease)]
+
+    @web.middleware
+    async def expire_commands(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        if not request.path.startswith(COMMAND_PATH_PREFIXES):
+            return await handler(request)
+        if request.method != hdrs.METH_POST:
+            response = await handler(request)  # it raises unless the credential is valid
+            response.headers[LEASE_HEADER] = self._grant_lease()
+            return response
+        if request.transport is None or request.transport.is_closing():
+            raise ConnectionResetError("the command's client has disconnected")
+        cancel_on_disconnect()
+        if (lease_id := request.headers.get(LEASE_HEADER)) is None:
+            return await handler(request)
+        lease = self._get_lease(lease_id)
+        if lease.timeout is not None:
+            raise RequestError(400, "bad_request", f"another command has that {LEASE_HEADER}")
+        timeout = lease.timeout = asyncio.timeout_at(lease.deadline_s)
+        try:
+            async with timeout:
+                return await handler(request)
+        except TimeoutError:
+            if timeout.expired():
+                raise _create_expiry_error() from None
+            raise
+        finally:
+            self._leases.pop(lease_id, None)
+
+    async def _renew_lease(self, request: web.Request) -> web.Response:
+        header = request.headers.get(hdrs.AUTHORIZATION)
+        verify_authorization(self._secret, header, "operator", "replica")
+        lease = self._get_lease(request.headers.get(LEASE_HEADER, ""))
+        lease.deadline_s = asyncio.get_running_loop().time() + LEASE_DURATION_S
+        if lease.timeout is not None:
+            lease.timeout.reschedule(lease.deadline_s)
+        return web.Response(status=204)
+
+    def _grant_lease(self) -> str:
+        now_s, lease_id = asyncio.get_running_loop().time(), secrets.token_hex(16)
+        self._leases = {key: item for key, item in self._leases.items() if item.deadline_s > now_s}
+        self._leases[lease_id] = _Lease(now_s + LEASE_DURATION_S)
+        return lease_id
+
+    def _get_lease(self, lease_id: str) -> _Lease:
+        lease = self._leases.get(lease_id)
+        if (
+            lease is None
+            or lease.deadline_s <= asyncio.get_running_loop().time()
+            or (lease.timeout is not None and lease.timeout.expired())
+        ):
+            raise _create_expiry_error()
+        return lease
+
+
+def _create_expiry_error() -> RequestError:
+    message = f"the command expired: its lease was not renewed for {LEASE_DURATION_S:g} s"
+    return RequestError(503, "command_expired", message)

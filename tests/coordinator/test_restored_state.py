@@ -1,0 +1,209 @@
+"""Each piece of the coordinators' state, across a restore that follows later changes.
+
+`test_restore.py` covers the versions, and the credentials of boxes and of the operator.
+"""
+
+import asyncio
+import contextlib
+import sqlite3
+import time
+
+import numpy as np
+import pytest
+
+from mirabel.cluster.backups import prepare_restore, write_backup
+from mirabel.cluster.publishing import publish_model, replace_gate_data
+from mirabel.common.errors import InputError, OperationError
+from mirabel.coordinator.protocol.records import Catalog, Head
+from mirabel.learning.datasets.datasets import write_dataset
+from mirabel.learning.exchange.updates import TrainingRecord, encode_update
+from mirabel.learning.exchange.variants import STABLE
+from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.model.spec import TaskSpec
+from mirabel.scheduling.demand import DemandReport
+from mirabel.wire.boxes import Report
+from tests.support.coordinators import restore_replica, run_embedded_replica
+
+
+@pytest.fixture
+async def replica(tmp_path):
+    async with run_embedded_replica(tmp_path) as replica:
+        yield replica
+
+
+async def save_backup(replica):
+    path = replica.layout.directory / "backup.zip"
+    return await asyncio.to_thread(write_backup, replica.operator, path)
+
+
+async def restore_backup(replica):
+    return await restore_replica(replica, replica.layout.directory / "backup.zip")
+
+
+async def send_report(replica, box_id):
+    report = Report(box_id, DemandReport(1, 1, 1.0, *[(0, 0)] * 5), 1, 0.0, 0.0)
+    return await replica.create_client(box_id).send_report(report)
+
+
+async def publish_tasks(replica, *added_tasks, canary_tag=None, force=True):
+    model = replica.model.replace_tasks((*replica.model.spec.tasks, *added_tasks))
+    path = replica.layout.directory / "published.safetensors"
+    path.write_bytes(model.serialize(model.initialize_weights(7)))
+    return await asyncio.to_thread(publish_model, replica.operator, path, canary_tag, force)
+
+
+async def describe_boxes(replica):
+    boxes = await asyncio.to_thread(replica.operator.list_boxes)
+    return {box.id: (box.state == "revoked", box.tags) for box in boxes}
+
+
+async def test_every_piece_of_state_has_a_rule_for_a_restore(replica):
+    """New state needs a rule in `seed_from_backup`, a test, and an entry here."""
+    assert set(Head.__struct_fields__) == {
+        *("format", "task_weights"),  # kept
+        *("sequence", "round", "current", "catalog", "command_count"),  # renumbered
+        *("frozen", "refuses_uploads", "remaining_s", "last_command_id"),  # reset
+    }
+    assert set(Catalog.__struct_fields__) == {
+        *("format", "versions", "manifests", "histories", "gate_data"),  # kept
+        "known_tasks",  # merged with the directory's records
+    }
+    await asyncio.to_thread(replica.operator.enroll_box, "box-b")
+    await replica.send_upload(replica.create_upload("box-a"))
+    [path] = replica.config.data_dir.rglob("*.sqlite")
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        keys = [key for (key,) in database.execute("SELECT key FROM entries_v1")]
+    merged_prefixes = ("head", "v1/generations/", "v1/boxes/")
+    discarded_prefixes = ("format-", "incarnations/", "receipts/")
+    assert [key for key in keys if not key.startswith(merged_prefixes + discarded_prefixes)] == []
+
+
+async def test_viewer_credential_is_the_latest(replica):
+    replaced = await asyncio.to_thread(replica.operator.issue_viewer_credential)
+    await save_backup(replica)
+    current = await asyncio.to_thread(replica.operator.issue_viewer_credential)
+    await restore_backup(replica)
+    for credential, expected_status in ((replaced, 401), (current, 204)):
+        headers = {"Authorization": f"Bearer {credential}"}
+        status, _ = await replica.send_request("GET", "/v1/credential", headers=headers)
+        assert status == expected_status
+
+
+async def test_revoked_flags_are_the_latest(replica):
+    operator = replica.operator
+    await asyncio.to_thread(operator.enroll_box, "stolen")
+    for box_id in ("returned", "old-record"):
+        await asyncio.to_thread(operator.revoke_box, box_id)
+    await save_backup(replica)
+    await asyncio.to_thread(operator.revoke_box, "stolen")
+    await asyncio.to_thread(operator.enroll_box, "returned")
+    credential = (await asyncio.to_thread(operator.enroll_box, "old-record")).credential
+    record_file = operator.config_file.with_name("generations") / "old-record"
+    record_file.write_text(f"{credential.split('.')[3]}\n")  # as release 0.3.0 writes it
+    await restore_backup(replica)
+    assert await describe_boxes(replica) == {
+        "stolen": (True, {}),
+        "returned": (False, {}),
+        "old-record": (False, {}),
+    }
+
+
+async def test_tags_are_the_latest(replica):
+    operator = replica.operator
+    for box_id in ("local", "remote"):
+        await asyncio.to_thread(operator.tag_box, box_id, ["group=canary", "route=7"])
+    # Another machine's command makes the backup newer than this directory's record.
+    await replica.send_request("POST", "/v1/admin/tag/remote?tag=route=8")
+    await save_backup(replica)
+    await asyncio.to_thread(operator.tag_box, "local", ["group=", "depot=north"])
+    await asyncio.to_thread(operator.enroll_box, "new", ["depot=south"])
+    expected = await describe_boxes(replica)
+    await restore_backup(replica)
+    assert await describe_boxes(replica) == expected
+
+
+async def test_variant_number_of_a_later_version_selects_no_restored_variant(replica):
+    record = TrainingRecord((100, 100), (60, 10), (0.5, 0.5), 10, drift_scores=(20, 0))
+    delta = np.random.default_rng(1).standard_normal(replica.model.parameter_count, np.float32)
+    payload = encode_update(replica.model, record, 1e-3 * delta)
+    await replica.send_upload(replica.create_upload("founder", payload=payload))
+    await replica.send_upload(replica.create_upload("quiet"))
+    [variant] = (await replica.decide_round(1)).variants
+    await save_backup(replica)
+    await publish_tasks(replica)
+    canary = await publish_tasks(replica, canary_tag="group=canary")
+    assert canary.variant == variant.variant
+    await restore_backup(replica)
+    for _ in range(2):
+        pointer = (await send_report(replica, "founder")).model
+        assert pointer.models[variant.variant].digest == variant.model_digest
+        assert pointer.resolve_variant(canary.variant, canary.version) == STABLE
+        await asyncio.to_thread(replica.operator.roll_back, 2)
+
+
+async def test_index_of_a_later_task_stays_reserved(replica):
+    await save_backup(replica)
+    await publish_tasks(replica, TaskSpec("weather", 3))
+    await restore_backup(replica)
+    with pytest.raises(OperationError, match="conflicts with a model that was published earlier"):
+        await publish_tasks(replica, TaskSpec("graffiti", 3))
+    await publish_tasks(replica, TaskSpec("weather", 3), TaskSpec("graffiti", 3))
+
+
+async def test_gate_data_and_manifests_are_those_of_the_backup(replica, tmp_path):
+    async def send_gate_data(row_count):
+        spec, path = replica.model.spec, tmp_path / f"gate-{row_count}.npz"
+        inputs = np.random.default_rng(0).integers(256, size=(row_count, *spec.input_shape))
+        labels = tuple(np.arange(row_count) % task.class_count for task in spec.tasks)
+        write_dataset(path, spec, LabelledData(inputs.astype(np.uint8), labels))
+        await asyncio.to_thread(replace_gate_data, replica.operator, path)
+        await asyncio.to_thread(replica.operator.roll_back, 1)
+
+    await send_gate_data(100)
+    saved = await save_backup(replica)
+    await send_gate_data(200)
+    await restore_backup(replica)
+    restored = await save_backup(replica)
+    assert restored.catalog.gate_data == saved.catalog.gate_data is not None
+    assert restored.catalog.manifests[:-1] == saved.catalog.manifests
+
+
+async def test_command_from_before_the_restore_is_refused(replica):
+    revision = (await save_backup(replica)).head.command_count
+    await restore_backup(replica)
+    assert (await replica.send_request("POST", f"/v1/admin/resume?revision={revision}"))[0] == 409
+
+
+async def test_parked_boxes_still_count(replica):
+    for box_id in ("box-a", "box-b", "box-c"):
+        await send_report(replica, box_id)  # with no software version, as release 0.1.0 does
+    await save_backup(replica)
+    version = await restore_backup(replica)
+    await replica.stop()  # before it has written its own file of reports
+    await replica.start()
+    assert set(await describe_boxes(replica)) == {"box-a", "box-b", "box-c"}
+    await asyncio.to_thread(replica.operator.resume_fleet)
+    await replica.send_upload(replica.create_upload("box-a", version + 1, version))
+    assert (await replica.decide_round(version + 1)).reason == "too_few_contributors"
+    with pytest.raises(OperationError, match=r"runs 0\.1\.0"):
+        await publish_tasks(replica, TaskSpec("weather", 3), force=False)
+
+
+async def test_backup_and_restore_need_no_clock(replica, monkeypatch):
+    monkeypatch.setattr(time, "time", lambda: 5.0)
+    await save_backup(replica)
+    assert await restore_replica(replica, replica.layout.directory / "backup.zip", 1000) == 1000
+
+
+async def test_first_version_that_old_boxes_cannot_train_is_refused(replica, tmp_path):
+    await save_backup(replica)
+    await replica.stop_and_delete_data()
+    with pytest.raises(InputError, match="must be at most"):
+        prepare_restore(replica.layout, tmp_path / "backup.zip", 1_800_000_000_000)
+
+
+async def test_update_may_name_a_version_from_a_restore_by_an_earlier_release(replica):
+    record = TrainingRecord((100, 100), (10, 10), (0.5, 0.5), 10, base_version=2**53)
+    payload = encode_update(replica.model, record, np.zeros(replica.model.parameter_count, "f4"))
+    upload = replica.create_upload("box-a", payload=payload)
+    assert (await replica.send_upload(upload)).digest == upload.digest
