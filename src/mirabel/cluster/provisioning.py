@@ -41,6 +41,7 @@ from mirabel.security.credentials import OPERATOR_NAME, Identity, generate_secre
 from mirabel.security.tls import is_loopback
 
 _WRITER_THREAD_COUNT = 16  # concurrent fsyncs share journal commits
+_DIRECTORY_NAMES = ("nodes", "operator", "data", "records")
 _SECRET_FILE = Path("secret.key")
 _MODEL_FILE = Path("version-1.safetensors")
 _VALIDATION_FILE = Path("validation.npz")
@@ -57,7 +58,7 @@ def check_coordinator_count(count: int) -> None:
 
 
 def check_unprovisioned(directory: Path) -> None:
-    for name in ("nodes", "operator", "data", "records"):
+    for name in _DIRECTORY_NAMES:
         if (directory / name).exists():
             raise InputError(f"{directory / name} already exists; choose another directory")
 
@@ -66,7 +67,17 @@ def provision_fleet(directory: Path, plan: FleetPlan, *, bootstrap: bool = False
     """With `bootstrap`, also mark each coordinator's data directory on this machine as new."""
     check_coordinator_count(len(plan.coordinators))
     check_unprovisioned(directory)
-    layout = FleetLayout(directory)
+    create_directory(directory)
+    (directory / "nodes").mkdir()  # of two concurrent calls, only one continues
+    try:
+        _write_fleet(FleetLayout(directory), plan, bootstrap)
+    except BaseException:  # such as Ctrl-C; the next call would refuse these files
+        for name in _DIRECTORY_NAMES:
+            shutil.rmtree(directory / name, ignore_errors=True)
+        raise
+
+
+def _write_fleet(layout: FleetLayout, plan: FleetPlan, bootstrap: bool) -> None:
     provisioner = _Provisioner(layout, plan)
     for index in range(len(plan.coordinators)):
         config_file = provisioner.write_coordinator(index)

@@ -1,0 +1,34 @@
+"""Steps that change a fleet's directory can be run again."""
+
+import pytest
+
+from mirabel.cluster import provisioning
+from mirabel.cluster.layout import FleetLayout
+from mirabel.cluster.ports import PortReservation
+from mirabel.cluster.rotation import rotate_authority, rotate_secret
+from tests.support.clusters import create_plan
+
+
+@pytest.fixture
+def plan(tmp_path):
+    with PortReservation() as ports:
+        yield create_plan(tmp_path, ports, tls=True)
+
+
+@pytest.mark.parametrize("rotate_key", [rotate_secret, rotate_authority])
+def test_repeated_rotation_step_keeps_the_keys(tmp_path, plan, rotate_key):
+    provisioning.provision_fleet(tmp_path, plan)
+    for step in ("add", "promote", "retire"):
+        first, second = (rotate_key(FleetLayout(tmp_path), step)[0].read_bytes() for _ in range(2))
+        assert first == second
+
+
+def test_interrupted_provisioning_leaves_no_files(tmp_path, plan, monkeypatch):
+    def interrupt_write(*_):
+        raise KeyboardInterrupt
+
+    expected_paths = set(tmp_path.iterdir())
+    monkeypatch.setattr(provisioning, "write_box_files", interrupt_write)
+    with pytest.raises(KeyboardInterrupt):
+        provisioning.provision_fleet(tmp_path, plan, bootstrap=True)
+    assert set(tmp_path.iterdir()) == expected_paths
