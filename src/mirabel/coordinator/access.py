@@ -26,9 +26,11 @@ from mirabel.security.credentials import (
 
 GENERATIONS_PREFIX = "v1/generations/"
 REFRESH_PERIOD_S = 1.0
+CACHE_AGE_MAX_S = 5.0  # long enough for an election
 READ_INTERVAL_MIN_S = 0.02  # bounds the load on the store during an upload flood
 # Release 0.1.0 drew generations at random up to this value, so those have no order.
 UNORDERED_GENERATION_MAX = 2**48
+_NO_QUORUM_MESSAGE = "cannot read credential revocations without a quorum"
 
 
 class AccessControl:
@@ -39,7 +41,8 @@ class AccessControl:
         self._store = store
         self._generations: dict[str, int] = {}
         self._revision = 0
-        self._is_loaded = False
+        self._loaded_at_s: float | None = None  # when the last successful read began
+        self._has_read_failed = False
         self._read_lock = asyncio.Lock()
         self._next_read_time_s = 0.0
         self._pending_read: asyncio.Task[bool] | None = None
@@ -47,13 +50,16 @@ class AccessControl:
     async def authenticate(self, header: str | None, *roles: Role) -> Identity:
         """Check an `Authorization` header against the cached generations.
 
-        The cache is up to `REFRESH_PERIOD_S` old, or older without a quorum, so call `confirm`
-        before a change. Only a generation that differs from the cached one causes a read.
+        The cache is up to `REFRESH_PERIOD_S` old, or `CACHE_AGE_MAX_S` without a quorum, so call
+        `confirm` before a change. An older cache, or a generation that differs, causes a read.
         """
         identity = verify_authorization(self._secret, header, *roles)
-        if not self._is_loaded:
+        if self._loaded_at_s is None:
             raise MetadataUnavailableError("this replica has not read the revocations yet")
-        if not self._is_valid(identity):
+        is_stale = asyncio.get_running_loop().time() - self._loaded_at_s > CACHE_AGE_MAX_S
+        if is_stale and self._has_read_failed:  # waiting for a read would delay a failover
+            raise MetadataUnavailableError(_NO_QUORUM_MESSAGE)
+        if is_stale or not self._is_valid(identity):
             await self.confirm(identity)
         return identity
 
@@ -108,20 +114,22 @@ class AccessControl:
         while True:
             with contextlib.suppress(MetadataUnavailableError):
                 await self.refresh_cache()
-            await asyncio.sleep(REFRESH_PERIOD_S if self._is_loaded else 0)
+            await asyncio.sleep(0 if self._has_read_failed else REFRESH_PERIOD_S)
 
     async def refresh_cache(self) -> None:
         """Update the cache from a read that starts after this call."""
         if self._pending_read is None:
             self._pending_read = asyncio.create_task(self._read_changes())
-        if not await asyncio.shield(self._pending_read):
-            raise MetadataUnavailableError("cannot read credential revocations without a quorum")
+        self._has_read_failed = not await asyncio.shield(self._pending_read)
+        if self._has_read_failed:
+            raise MetadataUnavailableError(_NO_QUORUM_MESSAGE)
 
     async def _read_changes(self) -> bool:
         async with self._read_lock:
             loop = asyncio.get_running_loop()
             await asyncio.sleep(max(0.0, self._next_read_time_s - loop.time()))
-            self._next_read_time_s = loop.time() + READ_INTERVAL_MIN_S
+            started_s = loop.time()
+            self._next_read_time_s = started_s + READ_INTERVAL_MIN_S
             # A caller that arrives from now on needs a later read than this one.
             self._pending_read = None
             try:
@@ -134,7 +142,7 @@ class AccessControl:
             for key, entry in entries.items():
                 self._generations[key] = int(entry.value)
                 self._revision = max(self._revision, entry.revision)
-            self._is_loaded = True
+            self._loaded_at_s = started_s
             return True
 
     def _is_valid(self, identity: Identity) -> bool:

@@ -106,7 +106,14 @@ class Node:
             raise UnavailableError(f"{self.config.id} is not ready: {reason}")
 
     async def authenticate(self, request: web.Request, *roles: Role) -> Identity:
-        return await self.access.authenticate(request.headers.get(hdrs.AUTHORIZATION), *roles)
+        try:
+            return await self.access.authenticate(request.headers.get(hdrs.AUTHORIZATION), *roles)
+        except MetadataUnavailableError as error:
+            if (reason := self.waiting_reason) is None:
+                raise
+            raise MetadataUnavailableError(
+                f"{self.config.id} is not ready: {reason}; {error}"
+            ) from None
 
     async def admit_request(
         self, request: web.Request, *roles: Role, allows_halt: bool = False
@@ -121,11 +128,12 @@ class Node:
         await self.access.confirm(identity)
         logger.info("operator_request", extra={"operator": identity.name, "path": request.path})
 
+    @property
+    def has_public_monitoring(self) -> bool:
+        return self.config.public_monitoring or is_loopback(self.config.host)
+
     async def authorize_monitoring(self, request: web.Request) -> None:
-        if self.config.public_monitoring or is_loopback(self.config.host):
-            return
-        # The figures matter most without a quorum. This error follows the signature check.
-        with contextlib.suppress(MetadataUnavailableError):
+        if not self.has_public_monitoring:
             await self.authenticate(request, "operator", "viewer")
 
     def get_disk_fault(self) -> str | None:

@@ -1,6 +1,6 @@
 """The operator's endpoints about the fleet as a whole, and the health check."""
 
-import contextlib
+import asyncio
 
 import msgspec
 from aiohttp import web
@@ -16,8 +16,10 @@ from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.mismatches import LISTED_ID_COUNT_MAX
 from mirabel.coordinator.node import Node
 from mirabel.wire.boxes import Health
+from mirabel.wire.operator import ReplicaStatus
 
 MANIFEST_PAGE_BYTES = 4 << 20  # a page ends with the manifest that reaches this size
+STATUS_AUTHENTICATION_TIMEOUT_S = 1.0
 
 
 class OperatorRoutes:
@@ -53,8 +55,11 @@ class OperatorRoutes:
 
     async def _get_status(self, request: web.Request) -> web.Response:
         # The status matters most without a quorum. This error follows the signature check.
-        with contextlib.suppress(MetadataUnavailableError):
-            await self._node.authenticate(request, "operator")
+        try:
+            async with asyncio.timeout(STATUS_AUTHENTICATION_TIMEOUT_S):
+                await self._node.authenticate(request, "operator")
+        except (MetadataUnavailableError, TimeoutError):
+            return create_json_reply(self._get_restricted_status())
         box_counts = self._node.monitor.count_boxes_by_version()
         records = self._node.monitor.telemetry.boxes
         box_ids = sorted(key for key, item in records.items() if not item.report.has_version_floor)
@@ -66,6 +71,13 @@ class OperatorRoutes:
             box_ids_without_record=tuple(box_ids[:LISTED_ID_COUNT_MAX]),
         )
         return create_json_reply(status)
+
+    def _get_restricted_status(self) -> ReplicaStatus:
+        """Return what a credential that may have been revoked is allowed to read."""
+        status = msgspec.structs.replace(self._node.get_status(), warnings=())  # they name boxes
+        if self._node.has_public_monitoring:
+            return status
+        return msgspec.structs.replace(status, fleet=None, task_weights=None, stored_models=())
 
     async def _get_manifests(self, request: web.Request) -> web.Response:
         await self._node.authenticate(request, "operator")

@@ -31,11 +31,14 @@ def _create_gauge(name: str, documentation: str, value: float) -> Metric:
 
 
 class FleetCollector(Collector):
-    def __init__(self, monitor: FleetMonitor) -> None:
+    def __init__(self, monitor: FleetMonitor, has_fleet_figures: bool = True) -> None:
         self._monitor = monitor
+        self._has_fleet_figures = has_fleet_figures
 
     def collect(self) -> Iterator[Metric]:
         yield from self._collect_replica()
+        if not self._has_fleet_figures:
+            return
         yield from self._collect_rounds()
         yield from self._collect_totals()
         # A replica that takes no reports exports no gauge about boxes, rather than an old one.

@@ -8,6 +8,7 @@ from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, ProcessCollector
 from prometheus_client.exposition import generate_latest
 
+from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.monitoring.assets import read_asset
 from mirabel.coordinator.monitoring.metrics import FleetCollector
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
@@ -28,11 +29,14 @@ def create_monitoring_routes(
 ) -> list[web.RouteDef]:
     """Return the routes. They answer in every state of the replica, and name no box.
 
-    `authorize` raises unless the request may read the figures.
+    `authorize` raises unless the request may read the figures. If it cannot tell whether a
+    credential was revoked, the metrics have only the replica's health, which alerts need.
     """
     registry = CollectorRegistry()
     registry.register(FleetCollector(monitor))
     ProcessCollector(registry=registry)
+    health_registry = CollectorRegistry()
+    health_registry.register(FleetCollector(monitor, has_fleet_figures=False))
 
     def create_route(
         path: str, content_type: str, render: Callable[[], bytes], is_public: bool = False
@@ -54,6 +58,15 @@ def create_monitoring_routes(
             path, f"{content_type}; charset=utf-8", read_asset(name).encode, is_public=True
         )
 
+    metrics_route = create_route("/metrics", CONTENT_TYPE_LATEST, lambda: generate_latest(registry))
+
+    async def get_metrics(request: web.Request) -> web.StreamResponse:
+        try:
+            return await metrics_route.handler(request)
+        except MetadataUnavailableError:
+            headers = _HEADERS | {"Content-Type": CONTENT_TYPE_LATEST}
+            return web.Response(body=generate_latest(health_registry), headers=headers)
+
     return [
         create_asset_route("/", "text/html", "dashboard.html"),
         create_asset_route("/dashboard/style.css", "text/css", "style.css"),
@@ -66,5 +79,5 @@ def create_monitoring_routes(
             "application/json",
             lambda: msgspec.json.encode(build_snapshot(monitor)),
         ),
-        create_route("/metrics", CONTENT_TYPE_LATEST, lambda: generate_latest(registry)),
+        web.get("/metrics", get_metrics),
     ]

@@ -30,8 +30,10 @@ function drawHealth() {
     showHealth("Not signed in", "muted");
     notice = credential ? `The credential was refused: ${failure.message}.` : "Sign in with the operator's or the viewer's credential.";
   } else if (!isAnswering) {
-    showHealth("This replica does not answer", "bad");
-    notice = `Open another replica's page.${snapshot ? ` The figures below are ${formatAge((Date.now() - receivedAt) / 1000)} old.` : ""}`;
+    const isWaiting = failure?.status === 503;
+    showHealth(isWaiting ? "This replica has no quorum" : "This replica does not answer", "bad");
+    if (isWaiting) notice = `${failure.message}. `;
+    notice += `Open another replica's page.${snapshot ? ` The figures below are ${formatAge((Date.now() - receivedAt) / 1000)} old.` : ""}`;
   } else {
     const { replicas, state, blocked_reason, is_live, figures_age_s, warning_count } = snapshot;
     const readyCount = replicas.filter(({ health }) => health === "ready").length;
