@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import hmac
 import logging
+import re
 from typing import Literal
 
 import msgspec
@@ -109,6 +110,11 @@ class WitnessCheck:
             for key in self._keys
             for history_id in self._history_ids
         )
+
+
+def remove_witness_id(reason: str | None) -> str | None:
+    """Return `reason`, which may quote `WitnessCheck.halt_reason`, with no box's id."""
+    return reason and re.sub(r"(?<=the disks are old: )\S+(?= proves)", "a box", reason)
 
 
 def _compute_signature(key: bytes, history_id: str, model: ModelPointer | Witness) -> str:

@@ -15,6 +15,7 @@ from mirabel.coordinator.api.replies import (
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.mismatches import LISTED_ID_COUNT_MAX
 from mirabel.coordinator.node import Node
+from mirabel.coordinator.witness import remove_witness_id
 from mirabel.wire.boxes import Health
 from mirabel.wire.operator import ReplicaStatus
 
@@ -42,11 +43,10 @@ class OperatorRoutes:
 
     async def _get_health(self, _: web.Request) -> web.Response:
         status = self._node.get_status()
-        if status.blocked_reason:
-            raise RequestError(
-                503, "rounds_blocked", f"no round can commit: {status.blocked_reason}"
-            )
-        self._node.check_ready()
+        if reason := remove_witness_id(status.blocked_reason):
+            raise RequestError(503, "rounds_blocked", f"no round can commit: {reason}")
+        if reason := remove_witness_id(status.waiting_reason):
+            raise RequestError(503, "unavailable", f"{status.id} is not ready: {reason}")
         if status.fault:
             raise RequestError(503, "replica_fault", f"{status.id}: {status.fault}")
         # An upload that waits in a silent worker should reconnect.

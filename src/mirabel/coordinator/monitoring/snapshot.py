@@ -11,6 +11,7 @@ from mirabel.coordinator.monitoring.box_states import count_states
 from mirabel.coordinator.monitoring.metrics import count_boxes_by_lag
 from mirabel.coordinator.monitoring.monitor import SAMPLE_INTERVAL_S, FleetMonitor, FleetSample
 from mirabel.coordinator.monitoring.telemetry import Usage, Vector, resize_counts
+from mirabel.coordinator.witness import remove_witness_id
 from mirabel.wire.operator import ReplicaStatus
 
 UPLOAD_RESULT_COUNT_MAX = 6
@@ -33,7 +34,8 @@ def build_snapshot(monitor: FleetMonitor) -> dict[str, Any]:
         "state": status.fleet if status else None,
         "is_live": monitor.is_live,
         "figures_age_s": None if last_ready_s is None else now_s - monitor.get_figures_time_s(),
-        "blocked_reason": status and (status.blocked_reason or status.waiting_reason),
+        "blocked_reason": status
+        and remove_witness_id(status.blocked_reason or status.waiting_reason),
         "warning_count": len(status.warnings) if status else 0,
         "replicas": [_describe_replica(*item) for item in sorted(monitor.replicas.items())],
         "reporting_count": len(records),
@@ -68,7 +70,7 @@ def _describe_replica(replica_id: str, status: ReplicaStatus | None) -> dict[str
         "health": "faulty" if status.fault else "ready" if status.ready else "waiting",
         "leader": status.leader_id == replica_id,
         "software_version": status.software_version,
-        "reason": status.fault or status.waiting_reason,
+        "reason": remove_witness_id(status.fault or status.waiting_reason),
     }
 
 
