@@ -9,6 +9,7 @@ from mirabel.cluster import backup_download
 from mirabel.cluster.backups import write_backup
 from mirabel.cluster.operator_client import OperatorClient
 from mirabel.common.errors import OperationError
+from mirabel.coordinator.consensus.sqlite_store import SqliteStore
 from mirabel.coordinator.protocol import history, records
 from tests.support.commands import invoke_command
 from tests.support.coordinators import restore_replica, run_embedded_replica
@@ -95,3 +96,19 @@ async def test_backup_without_the_current_model_keeps_the_previous_file(tmp_path
         with pytest.raises(OperationError, match="which the current version 2 needs"):
             await asyncio.to_thread(write_backup, client, path)
         assert path.read_bytes() == expected
+
+
+async def test_revocation_during_a_backup_is_saved_whole_or_not_at_all(tmp_path, monkeypatch):
+    read_prefix = SqliteStore.read_prefix
+
+    async def revoke_after_read(store, prefix, *after_revision):
+        entries = await read_prefix(store, prefix, *after_revision)
+        if prefix.startswith("v1/") and not after_revision:  # the caches pass a revision
+            await replica.send_request("POST", "/v1/admin/revoke/box-a")
+        return entries
+
+    async with run_embedded_replica(tmp_path) as replica:
+        monkeypatch.setattr(SqliteStore, "read_prefix", revoke_after_read)
+        index = await asyncio.to_thread(write_backup, replica.operator, tmp_path / "backup.zip")
+        assert (await asyncio.to_thread(replica.operator.list_boxes))[0].state == "revoked"
+        assert len(index.boxes) == len(index.generations)

@@ -97,9 +97,12 @@ async def test_revoked_flags_are_the_latest(replica):
     await save_backup(replica)
     await asyncio.to_thread(operator.revoke_box, "stolen")
     await asyncio.to_thread(operator.enroll_box, "returned")
-    credential = (await asyncio.to_thread(operator.enroll_box, "old-record")).credential
-    record_file = operator.config_file.with_name("generations") / "old-record"
-    record_file.write_text(f"{credential.split('.')[3]}\n")  # as release 0.3.0 writes it
+    await replica.send_request("POST", "/v1/admin/enroll/old-record")
+    _, generation = await replica.send_request("GET", "/v1/admin/generation/old-record")
+    # Release 0.3.0 writes only these files, and reads them when a fleet goes back to it.
+    record_directory = operator.config_file.with_name("generations")
+    (record_directory / "old-record").write_bytes(generation)
+    assert all(path.read_text().strip().isdigit() for path in record_directory.iterdir())
     await restore_backup(replica)
     assert await describe_boxes(replica) == {
         "stolen": (True, {}),

@@ -11,6 +11,7 @@ from mirabel.cluster import operator_client
 from mirabel.cluster.enrollment import revoke_and_check_id, tag_known_box
 from mirabel.common.errors import InputError, OperationError
 from mirabel.coordinator.api import command_leases
+from mirabel.coordinator.consensus.sqlite_store import SqliteStore
 from mirabel.coordinator.protocol import operations
 from mirabel.coordinator.transport import connections
 from mirabel.wire.operator import LEASE_HEADER, LEASE_PATH
@@ -165,3 +166,23 @@ async def test_viewer_credential_is_printed_as_json(replica):
     arguments = ("viewer-credential", "--json", "--data-dir", replica.layout.directory)
     output = await asyncio.to_thread(invoke_command, *arguments)
     assert json.loads(output)["credential"].startswith("v1.viewer.")
+
+
+async def test_late_reply_of_a_write_keeps_a_later_tag_in_the_cache(replica, monkeypatch):
+    is_written, may_reply, execute = asyncio.Event(), asyncio.Event(), SqliteStore._execute
+
+    async def delay_first_write(store, operation):
+        result = await execute(store, operation)
+        if isinstance(result, int) and not is_written.is_set():  # a write returns its revision
+            is_written.set()
+            await may_reply.wait()
+        return result
+
+    monkeypatch.setattr(SqliteStore, "_execute", delay_first_write)
+    first = asyncio.create_task(replica.send_request("POST", "/v1/admin/tag/box-a?tag=route=7"))
+    await is_written.wait()
+    await replica.send_request("POST", "/v1/admin/tag/box-a?tag=depot=north")
+    await read_tags(replica)
+    may_reply.set()
+    await first
+    assert await read_tags(replica) == {"box-a": {"route": "7", "depot": "north"}}

@@ -11,6 +11,7 @@ A halted replica answers them, since the fleet continues from its own backup.
 
 import asyncio
 import logging
+import os
 import time
 
 import msgspec
@@ -56,8 +57,9 @@ class MaintenanceRoutes:
             await self._node.admit_request(request, "operator", allows_halt=True)
         )
         head, _ = await node.replica.head_store.read_existing_head()
-        entries = await node.membership.store.read_prefix(GENERATIONS_PREFIX)
-        entries |= await node.membership.store.read_prefix(REGISTRY_PREFIX)
+        # One read, because a command changes a box's generation and its entry together.
+        prefix = os.path.commonpath([GENERATIONS_PREFIX, REGISTRY_PREFIX])
+        entries = await node.membership.store.read_prefix(prefix)
         return create_json_reply(await self._create_index(head, entries))
 
     async def _post_unconfirmed_index(self, request: web.Request) -> web.Response:
