@@ -66,3 +66,20 @@ def test_new_gate_data_neither_raises_nor_hides_an_alarm(gate_error_rates, error
         alarms.accept_pointer(ModelPointer(1, "", error_rates=(gate_error_rate,)), 0, task_count=1)
         assert not add_labels(alarms, 0, 1, 0.17, count)
     assert add_labels(alarms, 0, 1, error_rate) == expected
+
+
+def test_late_labels_of_a_bad_model_raise_no_alarm_after_its_rollback():
+    alarms = TaskAlarms()
+    for version, error_rates in ((2, (0.9,)), (3, ()), (3, (0.1,))):
+        alarms.accept_pointer(ModelPointer(version, str(version), error_rates=error_rates), 0, 1)
+        assert not add_labels(alarms, 0, 2, 0.9, count=30)
+    assert add_labels(alarms, 0, 3, 0.9, count=30)
+
+
+@pytest.mark.parametrize("gate_error_rate", [0.1, None])
+def test_a_rollback_that_removes_a_task_ends_its_alarm(gate_error_rate):
+    alarms = TaskAlarms()
+    alarms.accept_pointer(ModelPointer(2, "2", error_rates=(0.1, gate_error_rate)), 0, 2)
+    assert [add_labels(alarms, 1, 2, error_rate) for error_rate in (0.1, 0.9)] == [False, True]
+    alarms.accept_pointer(ModelPointer(3, "3", error_rates=(0.1,)), 0, 2)
+    assert not add_labels(alarms, 1, 2, 1)

@@ -21,9 +21,11 @@ _GATE_CHANGE_MAX = 0.04
 class TaskAlarms:
     def __init__(self) -> None:
         self._gate_rates: tuple[float | None, ...] = ()  # as `VariantTable.error_rates`
+        self._rated_version = 0  # that they describe
         self._served = ModelPointer(0, "").models[STABLE]
         self.detectors: list[ErrorDetector] = []
-        self._labelled_versions: dict[int, int] = {}  # by task: the newest that has had a label
+        # By task: the newest version that has had a label, or that replaced a different model.
+        self._labelled_versions: dict[int, int] = {}
         self._stable_digest = ""
         self._lineage_version = 0  # since which only rounds have changed the stable model
 
@@ -43,8 +45,14 @@ class TaskAlarms:
             if task == len(self.detectors):
                 self.detectors.append(ErrorDetector(has_gate_data))
             change = _get_rate(self._gate_rates, task, -1) - _get_rate(old_rates, task, -1)
-            if abs(change) > _GATE_CHANGE_MAX:
+            is_removed = len(self._gate_rates) <= task < len(old_rates)
+            if is_removed or abs(change) > _GATE_CHANGE_MAX:
                 self.detectors[task].reset_ratio(has_gate_data)
+                if old_rates and (is_removed or self._lineage_version > self._rated_version):
+                    self.detectors[task].reset_scores()
+                    self._labelled_versions[task] = pointer.version
+        if pointer.error_rates:
+            self._rated_version = pointer.version
 
     def observe_labels(
         self, examples: Examples, drifted: Collection[int], stable: Collection[int], now_s: float
