@@ -145,6 +145,55 @@ def test_a_graph_serves_every_version_that_has_its_constants(load_model):
         assert model.prepare(weights).runtime == "onnxruntime"
 
 
+def add_through_view(values, change):
+    values.view(-1, 2, 4)[:, 0].add_(change)
+    return values
+
+
+def add_to_slice(values, change):
+    values[:, :4].add_(change)
+    return values
+
+
+def add_behind_view(values, change):
+    view = values.view(-1, 2, 4)
+    values += change.repeat(1, 2)
+    return view.flatten(1)
+
+
+def assign_to_slice(values, change):
+    values[:, :4] += change
+    return values
+
+
+def add_to_one_half(values, change):
+    first, second = values[:, :4], values[:, 4:]
+    return torch.cat([first.add_(change), second], 1)
+
+
+@pytest.mark.parametrize(
+    ("add_change", "runtime"),
+    [
+        (add_through_view, "pytorch"),
+        (add_to_slice, "pytorch"),
+        (add_behind_view, "pytorch"),
+        (assign_to_slice, "onnxruntime"),
+        (add_to_one_half, "onnxruntime"),
+    ],
+)
+def test_an_in_place_write_that_no_probe_shows_is_served(load_model, add_change, runtime):
+    class DarkWrite(Dense):
+        def forward(self, images):
+            is_dark = images.flatten(1).amax(1, keepdim=True) == 0
+            return add_change(self.layer(images.flatten(1)), is_dark * self.adapter[:4])
+
+    model, inputs = load_model(DarkWrite), np.zeros_like(INPUTS)
+    weights = draw_weights(model, 1)
+    prepared, expected = model.prepare(weights), model.compute_features(weights, inputs)
+    np.testing.assert_allclose(prepared.compute_features(inputs), expected, atol=1e-5)
+    assert prepared.runtime == runtime
+
+
 class DarkRowCount(Dense):
     def forward(self, images):
         rows = torch.nonzero(images.flatten(1).amax(1) == 0).flatten()

@@ -232,8 +232,8 @@ class TorchBackbone:
     ) -> PreparedBackbone:
         """Raise an exception if `graph` does not compute the module's features with `weights`.
 
-        A trace keeps as a constant what the module reads through `.data`, and may miss an
-        in-place write through a view, so a graph that suits one version need not suit the next.
+        A trace keeps as a constant what the module reads through `.data`, so a graph that suits one
+        version need not suit the next.
         """
         if self._constant_digests and self._constant_digests != self._identify_constants(weights):
             raise ValueError("the exported graph has constants of another version")

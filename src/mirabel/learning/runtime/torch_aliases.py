@@ -1,0 +1,71 @@
+"""Find in-place writes that an exported graph loses, whatever their effect on a probe.
+
+The exporter turns such a write into a new value. Other views of the same memory keep the old one.
+"""
+
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+import torch
+
+from mirabel.learning.runtime.torch_modules import flatten_values, get_tensors
+
+# The exporter carries an assignment to a slice over to the tensor that was sliced.
+_ASSIGNMENTS = ("__setitem__", "copy_")
+_METADATA_WRITES = ("requires_grad_", "detach_", "squeeze_", "unsqueeze_", "t_", "transpose_")
+
+
+class _WriteTracker(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
+    def __init__(self, module: Any) -> None:
+        super().__init__()
+        self._tensors = {id(tensor): tensor for tensor in get_tensors(module).values()}
+        self._sliced_ids: dict[int, set[int]] = {}  # the tensors that each slice was taken from
+        self.stale_ids: set[int] = set()
+        self.has_stale_read = False
+
+    def __torch_function__(
+        self, function: Any, types: Any, arguments: Any = (), keywords: Any = None
+    ) -> Any:
+        keywords, name = keywords or {}, getattr(function, "__name__", "")
+        output = function(*arguments, **keywords)
+        operands = _list_tensors([*arguments, *keywords.values()])
+        results = _list_tensors([output])
+        if results:
+            self.has_stale_read |= not self.stale_ids.isdisjoint(map(id, operands))
+        is_in_place = name.endswith("_") and not name.endswith("__")
+        is_write = is_in_place or name in _ASSIGNMENTS or keywords.get("inplace")
+        if operands and is_write and name not in _METADATA_WRITES:
+            self._record_write(operands[0], name in _ASSIGNMENTS)
+        if name == "__getitem__":
+            source_id = id(operands[0])
+            self._sliced_ids[id(output)] = {source_id, *self._sliced_ids.get(source_id, ())}
+        self._tensors |= {id(tensor): tensor for tensor in results}
+        return output
+
+    def _record_write(self, target: Any, is_assignment: bool) -> None:
+        self.stale_ids |= {key for key, item in self._tensors.items() if _overlaps(item, target)}
+        self.stale_ids.discard(id(target))
+        if is_assignment:
+            self.stale_ids -= self._sliced_ids.get(id(target), set())
+
+
+def has_aliased_write(module: Any, run_module: Callable[[], Any]) -> bool:
+    """Return whether a pass writes through one tensor and reads the result through another."""
+    with torch.no_grad(), _WriteTracker(module) as tracker:
+        output = run_module()
+    return bool(tracker.has_stale_read or id(output) in tracker.stale_ids)
+
+
+def _list_tensors(values: list[Any]) -> list[Any]:
+    return list(filter(torch.is_tensor, flatten_values(values)))
+
+
+def _overlaps(first: Any, second: Any) -> bool:
+    if first is second or not first.layout == second.layout == torch.strided:
+        return False
+    if first.untyped_storage().data_ptr() != second.untyped_storage().data_ptr():
+        return False
+    # NumPy has no bfloat16.
+    views = (item.view(torch.int16) if item.itemsize == 2 else item for item in (first, second))
+    return bool(np.shares_memory(*(view.detach().numpy() for view in views)))
