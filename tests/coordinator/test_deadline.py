@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from mirabel.coordinator import deadline
-from tests.support.coordinators import run_embedded_replica
+from tests.support.coordinators import run_embedded_replica, run_embedded_replicas
 from tests.support.waiting import wait_until_async
 
 
@@ -40,3 +40,20 @@ async def test_deadline_of_an_earlier_head_does_not_shorten_the_round(tmp_path):
         await wait_until_async(lambda: asyncio.to_thread(lambda: path.read_bytes() != stale))
         status = await asyncio.to_thread(replica.operator.get_replica_status, replica.urls[0])
         assert status.fleet.remaining_s > 900
+
+
+@pytest.mark.cluster
+async def test_a_restarted_replicas_clock_does_not_shorten_a_running_round(tmp_path, monkeypatch):
+    async with run_embedded_replicas(tmp_path, 3) as (*_, replica):
+        path = replica.config.data_dir / "deadline"
+        await replica.decide_round(1)
+        await asyncio.to_thread(replica.operator.resume_fleet)
+        for offset_s in (0, 5000):  # the first restart leaves the open round's deadline on disk
+            await replica.stop()
+            saved = path.read_bytes()
+            clock = SimpleNamespace(time=lambda offset_s=offset_s: time.time() + offset_s)
+            monkeypatch.setattr(deadline, "time", clock)
+            await replica.start()
+            await wait_until_async(lambda saved=saved: path.read_bytes() != saved)
+        status = await asyncio.to_thread(replica.operator.get_replica_status, replica.urls[2])
+        assert status.fleet.remaining_s > 500

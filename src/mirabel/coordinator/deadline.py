@@ -25,14 +25,21 @@ class _SavedDeadline(Message, frozen=True):
     ends_at: float  # Unix time
 
 
-async def keep_deadline(node: Node) -> None:
-    """Restore the saved deadline, and then save that of each head until cancelled."""
+async def keep_deadline(node: Node, started_at: float) -> None:
+    """Restore the saved deadline, and then save that of each head until cancelled.
+
+    `started_at` is this replica's start on the event loop's clock.
+    """
     view, path = node.replica.view, node.config.data_dir / "deadline"
     with contextlib.suppress(OSError, msgspec.DecodeError):
         saved = msgspec.json.decode(await asyncio.to_thread(path.read_bytes), type=_SavedDeadline)
         while node.waiting_reason is not None:  # no box can upload yet
             await asyncio.sleep(POLL_INTERVAL_S)
-        if saved.sequence == (head := view.get_head()).sequence:
+        head = view.get_head()
+        # If the head seems older than this process, a peer has kept or restored its deadline.
+        head_age_s = head.remaining_s - view.get_remaining_s()
+        uptime_s = asyncio.get_running_loop().time() - started_at
+        if saved.sequence == head.sequence and head_age_s <= uptime_s:
             # Within this time every box reports and starts to upload. The grace covers the rest.
             interval_s = get_report_interval_s(node.config.fleet.round_period_s)
             view.observe_head(head, max(saved.ends_at - time.time(), interval_s))

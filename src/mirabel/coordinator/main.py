@@ -83,6 +83,7 @@ async def serve_replica(config: CoordinatorConfig) -> None:
 async def _run_tasks(node: Node) -> None:
     """An unexpected error in any task stops the process, because its state is then unknown."""
     replica, membership = node.replica, node.membership
+    started_at = asyncio.get_running_loop().time()
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(replica.uploads.write_groups())
         tasks.create_task(node.update_soft_state())
@@ -113,7 +114,7 @@ async def _run_tasks(node: Node) -> None:
             tasks.create_task(disk.probe_periodically())
         tasks.create_task(node.follow_leader())
         tasks.create_task(node.follow_manifests())
-        tasks.create_task(keep_deadline(node))
+        tasks.create_task(keep_deadline(node, started_at))
         tasks.create_task(RoundTimer(node).close_rounds())
         period_s = node.config.fleet.round_period_s
         tasks.create_task(

@@ -1,6 +1,7 @@
 """Replicas behind real worker processes."""
 
 import asyncio
+import errno
 import math
 from unittest.mock import Mock
 
@@ -171,3 +172,19 @@ def test_a_killed_replica_leaves_no_worker_even_if_that_is_paused(tmp_path):
         process.suspend()
         psutil.Process(replica_pid).kill()
         wait_until(lambda: not is_alive(process))
+
+
+async def test_a_worker_that_cannot_be_started_is_tried_again(tmp_path, monkeypatch):
+    async def fail_once(*_, **__):
+        monkeypatch.undo()
+        has_failed.set()
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    has_failed = asyncio.Event()
+    async with run_embedded_replica(tmp_path, worker_count=1) as replica:
+        monkeypatch.setattr(asyncio, "create_subprocess_exec", fail_once)
+        list_workers()[0].kill()
+        await has_failed.wait()
+        upload = replica.create_upload("box-a")
+        (result,) = await asyncio.gather(replica.send_upload(upload), return_exceptions=True)
+        assert not isinstance(result, Exception)

@@ -162,16 +162,20 @@ class Frontend:
         loop = asyncio.get_running_loop()
         while True:
             restart_time_s = loop.time() + RESTART_INTERVAL_MIN_S
-            own_end, worker_end = socket.socketpair()
-            with own_end:
-                with worker_end:
-                    process = await self._start_worker(index, sockets, address, worker_end)
-                try:
-                    reason = await self._watch_worker(index, own_end)
-                finally:
-                    with contextlib.suppress(ProcessLookupError):
-                        process.kill()
-                    status = await process.wait()
+            status: int | None = None
+            try:
+                own_end, worker_end = socket.socketpair()
+                with own_end:
+                    with worker_end:
+                        process = await self._start_worker(index, sockets, address, worker_end)
+                    try:
+                        reason = await self._watch_worker(index, own_end)
+                    finally:
+                        with contextlib.suppress(ProcessLookupError):
+                            process.kill()
+                        status = await process.wait()
+            except OSError as error:  # such as a lack of descriptors or memory, which may pass
+                reason = f"cannot start: {error}"
             self._on_worker_failure()
             logger.error(
                 "worker_failed", extra={"index": index, "reason": reason, "status": status}
