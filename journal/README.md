@@ -109,3 +109,142 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 - [The known faults of 0.1.0](known-faults.md)
 - [The known faults of 0.2.0](known-faults-0.2.0.md)
 - [The coordinators' figures of 0.1.0](coordinator-figures-0.1.0.md)
+
+## Bugs of 0.3.0
+
+Each entry says who found the bug, how it showed, its cause, its fix and its test.
+
+- [14-bit images were read at a quarter of their brightness](bug-14-bit-images-are-dark.md)
+- [An accepted label was lost by a crash or a power cut](bug-accepted-label-not-on-disk.md)
+- [The alarm of a task that a rollback removed stopped training](bug-alarm-of-a-removed-task.md)
+- [An in-place write through a view was missing from the served graph](bug-aliased-write-exported-away.md)
+- [A client with no credential pinned a coordinator's memory](bug-anonymous-client-pins-memory.md)
+- [A commit during a backup made it fail](bug-backup-during-commits.md)
+- [Backup and restore crashed with an unset clock](bug-backup-unset-clock.md)
+- [One lost old file prevented every backup](bug-backup-with-lost-file.md)
+- [A canary moved untagged boxes back to a variant that they had left](bug-canary-returns-founders.md)
+- [The second chaos test committed nothing in half of its runs](bug-chaos-test-commits-nothing.md)
+- [Activation checkpointing crashed the trainer of scales](bug-checkpointing-crashes-trainer.md)
+- [Class directories overwrote a model's only task](bug-class-directories-get-wrong-task.md)
+- [An interrupted `rollback` took effect rounds later](bug-command-expiry.md)
+- [A connection that was opened during a pause stayed unread after it](bug-connection-from-pause-unread.md)
+- [A random constant differed in each process](bug-constant-differs-by-process.md)
+- [A cut link made a replica discard its intact etcd log](bug-cut-link-discards-log.md)
+- [A cut link between two replicas hid boxes from the controller](bug-cut-link-hides-demand.md)
+- [One flipped bit in a stored frame's index refused a whole body of labels](bug-damaged-index-refuses-labels.md)
+- [A JPEG without most of its pixel data got an answer](bug-damaged-jpeg-answered.md)
+- [One damaged etcd database and one lagging replica stopped the fleet](bug-damaged-snapshot-stops-fleet.md)
+- [One dark FP32 camera discarded the other cameras' examples](bug-dark-camera-discards-labels.md)
+- [A data row became the header of a CSV file](bug-data-row-becomes-header.md)
+- [An upload waited on a dead connection or a hung replica](bug-dead-upload-connection.md)
+- [Decoding was not limited to 30% of the server's time](bug-decoding-time-share.md)
+- [Bursts on several pipelined connections were refused late](bug-deferred-pipelines-late.md)
+- [A delayed attempt of `tag` overwrote a later one](bug-delayed-tag.md)
+- [An election in etcd used up the grace](bug-election-ended-the-grace.md)
+- [A connection with unread replies was evicted as idle](bug-eviction-discards-replies.md)
+- [With no free number, a mislabelling box counted in a shared variant](bug-faulty-box-with-no-free-variant.md)
+- [A valid FP32 model could never commit](bug-finiteness-probe-out-of-range.md)
+- [Float images with a maximum just above 1 became black](bug-float-images-become-black.md)
+- [One failed write emptied the stored frames](bug-full-disk-empties-stored-frames.md)
+- [Full disks and a restart deadlocked the fleet](bug-full-disks-deadlock-recovery.md)
+- [A box that heard late of a rollback uploaded nothing for a round](bug-full-round-taken-for-early.md)
+- [Boxes kept the old error rates after new gate data](bug-gate-data-keeps-error-rates.md)
+- [New gate data made every box alarm](bug-gate-data-raises-false-drift.md)
+- [The gate's sample could hold one class](bug-gate-sample-has-one-class.md)
+- [The grace ended while another replica drained a backlog](bug-grace-counted-one-log.md)
+- [SIGTERM to a whole box lost the labels of its drain](bug-group-sigterm-loses-labels.md)
+- [Three minor faults of a box](bug-gzip-members-and-dual-stack.md)
+- [One box moved other boxes' clean cameras to a variant that nobody had measured](bug-harmless-with-no-evidence.md)
+- [A head was fitted at 224 px and served at 96](bug-head-fitted-at-another-size.md)
+- [A replica with a hung disk leaked eight connections a second](bug-hung-disk-leaks-handlers.md)
+- [A peer with a hung disk kept a restarted replica from recovering](bug-hung-peer-blocks-recovery.md)
+- [Ctrl-C during `publish` did not stop it](bug-interrupted-publish.md)
+- [A tiny JPEG blocked the device for 300 ms](bug-jpeg-cost-at-full-size.md)
+- [Two valid forms of JPEG were refused or misread](bug-jpeg-fill-and-xmp-quotes.md)
+- [JSON frames were refused after their deadline during a surge](bug-json-refused-late.md)
+- [Labels lost their weight after a round with no step](bug-labels-after-the-stop.md)
+- [Labels that waited for a full disk were lost](bug-labels-queued-for-full-disk-lost.md)
+- [4 MiB of tags stopped every replica on etcd 3.4.16](bug-large-database-stops-fleet.md)
+- [A large first version ended training](bug-large-first-version.md)
+- [One or two boxes on a public variant never learned again](bug-last-boxes-of-a-variant.md)
+- [A late label was stored with a later frame that reused its id](bug-late-label-reaches-reused-id.md)
+- [Late labels of an ended drift moved clean cameras to its variant](bug-late-labels-move-clean-cameras.md)
+- [Late labels raised no alarm beside prompt ones](bug-late-labels-never-alarm.md)
+- [A branch on `len(tensor)` was missing from the served graph](bug-length-branch-traced-away.md)
+- [Refusals at a limit reached no metric](bug-limit-refusals-not-counted.md)
+- [Four limits of what replicas can know](bug-limits-of-a-minority.md)
+- [A lossless JPEG killed a box that had Pillow before 13](bug-lossless-jpeg-kills-box.md)
+- [Old copies with a bootstrap mark started a second cluster](bug-marked-copies-bootstrap-again.md)
+- [A publish or a rollback made valid multi-label masks invalid](bug-masks-refused-after-rollback.md)
+- [`publish` committed a model that no box could download](bug-model-too-large-to-download.md)
+- [A module that wrote to a weight crashed the boxes](bug-module-writes-to-weights.md)
+- [An overloaded box left new connections unread for seconds](bug-new-connections-starve.md)
+- [A single replica never became ready with SQLite before 3.35](bug-old-sqlite-never-ready.md)
+- [A step of three boxes could be one box's update](bug-one-box-dominates-a-shared-step.md)
+- [One replica with another secret stopped its boxes and every command](bug-one-replica-refuses-credentials.md)
+- [One box's odd counter outweighed a surge of 300 boxes](bug-one-report-sets-task-weights.md)
+- [Admission ignored the cost of heads and replies](bug-output-cost-not-admitted.md)
+- [The gate file that `fit` wrote was refused](bug-own-gate-file-refused.md)
+- [A request that pinned the current version got 404](bug-pinned-current-version.md)
+- [A periodically stopped box answered pipelined requests late, with 200](bug-pipeline-dated-after-stop.md)
+- [A pipelined connection got version n after version n + 1](bug-pipelined-version-order.md)
+- [A mislabelling box stayed on a private variant with a healthy one](bug-private-variant-never-split.md)
+- [The probe altered the user's normalisation constants](bug-probe-alters-shared-tensors.md)
+- [`publish` silently changed the fleet's precision](bug-publish-changes-precision.md)
+- [`publish` removed tasks and classes, and reported a gain](bug-publish-removes-tasks.md)
+- [A box's kernel cut an upload that waited for its turn](bug-queued-upload-timed-out.md)
+- [One read error made a replica forget an intact file](bug-read-error-forgets-blob.md)
+- [After a read-only interval, labels reached other frames](bug-read-only-disk-mismatches-labels.md)
+- [A memory refusal took the position of a job's reply, and with TLS killed the box](bug-refusal-overtakes-job.md)
+- [A refused `enroll` changed tags](bug-refused-enroll-tags.md)
+- [An update that got `conflicting_update` was counted](bug-refused-update-counted.md)
+- [Releasing a module emptied a shared activation](bug-release-clears-shared-submodule.md)
+- [Minor faults of the maintenance commands](bug-repeated-maintenance-steps.md)
+- [A mistyped `revoke` succeeded when it was repeated](bug-repeated-mistyped-revoke.md)
+- [Repeating an upload gave 409 after its round was skipped](bug-repeated-upload-loses-receipt.md)
+- [A replaced machine displaced its successor](bug-replaced-machine-returns.md)
+- [A replayed `enroll` returned the current credential](bug-replayed-enroll.md)
+- [After a restart of the replicas, equal boxes got weights 25 times apart](bug-restart-skews-update-weights.md)
+- [A server's restart waited for the idle-priority trainer to exit](bug-restart-waits-for-trainer.md)
+- [One restarted replica's wrong clock ended the round early](bug-restarted-clock-shortens-round.md)
+- [A restore discarded later tags](bug-restore-later-tags.md)
+- [A restore forgot parked boxes](bug-restore-parked-boxes.md)
+- [A restore kept a later credential, but not the revoked flag](bug-restore-revoked-flag.md)
+- [After a restore, labels of one task trained another](bug-restore-task-index.md)
+- [After a restore, a box served another group's variant](bug-restore-variant-number.md)
+- [A restore revived a replaced viewer credential](bug-restore-viewer-credential.md)
+- [A restored copy and its original adopted each other's state](bug-restored-peer-is-believed.md)
+- [A retried frame's label was accepted again](bug-retried-frame-labelled-again.md)
+- [A replica with no quorum served a revoked credential](bug-revoked-credential-without-quorum.md)
+- [After a rollback, the bad model's late labels moved every box to a variant](bug-rollback-raises-false-drift.md)
+- [Requests that routing rejected leaked their bodies](bug-routing-errors-leak-bodies.md)
+- [A backbone that depends on the row's index was accepted](bug-row-index-dependence.md)
+- [One update erased the others' running statistics](bug-running-statistics-cancelled.md)
+- [A box on a variant was not isolated when another of its cameras failed](bug-second-camera-never-isolated.md)
+- [etcd's log outgrew the documented 256 MB](bug-second-record-fills.md)
+- [A replica that died silently lost its boxes' updates](bug-silent-replica-drops-uploads.md)
+- [A replica with a slow disk kept uploads in memory without a bound](bug-slow-disk-queues-uploads.md)
+- [With stored frames, a slow disk made the box refuse every request](bug-slow-disk-refuses-inference.md)
+- [A replica never obtained a file whose transfer took over 60 s](bug-slow-peer-transfer.md)
+- [One flipped bit in SQLite's log undid confirmed writes](bug-sqlite-loses-writes.md)
+- [A version was served with a tensor of an earlier one](bug-stale-graph-constants.md)
+- [Stale connections made a ready majority refuse uploads](bug-stale-peer-connections.md)
+- [A majority confirmed stale reads](bug-stale-reads-confirmed.md)
+- [Concurrent changes of a box left a replica's tags stale](bug-stale-registry-cache.md)
+- [Subnormal FP32 inputs made requests late](bug-subnormal-inputs.md)
+- [A change of precision during a probe batch crashed the box](bug-swap-during-probe.md)
+- [The first round of a drift recorded task weights that no box used](bug-task-weights-after-recentering.md)
+- [A manifest's task weights included those of rejected updates](bug-task-weights-of-rejected-updates.md)
+- [TLS input after close_notify was kept without limit](bug-tls-input-unbounded.md)
+- [One TLS connection could kill a box](bug-tls-write-kills-box.md)
+- [The count of trained values included unnamed ones](bug-trained-value-count.md)
+- [Under a CPU quota, requests waited on training](bug-trainer-spends-cpu-quota.md)
+- [Unread replies had no memory limit](bug-unread-replies-unbounded.md)
+- [One unreadable block stopped a replica at every start](bug-unreadable-block-stops-replica.md)
+- [An update with a receipt that every disk has lost is not counted (open)](bug-update-lost-on-every-disk.md)
+- [A cut upload resumed only if the link was back within 20 ms](bug-upload-restarts-after-outage.md)
+- [Two valid spellings of a label were refused](bug-valid-label-spellings-refused.md)
+- [The dashboard named a box to a viewer](bug-viewer-reads-witness-id.md)
+- [A replica exited if it could not restart a worker](bug-worker-restart-exits-replica.md)
+- [Any local user could exhaust a replica's descriptors](bug-worker-socket-open-to-local-users.md)
+- [An unset or far advanced clock expired stored frames](bug-wrong-clock-expires-frames.md)
