@@ -4,7 +4,7 @@ import time
 import pytest
 
 from mirabel.box.agent.swap_recorder import SwapRecorder
-from mirabel.box.shared_state import SharedState
+from mirabel.box.shared_state import SWAP_COUNT_MAX, SharedState
 from mirabel.box.storage import swap_log
 from mirabel.box.storage.swap_log import SwapEntry, append_swaps, read_periods
 from mirabel.common.errors import InputError, OperationError
@@ -85,3 +85,44 @@ def test_command_names_the_model_at_a_time(tmp_path):
             invoke_command("served", path, "--at", text)
     with pytest.raises(InputError, match="ISO 8601"):
         invoke_command("served", path, "--at", "1/4/2020")
+
+
+def record_many_swaps(state, recorder, wall_time):
+    clock_offset_s = wall_time - time.monotonic()
+    for version in range(1, 2 * SWAP_COUNT_MAX):
+        state.set_serving_version(version)
+        recorder.record_swaps(clock_offset_s)
+
+
+def test_late_clock_correction_dates_the_whole_boot(tmp_path):
+    recorder = SwapRecorder(tmp_path, state := SharedState(MODEL))
+    record_many_swaps(state, recorder, 0)
+    recorder.record_swaps(NOON - time.monotonic())
+    assert read_periods(tmp_path, NOON)[0].start_time == pytest.approx(NOON, abs=60)
+
+
+def test_swaps_during_a_disk_fault_are_logged_after_it(tmp_path):
+    recorder = SwapRecorder(directory := tmp_path / "missing", state := SharedState(MODEL))
+    record_many_swaps(state, recorder, NOON)
+    directory.mkdir()
+    recorder.record_swaps(NOON - time.monotonic())
+    versions = [period.version for period in read_periods(directory, NOON)]
+    assert versions == list(range(1, 2 * SWAP_COUNT_MAX))
+
+
+@pytest.mark.parametrize("restarts_agent", [False, True])
+def test_suspend_is_a_gap_and_moves_no_earlier_swap(tmp_path, monkeypatch, restarts_agent):
+    recorder = SwapRecorder(tmp_path, state := SharedState(MODEL))
+    state.set_serving_version(4)
+    recorder.record_swaps(clock_offset_s := NOON - time.monotonic())
+    read_clock = time.clock_gettime
+    monkeypatch.setattr(
+        time,
+        "clock_gettime",
+        lambda clock: read_clock(clock) + 9000 * (clock == time.CLOCK_BOOTTIME),
+    )
+    recorder.record_swaps(clock_offset_s + 9000)
+    if restarts_agent:
+        SwapRecorder(tmp_path, state).record_swaps(clock_offset_s + 9000)
+    before, after = pytest.approx(NOON, abs=60), pytest.approx(NOON + 9000, abs=60)
+    assert read_periods(tmp_path, NOON + 9000) == [(before, before, 4, 0), (after, None, 4, 0)]

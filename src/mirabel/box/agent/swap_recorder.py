@@ -2,10 +2,11 @@
 
 import math
 import time
+from collections import deque
 from pathlib import Path
 
 from mirabel.box.agent.failure_log import FailureLog
-from mirabel.box.shared_state import SharedState
+from mirabel.box.shared_state import SharedState, Swap
 from mirabel.box.storage.swap_log import (
     SwapEntry,
     append_swaps,
@@ -15,6 +16,15 @@ from mirabel.box.storage.swap_log import (
 
 # A larger change of the wall clock is a correction, after which this boot's swaps are dated again.
 CLOCK_STEP_MIN_S = 1.0
+_UNWRITTEN_COUNT_MAX = 100_000  # as many as the log covers
+
+
+def _read_suspended_s() -> float:
+    """Return for how long the machine has been suspended since it booted."""
+    while True:
+        before_s, boot_s = time.monotonic(), time.clock_gettime(time.CLOCK_BOOTTIME)
+        if time.monotonic() - before_s < CLOCK_STEP_MIN_S / 100:  # else the process was preempted
+            return boot_s - before_s
 
 
 class SwapRecorder:
@@ -23,29 +33,58 @@ class SwapRecorder:
         self._shared_state = shared_state
         self._clock_offset_s = math.inf
         self._recorded_until_s = -math.inf
+        self._unwritten: deque[SwapEntry] = deque(maxlen=_UNWRITTEN_COUNT_MAX)
+        self._suspended_s = _read_suspended_s()
+        self._called_at_s = time.monotonic()
+        self._resumed_at_s = -math.inf
         self._failures = FailureLog("swap_log_write")
 
     def record_swaps(self, clock_offset_s: float) -> None:
         """`clock_offset_s` is the wall clock minus the monotonic clock."""
-        state = self._shared_state
+        state, now_s = self._shared_state, time.monotonic()
+        self._record_suspend(clock_offset_s)
+        self._called_at_s = now_s
         if abs(clock_offset_s - self._clock_offset_s) > CLOCK_STEP_MIN_S:
-            self._clock_offset_s, self._recorded_until_s = clock_offset_s, -math.inf
-
-        def create_entry(time_s: float, version: int, variant: int) -> SwapEntry:
-            uptime_s, wall_time = time_s - state.booted_at_s, time_s + clock_offset_s
-            return SwapEntry(
-                1, state.boot_id, round(uptime_s, 6), round(wall_time, 3), version, variant
-            )
-
-        swaps = [swap for swap in state.list_swaps() if swap.time_s > self._recorded_until_s]
+            self._clock_offset_s, self._recorded_until_s = clock_offset_s, self._resumed_at_s
+        for swap in state.list_swaps():
+            if swap.time_s > self._recorded_until_s:
+                self._unwritten.append(self._create_entry(swap, clock_offset_s))
+                self._recorded_until_s = swap.time_s
         try:
-            if swaps:
+            if self._unwritten:
                 ends = read_provisional_ends(self._data_dir)
                 entries = [end for end in ends if end.boot_id != state.boot_id]
-                append_swaps(self._data_dir, entries + [create_entry(*swap) for swap in swaps])
-                self._recorded_until_s = swaps[-1].time_s
-            write_provisional_end(self._data_dir, create_entry(time.monotonic(), 0, 0))
+                append_swaps(self._data_dir, [*entries, *self._unwritten])
+                self._unwritten.clear()
+            end = self._create_entry(Swap(time.monotonic(), 0, 0), clock_offset_s)
+            write_provisional_end(self._data_dir, end)
         except OSError as error:
             self._failures.record_failure(error)
         else:
             self._failures.record_success()
+
+    def _record_suspend(self, clock_offset_s: float) -> None:
+        """Log a suspend since the previous call as a gap that begins at that call."""
+        previous_s, self._suspended_s = self._suspended_s, _read_suspended_s()
+        duration_s = self._suspended_s - previous_s
+        swaps = [
+            swap for swap in self._shared_state.list_swaps() if swap.time_s < self._called_at_s
+        ]
+        if duration_s > CLOCK_STEP_MIN_S and swaps:
+            self._resumed_at_s = self._called_at_s + 1e-5  # an entry's uptime must be unique
+            stop, start = (
+                Swap(self._called_at_s, 0, 0),
+                swaps[-1]._replace(time_s=self._resumed_at_s),
+            )
+            self._unwritten.append(self._create_entry(stop, clock_offset_s - duration_s))
+            self._unwritten.append(self._create_entry(start, clock_offset_s, round(duration_s, 3)))
+
+    def _create_entry(
+        self, swap: Swap, clock_offset_s: float, suspended_s: float | None = None
+    ) -> SwapEntry:
+        state = self._shared_state
+        uptime_s = round(swap.time_s - state.booted_at_s, 6)
+        wall_time = round(swap.time_s + clock_offset_s, 3)
+        return SwapEntry(
+            1, state.boot_id, uptime_s, wall_time, swap.version, swap.variant, suspended_s
+        )

@@ -1,8 +1,9 @@
 """Which model the box served when. The agent appends to the log, and `mirabel served` reads it.
 
 It is two files of JSON lines, the older of which is replaced when the newer is full. An entry is
-identified by its boot and uptime. When the wall clock is corrected, the agent writes the entries of
-this boot again, and the reader takes the last date of each.
+identified by its boot and uptime. When the wall clock is corrected, the agent writes the latest
+entries of this boot again, and the reader takes the last date of each. It dates the older ones by
+their uptime.
 
 A box that crashes cannot log its end. So the agent keeps a provisional end, dated to the present,
 in a third file, and the next boot moves it into the log.
@@ -10,7 +11,7 @@ in a third file, and the next boot moves it into the log.
 
 import contextlib
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -20,17 +21,20 @@ import msgspec
 FILE_BYTES_MAX = 12 << 20
 # A provisional end that is younger than this, two of the agent's ticks, is of a running box.
 RUNNING_AGE_MAX_S = 5.0
+# Smaller steps of the wall clock correct the drift of the uptime, and leave earlier dates valid.
+_CLOCK_ERROR_MIN_S = 10.0
 _END_FILE_NAME = "swaps.end.jsonl"
 _END_FILE_BYTES = 256
 
 
-class SwapEntry(msgspec.Struct, frozen=True):
+class SwapEntry(msgspec.Struct, frozen=True, omit_defaults=True):
     format_version: Literal[1]
     boot_id: int
     uptime_s: float
     time: float  # Unix time
     version: int  # 0 while the box does not serve
     variant: int
+    suspended_s: float | None = None  # since the previous entry; `uptime_s` does not count it
 
 
 class ServingPeriod(NamedTuple):
@@ -79,13 +83,31 @@ def _read_entries(path: Path) -> Iterator[SwapEntry]:
 def read_periods(data_dir: Path, now: float) -> list[ServingPeriod]:
     """Return the periods in which the box is known to have served, oldest first."""
     logged = [entry for path in _get_paths(data_dir) for entry in _read_entries(path)]
-    ends = [end for end in read_provisional_ends(data_dir) if now - end.time > RUNNING_AGE_MAX_S]
-    entries = {(entry.boot_id, entry.uptime_s): entry for entry in (*logged, *ends)}
-    end_times = [*(entry.time for entry in entries.values()), None][1:]
+    ends = read_provisional_ends(data_dir)
+    boots: dict[int, dict[float, SwapEntry]] = {}
+    for entry in (*ends, *logged):
+        boots.setdefault(entry.boot_id, {})[entry.uptime_s] = entry
+    boot_ids = dict.fromkeys(entry.boot_id for entry in (*logged, *ends))
+    entries = [entry for boot_id in boot_ids for entry in _date_entries(boots[boot_id].values())]
+    if ends and entries[-1] == ends[0] and now - ends[0].time <= RUNNING_AGE_MAX_S:
+        entries.pop()
+    end_times = [*(entry.time for entry in entries), None][1:]
     return [
         ServingPeriod(
             entry.time, end_time and max(end_time, entry.time), entry.version, entry.variant
         )
-        for entry, end_time in zip(entries.values(), end_times, strict=True)
+        for entry, end_time in zip(entries, end_times, strict=True)
         if entry.version
     ]
+
+
+def _date_entries(entries: Iterable[SwapEntry]) -> list[SwapEntry]:
+    """Return the entries of one boot in order, all dated by that boot's latest wall clock."""
+    *earlier, latest = sorted(entries, key=lambda entry: entry.uptime_s)
+    dated = [latest]
+    for entry in reversed(earlier):
+        following = dated[-1]
+        time = following.time - (following.suspended_s or 0) - following.uptime_s + entry.uptime_s
+        is_misdated = abs(entry.time - time) > _CLOCK_ERROR_MIN_S
+        dated.append(msgspec.structs.replace(entry, time=time) if is_misdated else entry)
+    return dated[::-1]
