@@ -178,6 +178,7 @@ class SharedState:
         )
 
         # The agent writes these.
+        self._repair_count = _allocate_counters(1)
         self.has_drift = _allocate_counters(1)  # 1 while the box has a drift to learn
         self.drift_alarms = _allocate_counters(TASK_COUNT_MAX)  # 1 while a task alarms
         self.alarm_count = _allocate_counters(1)
@@ -186,6 +187,7 @@ class SharedState:
         self._label_flushes = _Record(b"", LABEL_FLUSH_COUNT_MAX * _FLUSH_FORMAT.size)
 
         # The trainer writes these.
+        self.trainer_read_failure_count = _allocate_counters(1)  # of model and base files
         self._training_us = _allocate_counters(1)
         self._heads = _Record(b"", _HEADS_FORMAT.size + HEAD_BYTES_MAX)
         self.heads_write_count = _allocate_counters(1)
@@ -204,6 +206,7 @@ class SharedState:
         self._task_count[0] = model.task_count
         self._serving_model = _allocate_counters(2)  # version and variant
         self._wake_count = _allocate_counters(1)
+        self.server_read_failure_count = _allocate_counters(1)  # of model and base files
         self._swaps = _Record(
             _SWAP_FORMAT.pack(self.booted_at_s, 0, 0), SWAP_COUNT_MAX * _SWAP_FORMAT.size
         )
@@ -230,6 +233,14 @@ class SharedState:
         paths = os.fsencode(path) + b"\0" + os.fsencode(stable_path or "")
         self._announcement.write(_VERSION_FORMAT.pack(version, variant, mask) + paths)
         self.wake_server()
+
+    def record_repair(self) -> None:
+        """Have the server retry a failed load at once, since a damaged file was replaced."""
+        self._repair_count[0] += 1
+        self.wake_server()
+
+    def get_repair_count(self) -> int:
+        return self._repair_count[0]
 
     def wake_server(self) -> None:
         os.eventfd_write(self.announcement_descriptor, 1)

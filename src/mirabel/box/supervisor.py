@@ -62,6 +62,15 @@ class _Child:
         self.pid = fork_process(self._run_target)
         self.start_time_s = time.monotonic()
 
+    def try_start(self) -> None:
+        """A shortage of memory or of pids delays this child, and does not stop the others."""
+        try:
+            self.start()
+        except OSError as error:
+            logger.warning("child_start_failed", extra={"child": self.name, "error": str(error)})
+            self.start_time_s = time.monotonic()
+            self.schedule_restart()
+
     def reap(self) -> int | None:
         """Return the exit status if the process has just exited."""
         if not self.pid:
@@ -243,7 +252,7 @@ def _supervise_children(
                 logger.warning("child_exited", extra={"child": child.name, "status": exit_status})
                 child.schedule_restart()
             if not child.pid and time.monotonic() >= child.start_time_s:
-                child.start()
+                child.try_start()
         pids = (server.pid, agent.pid, trainer.pid)
         if observer is not None and pids != published_pids:
             observer(*pids)

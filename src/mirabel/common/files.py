@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import fcntl
+import logging
 import os
 import shutil
 import tempfile
@@ -13,6 +14,8 @@ from typing import BinaryIO
 import blake3
 
 from mirabel.common.errors import OperationError
+
+logger = logging.getLogger(__name__)
 
 Bytes = bytes | bytearray | memoryview
 
@@ -124,5 +127,20 @@ def open_data_directory(directory: Path, format_name: str, format_version: int) 
     for parent, _, names in os.walk(directory):
         for name in names:
             if name.startswith(".") and name.endswith(".tmp"):
-                Path(parent, name).unlink()
+                _remove_temporary_file(Path(parent, name))
     return descriptor
+
+
+def remove_temporary_files(path: Path) -> None:
+    """Remove what interrupted replacements of `path` left. Other nodes may share its directory."""
+    with contextlib.suppress(OSError):
+        for sibling in path.parent.iterdir():
+            if sibling.suffix == ".tmp" and sibling.stem.rpartition(".")[0] == f".{path.name}":
+                _remove_temporary_file(sibling)
+
+
+def _remove_temporary_file(path: Path) -> None:
+    try:
+        path.unlink()
+    except OSError as error:  # the other files of a read-only disk are still usable
+        logger.warning("temporary_file_not_removed", extra={"error": str(error)})

@@ -9,7 +9,6 @@ from mirabel.box.shared_state import SharedState
 from mirabel.box.storage import models
 from mirabel.common.files import compute_digest
 from mirabel.learning.model.base_weights import split_model
-from mirabel.learning.model.model import InvalidModelError
 from tests.box.agent.test_model_versions import corrupt_file
 from tests.support.anchored_fleets import MODEL, create_anchored_model
 from tests.support.fake_coordinator import serve_fake_fleet
@@ -125,7 +124,7 @@ async def test_a_corrupt_base_is_never_served_and_is_replaced(box, fleet, tmp_pa
     await box.wait_for_version(fleet.commit_version().version)
     corrupt_file(path)
     loader, announcement = ModelLoader(MODEL, box.state), box.state.get_announcement()
-    with pytest.raises(InvalidModelError, match="corrupt"):
+    with pytest.raises(OSError, match="corrupt"):
         loader._read_models(announcement)
     await box.wait_for_version(fleet.commit_version().version)
     assert loader._read_models(box.state.get_announcement()).model.trains_scales
@@ -140,7 +139,7 @@ async def test_a_corrupt_base_is_replaced_without_a_new_version(
     box, fleet, monkeypatch, is_found_by_server
 ):
     path = box.data_dir / f"models/{publish_seed(fleet, 1)}.base"
-    if not is_found_by_server:  # it serves its own copy, while the trainer maps the file
+    if not is_found_by_server:  # it and the trainer use their own copies
         monkeypatch.setattr(models, "BASE_VERIFICATION_INTERVAL_S", 0)
     await box.boot()
     await box.wait_for_version(2)
@@ -149,7 +148,23 @@ async def test_a_corrupt_base_is_replaced_without_a_new_version(
     wake_calls = []
     monkeypatch.setattr(SharedState, "wake_server", lambda _: wake_calls.append(None))
     if is_found_by_server:
-        with pytest.raises(InvalidModelError, match="corrupt"):
+        with pytest.raises(OSError, match="corrupt"):
             ModelLoader(MODEL, box.state)._read_models(box.state.get_announcement())
     await wait_until_async(lambda: wake_calls)  # which retries a failed load
     assert path.read_bytes() == content
+
+
+async def test_a_serving_box_downloads_no_base_beyond_its_budget(box, fleet, monkeypatch):
+    await box.boot()
+    publish_seed(fleet, 1)
+    await box.wait_for_version(2)
+    box.state.set_serving_version(2)
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            ByteBudget, "allows_transfer", lambda _, __, count: count < MODEL.file_bytes // 2
+        )
+        digest = publish_seed(fleet, 2)
+        await wait_until_async(lambda: fleet.list_paths(f"/v1/models/{fleet.pointers[-1].digest}"))
+        await box.wait_for_requests("/v1/reports", 3)
+        assert not fleet.list_paths(f"/v1/models/{digest}")
+    await box.wait_for_version(3)

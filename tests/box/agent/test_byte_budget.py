@@ -80,6 +80,14 @@ def test_file_of_the_first_release_keeps_its_count(tmp_path):
     assert open_budget(tmp_path, 2030, 4, 13).allows_transfer(Priority.DOWNLOAD, 2 * MEGABYTE)
 
 
+def test_changed_digit_does_not_silence_the_box(tmp_path):
+    spend_bytes(open_budget(tmp_path, 2030, 4, 10), MEGABYTE)
+    path = tmp_path / "traffic.json"
+    path.write_text(path.read_text().replace('"month":24', '"month":25'))
+    spend_bytes(open_budget(tmp_path, 2030, 4, 11), 0)
+    assert open_budget(tmp_path, 2030, 4, 12).allows_transfer(Priority.UPLOAD, 1000)
+
+
 def test_corrupt_file_forfeits_only_the_past_allowance(tmp_path):
     (tmp_path / "traffic.json").write_text("{")
     budget = open_budget(tmp_path, 2030, 4, 10)

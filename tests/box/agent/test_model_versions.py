@@ -1,4 +1,5 @@
 import errno
+import mmap
 import os
 import shutil
 import tempfile
@@ -7,7 +8,11 @@ from pathlib import Path
 import pytest
 
 from mirabel.box.agent.model_planner import DELTA_COUNT_MAX
-from tests.support.fake_coordinator import create_credential
+from mirabel.box.serving.models import ModelLoader
+from mirabel.box.storage.outbox import Outbox
+from mirabel.common.files import compute_digest
+from mirabel.wire.client import CoordinatorClient, UnavailableError, Upload
+from tests.support.fake_coordinator import BOX_ID, create_credential
 from tests.support.waiting import wait_until_async
 
 
@@ -140,7 +145,14 @@ async def test_model_then_floor_are_fsynced_before_the_announcement(
     monkeypatch.setattr(os, "fsync", record_fsync)
     fleet.commit_version()
     await box.wait_for_version(2)
-    assert events == [(".2-", 1), (box.data_dir / "models", 1), (".fl", 1), (tmp_path, 1)]
+    assert events == [
+        (".2-", 1),
+        (box.data_dir / "models", 1),
+        (".fl", 1),
+        (tmp_path, 1),
+        (".se", 1),
+        (box.data_dir, 1),
+    ]
 
 
 async def test_corrupt_model_file_is_downloaded_again(box, caplog):
@@ -258,3 +270,110 @@ async def test_traffic_of_each_round_is_logged(box, fleet, caplog):
     (record,) = [record for record in caplog.records if record.msg == "round_traffic"]
     assert record.round == 1
     assert record.received_bytes > fleet.model.file_bytes > record.sent_bytes > 0
+
+
+async def test_file_that_the_server_finds_corrupt_is_replaced_without_a_new_version(box, fleet):
+    await box.boot()
+    await box.wait_for_version(1)
+    corrupt_file(box.state.get_announcement().path)
+    loader = ModelLoader(fleet.model, box.state)
+    await wait_until_async(lambda: loader.poll_model(0.0))
+    await box.wait_for_version(1)
+
+
+async def test_old_unwritable_floor_does_not_lower_the_version(
+    box, fleet, tmp_path, monkeypatch, caplog
+):
+    floor_file = tmp_path / "floor"
+    await box.boot(version_floor_file=floor_file)
+    await box.wait_for_version(1)
+    old_floor = floor_file.read_bytes()
+    await box.wait_for_version(fleet.commit_version().version)
+    await box.stop()
+    floor_file.write_bytes(old_floor)
+    with monkeypatch.context() as patch:
+        patch.setattr(tempfile, "mkstemp", raise_read_only_error)
+        await box.boot(version_floor_file=floor_file)
+        await wait_until_async(lambda: "model_install_failed" in caplog.messages)
+        assert box.get_version() == 0
+    await box.wait_for_version(2)
+
+
+def raise_read_only_error(*arguments, **options):
+    raise OSError(errno.EROFS, os.strerror(errno.EROFS))
+
+
+async def test_agent_maps_no_model_file_since_a_read_error_would_be_sigbus(box, fleet, monkeypatch):
+    await box.boot()
+    await box.wait_for_version(1)
+    descriptors = []
+
+    class RecordingMapping(mmap.mmap):
+        def __init__(self, descriptor, *arguments, **options):
+            descriptors.append(descriptor)
+
+    monkeypatch.setattr(mmap, "mmap", RecordingMapping)
+    await box.wait_for_version(fleet.commit_version().version)
+    assert not descriptors
+
+
+@pytest.mark.parametrize("event", ["commit", "publish", "prune"])
+async def test_cut_download_is_finished_if_newer_versions_descend_from_it(
+    box, fleet, monkeypatch, caplog, event
+):
+    caplog.set_level("INFO")
+    path, is_link_down = f"/v1/models/{fleet.pointers[0].digest}", True
+    prefix = fleet.files[path][:1000]
+    download_file = CoordinatorClient.download_file
+
+    async def download_prefix(client, requested_path, content, bytes_max):
+        if not is_link_down:
+            return await download_file(client, requested_path, content, bytes_max)
+        if requested_path == path:
+            content[:] = prefix
+        raise UnavailableError("the link is down")
+
+    monkeypatch.setattr(CoordinatorClient, "download_file", download_prefix)
+    await box.boot()
+    await wait_until_async(lambda: "model_install_failed" in caplog.messages)
+    if event == "publish":
+        fleet.add_version(fleet.add_file(fleet.model.serialize(fleet.model.initialize_weights(2))))
+    else:
+        fleet.commit_version()
+    if event == "prune":
+        del fleet.files[path]
+    await box.wait_for_requests("/v1/model", 2)
+    is_link_down = False
+    await box.wait_for_version(2)
+    assert len(fleet.list_paths("/v1/deltas/")) == (event == "commit")
+    assert caplog.messages.count("model_announced") == 1 + (event == "commit")
+
+
+async def test_box_that_cannot_write_downloads_nothing_more(box, fleet, monkeypatch, caplog):
+    await box.boot()
+    await box.wait_for_version(1)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fsync", raise_read_only_error)
+        fleet.commit_version()
+        await wait_until_async(lambda: "model_install_failed" in caplog.messages)
+        for _ in range(DELTA_COUNT_MAX):
+            fleet.commit_version()
+        await box.wait_for_requests("/v1/reports", 3)
+        assert len(fleet.list_paths("/v1/models/")) == 1
+    await box.wait_for_version(2 + DELTA_COUNT_MAX)
+
+
+async def test_stored_update_of_a_future_version_does_not_pin_the_version(box, fleet):
+    box.data_dir.mkdir()
+    Outbox(box.data_dir).write_upload(Upload(1, BOX_ID, 65, compute_digest(b"step"), b"step"))
+    await box.boot()
+    await box.wait_for_version(1)
+    await box.wait_for_version(fleet.commit_version().version)
+
+
+async def test_boot_removes_only_its_own_temporary_files_beside_the_floor(box, tmp_path):
+    own, other = tmp_path / ".floor.a1b2c3d4.tmp", tmp_path / ".floor.other.a1b2c3d4.tmp"
+    own.touch()
+    other.touch()
+    await install_first_version(box, version_floor_file=tmp_path / "floor")
+    assert (own.exists(), other.exists()) == (False, True)

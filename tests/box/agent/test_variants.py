@@ -167,3 +167,58 @@ async def test_file_that_drops_a_task_is_never_announced(box, fleet, caplog):
     fleet.add_version(fleet.add_file(smaller.serialize(smaller.initialize_weights(2))))
     await wait_until_async(lambda: "model_install_failed" in caplog.messages)
     await box.wait_for_version(1)
+
+
+async def serve_variant_beside_stable_model(box, fleet):
+    """Return a list that collects the later announcements."""
+    box.state.frame_samples.add_frame((2,), bytes(48), 0.0)
+    fleet.commit_version({0: 0, 1: 0}, assigned_variant=1)
+    await wait_until_async(lambda: box.state.get_announcement().stable_task_indices == (2,))
+    announcements = []
+    box.state.wake_server = lambda: announcements.append(box.state.get_announcement())
+    return announcements
+
+
+async def test_variant_is_not_announced_before_the_stable_model_for_its_clean_camera(
+    box, fleet, caplog
+):
+    announcements = await serve_variant_beside_stable_model(box, fleet)
+    digest = fleet.commit_version({0: 0, 1: 1}).digest
+    withheld = {path: fleet.files.pop(path) for path in list(fleet.files) if digest in path}
+    await wait_until_async(lambda: "model_install_failed" in caplog.messages)
+    fleet.files.update(withheld)
+    await box.wait_for_version(3, variant=1)
+    assert [(item.version, item.stable_task_indices) for item in announcements] == [(3, (2,))]
+
+
+async def test_reboot_without_coordinators_keeps_the_clean_camera_on_the_stable_model(box, fleet):
+    await serve_variant_beside_stable_model(box, fleet)
+    expected = box.state.get_announcement()
+    fleet.set_mode("unavailable")
+    await box.boot(version_floor_file=box.config.version_floor_file)
+    await box.wait_for_version(2, variant=1)
+    await box.wait_for_requests("/v1/reports", 6)
+    assert box.state.get_announcement() == expected
+
+
+async def test_canary_is_never_announced_with_the_stable_model(box, fleet):
+    await serve_variant_beside_stable_model(box, fleet)
+    digest = fleet.add_file(fleet.model.serialize(fleet.model.initialize_weights(2)))
+    variants = (*fleet.pointers[-1].variants, VariantPointer(2, 3, digest, canary=True))
+    pointer = fleet.add_version(fleet.pointers[-1].digest, variants=variants)
+    await box.wait_for_version(3, variant=1)
+    await wait_until_async(lambda: box.state.get_announcement().stable_task_indices)
+    announcements = []
+    box.state.wake_server = lambda: announcements.append(box.state.get_announcement())
+    fleet.pointers[-1] = replace(pointer, assigned_variant=2)
+    await box.wait_for_version(3, variant=2)
+    assert [item.stable_path for item in announcements] == [None]
+
+
+async def test_clean_cameras_of_an_earlier_boot_end_with_the_variant(box, fleet):
+    await serve_variant_beside_stable_model(box, fleet)
+    await box.boot(version_floor_file=box.config.version_floor_file)
+    await box.wait_for_version(fleet.commit_version(variants=()).version)
+    fleet.commit_version({0: 0, 1: 0}, assigned_variant=1)
+    await box.wait_for_version(4, variant=1)
+    assert box.state.get_announcement().stable_path is None

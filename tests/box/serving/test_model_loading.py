@@ -1,18 +1,21 @@
 """A real server with a backbone whose runtime differs between versions."""
 
+import gc
 import os
 import time
 from unittest.mock import Mock
 
 import numpy as np
+import psutil
 import pytest
 
-from mirabel.box.serving.models import ModelLoader, _copy_base
-from mirabel.box.storage.models import get_base_path
+from mirabel.box.serving.models import ModelLoader
+from mirabel.box.shared_state import SharedState
+from mirabel.box.storage.models import ModelFile, ModelStore
 from mirabel.common.files import compute_digest
 from mirabel.learning.model.backbone import PreparedBackbone
-from mirabel.learning.model.model import InvalidModelError
-from mirabel.learning.model.spec import ModelSpec
+from mirabel.learning.model.model import load_model
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
 from mirabel.learning.reference import Perceptron
 from tests.support.serving import SPEC, create_images, encode_inference, run_server_process
 from tests.support.waiting import wait_until
@@ -68,12 +71,109 @@ def test_box_keeps_its_version_if_the_runtime_raises(tmp_path):
         server.serve_model(FAILING_VERSION + 1)
 
 
-def test_damaged_base_is_refused_and_deleted_so_that_the_agent_replaces_it(tmp_path):
-    path = get_base_path(tmp_path, digest := compute_digest(b"weights"))
-    path.write_bytes(b"damaged")
-    with pytest.raises(InvalidModelError, match="corrupt"):
-        _copy_base(tmp_path, digest)
-    assert not path.exists()
+def test_box_keeps_its_version_if_the_next_cannot_meet_the_deadline(tmp_path):
+    spec = ModelSpec(SPEC.tasks, f"{__name__}:create_costly_backbone")
+    with run_server_process(tmp_path, spec=spec) as server:
+        server.announce_model(SLOW_VERSION)
+        get_version = server.shared_state.get_serving_version
+        wait_until(lambda: "too slow" in server.read_log() or get_version() == SLOW_VERSION)
+        assert get_version() == FAST_VERSION
+        reply = server.send_request(encode_inference(create_images(1)))
+        assert reply.document["model_version"] == str(FAST_VERSION)
+        server.serve_model(FAILING_VERSION + 1)
+
+
+def create_costly_backbone(spec):
+    """In the server, each batch of `SLOW_VERSION` adds a minute to the thread's CPU time."""
+
+    class CostlyBackbone(VersionedBackbone):
+        def prepare(self, weights, thread_count):
+            if weights["layers.0.bias"][0] != SLOW_VERSION:
+                return super().prepare(weights, thread_count)
+            compute_features = Mock(wraps=lambda inputs: self.compute_features(weights, inputs))
+            time.thread_time = lambda: 60.0 * compute_features.call_count
+            return PreparedBackbone(compute_features, "test", "fp32")
+
+    return CostlyBackbone(spec, (8,))
+
+
+def store_model(directory, model, version, variant=0):
+    content = model.serialize(model.initialize_weights(version))
+    store, file = ModelStore(directory), ModelFile(version, variant, compute_digest(content))
+    store.write_model(file, content)
+    return store.get_path(file)
+
+
+def finish_load(loader, utilization=0.0):
+    """Return the result of the load that is due, if any."""
+    loader.poll_model(utilization)
+    if loader._loading is not None:
+        loader._loading[1].exception()
+    return loader.poll_model(utilization)
+
+
+@pytest.mark.parametrize("damaged_variant", [0, 1])
+def test_corrupt_model_file_is_not_loaded(tmp_path, damaged_variant):
+    state = SharedState(model := load_model(SPEC))
+    paths = [store_model(tmp_path, model, 1, variant) for variant in (0, 1)]
+    paths[damaged_variant].write_bytes(paths[damaged_variant].read_bytes()[:-64] + bytes(64))
+    state.announce_model(1, paths[1], 1, paths[0], (2,))
+    assert finish_load(ModelLoader(model, state)) is None
+
+
+def test_stable_model_never_answers_beside_a_model_with_other_tasks(tmp_path):
+    state = SharedState(model := load_model(SPEC))
+    larger = model.replace_tasks((*SPEC.tasks[:2], TaskSpec("hazards", 4)))
+    path, stable_path = store_model(tmp_path, larger, 1, 1), store_model(tmp_path, model, 1)
+    state.announce_model(1, path, 1, stable_path, (2,))
+    loaded = finish_load(ModelLoader(model, state))
+    assert (loaded.model, loaded.stable, loaded.stable_task_indices) == (larger, None, ())
+
+
+def test_failed_load_is_retried_with_a_backoff_and_leaks_no_descriptor(
+    tmp_path, caplog, monkeypatch
+):
+    state = SharedState(model := load_model(VERSIONED_SPEC))
+    loader, clock = ModelLoader(model, state), Mock()
+    monkeypatch.setattr("mirabel.box.serving.models.time", clock, raising=False)
+    state.announce_model(FAILING_VERSION, store_model(tmp_path, model, FAILING_VERSION))
+    descriptor_count = psutil.Process().num_fds()
+    gc.disable()  # the server never collects its oldest generation
+    try:
+        for now_s in range(600):
+            clock.monotonic.return_value = now_s
+            assert finish_load(loader) is None
+        assert psutil.Process().num_fds() <= descriptor_count
+    finally:
+        gc.enable()
+    assert 6 < caplog.messages.count("model_load_failed") < 30
+    caplog.clear()
+    state.record_repair()
+    finish_load(loader)
+    assert caplog.messages == ["model_load_failed"]
+
+
+def create_niceness_backbone(spec):
+    class NicenessBackbone(Perceptron):
+        def prepare(self, weights, thread_count):
+            excess = os.nice(0) - os.getpriority(os.PRIO_PROCESS, os.getpid())
+            return PreparedBackbone(
+                lambda inputs: self.compute_features(weights, inputs), f"niceness+{excess}"
+            )
+
+    return NicenessBackbone(spec, (8,))
+
+
+@pytest.mark.parametrize(("core_count", "excess"), [(1, 1), (2, 0)])
+def test_thread_pool_is_created_at_the_priority_of_the_server(
+    tmp_path, monkeypatch, core_count, excess
+):
+    monkeypatch.setattr("mirabel.learning.model.model.count_available_cores", lambda: core_count)
+    spec = ModelSpec(SPEC.tasks, f"{__name__}:create_niceness_backbone")
+    with run_server_process(tmp_path, spec=spec) as server:
+        wait_until(lambda: "model_swapped" in server.read_log())
+        excess = min(excess, 19 - os.getpriority(os.PRIO_PROCESS, server.pid))
+        assert f"niceness+{excess}" in server.read_log()
 
 
 @pytest.mark.parametrize(("utilization", "niceness"), [(0.1, 1), (0.5, 10)])

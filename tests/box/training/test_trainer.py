@@ -14,6 +14,7 @@ from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.device import NativeDevice
 from mirabel.box.training.messages import RoundKey, TrainingJob
 from mirabel.box.training.trainer import Trainer
+from mirabel.common.files import compute_digest
 from mirabel.learning.exchange.updates import inspect_update
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.spec import TaskSpec
@@ -26,7 +27,13 @@ from mirabel.scheduling.demand import TaskGuidance
 from tests.support.learning import create_data, load_small_model, serve_examples, train_small_model
 
 MODEL = load_small_model()
-BASE = ModelFile(1, 0, "0" * 64)
+BASE = ModelFile(1, 0, compute_digest(MODEL.serialize(MODEL.initialize_weights(1))))
+
+
+def store_model(data_dir, version, variant, content):
+    file = ModelFile(version, variant, compute_digest(content))
+    ModelStore(data_dir).write_model(file, content)
+    return file
 
 
 @pytest.fixture
@@ -125,8 +132,8 @@ def test_label_of_an_appended_class_is_trained_on_once_the_model_has_it(
     tmp_path, trainer, channel, job
 ):
     tasks = (*MODEL.spec.tasks, TaskSpec("passengers", 1, kind="count"))
-    larger, file = MODEL.replace_tasks(tasks), ModelFile(2, 0, "1" * 64)
-    ModelStore(tmp_path).write_model(file, larger.serialize(larger.initialize_weights(1)))
+    larger = MODEL.replace_tasks(tasks)
+    file = store_model(tmp_path, 2, 0, larger.serialize(larger.initialize_weights(1)))
     ones = np.ones(30, np.int64)
     examples = Examples(create_data(30, seed=2).inputs, 3 * ones, 500 * ones, ones > 0, ones, ones)
     writer = LabelLogWriter(tmp_path, 1 << 20)
@@ -159,16 +166,12 @@ def test_later_stop_time_resumes_training(trainer, channel, job):
     assert inspect_update(MODEL, checkpoint.payload).record.step_count == 2
 
 
-def test_base_is_resident_only_while_it_is_read(tmp_path, trainer, channel, job):
-    def get_resident_bytes():
-        mappings = psutil.Process().memory_maps()
-        return [mapping.rss for mapping in mappings if mapping.path.startswith(str(tmp_path))]
-
+def test_trainer_maps_nothing_from_the_disk(tmp_path, trainer, channel, job):
     trainer.accept_job(job, 0.0)
-    assert get_resident_bytes() == [0]
+    assert not [item for item in psutil.Process().memory_maps() if str(tmp_path) in item.path]
+    ModelStore(tmp_path).get_path(BASE).write_bytes(b"")
     ((_, checkpoint),) = collect_checkpoints(trainer, channel, [0, 100])
     assert checkpoint.payload is not None
-    assert get_resident_bytes() == [0]
 
 
 def test_pruned_base_makes_the_trainer_wait(trainer, job):
@@ -188,8 +191,7 @@ def test_stopped_trainer_never_blocks_the_agent(channel, job):
 def test_a_trial_runs_once_and_pairs_the_answers_of_the_served_model(
     tmp_path, trainer, channel, job
 ):
-    file = ModelFile(1, 2, "2" * 64)
-    ModelStore(tmp_path).write_model(file, MODEL.serialize(train_small_model()))
+    file = store_model(tmp_path, 1, 2, MODEL.serialize(train_small_model()))
     other = serve_examples(MODEL, train_small_model(), create_data(12, seed=3), 0, variant=2)
     with contextlib.closing(LabelLogWriter(tmp_path, 1 << 20)) as writer:
         writer.append_record(LabelRecord(time.time(), other, round=1))
@@ -211,3 +213,16 @@ def test_labels_from_before_a_drift_are_not_trained_on(trainer, channel, job, on
     assert checkpoint.header.is_alarmed
     if is_trained:
         assert inspect_update(MODEL, checkpoint.payload).record.drift_scores == (20, 0, 0)
+
+
+def test_nothing_is_trained_from_a_corrupt_file_until_it_is_repaired(
+    tmp_path, trainer, channel, job
+):
+    path = ModelStore(tmp_path).get_path(BASE)
+    content = path.read_bytes()
+    path.write_bytes(content[:-64] + bytes(64))
+    trainer.accept_job(job, 0.0)
+    assert not collect_checkpoints(trainer, channel, range(101))
+    path.write_bytes(content)
+    trainer.accept_job(job, 0.0)
+    assert collect_checkpoints(trainer, channel, range(101))[-1][1].payload

@@ -10,7 +10,7 @@ from typing import Literal
 
 import msgspec
 
-from mirabel.common.files import write_atomically
+from mirabel.common.files import compute_digest, write_atomically
 from mirabel.common.structs import NonNegativeFloat, NonNegativeInt
 
 logger = logging.getLogger(__name__)
@@ -36,6 +36,10 @@ class Usage(msgspec.Struct, frozen=True):
     month: NonNegativeInt  # 12 * year + the month from 0
     used_bytes: NonNegativeInt
     time_s: NonNegativeFloat | None = None  # on the budget's clock; absent before 0.2.0
+    checksum: str | None = None  # only in the file; absent before 0.4.0
+
+    def compute_checksum(self) -> str:
+        return compute_digest(f"{self.month} {self.used_bytes} {self.time_s or 0:f}".encode())
 
 
 class ByteBudget:
@@ -86,12 +90,16 @@ class ByteBudget:
         return Usage(1, self._month, used_bytes, time_s)
 
     def write_usage(self, usage: Usage) -> None:
-        write_atomically(self._path, msgspec.json.encode(usage))
+        record = msgspec.structs.replace(usage, checksum=usage.compute_checksum())
+        write_atomically(self._path, msgspec.json.encode(record))
         self._stored = usage
 
     def _read_usage(self, bytes_max: int) -> None:
         try:
-            self._stored = msgspec.json.decode(self._path.read_bytes(), type=Usage)
+            stored = msgspec.json.decode(self._path.read_bytes(), type=Usage)
+            if stored.checksum not in (None, stored.compute_checksum()):
+                raise ValueError("the counts do not match their checksum")
+            self._stored = stored
             self._month, self._used_bytes = self._stored.month, self._stored.used_bytes
             start_s, length_s = _get_month_span(self._month)
             earliest_s = start_s + length_s * min(self._used_bytes / bytes_max, 0.999)

@@ -25,11 +25,22 @@ class ModelDownloader:
         self._target_digest = ""
         self._base_path = ""
 
-    async def fetch_model(self, target: ModelFile) -> Bytes:
-        """Return the verified content of `target`, rebuilt from a stored file if possible."""
+    def select_target(self, target: ModelFile) -> None:
+        """Discard the downloads for another target, except that of a base file."""
         if target.digest != self._target_digest:
             self._discard_version_downloads()
             self._target_digest = target.digest
+
+    def has_progress(self) -> bool:
+        """Return whether another target would discard the bulk of what has been downloaded."""
+        is_fetching_base = self._base_path and self._base_path not in self._complete_paths
+        return not is_fetching_base and any(self._downloads.values())
+
+    def count_received_bytes(self, digest: str) -> int:
+        return len(self._downloads.get(f"/v1/models/{digest}", b""))
+
+    async def fetch_model(self, target: ModelFile) -> Bytes:
+        """Return the verified content of `target`, rebuilt from a stored file if possible."""
         path = f"/v1/models/{target.digest}"
         if path not in self._downloads:
             try:

@@ -3,13 +3,14 @@
 A box cannot tell a current disk from an old copy. After a boot, nothing is announced until the box
 holds a version that is at least as new as every version that it has ever served. The proof is a
 linearizable read, since only committed versions are served, or else the version floor. The order is
-always: verify, fsync the model, fsync the floor, announce.
+always: verify, fsync the model, fsync the floor, fsync the selection, announce.
 """
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Mapping
 
 from mirabel.box.agent.byte_budget import Priority
 from mirabel.box.agent.concurrency import Signal
@@ -18,15 +19,26 @@ from mirabel.box.agent.downloader import ModelDownloader
 from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.agent.model_planner import Fetch, ModelPlanner
 from mirabel.box.shared_state import Announcement
-from mirabel.box.storage.models import ModelFile, ModelStore, VersionFloor, read_base_digest
+from mirabel.box.storage.models import (
+    ModelFile,
+    ModelStore,
+    Selection,
+    VersionFloor,
+    read_base_digest,
+)
 from mirabel.common.backoff import generate_backoffs
 from mirabel.common.files import Bytes
+from mirabel.learning.exchange.variants import ModelPointer
 from mirabel.learning.model.model import InvalidModelError
 from mirabel.learning.variants.selection import VariantSelector
 from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.wire.client import RefusedError, UnavailableError
 
 logger = logging.getLogger(__name__)
+
+
+class _BudgetError(Exception):
+    """`monthly_bytes_max` does not allow a download yet."""
 
 
 class ModelInstaller:
@@ -47,7 +59,13 @@ class ModelInstaller:
             self._find_intact_file(files, newest_version),
             VariantSelector(context.model.task_count),
         )
+        self._restore_stable_cameras()
         self._downloader = ModelDownloader(context, self._store, self.planner)
+        self._unfinished: tuple[Fetch, ModelPointer] | None = None
+        self._has_write_failed = False
+        self._read_failure_count = 0  # of the server and the trainer
+        self._is_damage_suspected = False
+        self._has_read_current_version = False
         # The announcement outlives an agent, so a restarted agent needs no new proof.
         proof = self._get_announced_version() or (self._floor and self._floor.read_version())
         self.planner.minimum_version = max(proof or 0, newest_version)
@@ -66,6 +84,21 @@ class ModelInstaller:
             self._choice = choice
             self._signal.notify()
 
+    def offer_newer_pointer(self, pointer: ModelPointer) -> None:
+        """Accept the version of a directive whose round is stale. It is committed all the same."""
+        if self.planner.pointer is None or pointer.version > self.planner.pointer.version:
+            self.planner.offer_pointer(pointer)
+            self.review_plan()
+
+    def review_read_failures(self) -> None:
+        """Call this regularly. It starts a repair if another process could not read a file."""
+        state = self._context.shared_state
+        count = state.server_read_failure_count[0] + state.trainer_read_failure_count[0]
+        if count != self._read_failure_count and not self._is_damage_suspected:
+            self._read_failure_count, self._is_damage_suspected = count, True
+            self._store.expire_verifications()
+            self._signal.notify()
+
     async def run(self) -> None:
         failures = FailureLog("model_install")
         round_period_s = self._context.config.fleet.round_period_s
@@ -74,20 +107,35 @@ class ModelInstaller:
             for backoff_s in generate_backoffs(0.1, retry_max_s):
                 try:
                     await self._install_models()
-                    await self._repair_base()
+                    await self._repair_files()
                     break
-                except (UnavailableError, RefusedError, InvalidModelError, OSError) as error:
+                except (
+                    UnavailableError,
+                    RefusedError,
+                    InvalidModelError,
+                    OSError,
+                    _BudgetError,
+                ) as error:
                     failures.record_failure(error)
                     await self._signal.wait(backoff_s)
                     await self._wait_for_budget(retry_max_s)
             failures.record_success()
-            await self._signal.wait(round_period_s)  # the timeout is for `_repair_base`
+            await self._signal.wait(round_period_s)  # the timeout is for `_repair_files`
 
     def _find_intact_file(self, files: list[ModelFile], version: int | None) -> ModelFile | None:
         """Prefer the variant that was served last, and then the stable model."""
+        selected = self._selected.file if self._selected else None
+        variant = selected.variant if selected else None
         files = [file for file in files if file.version == version]
-        files.sort(key=lambda file: (file != self._selected, file.variant))
-        return next((file for file in files if self._store.read_model(file) is not None), None)
+        files.sort(key=lambda file: (file != selected, file.variant != variant, file.variant))
+        return next(filter(self._store.is_intact, files), None)
+
+    def _restore_stable_cameras(self) -> None:
+        selected = self._selected
+        if selected is None or selected.file != self.planner.installed:
+            return
+        if selected.stable and self._store.is_intact(selected.stable):
+            self.planner.restore_stable_cameras(selected.stable, selected.stable_task_indices)
 
     async def _install_models(self) -> None:
         context = self._context
@@ -95,50 +143,126 @@ class ModelInstaller:
         if not self._get_announced_version():
             await self._read_current_version()
             await self._announce_installed_model()
-        while fetch := self.planner.plan_fetch():
+        while (fetch := self.planner.plan_fetch()) and (pointer := self.planner.pointer):
             is_affordable = context.budget.allows_transfer(
                 Priority.UPLOAD, context.budget.model_bytes
             )
             if fetch.is_candidate and not is_affordable:
                 return
-            await self._store_file(fetch)
+            # On a slow link, a download that started again at each version would never finish.
+            unfinished = self._unfinished if self._downloader.has_progress() else None
+            if unfinished and self.planner.is_worth_finishing(unfinished[0]):
+                fetch, pointer = unfinished
+            self._unfinished = None
+            try:
+                await self._store_file(fetch, pointer)
+            except UnavailableError:
+                self._unfinished = (fetch, pointer)
+                raise
+            self.planner.review_choice(time.monotonic())
             await self._announce_installed_model()
             self._on_fetched()
 
-    async def _repair_base(self) -> None:
-        """Replace a missing or corrupt base of the installed model. No new version may come."""
-        file, disk = self.planner.installed, self._context.disk
-        digest = await disk.run(self._store.find_base_digest, file) if file else None
-        if digest and not await disk.run(self._store.has_base, digest):
-            base = await self._downloader.fetch_base(digest)
-            await disk.run(self._store.write_base, digest, base)
-            self._downloader.discard_downloads()
-            self._context.shared_state.wake_server()  # it retries a load that failed
+    async def _repair_files(self) -> None:
+        """Replace the damaged files of the installed version. No new version may come."""
+        planner, disk = self.planner, self._context.disk
+        for file in sorted(planner.files & {planner.installed, *planner.candidates.values()}):
+            if self._is_damage_suspected or await disk.run(self._store.lacks_base, file):
+                self._downloader.select_target(file)
+                if await self._store_contents({file: await self._fetch_unless_intact(file)}):
+                    self._context.shared_state.record_repair()
+        self._is_damage_suspected = False
 
-    async def _store_file(self, fetch: Fetch) -> None:
-        file, disk = fetch.file, self._context.disk
-        if file not in self.planner.files or not await disk.run(self._store.read_model, file):
-            content = await self._downloader.fetch_model(file)
-            digest, base = read_base_digest(content), None
-            if digest and not await disk.run(self._store.has_base, digest):
-                base = await self._downloader.fetch_base(digest)
-            obsolete = self.planner.remove_obsolete_files()
-            await disk.run(self._write_files, file, content, base, obsolete)
+    async def _store_file(self, fetch: Fetch, pointer: ModelPointer) -> None:
+        """Store `fetch` together with the stable model that its clean cameras need, or neither."""
+        file, planner = fetch.file, self.planner
+        was_stored = file in planner.files
+        self._downloader.select_target(file)
+        contents = {file: await self._fetch_unless_intact(file)}
+        if stable := planner.find_stable_file(fetch, pointer, time.monotonic()):
+            contents[stable] = await self._fetch_unless_intact(stable)
+        if await self._store_contents(contents) and was_stored:
+            self._context.shared_state.record_repair()
+        planner.finish_fetch(fetch)
+        if stable:
+            # `review_choice` would not do this for a version that is no longer the newest.
+            planner.selector.start_model(pointer, file.variant, time.monotonic())
+            planner.finish_fetch(Fetch(stable, True))
+
+    async def _fetch_unless_intact(self, file: ModelFile) -> Bytes | None:
+        context = self._context
+        if file in self.planner.files:
+            content = await context.disk.run(self._store.read_model, file)
+            if content is not None:
+                return None
+        await self._check_disk(context.budget.model_bytes)
+        return await self._downloader.fetch_model(file)
+
+    async def _store_contents(self, contents: Mapping[ModelFile, Bytes | None]) -> bool:
+        """Write `contents` and their missing bases, and return whether there was any to write.
+
+        A content of `None` is intact on the disk.
+        """
+        disk, store = self._context.disk, self._store
+        digests = {
+            read_base_digest(content) if content else await disk.run(store.find_base_digest, file)
+            for file, content in contents.items()
+        }
+        bases = {
+            digest: await self._fetch_base(digest)
+            for digest in digests
+            if digest and not await disk.run(store.has_base, digest)
+        }
+        models = {file: content for file, content in contents.items() if content}
+        if models or bases:
+            self.planner.remove_obsolete_files(contents)
+            kept = self.planner.files | contents.keys()
+            await disk.run(self._write_files, models, bases, kept, digests)
         self._downloader.discard_downloads()
-        self.planner.finish_fetch(fetch)
-        if not fetch.is_candidate:
-            await disk.run(self._store.write_selection, file)
+        return bool(models or bases)
+
+    async def _fetch_base(self, digest: str) -> Bytes:
+        context = self._context
+        base_bytes = context.model.file_bytes  # the whole of version 1 is about as large
+        # As in `_wait_for_budget`, a box with no model is exempt.
+        if context.shared_state.get_serving_version():
+            remaining_bytes = base_bytes - self._downloader.count_received_bytes(digest)
+            if not context.budget.allows_transfer(Priority.REPORT, remaining_bytes):
+                raise _BudgetError(
+                    f"monthly_bytes_max does not allow {remaining_bytes} more bytes yet, "
+                    f"for base file {digest}"
+                )
+        await self._check_disk(base_bytes)
+        return await self._downloader.fetch_base(digest)
+
+    async def _check_disk(self, byte_count: int) -> None:
+        """After a failed write, download nothing until the disk can take `byte_count` bytes."""
+        if self._has_write_failed:
+            await self._context.disk.run(self._store.check_writable, byte_count)
 
     def _write_files(
-        self, file: ModelFile, content: Bytes, base: Bytes | None, obsolete: list[ModelFile]
+        self,
+        models: Mapping[ModelFile, Bytes],
+        bases: Mapping[str, Bytes],
+        kept_files: set[ModelFile],
+        base_digests: set[str | None],
     ) -> None:
-        self._store.delete_models(obsolete)
-        self._store.delete_unused_bases(digest := read_base_digest(content))
-        if digest and base is not None:
-            self._store.write_base(digest, base)
-        # The server must be able to load it.
-        self._context.model.read_architecture(content).deserialize(content, self._store.map_base)
-        self._store.write_model(file, content)
+        store = self._store
+        try:
+            store.delete_models({*store.list_models()} - kept_files)
+            store.delete_unused_bases(base_digests)
+            for digest, base in bases.items():
+                store.write_base(digest, base)
+            for file in sorted(models):
+                content = models[file]
+                # The server must be able to load it.
+                self._context.model.read_architecture(content).deserialize(content, store.read_base)
+                store.write_model(file, content)
+        except (OSError, InvalidModelError) as error:
+            self._has_write_failed = isinstance(error, OSError)
+            store.expire_verifications()  # a damaged base may be the cause
+            raise
+        self._has_write_failed = False
 
     async def _read_current_version(self) -> None:
         pointer, planner = await self._context.client.read_current_model(), self.planner
@@ -147,9 +271,10 @@ class ModelInstaller:
                 "coordinator_version_behind",
                 extra={"coordinator_version": pointer.version, "version": planner.minimum_version},
             )
-        planner.minimum_version = max(planner.minimum_version, pointer.version)
+        if not self._has_read_current_version:  # the first read bounds all earlier boots' answers
+            planner.minimum_version = max(planner.minimum_version, pointer.version)
         planner.offer_pointer(pointer)
-        self._is_minimum_proven = True
+        self._is_minimum_proven = self._has_read_current_version = True
 
     async def _announce_installed_model(self) -> None:
         file = self.planner.installed
@@ -161,20 +286,38 @@ class ModelInstaller:
             try:
                 await self._context.disk.run(self._floor.write_version, file.version)
             except OSError:
-                # While the floor cannot be raised, a box that has just booted serves its version.
                 if not self._get_announced_version():
-                    files, version = self._store.list_models(), self._floor.read_version()
-                    if earlier := self._find_intact_file(files, version):
-                        self._announce_file(earlier)
+                    self._announce_floor_version(self._floor.read_version())
                 raise
-        self._announce_file(file)
-
-    def _announce_file(self, file: ModelFile) -> None:
-        announcement = Announcement(file.version, self._store.get_path(file), file.variant)
         stable, tasks = self.planner.get_stable_cameras()
-        if stable is not None and stable.version == file.version:
-            path = self._store.get_path(stable)
-            announcement = announcement._replace(stable_path=path, stable_task_indices=tasks)
+        selection = Selection(1, file, stable, tasks)
+        if selection != self._selected:
+            await self._context.disk.run(self._store.write_selection, selection)
+            self._selected = selection
+        self._announce_selection(selection)
+
+    def _announce_floor_version(self, version: int | None) -> None:
+        """Serve the version of a floor that cannot be raised, if no newer one was ever announced.
+
+        The floor alone does not prove that, since its storage may be an old copy.
+        """
+        selected = self._selected
+        if selected is None or selected.file.version != version:
+            return
+        file = self._find_intact_file(self._store.list_models(), version)
+        if file == selected.file and selected.stable and self._store.is_intact(selected.stable):
+            self._announce_selection(selected)
+        elif file is not None:
+            self._announce_selection(Selection(1, file))
+
+    def _announce_selection(self, selection: Selection) -> None:
+        file = selection.file
+        announcement = Announcement(file.version, self._store.get_path(file), file.variant)
+        if selection.stable is not None and selection.stable.version == file.version:
+            announcement = announcement._replace(
+                stable_path=self._store.get_path(selection.stable),
+                stable_task_indices=selection.stable_task_indices,
+            )
         if self._context.shared_state.get_announcement() != announcement:
             self._context.shared_state.announce_model(*announcement)
             logger.info("model_announced", extra=file._asdict())

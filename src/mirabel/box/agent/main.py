@@ -7,6 +7,7 @@ import signal
 import ssl
 import time
 from collections import Counter
+from typing import Any
 
 from mirabel import __version__
 from mirabel.box.agent.byte_budget import ByteBudget
@@ -88,6 +89,7 @@ class Agent:
                     self._flush_state()
                 else:
                     self._review_choice(time.monotonic())
+                self._installer.review_read_failures()
                 self._record_swaps()
                 self._reporter.sample_demand()
                 await self._save_usage()
@@ -154,6 +156,7 @@ class Agent:
     def _accept_directive(self, directive: Directive) -> bool:
         machine = self._machine
         if machine.is_stale(directive):
+            self._installer.offer_newer_pointer(directive.model)
             return False
         if directive.round != machine.key.round:
             self._log_round_traffic(machine.key.round)
@@ -232,8 +235,21 @@ async def _serve_until_signal(
     channel: TrainerChannel,
 ) -> None:
     task = asyncio.create_task(serve_agent(config, model, shared_state, hooks, channel))
+    errors: list[BaseException] = []
+
+    def handle_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        """A callback that has failed leaves the state half updated, so the agent starts again."""
+        if "handle" in context and "exception" in context:
+            errors.append(context["exception"])
+            task.cancel()
+        else:
+            loop.default_exception_handler(context)
+
+    asyncio.get_running_loop().set_exception_handler(handle_exception)
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
     await asyncio.wait([task])
+    if errors:
+        raise errors[0]
     if not task.cancelled():
         task.result()
 

@@ -1,6 +1,7 @@
 """Which model a box fetches next, from which deltas, and which files it keeps. It does no I/O."""
 
-from collections.abc import Iterable, Mapping
+import copy
+from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from mirabel.box.storage.models import ModelFile
@@ -37,6 +38,14 @@ class ModelPlanner:
         # The box may have served this version.
         self.minimum_version = max((file.version for file in self.files), default=0)
         self.pointer: ModelPointer | None = None  # the newest version that the box knows of
+        self._restored_task_indices: frozenset[int] = frozenset()
+
+    def restore_stable_cameras(self, stable: ModelFile, task_indices: Iterable[int]) -> None:
+        """Keep an earlier agent's clean cameras until the box moves to another variant.
+
+        A new selector knows no camera, and without coverage not even the variant's tasks.
+        """
+        self.candidates[STABLE], self._restored_task_indices = stable, frozenset(task_indices)
 
     def offer_pointer(self, pointer: ModelPointer) -> None:
         """Note a committed version. It may be stale."""
@@ -63,9 +72,39 @@ class ModelPlanner:
 
     def get_stable_cameras(self) -> tuple[ModelFile | None, tuple[int, ...]]:
         """Return the stable model, and the tasks that it answers in place of `installed`."""
-        tasks = self.selector.stable_task_indices
-        file = self.candidates.get(STABLE) if tasks else None
+        tasks = self._list_stable_tasks(self.selector)
+        file = self.candidates.get(STABLE) if tasks and not self.is_on_canary else None
         return file, tasks if file else ()
+
+    def find_stable_file(
+        self, fetch: Fetch, pointer: ModelPointer, now_s: float
+    ) -> ModelFile | None:
+        """Return the stable model of `pointer`, if clean cameras will need it beside `fetch`."""
+        if fetch.is_candidate or fetch.file.variant in (STABLE, _find_canary(pointer)):
+            return None
+        selector = copy.deepcopy(self.selector)
+        selector.start_model(pointer, fetch.file.variant, now_s)
+        is_needed = bool(self._list_stable_tasks(selector))
+        return ModelFile(pointer.version, STABLE, pointer.digest) if is_needed else None
+
+    def _list_stable_tasks(self, selector: VariantSelector) -> tuple[int, ...]:
+        restored = self._restored_task_indices - selector.task_indices
+        return tuple(sorted(restored.union(selector.stable_task_indices)))
+
+    def is_worth_finishing(self, fetch: Fetch) -> bool:
+        """Return whether `fetch` is an earlier version of the model that the box needs now.
+
+        A publish and a rollback have no delta, and replace the model that is being downloaded.
+        """
+        planned, file = self.plan_fetch(), fetch.file
+        if planned is None or self.pointer is None or planned.is_candidate or fetch.is_candidate:
+            return False
+        return (
+            self.minimum_version <= file.version < planned.file.version
+            and file.variant == planned.file.variant
+            and file.variant in self.pointer.list_kept_variants(file.version)
+            and self.pointer.models[file.variant].delta_base_digest is not None
+        )
 
     def get_trial_files(self) -> tuple[ModelFile, ...]:
         """Return the files of the selector's trial, once all are here."""
@@ -94,17 +133,16 @@ class ModelPlanner:
         missing = (key for key in needed if key != variant and key not in self.candidates)
         return next((Fetch(files[key], True) for key in missing if is_selected), None)
 
-    def remove_obsolete_files(self) -> list[ModelFile]:
-        """Return the files to delete before another is written.
+    def remove_obsolete_files(self, targets: Collection[ModelFile] = ()) -> None:
+        """Remove from `files` those to delete before `targets`, or one other file, are written.
 
         The installed file stays, because the server may not have read it yet. So does a file of
         the highest version, which bounds the version even if its content is corrupt.
         """
         has_variants = self.pointer is not None and bool(self.pointer.variants)
-        files = sorted(self.files, key=lambda file: (file == self.installed, file))
-        obsolete = files[: 1 - FILE_COUNT_MAX if has_variants else -1]
-        self.files.difference_update(obsolete)
-        return obsolete
+        files = sorted(self.files - {*targets}, key=lambda file: (file == self.installed, file))
+        kept_count = FILE_COUNT_MAX - max(len(targets), 1) if has_variants else 1
+        self.files.difference_update(files[:-kept_count])
 
     def finish_fetch(self, fetch: Fetch) -> None:
         """Call this once the file is verified and durable."""
@@ -112,6 +150,8 @@ class ModelPlanner:
         self.files.add(file)
         held = [item for item in (*self.candidates.values(), self.installed, file) if item]
         if not fetch.is_candidate:
+            if self.installed is None or file.variant != self.installed.variant:
+                self._restored_task_indices = frozenset()
             self.installed, self.minimum_version = file, file.version
         self.candidates = {
             item.variant: item

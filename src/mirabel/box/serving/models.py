@@ -2,18 +2,19 @@
 
 import functools
 import logging
-import mmap
+import time
 from concurrent.futures import Future
 from pathlib import Path
 
 from mirabel.box.serving.adaptation import AdaptedModelReader
 from mirabel.box.serving.background import BackgroundWorker
 from mirabel.box.serving.batches import LoadedModel
-from mirabel.box.serving.sealed_files import map_sealed_copy
 from mirabel.box.shared_state import Announcement, SharedState
-from mirabel.box.storage.models import get_base_path
+from mirabel.box.verified_models import VerifiedModelReader
+from mirabel.common.backoff import generate_backoffs
 from mirabel.learning.exchange.variants import STABLE
-from mirabel.learning.model.model import InvalidModelError, Model
+from mirabel.learning.model.backbone import Backbone, PreparableBackbone
+from mirabel.learning.model.model import Model, count_runtime_threads
 
 logger = logging.getLogger(__name__)
 
@@ -22,6 +23,8 @@ logger = logging.getLogger(__name__)
 # second niceness on a device that batches leave mostly idle.
 _BUSY_NICENESS, _IDLE_NICENESS = 10, 1
 _BUSY_UTILIZATION = 0.25
+# The supervisor's probes wake the loop, so a retry needs no timer.
+_RETRY_DELAY_MIN_S, _RETRY_DELAY_MAX_S = 2.0, 60.0
 
 
 class ModelLoader:
@@ -32,37 +35,67 @@ class ModelLoader:
         self._idle_worker = BackgroundWorker(shared_state.announcement_descriptor, _IDLE_NICENESS)
         self._model = model
         self._shared_state = shared_state
-        self._copy_base = functools.lru_cache(1)(_copy_base)
+        self._reader = VerifiedModelReader(
+            model, shared_state.server_read_failure_count, locks_memory=True
+        )
+        self._backbone: Future[Backbone] | None = None
+        self._attempt: tuple[Announcement, int] | None = None  # the latest, with the repair count
+        self._backoffs = generate_backoffs(_RETRY_DELAY_MIN_S, _RETRY_DELAY_MAX_S)
+        self._retry_time_s = 0.0
         self._announcement: Announcement | None = None  # the last one that was loaded
         self._models: dict[tuple[Path, int, int], LoadedModel] = {}  # its one or two
-        self._loading: tuple[Announcement, Future[LoadedModel]] | None = None
+        self._loading: tuple[Announcement, Future[LoadedModel | str]] | None = None
+
+    def build_backbone(self) -> None:
+        """Start to call the model's factory. `poll_model` raises its exception."""
+        self._backbone = self._idle_worker.submit(lambda: self._model.backbone)
 
     def poll_model(self, utilization: float) -> LoadedModel | None:
         """Return a newly loaded model, if any. Call it whenever the announcement eventfd fires."""
+        if self._backbone is not None:
+            if not self._backbone.done():
+                return None
+            backbone, self._backbone = self._backbone.result(), None
+            if isinstance(backbone, PreparableBackbone) and count_runtime_threads() > 1:
+                # Every batch waits for the runtime's thread pool, which keeps the priority of the
+                # thread that has loaded the model.
+                worker = BackgroundWorker(self._shared_state.announcement_descriptor)
+                self._busy_worker = self._idle_worker = worker
         loaded = None
         if self._loading is not None:
             announcement, future = self._loading
             if not future.done():
                 return None
             self._loading = None
-            try:
-                loaded = future.result()
-                self._announcement = announcement
-            except Exception as error:
-                # The agent may have pruned the file, and the user's backbone may raise anything.
-                logger.warning(
-                    "model_load_failed",
-                    extra={"version": announcement.version, "error": str(error)},
-                )
-                if self._shared_state.get_announcement() == announcement:
-                    return None  # a repeated announcement retries
+            if isinstance(result := future.result(), str):
+                details = {"version": announcement.version, "error": result}
+                logger.warning("model_load_failed", extra=details)
+                self._retry_time_s = time.monotonic() + next(self._backoffs)
+            else:
+                loaded, self._announcement = result, announcement
         latest = self._shared_state.get_announcement()
         version_min = self._announcement.version if self._announcement else 0
         if latest is not None and latest != self._announcement and latest.version >= version_min:
-            load = functools.partial(self._read_models, latest)
-            worker = self._busy_worker if utilization > _BUSY_UTILIZATION else self._idle_worker
-            self._loading = (latest, worker.submit(load))
+            self._start_load(latest, utilization)
         return loaded
+
+    def _start_load(self, announcement: Announcement, utilization: float) -> None:
+        attempt = (announcement, self._shared_state.get_repair_count())
+        if attempt != self._attempt:
+            self._attempt = attempt
+            self._backoffs = generate_backoffs(_RETRY_DELAY_MIN_S, _RETRY_DELAY_MAX_S)
+        elif time.monotonic() < self._retry_time_s:
+            return
+        load = functools.partial(self._try_read_models, announcement)
+        worker = self._busy_worker if utilization > _BUSY_UTILIZATION else self._idle_worker
+        self._loading = (announcement, worker.submit(load))
+
+    def _try_read_models(self, announcement: Announcement) -> LoadedModel | str:
+        """Return an error as text: its traceback would keep the copies in a reference cycle."""
+        try:
+            return self._read_models(announcement)
+        except Exception as error:  # the user's backbone may raise anything
+            return str(error)
 
     def _read_models(self, announcement: Announcement) -> LoadedModel:
         version, path, variant, stable_path, stable_task_indices = announcement
@@ -71,24 +104,14 @@ class ModelLoader:
             *([(stable_path, version, STABLE)] if stable_path else ()),
         ]
         self._models = {key: self._models.get(key) or self._read_model(*key) for key in keys}
-        stable = self._models[keys[1]] if stable_path else None
-        return self._models[keys[0]]._replace(
-            stable=stable, stable_task_indices=stable_task_indices
-        )
+        loaded, stable = self._models[keys[0]], self._models[keys[-1]]
+        # Requests have the layout of `loaded.model`, whichever weights answer them.
+        if stable_path is None or stable.model is not loaded.model:
+            return loaded
+        return loaded._replace(stable=stable, stable_task_indices=stable_task_indices)
 
     def _read_model(self, path: Path, version: int, variant: int) -> LoadedModel:
-        buffer, _ = map_sealed_copy(path)
-        model = self._model.read_architecture(buffer)
-        weights = model.deserialize(buffer, lambda digest: self._copy_base(path.parent, digest))
+        model, weights = self._reader.read_model(path)
         prepared = model.prepare(weights)
         adaptation = AdaptedModelReader(self._shared_state, version, variant, prepared)
         return LoadedModel(version, variant, model, prepared, adaptation)
-
-
-def _copy_base(directory: Path, digest: str) -> mmap.mmap:
-    """The agent may have verified the file a day ago. It replaces one that is missing."""
-    buffer, actual_digest = map_sealed_copy(path := get_base_path(directory, digest))
-    if actual_digest != digest:
-        path.unlink()
-        raise InvalidModelError(f"{path} was corrupt")
-    return buffer

@@ -13,7 +13,6 @@ import weakref
 from pathlib import Path
 
 from mirabel.box import memory_files
-from mirabel.box.serving.priority import lock_buffer
 from mirabel.common.files import compute_digest
 
 _NAME = "mirabel-model"
@@ -23,13 +22,15 @@ _LINK_DIRECTORY = Path("/dev/shm")
 
 def map_sealed_copy(path: Path) -> tuple[mmap.mmap, str]:
     """Return the content of `path` and its digest. The kernel frees a copy with its last user."""
-    with path.open("rb") as file:
-        copy = os.fdopen(memory_files.create_memory_file(_NAME), "wb")
+    with contextlib.ExitStack() as stack, path.open("rb") as file:
+        copy = stack.enter_context(os.fdopen(memory_files.create_memory_file(_NAME), "wb"))
         shutil.copyfileobj(file, copy)
-    copy.flush()
-    fcntl.fcntl(copy, memory_files.F_ADD_SEALS, _SEALS)
-    buffer = mmap.mmap(copy.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
-    weakref.finalize(buffer, copy.close)
+        if not copy.tell():
+            raise OSError(f"{path} is empty")
+        copy.flush()
+        fcntl.fcntl(copy, memory_files.F_ADD_SEALS, _SEALS)
+        buffer = mmap.mmap(copy.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+        weakref.finalize(buffer, stack.pop_all().close)
     digest = compute_digest(memoryview(buffer))
     # A user has at most 256 links, so stale ones are overwritten and need no pruning.
     link = _LINK_DIRECTORY / f"{_NAME}-{os.geteuid()}-{digest[:2]}"
@@ -39,7 +40,6 @@ def map_sealed_copy(path: Path) -> tuple[mmap.mmap, str]:
         with contextlib.suppress(OSError):
             link.unlink(missing_ok=True)
             link.symlink_to(f"/proc/{os.getpid()}/fd/{copy.fileno()}")
-    lock_buffer(buffer)
     return buffer, digest
 
 

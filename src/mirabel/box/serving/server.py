@@ -161,7 +161,8 @@ class _Server:
         )
         self._pool, self._jobs = self._frontend.pool, self._frontend.jobs
 
-        self._calibration: Future[LatencyModel] | None = None
+        self._calibration: Future[LatencyModel | str] | None = None
+        self._previous_core: ServingCore[Inference] | None = None  # during a calibration
         self._check_interval_s = min(settings.transfer_timeout_s, settings.idle_timeout_s) / 2
         self._check_at_s = 0.0
         self._swap_by_s = math.inf
@@ -173,6 +174,7 @@ class _Server:
         signal.signal(signal.SIGTERM, self._handle_signal)
         signal.signal(signal.SIGCONT, lambda *_: self._loop.record_stop())
         signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGTERM})
+        self._loader.build_backbone()
         engine, pool, loop = self._engine, self._pool, self._loop
         acceptor = self._frontend.acceptor
         while True:
@@ -211,6 +213,10 @@ class _Server:
             self._drain_started_at_s = self._check_at_s = now_s
             self._engine.closed_reason = "draining"
             self._frontend.acceptor.stop_listening()
+        if not self._engine.core and self._calibration:
+            if not self._calibration.done():
+                return  # a newer model must not get the result of this one's calibration
+            self._finish_calibration(self._calibration.result())
         utilization = self._engine.core.utilization if self._engine.core else 0.0
         if loaded := self._loader.poll_model(utilization):
             self._engine.next_loaded = loaded
@@ -218,22 +224,34 @@ class _Server:
             self._check_at_s = min(self._check_at_s, self._swap_by_s)
             if self._calibration is None:
                 self._start_calibration(loaded)
-        if not self._engine.core and self._calibration and self._calibration.done():
-            self._swap_by_s = math.inf
-            gc.freeze()  # the backbone's objects, which a collection would take long to visit
-            latency = self._calibration.result()
+
+    def _finish_calibration(self, latency: LatencyModel | str) -> None:
+        engine, core, self._previous_core = self._engine, self._previous_core, None
+        self._swap_by_s = math.inf
+        gc.freeze()  # the backbone's objects, which a collection would take long to visit
+        if isinstance(latency, str):
+            if core is None or engine.next_loaded is None:
+                raise OperationError(latency)
+            details = {"version": engine.next_loaded.version, "error": latency}
+            logger.error("model_load_failed", extra=details)
+            engine.next_loaded = engine.loaded
+        else:
             measure_wait = functools.partial(next, generate_queue_waits())
             core = ServingCore[Inference](self._serving, self._deadline_s, latency, measure_wait)
             core.host.crowded_wait_s = compute_crowded_wait()
             core.has_backlog = self._frontend.has_backlog
-            self._engine.start_serving(core)
+        engine.start_serving(core)
 
     def _start_calibration(self, loaded: LoadedModel) -> None:
+        self._previous_core, self._device.duration_min_s = self._engine.core, math.inf
         self._engine.stop_serving()
         self._calibration = self._worker.submit(functools.partial(self._calibrate_device, loaded))
 
-    def _calibrate_device(self, loaded: LoadedModel) -> LatencyModel:
-        """Measure and warm the device. This runs in a thread while the loop refuses requests."""
+    def _calibrate_device(self, loaded: LoadedModel) -> LatencyModel | str:
+        """Measure and warm the device. This runs in a thread while the loop refuses requests.
+
+        Return an error message if `loaded` cannot meet the deadline.
+        """
         get_cpu_slowdown()  # or the first request would wait for this measurement
         measure_batch = functools.partial(self._device.measure_batch, loaded)
         fits = [
@@ -245,7 +263,7 @@ class _Server:
         row_ms = 1000 * self._device.duration_min_s
         margin_ms = min(self._serving.safety_margin_ms, 1000 * self._deadline_s / 3)
         if row_ms > 1000 * self._deadline_s - margin_ms:
-            raise OperationError(
+            return (
                 f"the model is too slow for this device: one row takes {row_ms:.0f} ms, but "
                 f"deadline_ms is {1000 * self._deadline_s:g} with a margin of {margin_ms:g} ms"
             )

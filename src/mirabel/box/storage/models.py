@@ -8,13 +8,13 @@ The base file that a model file names is written before it, and is kept while an
 import contextlib
 import logging
 import math
-import mmap
 import os
 import re
+import tempfile
 import time
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
@@ -22,14 +22,16 @@ from mirabel.common.files import (
     Bytes,
     compute_digest,
     create_directory,
+    remove_temporary_files,
     sync_directory,
     write_atomically,
 )
-from mirabel.learning.model.model_files import InvalidModelError, decode_tensors, get_base_digest
+from mirabel.learning.model.model_files import decode_tensors, get_base_digest
+from mirabel.learning.model.spec import TASK_COUNT_MAX
 
 logger = logging.getLogger(__name__)
 
-# A base file lives for months, and the trainer maps it without verifying it.
+# A base file lives for months. Its damage should be repaired before a boot without coverage.
 BASE_VERIFICATION_INTERVAL_S = 86_400
 
 _NAME_PATTERN = re.compile(r"(\d+)-([0-9a-f]{64})(?:-([1-9]))?\.safetensors")
@@ -41,11 +43,13 @@ class ModelFile(NamedTuple):
     digest: str
 
 
-class _Selection(msgspec.Struct, frozen=True):
-    """What the box installed last. No promise depends on it, so it is not fsynced."""
+class Selection(msgspec.Struct, frozen=True):
+    """What the box announced last. It is fsynced after the floor, and before the announcement."""
 
     format_version: Literal[1]
     file: ModelFile
+    stable: ModelFile | None = None  # these two are as in `Announcement`, and absent before 0.4.0
+    stable_task_indices: tuple[Annotated[int, msgspec.Meta(ge=0, lt=TASK_COUNT_MAX)], ...] = ()
 
 
 def get_model_path(data_dir: Path, file: ModelFile) -> Path:
@@ -58,7 +62,14 @@ def get_base_path(directory: Path, digest: str) -> Path:
     return directory / f"{digest}.base"
 
 
-def read_base_digest(content: Bytes | mmap.mmap) -> str | None:
+def get_expected_digest(path: Path) -> str | None:
+    """Return the digest in the name of a model file or a base file, or `None` for another name."""
+    if path.suffix == ".base":
+        return path.stem
+    return match[2] if (match := _NAME_PATTERN.fullmatch(path.name)) else None
+
+
+def read_base_digest(content: Bytes) -> str | None:
     return get_base_digest(decode_tensors(content))
 
 
@@ -68,9 +79,13 @@ class ModelStore:
         self._directory = data_dir / "models"
         self._selection_path = data_dir / "selection.json"
         self._verified_times_s: dict[str, float] = {}  # of the base files, by digest
+        self._base_digests: dict[ModelFile, str | None] = {}  # from verified content
         create_directory(self._directory)
         # A previous agent may have been killed between a rename and its directory fsync.
-        sync_directory(self._directory)
+        try:
+            sync_directory(self._directory)
+        except OSError as error:  # a file system that has failed may still hold an intact model
+            logger.warning("model_directory_sync_failed", extra={"error": str(error)})
 
     def get_path(self, file: ModelFile) -> Path:
         return get_model_path(self._data_dir, file)
@@ -84,11 +99,22 @@ class ModelStore:
         )
 
     def read_model(self, file: ModelFile) -> bytes | None:
-        """Return the content of `file`, or `None` if it or its base is unreadable or corrupt."""
+        """Return the content of `file`, or `None` if it is unreadable or corrupt."""
         content = _read_verified(self.get_path(file), file.digest)
-        if content is None or ((digest := read_base_digest(content)) and not self.has_base(digest)):
-            return None
+        if content is not None:
+            self._base_digests[file] = read_base_digest(content)
         return content
+
+    def is_intact(self, file: ModelFile) -> bool:
+        """Verify `file`, and its base as `has_base` does."""
+        return self.read_model(file) is not None and not self.lacks_base(file)
+
+    def lacks_base(self, file: ModelFile) -> bool:
+        digest = self.find_base_digest(file)
+        return digest is not None and not self.has_base(digest)
+
+    def expire_verifications(self) -> None:
+        self._verified_times_s.clear()
 
     def has_base(self, digest: str) -> bool:
         """Return whether the base file exists, and was intact at its last verification."""
@@ -103,51 +129,62 @@ class ModelStore:
         return True
 
     def find_base_digest(self, file: ModelFile) -> str | None:
-        """Return `None` if `file` names no base file, or is unreadable. It is not verified."""
-        try:
-            return read_base_digest(map_file(self.get_path(file)))
-        except (OSError, ValueError, InvalidModelError):
-            return None
+        """Return `None` if `file` names no base file, or has never been read intact."""
+        if file not in self._base_digests:
+            self.read_model(file)
+        return self._base_digests.get(file)
 
-    def map_base(self, digest: str) -> mmap.mmap:
-        return map_file(get_base_path(self._directory, digest))
+    def read_base(self, digest: str) -> bytes:
+        """It is not mapped, since a read error would then be SIGBUS and not `OSError`."""
+        return get_base_path(self._directory, digest).read_bytes()
+
+    def check_writable(self, byte_count: int) -> None:
+        """Raise `OSError` unless the disk can store `byte_count` more bytes."""
+        with tempfile.TemporaryFile(dir=self._directory) as file:
+            file.write(bytes(byte_count))
+            file.flush()
+            os.fsync(file.fileno())
 
     def write_base(self, digest: str, content: Bytes) -> None:
         """Make `content`, which the caller has verified, durable."""
         write_atomically(get_base_path(self._directory, digest), content)
         self._verified_times_s[digest] = time.monotonic()
 
-    def delete_unused_bases(self, needed_digest: str | None) -> None:
+    def delete_unused_bases(self, needed_digests: Iterable[str | None]) -> None:
         digests = {path.stem for path in self._directory.iterdir() if path.suffix == ".base"}
-        for digest in digests - {needed_digest, *map(self.find_base_digest, self.list_models())}:
+        for digest in digests - {*needed_digests, *map(self.find_base_digest, self.list_models())}:
             get_base_path(self._directory, digest).unlink()
 
     def write_model(self, file: ModelFile, content: Bytes) -> None:
         """Make `content`, which the caller has verified, durable."""
         write_atomically(self.get_path(file), content)
+        self._base_digests[file] = read_base_digest(content)
 
     def delete_models(self, files: Iterable[ModelFile]) -> None:
         for file in files:
             self.get_path(file).unlink(missing_ok=True)
+            self._base_digests.pop(file, None)
 
-    def read_selection(self) -> ModelFile | None:
+    def read_selection(self) -> Selection | None:
         try:
-            return msgspec.json.decode(self._selection_path.read_bytes(), type=_Selection).file
-        except (OSError, ValueError):
+            return msgspec.json.decode(self._selection_path.read_bytes(), type=Selection)
+        except FileNotFoundError:
+            return None
+        except (OSError, ValueError) as error:
+            logger.error("selection_file_corrupt", extra={"error": str(error)})
             return None
 
-    def write_selection(self, file: ModelFile) -> None:
+    def write_selection(self, selection: Selection) -> None:
         try:
-            write_atomically(
-                self._selection_path, msgspec.json.encode(_Selection(1, file)), durable=False
-            )
+            write_atomically(self._selection_path, msgspec.json.encode(selection))
         except OSError as error:
             logger.warning("selection_write_failed", extra={"error": str(error)})
-
-
-def map_file(path: Path) -> mmap.mmap:
-    with path.open("rb") as stream:
-        return mmap.mmap(stream.fileno(), 0, prot=mmap.PROT_READ)
+            # An older version in the file would claim that this one has never been announced.
+            stored = self.read_selection()
+            if stored is not None and stored.file.version < selection.file.version:
+                with contextlib.suppress(OSError):
+                    self._selection_path.unlink()
+                    sync_directory(self._data_dir)
 
 
 def _read_verified(path: Path, digest: str) -> bytes | None:
@@ -175,6 +212,7 @@ class VersionFloor:
     def __init__(self, path: Path, fleet_id: str) -> None:
         self._path = path
         self._fleet_id = fleet_id
+        remove_temporary_files(path)
 
     def read_version(self) -> int | None:
         """Return `None` if the file proves nothing: it is missing, corrupt or another fleet's."""

@@ -12,13 +12,19 @@ from mirabel.wire.client import Upload
 logger = logging.getLogger(__name__)
 
 
-class _Record(msgspec.Struct, frozen=True):
+class _Record(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1]
     round: int
     box_id: str
     base_version: int
     digest: str
+    header_checksum: str | None = None  # absent before 0.4.0
     payload: memoryview
+
+
+def _compute_header_checksum(upload: Upload | _Record) -> str:
+    fields = (upload.round, upload.box_id, upload.base_version, upload.digest)
+    return compute_digest(msgspec.json.encode(fields))
 
 
 _decode_record = msgspec.msgpack.Decoder(_Record).decode
@@ -30,12 +36,13 @@ class Outbox:
 
     def write_upload(self, upload: Upload) -> None:
         record = _Record(
-            1,
-            upload.round,
-            upload.box_id,
-            upload.base_version,
-            upload.digest,
-            memoryview(upload.payload),
+            format_version=1,
+            round=upload.round,
+            box_id=upload.box_id,
+            base_version=upload.base_version,
+            digest=upload.digest,
+            header_checksum=_compute_header_checksum(upload),
+            payload=memoryview(upload.payload),
         )
         write_atomically(self._path, msgspec.msgpack.encode(record), mode=0o600)
 
@@ -45,6 +52,8 @@ class Outbox:
             record = _decode_record(self._path.read_bytes())
             if compute_digest(record.payload) != record.digest:
                 raise ValueError("the payload does not match its digest")
+            if record.header_checksum not in (None, _compute_header_checksum(record)):
+                raise ValueError("the header does not match its checksum")
         except FileNotFoundError:
             return None
         except (OSError, ValueError) as error:

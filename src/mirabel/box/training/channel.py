@@ -7,6 +7,7 @@ little CPU time the trainer gets afterwards.
 """
 
 import contextlib
+import errno
 import math
 import mmap
 import os
@@ -46,13 +47,19 @@ class TrainerChannel:
 
     def receive_message(self) -> TrainerMessage | None:
         try:
-            content, descriptors, _, _ = socket.recv_fds(self.agent_socket, _MESSAGE_BYTES_MAX, 1)
+            content, descriptors, flags, _ = socket.recv_fds(
+                self.agent_socket, _MESSAGE_BYTES_MAX, 1
+            )
         except BlockingIOError:
             return None
+        if flags & socket.MSG_CTRUNC:
+            raise OSError(errno.EMFILE, "no descriptor is free for the trainer's checkpoint")
         payload = None
         for descriptor in descriptors:
-            payload = memoryview(mmap.mmap(descriptor, 0, prot=mmap.PROT_READ))
-            os.close(descriptor)
+            try:
+                payload = memoryview(mmap.mmap(descriptor, 0, prot=mmap.PROT_READ))
+            finally:
+                os.close(descriptor)
         header = _header_decoder.decode(content)
         return header if isinstance(header, TrialResult) else Checkpoint(header, payload)
 

@@ -48,7 +48,7 @@ class TrainerCore:
         device: NativeDevice,
         checkpoint_fractions: Sequence[float] = CHECKPOINT_FRACTIONS,
     ) -> None:
-        """`load_model_file` raises `FileNotFoundError` for a file that the agent has deleted."""
+        """`load_model_file` raises `OSError` for a file that is deleted or damaged."""
         self._create_learner = create_learner
         self._load_model_file = load_model_file
         self._device = device
@@ -75,7 +75,7 @@ class TrainerCore:
         if self._started != (job.key.round, job.base):
             try:
                 self._start_round(job, now_s)
-            except FileNotFoundError:
+            except OSError:
                 return False  # a newer job follows
         if self._learner is not None and self._model is not None:
             self._learner.set_guidance(_resize_guidance(job.guidance, self._model.task_count))
@@ -131,7 +131,7 @@ class TrainerCore:
 
     def _plan_trial(self, job: TrainingJob, learner: VariantLearner) -> TrialStep | None:
         if job.trial is not None and job.trial != self._finished_trial:
-            with contextlib.suppress(FileNotFoundError):
+            with contextlib.suppress(OSError):
                 weights = {file.variant: self._load_model_file(file)[1] for file in job.candidates}
                 return learner.plan_trial(job.trial, weights)
         return None

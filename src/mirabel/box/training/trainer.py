@@ -1,26 +1,26 @@
 """The trainer's process: connects `TrainerCore` to the agent, the label log and the model files.
 
-It does no network I/O, writes no file and holds no lock, so it may be starved, stopped or killed
-at any point.
+It does no network I/O, writes to no disk and holds no lock, so it may be starved, stopped or
+killed at any point.
 """
 
 import math
-import mmap
 import os
 import time
-import weakref
 from collections.abc import Callable
 from pathlib import Path
 
+from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.label_log import LOG_POSITION_MAX, LabelLogReader, merge_records
-from mirabel.box.storage.models import ModelFile, get_base_path, get_model_path, map_file
+from mirabel.box.storage.models import ModelFile, get_model_path
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.core import TrainerCore, compute_learner_seed
 from mirabel.box.training.device import MeteredDevice, NativeDevice
 from mirabel.box.training.messages import TrainingJob
+from mirabel.box.verified_models import VerifiedModelReader
 from mirabel.common.allocator import release_free_memory
 from mirabel.learning.model.backbone import Weights
 from mirabel.learning.model.model import Model
@@ -44,15 +44,17 @@ class Trainer:
         shared_state: SharedState,
     ) -> None:
         self._data_dir = data_dir
-        self._model = model
+        self._reader = VerifiedModelReader(
+            model, shared_state.trainer_read_failure_count, locks_memory=False
+        )
         self._device = device
         self._channel = channel
         self._shared_state = shared_state
         self._core = TrainerCore(create_learner, self._map_model_file, device)
         self._label_log = LabelLogReader(data_dir)
         self._label_time_s = -math.inf
-        # The learner's weights are views of these, and keep them open.
-        self._mappings: weakref.WeakSet[mmap.mmap] = weakref.WeakSet()
+        self._failed_files: set[ModelFile] = set()  # they are read again at the next job
+        self._failures = FailureLog("training_model_load")
         self._has_mapped_file = False
 
     def run(self) -> None:
@@ -62,6 +64,7 @@ class Trainer:
                 self.accept_job(self._channel.receive_job(), time.monotonic())
 
     def accept_job(self, job: TrainingJob | None, now_s: float) -> None:
+        self._failed_files.clear()
         if self._core.accept_job(job, now_s):
             self._label_log, self._label_time_s = LabelLogReader(self._data_dir), -math.inf
         if self._core.job is not None:
@@ -86,17 +89,19 @@ class Trainer:
 
     def _map_model_file(self, file: ModelFile) -> tuple[Model, Weights]:
         path = get_model_path(self._data_dir, file)
-        mapping = self._map_file(path)
-        model = self._model.read_architecture(mapping)
-        return model, model.deserialize(
-            mapping, lambda digest: self._map_file(get_base_path(path.parent, digest))
-        )
-
-    def _map_file(self, path: Path) -> mmap.mmap:
-        mapping = map_file(path)
-        self._mappings.add(mapping)
+        if file in self._failed_files:
+            raise OSError(f"{path} has not been repaired yet")
+        try:
+            model, weights = self._reader.read_model(path)
+        except OSError as error:
+            self._failed_files.add(file)
+            if not isinstance(error, FileNotFoundError):  # the agent deletes old versions
+                self._failures.record_failure(error)
+            raise
+        if self._core.job is None:  # the round's base, and not one file of a trial
+            self._failures.record_success()
         self._has_mapped_file = True
-        return mapping
+        return model, weights
 
     def _read_labels(self, now_s: float) -> None:
         """Date labels as the agent did, since they are compared with the onsets of its alarms."""
@@ -116,9 +121,6 @@ class Trainer:
                     self._core.add_labels(record.examples, self._label_time_s, record.round)
 
     def _release_memory(self) -> None:
-        # Only a checkpoint or a trial reads a file. Until then its pages are ordinary page cache.
-        for mapping in self._mappings:
-            mapping.madvise(mmap.MADV_DONTNEED)
         self._has_mapped_file = False
         release_free_memory()
 

@@ -163,6 +163,7 @@ class SimulatedBox:
         self._machine = RoundMachine(period_s, models, self._stored_upload)
         self._polls.poll_time_s = now_s
         self._fetch: Fetch | None = None
+        self._stable_file: ModelFile | None = None  # is downloaded together with `_fetch`
         self._upload: Upload | None = None
         self._fetch_end_s = self._upload_start_s = self._upload_end_s = math.inf
 
@@ -292,25 +293,34 @@ class SimulatedBox:
     def _start_fetch(self, now_s: float) -> None:
         if self._fetch is not None or (fetch := self._models.plan_fetch()) is None:
             return
-        byte_count = 0
-        if fetch.file not in self._models.files:
-            pointers: dict[int, ModelPointer] = {}
-            while isinstance(chain := self._models.find_delta_chain(fetch.file, pointers), int):
-                pointers[chain] = self._versions.create_pointer(chain, self.id)
-            byte_count = self._context.model.file_bytes
-            if chain is not None:
-                byte_count = sum(self._versions.delta_byte_counts[item] for item in chain.digests)
+        pointer = self._models.pointer
+        self._stable_file = stable = (
+            self._models.find_stable_file(fetch, pointer, now_s) if pointer else None
+        )
+        missing = {fetch.file, stable or fetch.file} - self._models.files
+        byte_count = sum(map(self._count_download_bytes, missing))
         limit_s = self._context.scenario.duration_s
         self._fetch_end_s, received = self._link.transfer_bytes("down", byte_count, now_s, limit_s)
         self._fetch = fetch
         self._down_bytes += received
 
+    def _count_download_bytes(self, file: ModelFile) -> int:
+        pointers: dict[int, ModelPointer] = {}
+        while isinstance(chain := self._models.find_delta_chain(file, pointers), int):
+            pointers[chain] = self._versions.create_pointer(chain, self.id)
+        if chain is None:
+            return self._context.model.file_bytes
+        return sum(self._versions.delta_byte_counts[item] for item in chain.digests)
+
     def _finish_fetch(self, now_s: float) -> None:
         fetch, self._fetch, self._fetch_end_s = self._fetch, None, math.inf
         if fetch is not None:
-            if fetch.file not in self._models.files:
-                self._models.remove_obsolete_files()
+            targets = {fetch.file, self._stable_file or fetch.file}
+            if targets - self._models.files:
+                self._models.remove_obsolete_files(targets)
             self._models.finish_fetch(fetch)
+            if self._stable_file is not None:
+                self._models.finish_fetch(Fetch(self._stable_file, True))
         self._flush_state(now_s)
 
     def _handle_timer(self, now_s: float) -> None:
