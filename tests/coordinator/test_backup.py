@@ -103,7 +103,7 @@ async def test_revocation_during_a_backup_is_saved_whole_or_not_at_all(tmp_path,
 
     async def revoke_after_read(store, prefix, *after_revision):
         entries = await read_prefix(store, prefix, *after_revision)
-        if prefix.startswith("v1/") and not after_revision:  # the caches pass a revision
+        if prefix.startswith("v1") and not after_revision:  # the caches pass a revision
             await replica.send_request("POST", "/v1/admin/revoke/box-a")
         return entries
 
