@@ -20,3 +20,7 @@ connection whose upload still waits for its turn; the box resumes it.
 **Test:**
 `tests/coordinator/transport/test_connections.py::test_a_connection_that_queues_large_heads_is_closed`.
 Its neighbours cover the other limits.
+
+**What failed:** The first version still reached 5.2 GB with 900 heads of 1 MB whose bodies never
+came, because workers relayed those heads to the replica. A head over 32 kB now gets 431, and a
+relayed one counts three times.

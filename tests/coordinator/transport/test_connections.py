@@ -73,7 +73,15 @@ async def is_answered(reader, writer, path=b"/v1/model", headers=b""):
 
 async def test_a_connection_that_queues_large_heads_is_closed():
     async with serve_application() as server:
-        reader, _ = await server.send_bytes(encode_request(b"/hang", LARGE_HEADERS) * 8)
+        queued = encode_request(b"/", LARGE_HEADERS) * 8
+        reader, _ = await server.send_bytes(encode_request(b"/hang") + queued)
+        assert await is_closed_soon(reader)
+
+
+async def test_a_large_head_reaches_no_handler():
+    async with serve_application() as server:
+        reader, _ = await server.send_bytes(encode_request(b"/", LARGE_HEADERS))
+        assert b" 431 " in await reader.readline()
         assert await is_closed_soon(reader)
 
 

@@ -13,6 +13,9 @@ from typing import cast
 from aiohttp import StreamReader, web
 from aiohttp.typedefs import Handler
 
+from mirabel.coordinator.api.replies import RequestError, create_error_reply
+
+HEAD_BYTES_MAX = 32 << 10
 # The requests of one connection that have arrived and that no handler has yet.
 QUEUED_BYTES_MAX = 8 << 20
 # All connections that have not shown a credential. A flood of new boxes' queued uploads must fit.
@@ -26,6 +29,7 @@ HEADER_BYTES = 256
 QUEUED_HEADER_COUNT_MAX = 32 * 128  # aiohttp's limits on requests, and on the headers of each
 # A head is kept as bytes and as text, which takes up to four bytes a character.
 HEAD_EXPANSION_FACTOR = 5
+HEAD_COPY_COUNT = 3  # in a worker, in its request to the replica, and in the replica
 
 _current_connection = ContextVar["Connection"]("current_connection")
 
@@ -82,6 +86,7 @@ class Connection(asyncio.Protocol):
         owner.add_connection(self)
 
     def abort(self) -> None:
+        self.abandoned_timeout_s = 0.0
         self._owner.remove_connection(self)
         if self._transport is not None:
             self._transport.abort()
@@ -94,13 +99,18 @@ class Connection(asyncio.Protocol):
 
     async def handle_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         lines = [request.raw_path, *map(b": ".join, request.raw_headers)]
+        if (size := sum(map(len, lines))) > HEAD_BYTES_MAX:
+            message = f"the request's head has {size} bytes; the limit is {HEAD_BYTES_MAX}"
+            refusal = create_error_reply(RequestError(431, "too_large", message))
+            refusal.force_close()
+            return refusal
         # The constant covers the method, the version and the line ends.
-        head_bytes = HEAD_EXPANSION_FACTOR * (sum(map(len, lines)) + 32 * len(lines))
+        head_bytes = HEAD_EXPANSION_FACTOR * (size + 32 * len(lines))
         head_bytes += HEADER_BYTES * (len(lines) + 1)
         self._body, body_bytes = request.content, request.content.total_bytes
         dequeued_bytes = head_bytes + HEAD_EXPANSION_FACTOR * body_bytes
         self._queued_bytes = max(0, self._queued_bytes - dequeued_bytes)
-        self._request_bytes = head_bytes + body_bytes
+        self._request_bytes = HEAD_COPY_COUNT * head_bytes + body_bytes
         self._record_size()
         self.task, self.abandoned_timeout_s = asyncio.current_task(), ABANDONED_REQUEST_TIMEOUT_S
         try:
