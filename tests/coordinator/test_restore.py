@@ -1,6 +1,7 @@
 """What a fleet keeps across a backup and a restore."""
 
 import asyncio
+import itertools
 import shutil
 import time
 
@@ -11,6 +12,9 @@ from mirabel.cluster.operator_client import OperatorClient
 from mirabel.cluster.rotation import rotate_operator_credential
 from mirabel.common.errors import InputError
 from mirabel.coordinator import access, backup
+from mirabel.coordinator.consensus.sqlite_store import SqliteStore
+from mirabel.coordinator.metadata import MetadataUnavailableError
+from mirabel.coordinator.protocol.archive import Archive
 from mirabel.wire.client import UnavailableError
 from tests.support.coordinators import restore_replica, run_embedded_replica
 
@@ -88,3 +92,29 @@ async def test_a_restore_refuses_a_clock_that_is_before_the_backup(tmp_path, mon
         with pytest.raises(InputError, match="before the backup"):
             prepare_restore(replica.layout, tmp_path / "backup.zip", None)
     assert prepare_restore(replica.layout, tmp_path / "backup.zip", 1000) == 1000
+
+
+async def test_a_restore_continues_where_a_timeout_interrupted_it(tmp_path, monkeypatch):
+    written_keys, call_counter = [], itertools.count()
+    swap_entries, replicate_blobs = SqliteStore.swap_entries, Archive.replicate_blobs
+
+    async def fail_second_write(store, entries):
+        if keys := [key for key in entries if key.startswith("v1/")]:
+            if next(call_counter) == 1:
+                raise MetadataUnavailableError("timeout")
+            written_keys.extend(keys)
+        return await swap_entries(store, entries)
+
+    async def record_blobs(archive, contents):
+        written_keys.extend(key for key in contents if key.kind == "model")
+        await replicate_blobs(archive, contents)
+
+    async with run_embedded_replica(tmp_path) as replica:
+        for index in range(20):
+            await replica.send_request("POST", f"/v1/admin/enroll/box-{index}")
+        await asyncio.to_thread(write_backup, replica.operator, tmp_path / "backup.zip")
+        monkeypatch.setattr(SqliteStore, "swap_entries", fail_second_write)
+        monkeypatch.setattr(Archive, "replicate_blobs", record_blobs)
+        await restore_replica(replica, tmp_path / "backup.zip")
+        assert len(written_keys) == len(set(written_keys)) == 41
+        assert len(await asyncio.to_thread(replica.operator.list_boxes)) == 20

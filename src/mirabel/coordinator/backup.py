@@ -6,6 +6,7 @@ A backup is a ZIP archive of `index.json` and every blob that the index's catalo
 import asyncio
 import itertools
 import logging
+import os
 import zipfile
 import zlib
 from pathlib import Path
@@ -17,8 +18,9 @@ from msgspec.structs import replace
 from mirabel.common.errors import InputError
 from mirabel.common.files import compute_digest
 from mirabel.common.structs import Message
+from mirabel.coordinator.access import GENERATIONS_PREFIX
 from mirabel.coordinator.config import CoordinatorConfig
-from mirabel.coordinator.metadata import MetadataStore, MetadataUnavailableError
+from mirabel.coordinator.metadata import Entry, MetadataStore, MetadataUnavailableError
 from mirabel.coordinator.protocol.archive import NewBlobs
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.publishing import restore_table
@@ -34,7 +36,9 @@ logger = logging.getLogger(__name__)
 
 INDEX_NAME = "index.json"
 UNCONFIRMED_BACKUP_PATH = "/v1/replica/backup"
-WRITE_CONCURRENCY = 32
+WRITE_BATCH_KEY_COUNT = 32  # with their checksums, within etcd's 128 operations a transaction
+# Of the keys in the metadata store that a backup holds, besides the head.
+SAVED_KEYS_PREFIX = os.path.commonpath([GENERATIONS_PREFIX, REGISTRY_PREFIX])
 ENTRY_BYTES_MAX = 1 << 30
 
 
@@ -124,11 +128,12 @@ def write_blob(archive: zipfile.ZipFile, key: BlobKey, content: bytes) -> None:
 
 
 async def seed_from_backup(
-    config: CoordinatorConfig, replica: Replica, store: MetadataStore
+    config: CoordinatorConfig, replica: Replica, store: MetadataStore, replicated_keys: set[BlobKey]
 ) -> None:
     """Commit the backup's current weights as `first_version`, unless there is a head.
 
     Every replica may run this at once: they write the same bytes, and the head goes last.
+    A retry with the same `replicated_keys` continues where the last attempt failed.
     """
     if config.restore is None:
         raise RuntimeError("the configuration has no [restore] table")
@@ -137,9 +142,10 @@ async def seed_from_backup(
         backup.check_first_version(first_version)
         head, new_blobs, catalog = _plan_restore(backup, first_version, config)
         for key in dict.fromkeys(catalog.list_keys()):
-            if key not in new_blobs:
+            if key not in new_blobs and key not in replicated_keys:
                 content = await asyncio.to_thread(backup.read_blob, key)
                 await replica.archive.replicate_blobs({key: content})
+                replicated_keys.add(key)
     await replica.archive.replicate_blobs(new_blobs)
     values = {key: b"%d" % generation for key, generation in backup.index.generations.items()}
     values |= {
@@ -200,9 +206,17 @@ def _plan_restore(
 
 
 async def _write_values(store: MetadataStore, values: dict[str, bytes]) -> None:
-    items = iter(values.items())
+    """Write the keys that neither an earlier attempt nor another replica has written."""
+    pending, revision = {key: Entry(value, 0) for key, value in values.items()}, 0
     try:
-        while batch := list(itertools.islice(items, WRITE_CONCURRENCY)):
-            await asyncio.gather(*(store.compare_and_swap(key, 0, value) for key, value in batch))
+        while pending:
+            for key, entry in (await store.read_prefix(SAVED_KEYS_PREFIX, revision)).items():
+                pending.pop(key, None)
+                revision = max(revision, entry.revision)
+            while batch := dict(itertools.islice(pending.items(), WRITE_BATCH_KEY_COUNT)):
+                if not await store.swap_entries(batch):
+                    break
+                for key in batch:
+                    del pending[key]
     except MetadataUnavailableError as error:
         raise UnavailableError(f"cannot restore the credentials and tags: {error}") from None

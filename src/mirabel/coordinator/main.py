@@ -32,6 +32,7 @@ from mirabel.coordinator.monitoring.routes import create_monitoring_routes
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.records import Architecture
 from mirabel.coordinator.round_timer import RoundTimer
+from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.coordinator.transport.listener import create_event_loop
 
 logger = logging.getLogger(__name__)
@@ -101,7 +102,7 @@ async def _run_tasks(node: Node) -> None:
         await replica.join_fleet(
             lambda: membership.is_disk_current,
             membership.progress.mark_recovered,
-            functools.partial(_restore_fleet, node) if node.config.restore else None,
+            functools.partial(_restore_fleet, node, set()) if node.config.restore else None,
         )
         # A ready replica must answer reports. `follow_manifests` then adds any published tasks.
         node.guidance.follow_model(replica.view.get_head(), Architecture())
@@ -127,8 +128,8 @@ async def _run_tasks(node: Node) -> None:
         )
 
 
-async def _restore_fleet(node: Node) -> None:
-    await seed_from_backup(node.config, node.replica, node.membership.store)
+async def _restore_fleet(node: Node, replicated_keys: set[BlobKey]) -> None:
+    await seed_from_backup(node.config, node.replica, node.membership.store, replicated_keys)
     with contextlib.suppress(MetadataUnavailableError):
         await node.access.refresh_cache()  # before the replica reports that it is ready
 

@@ -11,7 +11,6 @@ A halted replica answers them, since the fleet continues from its own backup.
 
 import asyncio
 import logging
-import os
 import time
 
 import msgspec
@@ -20,7 +19,12 @@ from aiohttp import hdrs, web
 from mirabel.common.files import compute_digest
 from mirabel.coordinator.access import GENERATIONS_PREFIX
 from mirabel.coordinator.api.replies import create_json_reply, parse_precondition
-from mirabel.coordinator.backup import UNCONFIRMED_BACKUP_PATH, BackupIndex, UnconfirmedIndex
+from mirabel.coordinator.backup import (
+    SAVED_KEYS_PREFIX,
+    UNCONFIRMED_BACKUP_PATH,
+    BackupIndex,
+    UnconfirmedIndex,
+)
 from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
 from mirabel.coordinator.monitoring.last_reports import encode_last_reports
 from mirabel.coordinator.node import Node
@@ -58,8 +62,7 @@ class MaintenanceRoutes:
         )
         head, _ = await node.replica.head_store.read_existing_head()
         # One read, because a command changes a box's generation and its entry together.
-        prefix = os.path.commonpath([GENERATIONS_PREFIX, REGISTRY_PREFIX])
-        entries = await node.membership.store.read_prefix(prefix)
+        entries = await node.membership.store.read_prefix(SAVED_KEYS_PREFIX)
         return create_json_reply(await self._create_index(head, entries))
 
     async def _post_unconfirmed_index(self, request: web.Request) -> web.Response:
