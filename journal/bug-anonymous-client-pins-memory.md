@@ -23,4 +23,5 @@ Its neighbours cover the other limits.
 
 **What failed:** The first version still reached 5.2 GB with 900 heads of 1 MB whose bodies never
 came, because workers relayed those heads to the replica. A head over 32 kB now gets 431, and a
-relayed one counts three times.
+relayed one counts three times. That left 3.2 GB, since aiohttp waits 10 s for the body of an
+answered request even on a closed connection; the close now ends that wait.

@@ -85,6 +85,17 @@ async def test_a_large_head_reaches_no_handler():
         assert await is_closed_soon(reader)
 
 
+async def test_an_answered_request_is_released_when_its_client_leaves_without_its_body():
+    async with serve_application() as server:
+        earlier_tasks = asyncio.all_tasks()
+        reader, writer = await server.send_bytes(b"")
+        assert await is_answered(reader, writer, b"/", b"Content-Length: 9\r\n")
+        tasks = asyncio.all_tasks() - earlier_tasks
+        writer.close()
+        _, pending = await asyncio.wait(tasks, timeout=7)
+        assert not pending
+
+
 async def test_requests_that_were_answered_count_against_no_limit(monkeypatch):
     monkeypatch.setattr(connections, "QUEUED_BYTES_MAX", 10_000)
     async with serve_application() as server:

@@ -98,6 +98,7 @@ class Connection(asyncio.Protocol):
         self._record_size()
 
     async def handle_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        self._body, body_bytes = request.content, request.content.total_bytes
         lines = [request.raw_path, *map(b": ".join, request.raw_headers)]
         if (size := sum(map(len, lines))) > HEAD_BYTES_MAX:
             message = f"the request's head has {size} bytes; the limit is {HEAD_BYTES_MAX}"
@@ -107,7 +108,6 @@ class Connection(asyncio.Protocol):
         # The constant covers the method, the version and the line ends.
         head_bytes = HEAD_EXPANSION_FACTOR * (size + 32 * len(lines))
         head_bytes += HEADER_BYTES * (len(lines) + 1)
-        self._body, body_bytes = request.content, request.content.total_bytes
         dequeued_bytes = head_bytes + HEAD_EXPANSION_FACTOR * body_bytes
         self._queued_bytes = max(0, self._queued_bytes - dequeued_bytes)
         self._request_bytes = HEAD_COPY_COUNT * head_bytes + body_bytes
@@ -158,6 +158,8 @@ class Connection(asyncio.Protocol):
     def connection_lost(self, error: Exception | None) -> None:
         self._owner.remove_connection(self)
         self._protocol.connection_lost(error)
+        if self.task is None and self._body is not None and not self._body.is_eof():
+            self._body.feed_eof()  # aiohttp would keep an answered request for 10 s to drain it
         self._protocol, self._transport, self._body = asyncio.Protocol(), None, None
         if self.task is not None:
             loop = asyncio.get_running_loop()
