@@ -5,7 +5,7 @@ import json
 import select
 import socket
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from unittest.mock import Mock
 
 import numpy as np
@@ -169,13 +169,19 @@ def test_client_that_does_not_read_is_not_read_either_and_loses_nothing(server):
     assert {client.read_reply().status for _ in range(count)} == {200}
 
 
-def test_swap_disconnects_a_client_that_holds_replies_of_the_old_version(tmp_path):
-    with run_server_process(tmp_path) as server:
+def test_client_that_does_not_read_neither_delays_a_swap_nor_loses_a_reply(tmp_path):
+    with run_server_process(tmp_path, deadline_ms=60_000, transfer_timeout_s=600) as server:
         client = server.connect()
-        send_until_blocked(server, client, LARGE_REPLY_REQUEST)
+        request_count = send_until_blocked(server, client, LARGE_REPLY_REQUEST)
         server.serve_model(2)
-        with pytest.raises(ConnectionError):
-            client.socket.sendall(LARGE_REPLY_REQUEST * 1000)
+        assert server.send_request(encode_inference(IMAGE)).document["model_version"] == "2"
+        versions = []
+        with suppress(ConnectionError):
+            while len(versions) < request_count:
+                versions.append(client.read_reply().document["model_version"])
+        assert len(versions) == request_count
+        assert versions == sorted(versions)
+        assert set(versions) == {"1", "2"}
 
 
 def test_slow_and_idle_clients_are_disconnected(tmp_path):

@@ -51,8 +51,8 @@ _LISTEN_BACKLOG = 4096
 _RECEIVE_BUFFER_BYTES = 4 << 20
 # After a transfer that takes several reads, input is read at once for this long.
 _PROMPT_READ_S = 0.5
-# A swap waits this long for slow clients to take the old version's replies.
-_SWAP_TIMEOUT_S = 1.0
+# Admission stops if pipelines have delayed a swap for this long.
+_SWAP_TIMEOUT_S = 2.0
 # A draining server refuses requests for at least the first time, and exits by the second.
 _DRAIN_MIN_S = 0.2
 _DRAIN_MAX_S = 2.0
@@ -272,19 +272,17 @@ class _Server:
         return latency
 
     def _try_swap(self, now_s: float) -> None:
-        """Swap between batches, once every reply of the old version is in the kernel."""
+        """Swap between batches, once every reply of the old version is in its connection's output.
+
+        That output keeps its order, so a client that has not read it does not delay the swap.
+        """
         if self._engine.core is None or not self._engine.can_swap_model():
             return
         self._frontend.label_requests.poll_requests(is_swapping=True)
-        unsent = list(self._pool.blocked_connections)
-        if unsent and now_s < self._swap_by_s:
-            return
-        for connection in unsent:
-            connection.close()
         if self._pool.swap_delaying_connections:
             # The requests ahead of those replies run next. If new ones keep replacing them,
             # admission stops, so that the pipelines drain within one deadline.
-            self._engine.is_swap_overdue = now_s > self._swap_by_s + _SWAP_TIMEOUT_S
+            self._engine.is_swap_overdue = now_s > self._swap_by_s
             return
         self._swap_by_s = math.inf
         if self._engine.next_loaded and self._engine.is_changing_runtime():
