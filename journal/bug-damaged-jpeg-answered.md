@@ -15,6 +15,7 @@ decodes cannot be detected.
 
 **Cost.** A new dependency. The pixels equal Pillow's. In one run on a busy machine, 320x180 to 96 px took
 0.72 ms against 0.73, and 1920x1080 to 224 px 5.7 ms against 5.1. Files with stray bytes inside their scan
-data, or with a subsampling that TurboJPEG does not know (such as 3x1), are rejected.
+data, or with a subsampling that TurboJPEG does not know (such as 3x1), are rejected, except for
+[the padding of cameras](bug-padded-jpeg-rejected.md).
 
 **Test.** `tests/learning/test_jpeg.py`: `test_file_that_lacks_pixel_data_is_rejected`.

@@ -1,6 +1,7 @@
 """Damaged and unusual JPEG files, in a dataset and in a request."""
 
 import io
+import re
 import struct
 
 import numpy as np
@@ -13,6 +14,7 @@ from mirabel.learning.datasets.images import decode_image
 
 SHAPE = (24, 24, 3)
 END_OF_IMAGE = b"\xff\xd9"
+UNUSED_BYTES = bytes(range(1, 13))
 
 
 def encode_jpeg(size=(320, 180), mode="RGB", **options):
@@ -116,3 +118,49 @@ def test_xmp_orientation_may_have_single_quotes_or_spaces(decode_file, attribute
     expected = decode_file(encode_jpeg(xmp=b'<x tiff:Orientation="3"/>'))
     assert decode_file(encode_jpeg(xmp=b"<x %b/>" % attribute)) == expected
     assert expected != decode_file(encode_jpeg())
+
+
+def encode_webcam_frame(unused_bytes=b"", **options):
+    """Return a Motion JPEG frame with `unused_bytes` after each entropy-coded segment."""
+    file = encode_jpeg(**options).replace(b"JFIF", b"AVI1", 1)
+    return re.sub(rb"\xff[\xd0-\xd7\xd9]", lambda marker: unused_bytes + marker[0], file)
+
+
+@pytest.mark.parametrize("decode_file", [decode_request_file, decode_dataset_file])
+@pytest.mark.parametrize("options", [{}, {"restart_marker_blocks": 5}])
+def test_unused_bytes_after_complete_pixel_data_are_accepted(decode_file, options):
+    file = encode_jpeg(**options)
+    assert decode_file(encode_webcam_frame(UNUSED_BYTES, **options)) == decode_file(file)
+    for zero_count in (*range(1, 20), 4000):
+        assert decode_file(file[:-2] + bytes(zero_count) + END_OF_IMAGE) == decode_file(file)
+
+
+@pytest.mark.parametrize("decode_file", [decode_request_file, decode_dataset_file])
+def test_unused_bytes_hide_no_missing_pixel_data(decode_file):
+    frame, file = encode_webcam_frame(UNUSED_BYTES, restart_marker_blocks=5), encode_jpeg()
+    offsets = [marker.start() for marker in re.finditer(rb"\xff[\xd0-\xd7]", frame)]
+    for damaged in (
+        frame[:-2],
+        frame[:-150] + END_OF_IMAGE,
+        frame[: offsets[20]] + END_OF_IMAGE,
+        frame[: offsets[20] - 150] + frame[offsets[20] :],
+        frame[: offsets[20] + 2] + frame[offsets[21] :],
+        frame[: offsets[20]] + frame[offsets[21] :],
+        frame[: offsets[20]] + frame[offsets[28] :],  # the markers' numbers repeat after 8
+        encode_webcam_frame(UNUSED_BYTES * 10),
+        file[:-2] + UNUSED_BYTES + END_OF_IMAGE,
+        file[:-500] + bytes(20_000) + END_OF_IMAGE,
+    ):
+        with pytest.raises(InputError, match="damaged"):
+            decode_file(damaged)
+
+
+def test_repeated_decoding_of_a_padded_file_is_predicted():
+    def predict_decode_s(file):
+        images = EncodedImages(SHAPE)
+        images.add_file(file)
+        return images.decode_s
+
+    file = encode_jpeg((1280, 720))
+    for padded in (file.replace(b"JFIF", b"AVI1", 1), file[:-2] + bytes(9) + END_OF_IMAGE):
+        assert predict_decode_s(padded) > 1.5 * predict_decode_s(file)

@@ -18,7 +18,7 @@ import numpy as np
 from PIL import Image, JpegImagePlugin, PngImagePlugin, TiffImagePlugin  # noqa: F401
 
 from mirabel.common.errors import InputError
-from mirabel.learning.datasets import jpeg
+from mirabel.learning.datasets import jpeg, jpeg_padding
 from mirabel.learning.datasets.images import (
     check_pixel_count,
     decode_image,
@@ -90,13 +90,16 @@ class EncodedImages:
 
 
 def _strip_jpeg(content: memoryview, input_shape: tuple[int, ...]) -> _StrippedFile:
-    file, byte_ns = _StrippedFile([content[:2]]), 0
+    file, byte_ns, is_motion_jpeg = _StrippedFile([content[:2]]), 0, False
     segments = itertools.islice(jpeg.generate_segments(content), _JPEG_SEGMENT_COUNT_MAX)
     for marker, start, end in segments:
         data = content[start + jpeg.SEGMENT_HEADER_BYTES : end]
         if marker == jpeg.START_OF_SCAN:
             break
-        if marker < jpeg.APP0 or (
+        if jpeg.is_motion_jpeg_segment(marker, content[start:end]):
+            is_motion_jpeg = True
+            file.parts.append(memoryview(jpeg.MOTION_JPEG_SEGMENT))
+        elif marker < jpeg.APP0 or (
             marker in (jpeg.APP0, jpeg.APP14) and len(data) <= _COLOUR_SEGMENT_BYTES_MAX
         ):
             file.parts.append(content[start:end])
@@ -120,6 +123,12 @@ def _strip_jpeg(content: memoryview, input_shape: tuple[int, ...]) -> _StrippedF
     scan_count = int(np.count_nonzero((scans[:-1] == 0xFF) & (scans[1:] == jpeg.START_OF_SCAN)))
     file.decode_ns = byte_ns * len(scans) + 0.5 * file.width * file.height * (1 + scan_count)
     file.decode_ns += 8 * math.prod(jpeg.compute_reduced_size(file.width, file.height, input_shape))
+    # These files are decoded three times or twice, if libjpeg warns of their padding.
+    if is_motion_jpeg:
+        restart_count = jpeg_padding.count_restart_markers(file.parts[-1])
+        file.decode_ns = 3 * file.decode_ns + 500 * restart_count
+    elif jpeg_padding.has_zero_padding(file.parts[-1]):
+        file.decode_ns *= 2
     return file
 
 
