@@ -262,13 +262,12 @@ def test_a_refused_stable_step_does_not_hold_back_a_variant():
     assert result.table.gate_reference == CLOSER.create_table(WEIGHTS).gate_reference
 
 
-@pytest.mark.parametrize(("score", "variant_count"), [(8, 0), (20, 4)])
-def test_unrelated_updates_found_a_variant_each_and_only_if_certain(score, variant_count):
+@pytest.mark.parametrize(("score", "variant_count"), [(8, 0), (20, 1)])
+def test_unrelated_updates_found_one_variant_and_only_if_certain(score, variant_count):
     payloads = {}
     for index in range(12):
         payloads |= create_updates(f"box{index}-", 1, score=score)
-    variants = close_round(CLOSER, create_base(), payloads).table.variants
-    assert [len(item.private_box_ids) for item in variants] == [1] * variant_count
+    assert len(close_round(CLOSER, create_base(), payloads).table.variants) == variant_count
 
 
 def test_a_false_alarm_does_not_join_the_founders_of_a_variant():
@@ -550,6 +549,14 @@ def test_the_last_boxes_of_a_public_variant_do_not_take_its_number():
     assert set(result.rejected.values()) == {"no_free_variant"}
 
 
+@pytest.mark.parametrize("private_box_ids", [None, frozenset({"first"})])
+def test_boxes_that_return_to_a_variant_one_by_one_evict_at_most_one_other(private_box_ids):
+    base = create_base({}, {}, {}, {"private_box_ids": private_box_ids})
+    base = base._replace(box_count=17, serving_counts={1: 1, 4: 1})
+    result = close_round(CLOSER, base, create_updates("next", 1, 1))
+    assert result.rejected == ({"next0": "no_free_variant"} if private_box_ids else {})
+
+
 @pytest.mark.parametrize("healthy_count", [1, 0])
 def test_a_box_that_alarms_leaves_the_private_variant_to_the_other_box(healthy_count):
     base = create_base({"private_box_ids": frozenset({"healthy0", "faulty0"})})
@@ -558,12 +565,6 @@ def test_a_box_that_alarms_leaves_the_private_variant_to_the_other_box(healthy_c
     assert result.counted["faulty0"].variant == 2
     shared, forked = result.table.variants
     assert (shared.is_visible("healthy0"), forked.private_box_ids) == (True, {"faulty0"})
-
-
-def test_a_certain_box_that_disagrees_with_the_founders_is_isolated():
-    payloads = create_updates("rain", 3, score=20) | create_updates("faulty", 1, score=20)
-    result = close_round(CLOSER, create_base(), payloads)
-    assert [item.note for item in result.counted.values()] == [None] * 3 + ["isolated"]
 
 
 def test_with_no_free_number_a_box_that_alarms_does_not_count_in_its_shared_variant():

@@ -695,3 +695,14 @@ def test_late_labels_of_an_ended_drift_found_a_variant_for_its_return(
     assert not box.selector.get_focus().is_alarmed
     assert box.run(30, [], present, has_compute=False) == expected
     assert box.run(4, [], labelled) == 1
+
+
+def test_a_box_that_loses_a_private_variant_returns_to_its_public_parent_with_no_label():
+    box = Box(tasks=())
+    box.cameras = (0,)
+    box.run(30, [], DAY)
+    for variants in ((create_offer(1),), (create_offer(1), create_offer(2))):
+        box.start_version(len(variants), variants=variants)
+        assert box.run(30, [], NIGHT) == len(variants)
+    box.start_version(0, variants=(create_offer(1),))
+    assert box.run(2, [], NIGHT) == 1

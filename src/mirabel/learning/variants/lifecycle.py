@@ -55,7 +55,7 @@ class _Group(NamedTuple):
     box_ids: list[str]
     is_new: bool = False
     absent_count: int = 0  # of the boxes that serve its model and have no update
-    may_evict_parent: bool = True
+    is_continuation: bool = False  # of a public variant, with no new drift
 
 
 def route_updates(
@@ -134,10 +134,10 @@ def _split_group(
     others = cluster_sketches(sketches, np.flatnonzero(scores < ALARM_SCORE))[1:]
     drifts = [rows for rows in others if len(rows) >= PUBLIC_CONTRIBUTOR_COUNT_MIN]
     for rows in cluster_sketches(sketches, np.flatnonzero(scores >= ALARM_SCORE)):
-        agrees = find_agreeing_rows(sketches[rows])
-        for part in (rows[agrees], *rows[~agrees, None]):
-            if (scores[part] - ALARM_SCORE).sum() >= CERTAIN_SCORE - ALARM_SCORE:
-                drifts.append(part)
+        # The first updates of one drift can be nearly orthogonal, so certain boxes need not agree.
+        rows = rows[(scores[rows] >= CERTAIN_SCORE) | find_agreeing_rows(sketches[rows])]
+        if (scores[rows] - ALARM_SCORE).sum() >= CERTAIN_SCORE - ALARM_SCORE:
+            drifts.append(rows)
     forks = [_Group(group.parent, box_ids[rows].tolist(), True) for rows in drifts]
     # A private variant already is the model of a drift that all of its boxes share.
     forks = [fork for fork in forks if frozenset(fork.box_ids) != private_box_ids]
@@ -154,7 +154,7 @@ def _fork_stalled_group(group: _Group, updates: RoundUpdates, version_gap: int) 
     is_stalled |= 0 < updates.serving_counts.get(group.parent, 0) < PUBLIC_CONTRIBUTOR_COUNT_MIN
     if not (is_stalled and _is_private_step(box_ids, updates)):
         return []
-    return _remove_forks(group, [_Group(group.parent, box_ids, True, may_evict_parent=False)])
+    return _remove_forks(group, [_Group(group.parent, box_ids, True, is_continuation=True)])
 
 
 def _remove_forks(group: _Group, forks: list[_Group]) -> list[_Group]:
@@ -176,8 +176,11 @@ def _assign_number(
         is_public = item is not None and item.private_box_ids is None
         return count_boxes(number), is_public, item.trained_version if item else 0
 
-    canaries = {number for number, item in variants.items() if item.canary_tag is not None}
-    kept = canaries if fork.may_evict_parent else canaries | {fork.parent}
+    kept = {number for number, item in variants.items() if item.canary_tag is not None}
+    if fork.is_continuation:
+        # Boxes that return to a drift one at a time would otherwise evict every unused variant.
+        public = {number for number, item in variants.items() if item.private_box_ids is None}
+        kept |= public if len(public) < len(variants) else {fork.parent}
     number = min(set(range(1, VARIANT_COUNT_MAX + 1)) - kept, key=rank_number)
     if count_boxes(number) < len(fork.box_ids):
         evicted, groups[number] = groups[number], fork

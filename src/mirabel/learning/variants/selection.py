@@ -256,9 +256,10 @@ class VariantSelector:
             if task not in switch.task_indices or task in self._models[self.variant].task_indices:
                 self.alarms.detectors[task].reset_scores()
         # Labels of the present conditions overrule a signature, which would undo the switch.
+        follows_labels = switch.reason not in ("inputs", "withdrawn")
         for camera, memory in self._cameras.items():
             model = self._get_camera_model(camera)
-            if switch.reason == "inputs" or (model != STABLE and memory.record_ended_drift(model)):
+            if not follows_labels or (model != STABLE and memory.record_ended_drift(model)):
                 continue
             if memory.find_match(model) != model:
                 memory.retain_models(())
