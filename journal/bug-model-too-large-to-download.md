@@ -6,7 +6,7 @@
 
 **Cause.** Only the box knew the limit.
 
-**Fix.** The replica applies the same constant to each file of a candidate, also with `--force`.
+**Fix.** The replica applies the same constant to each file of a candidate, also with `--force`, and in `rollback`.
 
 **Cost.** None.
 

@@ -141,12 +141,17 @@ class ModelAggregator:
             gate = self._load_closer(base.details.architecture, base.known_tasks).gate
             return gate.create_reference(weights, base.details.table.gate_reference)
 
-    def compare_model(self, base: RoundBase, files: ModelFiles) -> Assessment:
+    def check_file_size(self, byte_count: int) -> None:
+        if byte_count <= MODEL_GROWTH_BYTES_MAX:
+            return  # the first use of `file_bytes` serialises a whole model
         bytes_max = self._model.file_bytes + MODEL_GROWTH_BYTES_MAX
-        if (byte_count := max(len(content or b"") for content in files)) > bytes_max:
+        if byte_count > bytes_max:
             raise InvalidModelError(
                 f"the model has {byte_count:,} bytes, and boxes download at most {bytes_max:,}"
             )
+
+    def compare_model(self, base: RoundBase, files: ModelFiles) -> Assessment:
+        self.check_file_size(max(len(content or b"") for content in files))
         architecture = self.read_architecture(files.content)
         model = self.get_model(*architecture)
         weights = files.decode_weights(model)

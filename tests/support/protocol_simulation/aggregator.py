@@ -48,6 +48,9 @@ class ListingAggregator:
     def measure_stable_model(self, base):
         return GateReference(self.gate_data_digest or "", (1.0,), (1.0,))
 
+    def check_file_size(self, byte_count):
+        pass
+
     def compare_model(self, base, files):
         return Assessment({}, {}, [])
 

@@ -50,6 +50,9 @@ class Aggregator(Protocol):
 
     def measure_stable_model(self, base: RoundBase) -> GateReference: ...
 
+    def check_file_size(self, byte_count: int) -> None:
+        """Raise `InputError` if boxes would not download a model file or base file of this size."""
+
     def compare_model(self, base: RoundBase, files: ModelFiles) -> Assessment:
         """Compare it with the stable model on the gate's data. `base.known_tasks` includes its own.
 

@@ -151,8 +151,9 @@ class Operations:
                 raise UnknownVersionError(f"version {old_version} is not stored")
             keys = {key for item in old.models.values() for key in (item.model, item.base) if key}
             for key in sorted(keys - {head.current.base}, key=lambda key: key.file_name):
-                # This also repairs copies that were lost.
-                await archive.replicate_blobs({key: await archive.read_blob(key)})
+                content = await archive.read_blob(key)
+                self.aggregator.check_file_size(len(content))  # release 0.3.0 committed any size
+                await archive.replicate_blobs({key: content})  # also repairs copies that were lost
             details = await self.versions.read_details(old)
             current = await self.versions.read_details(head.current)
             table = restore_table(details.table, current.table, head.current.version + 1)
