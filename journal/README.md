@@ -116,19 +116,24 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 - [14-bit images were read at a quarter of their brightness](bug-14-bit-images-are-dark.md)
 - [An accepted label was lost by a crash or a power cut](bug-accepted-label-not-on-disk.md)
+- [An agent with no free descriptor discarded its updates](bug-agent-out-of-descriptors.md)
 - [The alarm of a task that a rollback removed stopped training](bug-alarm-of-a-removed-task.md)
 - [An in-place write through a view was missing from the served graph](bug-aliased-write-exported-away.md)
 - [A client with no credential pinned a coordinator's memory](bug-anonymous-client-pins-memory.md)
 - [A commit during a backup made it fail](bug-backup-during-commits.md)
 - [Backup and restore crashed with an unset clock](bug-backup-unset-clock.md)
 - [One lost old file prevented every backup](bug-backup-with-lost-file.md)
+- [A published model's base file ignored the byte budget](bug-base-exceeds-budget.md)
 - [A canary moved untagged boxes back to a variant that they had left](bug-canary-returns-founders.md)
+- [A canary's requests were answered with the stable weights](bug-canary-with-stable-weights.md)
 - [The second chaos test committed nothing in half of its runs](bug-chaos-test-commits-nothing.md)
 - [Activation checkpointing crashed the trainer of scales](bug-checkpointing-crashes-trainer.md)
 - [Class directories overwrote a model's only task](bug-class-directories-get-wrong-task.md)
+- [An outage left clean cameras on a variant](bug-clean-cameras-on-variant-in-outage.md)
 - [An interrupted `rollback` took effect rounds later](bug-command-expiry.md)
 - [A connection that was opened during a pause stayed unread after it](bug-connection-from-pause-unread.md)
 - [A random constant differed in each process](bug-constant-differs-by-process.md)
+- [The server answered from a damaged model file](bug-corrupt-model-served.md)
 - [A cut link made a replica discard its intact etcd log](bug-cut-link-discards-log.md)
 - [A cut link between two replicas hid boxes from the controller](bug-cut-link-hides-demand.md)
 - [One flipped bit in a stored frame's index refused a whole body of labels](bug-damaged-index-refuses-labels.md)
@@ -140,11 +145,17 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Decoding was not limited to 30% of the server's time](bug-decoding-time-share.md)
 - [Bursts on several pipelined connections were refused late](bug-deferred-pipelines-late.md)
 - [A delayed attempt of `tag` overwrote a later one](bug-delayed-tag.md)
+- [A slow download started again at each version](bug-download-restarts.md)
 - [An election in etcd used up the grace](bug-election-ended-the-grace.md)
 - [A connection with unread replies was evicted as idle](bug-eviction-discards-replies.md)
+- [A box with a read-only disk downloaded a model in every round](bug-failed-disk-downloads.md)
+- [A failed fork stopped a serving box](bug-failed-fork.md)
+- [A failed model load exhausted the server's descriptors](bug-failed-load-loop.md)
+- [A model factory that raised did not stop the box](bug-failing-factory.md)
 - [With no free number, a mislabelling box counted in a shared variant](bug-faulty-box-with-no-free-variant.md)
 - [A valid FP32 model could never commit](bug-finiteness-probe-out-of-range.md)
 - [Float images with a maximum just above 1 became black](bug-float-images-become-black.md)
+- [Temporary files stayed on the floor's storage](bug-floor-temporary-files.md)
 - [One failed write emptied the stored frames](bug-full-disk-empties-stored-frames.md)
 - [Full disks and a restart deadlocked the fleet](bug-full-disks-deadlock-recovery.md)
 - [A box that heard late of a rollback uploaded nothing for a round](bug-full-round-taken-for-early.md)
@@ -179,15 +190,19 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`publish` committed a model that no box could download](bug-model-too-large-to-download.md)
 - [A module that wrote to a weight crashed the boxes](bug-module-writes-to-weights.md)
 - [An overloaded box left new connections unread for seconds](bug-new-connections-starve.md)
+- [An old, read-only floor lowered the version](bug-old-read-only-floor.md)
 - [A single replica never became ready with SQLite before 3.35](bug-old-sqlite-never-ready.md)
 - [A step of three boxes could be one box's update](bug-one-box-dominates-a-shared-step.md)
+- [Healthy boxes with one drift were split into private variants](bug-one-drift-split-into-private-variants.md)
 - [One replica with another secret stopped its boxes and every command](bug-one-replica-refuses-credentials.md)
 - [One box's odd counter outweighed a surge of 300 boxes](bug-one-report-sets-task-weights.md)
 - [Admission ignored the cost of heads and replies](bug-output-cost-not-admitted.md)
 - [The gate file that `fit` wrote was refused](bug-own-gate-file-refused.md)
+- [Intact webcam frames got 400](bug-padded-jpeg-rejected.md)
 - [A request that pinned the current version got 404](bug-pinned-current-version.md)
 - [A periodically stopped box answered pipelined requests late, with 200](bug-pipeline-dated-after-stop.md)
 - [A pipelined connection got version n after version n + 1](bug-pipelined-version-order.md)
+- [A power cut made a box forget its variant](bug-power-cut-forgets-variant.md)
 - [A mislabelling box stayed on a private variant with a healthy one](bug-private-variant-never-split.md)
 - [The probe altered the user's normalisation constants](bug-probe-alters-shared-tensors.md)
 - [`publish` silently changed the fleet's precision](bug-publish-changes-precision.md)
@@ -195,6 +210,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A box's kernel cut an upload that waited for its turn](bug-queued-upload-timed-out.md)
 - [One read error made a replica forget an intact file](bug-read-error-forgets-blob.md)
 - [After a read-only interval, labels reached other frames](bug-read-only-disk-mismatches-labels.md)
+- [A temporary file on a read-only disk stopped every boot](bug-read-only-disk-stops-boot.md)
 - [A memory refusal took the position of a job's reply, and with TLS killed the box](bug-refusal-overtakes-job.md)
 - [A refused `enroll` changed tags](bug-refused-enroll-tags.md)
 - [An update that got `conflicting_update` was counted](bug-refused-update-counted.md)
@@ -210,11 +226,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restore discarded later tags](bug-restore-later-tags.md)
 - [A restore forgot parked boxes](bug-restore-parked-boxes.md)
 - [A restore kept a later credential, but not the revoked flag](bug-restore-revoked-flag.md)
+- [Each timeout started a restore's seeding again](bug-restore-seeding-restarts.md)
 - [After a restore, labels of one task trained another](bug-restore-task-index.md)
 - [After a restore, a box served another group's variant](bug-restore-variant-number.md)
 - [A restore revived a replaced viewer credential](bug-restore-viewer-credential.md)
 - [A restored copy and its original adopted each other's state](bug-restored-peer-is-believed.md)
 - [A retried frame's label was accepted again](bug-retried-frame-labelled-again.md)
+- [Boxes that returned to one variant evicted the other unused variants](bug-returning-boxes-evict-variants.md)
 - [A replica with no quorum served a revoked credential](bug-revoked-credential-without-quorum.md)
 - [After a rollback, the bad model's late labels moved every box to a variant](bug-rollback-raises-false-drift.md)
 - [Requests that routing rejected leaked their bodies](bug-routing-errors-leak-bodies.md)
@@ -222,29 +240,39 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One update erased the others' running statistics](bug-running-statistics-cancelled.md)
 - [A box on a variant was not isolated when another of its cameras failed](bug-second-camera-never-isolated.md)
 - [etcd's log outgrew the documented 256 MB](bug-second-record-fills.md)
+- [`mirabel served` named a version for all times since 1970](bug-served-spans-decades.md)
 - [A replica that died silently lost its boxes' updates](bug-silent-replica-drops-uploads.md)
 - [A replica with a slow disk kept uploads in memory without a bound](bug-slow-disk-queues-uploads.md)
 - [With stored frames, a slow disk made the box refuse every request](bug-slow-disk-refuses-inference.md)
 - [A replica never obtained a file whose transfer took over 60 s](bug-slow-peer-transfer.md)
+- [A box swapped to a version that was too slow for it](bug-slower-version-refuses-all.md)
 - [One flipped bit in SQLite's log undid confirmed writes](bug-sqlite-loses-writes.md)
 - [A version was served with a tensor of an earlier one](bug-stale-graph-constants.md)
 - [Stale connections made a ready majority refuse uploads](bug-stale-peer-connections.md)
 - [A majority confirmed stale reads](bug-stale-reads-confirmed.md)
 - [Concurrent changes of a box left a replica's tags stale](bug-stale-registry-cache.md)
 - [Subnormal FP32 inputs made requests late](bug-subnormal-inputs.md)
+- [A suspend moved the dates of earlier swaps](bug-suspend-moves-swaps.md)
+- [A swap disconnected a client that read slowly](bug-swap-drops-slow-reader.md)
 - [A change of precision during a probe batch crashed the box](bug-swap-during-probe.md)
+- [The example units stopped a node for faults that it survives](bug-systemd-stops-node.md)
 - [The first round of a drift recorded task weights that no box used](bug-task-weights-after-recentering.md)
 - [A manifest's task weights included those of rejected updates](bug-task-weights-of-rejected-updates.md)
+- [Serving threads inherited the loader's niceness](bug-thread-pool-niceness.md)
 - [TLS input after close_notify was kept without limit](bug-tls-input-unbounded.md)
 - [One TLS connection could kill a box](bug-tls-write-kills-box.md)
 - [The count of trained values included unnamed ones](bug-trained-value-count.md)
+- [The trainer trained from damaged weights](bug-trainer-corrupt-base.md)
 - [Under a CPU quota, requests waited on training](bug-trainer-spends-cpu-quota.md)
 - [Unread replies had no memory limit](bug-unread-replies-unbounded.md)
 - [One unreadable block stopped a replica at every start](bug-unreadable-block-stops-replica.md)
+- [An unreadable model header killed the agent](bug-unreadable-model-header.md)
+- [One flipped bit in the stored update pinned a box's version](bug-update-header-pins-version.md)
 - [An update with a receipt that every disk has lost is not counted (open)](bug-update-lost-on-every-disk.md)
 - [A cut upload resumed only if the link was back within 20 ms](bug-upload-restarts-after-outage.md)
 - [Two valid spellings of a label were refused](bug-valid-label-spellings-refused.md)
 - [The dashboard named a box to a viewer](bug-viewer-reads-witness-id.md)
+- [One of a variant's last two boxes fell back to the stable model](bug-withdrawal-erases-signatures.md)
 - [A replica exited if it could not restart a worker](bug-worker-restart-exits-replica.md)
 - [Any local user could exhaust a replica's descriptors](bug-worker-socket-open-to-local-users.md)
 - [An unset or far advanced clock expired stored frames](bug-wrong-clock-expires-frames.md)
