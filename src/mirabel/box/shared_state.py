@@ -41,7 +41,7 @@ _HEADS_FORMAT = struct.Struct("qqq")  # version, variant and column count; the v
 _LABEL_FORMAT = struct.Struct("=qq?qb")  # the fields of `Examples` that follow the inputs
 _SWAP_FORMAT = struct.Struct("dqq")
 _POSITION_FORMAT = struct.Struct("qq")
-_FLUSH_FORMAT = struct.Struct("dqq")
+_FLUSH_FORMAT = struct.Struct("dqqq")
 _READ_ATTEMPT_COUNT = 100
 
 
@@ -67,6 +67,7 @@ class LabelFlush(NamedTuple):
 
     time_s: float
     end: LogPosition
+    round: int  # whose update counts them; it may have begun after they were stored
 
 
 def _allocate_counters(count: int) -> "memoryview[int]":
@@ -325,14 +326,16 @@ class SharedState:
             self.list_label_flushes(),
         )
         if not flushes or end > flushes[-1].end:
-            content = self._label_flushes.read() + _FLUSH_FORMAT.pack(now_s, *end)
+            content = self._label_flushes.read() + _FLUSH_FORMAT.pack(
+                now_s, *end, self.label_round[0]
+            )
             self._label_flushes.write(content[-LABEL_FLUSH_COUNT_MAX * _FLUSH_FORMAT.size :])
 
     def list_label_flushes(self) -> list[LabelFlush]:
         """Return the latest that had new labels, oldest first. The boot is one."""
         return [
-            LabelFlush(time_s, LogPosition(*end))
-            for time_s, *end in _FLUSH_FORMAT.iter_unpack(self._label_flushes.read())
+            LabelFlush(time_s, LogPosition(*end), round_number)
+            for time_s, *end, round_number in _FLUSH_FORMAT.iter_unpack(self._label_flushes.read())
         ]
 
     # Called in the server.

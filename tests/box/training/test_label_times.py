@@ -23,6 +23,7 @@ def test_label_is_read_once_the_agent_has_seen_it_and_gets_that_time(tmp_path, m
             writer.append_record(record)
             state.set_label_log_end(writer.end)
             if flush_time_s:
+                state.label_round[0] += 1
                 state.record_label_flush(flush_time_s)
 
     trainer.Trainer(tmp_path, model, Mock(), Mock(), Mock(), state).accept_job(Mock(), 30.0)
@@ -30,3 +31,4 @@ def test_label_is_read_once_the_agent_has_seen_it_and_gets_that_time(tmp_path, m
     earlier, *later = [(len(call.args[0]), call.args[1]) for call in core.add_labels.call_args_list]
     assert earlier[1] <= -70
     assert later == [(3, 10), (6, 20)]
+    assert [call.args[2] for call in core.add_labels.call_args_list] == [1, 1, 2]

@@ -114,11 +114,11 @@ class Trainer:
             age_s = max(age_s, 0.0) if age_s > -CLOCK_STEP_MIN_S else UNKNOWN_AGE_S
             self._label_time_s = max(self._label_time_s, now_s - age_s)
             self._core.add_labels(record.examples, self._label_time_s, record.round)
-        for time_s, end in flushes[1:]:
+        for time_s, end, round_number in flushes[1:]:
             if end > self._label_log.position:
                 for record in merge_records(self._label_log.read_records(end)):
                     self._label_time_s = max(self._label_time_s, time_s)
-                    self._core.add_labels(record.examples, self._label_time_s, record.round)
+                    self._core.add_labels(record.examples, self._label_time_s, round_number)
 
     def _release_memory(self) -> None:
         self._has_mapped_file = False
