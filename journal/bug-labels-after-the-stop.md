@@ -10,8 +10,8 @@ on a new base after a round with no step. That total included the labels meant f
 counted label is not sent.
 
 **Fix.** The totals are kept by round, and `TrainerCore` alone decides which rounds still count: the open one, the
-next, and the previous one if this learner saw all of it. That also covers a box that had no compute in the labels'
-round, and a starved trainer that reads them a round late. A restarted trainer still leaves out the round in which it
+next, and the previous one. That also covers a box that had no compute in the labels'
+round, and a starved trainer that reads them a round late. A restarted trainer carries over no label from before it
 started, because its predecessor may have uploaded those labels.
 
 **Cost.** After a round with no step, an update can have the weight of two rounds' labels.

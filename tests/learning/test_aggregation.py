@@ -147,6 +147,13 @@ def test_a_box_that_has_heard_no_label_fractions_weighs_as_much_as_its_equals():
     assert plan_weights(informed, informed, create_summary())[0] == pytest.approx([1 / 3] * 3)
 
 
+def test_busy_boxes_with_no_step_keep_their_weight_and_get_a_note():
+    busy = create_summary((200, 0, 0), norm=0.0, step_count=0)
+    weights, _, notes = plan_weights(busy, busy, *[create_summary((25, 0, 0))] * 4)
+    assert weights == pytest.approx([0.4] * 2 + [0.05] * 4)
+    assert notes == ("no_compute",) * 2 + (None,) * 4
+
+
 def test_the_plan_ignores_arrival_order():
     summaries = {
         str(seed): inspect_update(MODEL, create_random_update(MODEL, seed, [None, 3][seed % 2]))

@@ -44,6 +44,7 @@ _REMARKS = {
     "isolated": " It trains a private variant; check its labels and its camera.",
     "weight_capped": " It claimed far more weight than the other boxes, and was capped.",
     "norm_clipped": " It was far longer than the other updates, and was shortened.",
+    "no_compute": " Serving left it no compute for a step, so the update is zero.",
     "too_few_contributors": " Under three boxes made that step, so it would reveal their images.",
     "moved": " It joined an existing variant, so its update had no weight.",  # written by 0.2.0
     "dominated_refused_step": " It dominated a step that the gate refused.",

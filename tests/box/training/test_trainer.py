@@ -96,9 +96,9 @@ def test_restarted_trainer_counts_no_label_of_an_earlier_round(tmp_path, trainer
     assert inspect_update(MODEL, checkpoint.payload).record.example_counts == (0, 30, 0)
 
 
-def append_labels(data_dir, round_number):
-    """Append 30 labels of the second task."""
-    examples = serve_examples(MODEL, MODEL.initialize_weights(1), create_data(30, seed=2), 1)
+def append_labels(data_dir, round_number, count=30):
+    """Append labels of the second task."""
+    examples = serve_examples(MODEL, MODEL.initialize_weights(1), create_data(count, seed=2), 1)
     with contextlib.closing(LabelLogWriter(data_dir, 1 << 20)) as writer:
         writer.append_record(LabelRecord(time.time(), examples, round=round_number))
 
@@ -126,6 +126,59 @@ def test_labels_outlast_one_round_with_no_step(
     counts = inspect_update(MODEL, payload).record.example_counts if payload else (0, 0, 0)
     # An earlier trainer may have uploaded the first task's labels, which belong to round 1.
     assert counts == (0, expected_count, 0)
+
+
+def collect_record(trainer, channel, times_s):
+    """Return the record of the last checkpoint's update, or `None`."""
+    payload = collect_checkpoints(trainer, channel, times_s)[-1][1].payload
+    return payload and inspect_update(MODEL, payload).record
+
+
+@pytest.mark.parametrize("trainer", ["dpp"], indirect=True)
+@pytest.mark.parametrize(("label_round", "label_count"), [(2, 4), (3, 1)])
+def test_labels_too_few_for_a_step_count_once_in_the_next_round(
+    tmp_path, trainer, channel, job, label_round, label_count
+):
+    counts = {}
+    for round_number in range(2, 6):
+        job = msgspec.structs.replace(job, key=RoundKey(round_number, 1))
+        trainer.accept_job(job, 0.0)
+        collect_checkpoints(trainer, channel, [0] * 100)
+        if round_number == label_round:
+            append_labels(tmp_path, round_number, label_count)
+            trainer.accept_job(job, 30.0)
+        if record := collect_record(trainer, channel, [30, 100]):
+            counts[round_number] = record.example_counts
+    assert counts == {label_round + 1: (0, label_count, 0)}
+
+
+@pytest.mark.parametrize("trainer", ["dpp"], indirect=True)
+@pytest.mark.parametrize("step_count", [0, 1])
+def test_labels_that_get_no_compute_count_once_in_their_own_round(
+    tmp_path, monkeypatch, trainer, channel, job, step_count
+):
+    trainer.accept_job(job, 0.0)
+    collect_checkpoints(trainer, channel, [0] * step_count)
+    append_labels(tmp_path, 1)
+    trainer.accept_job(job, 30.0)
+    with monkeypatch.context() as patch:
+        patch.setattr(NativeDevice, "get_wait_s", lambda *_: 1.0)
+        ((_, checkpoint),) = collect_checkpoints(trainer, channel, [30, 100])
+    assert checkpoint.payload
+    summary = inspect_update(MODEL, checkpoint.payload)
+    assert (summary.record.example_counts, summary.norm > 0) == ((200, 30, 0), step_count > 0)
+    assert summary.record.task_weights == pytest.approx(job.guidance.weights)
+    trainer.accept_job(msgspec.structs.replace(job, key=RoundKey(2, 1)), 30.0)
+    assert collect_record(trainer, channel, [30, 100]) is None
+
+
+@pytest.mark.parametrize("trainer", ["dpp"], indirect=True)
+def test_a_drifted_box_with_no_compute_uploads_nothing(monkeypatch, trainer, channel, job):
+    monkeypatch.setattr(NativeDevice, "get_wait_s", lambda *_: 1.0)
+    trainer.accept_job(job, 0.0)
+    assert collect_record(trainer, channel, [0, 40])
+    trainer.accept_job(msgspec.structs.replace(job, focus=TrainingFocus((20, 0, 0))), 50.0)
+    assert collect_record(trainer, channel, [50, 100]) is None
 
 
 def test_label_of_an_appended_class_is_trained_on_once_the_model_has_it(

@@ -5,7 +5,7 @@ import pytest
 from mirabel.coordinator.monitoring.monitor import ROUND_COUNT_MAX, SAMPLE_COUNT_MAX
 from mirabel.coordinator.monitoring.telemetry import RETENTION_S, FleetTelemetry
 from mirabel.wire.boxes import DriftStatus
-from mirabel.wire.manifest import RejectedUpdate
+from mirabel.wire.manifest import CountedUpdate, RejectedUpdate
 from tests.support.histories import create_manifest
 from tests.support.metrics import parse_metrics
 
@@ -138,6 +138,16 @@ def test_a_box_whose_last_two_rounds_were_lost_is_not_learning(fleet):
         "no_compute): box-0",
         "validation_failed): box-3",
     ]
+
+
+def test_a_box_whose_last_two_updates_had_no_step_is_not_learning(fleet):
+    for number in (1, 2):
+        fields = {"upload_round": number, "upload_result": "uploaded"}
+        fleet.send_report("box-0", number, fields=fields)
+        updates = (CountedUpdate("box-0", "0" * 64, 1.0, note="no_compute"),)
+        fleet.monitor.observe_manifest(create_manifest(number, updates=updates))
+    fleet.send_status()
+    assert fleet.monitor.classify_boxes()["box-0"] == "not_learning"
 
 
 def test_one_lost_round_or_a_routine_rejection_is_no_warning(fleet):

@@ -56,7 +56,7 @@ class TrainerCore:
         self._model: Model | None = None
         self._learner: VariantLearner | None = None
         self._started: tuple[int, ModelFile] | None = None  # the learner's round and base
-        self._first_round = 0  # in which the learner was created
+        self._first_round, self._creation_time_s = 0, 0.0  # of the learner
         self._start_time_s = 0.0
         self._step: AnyStep | None = None
         self._checkpoint_count = 0  # how many of the fractions have passed
@@ -87,11 +87,12 @@ class TrainerCore:
         """Call this only while there is a `job`. `round_number` is as in `LabelRecord`."""
         if self._learner is None or self.job is None:
             raise RuntimeError("add_labels was called without a job")
-        # A label adds weight to one round only, however often the log is read.
-        is_counted = round_number in self._get_counted_rounds(self.job)
-        self._learner.add_examples(
-            examples, time_s, is_counted=is_counted, round_number=round_number
-        )
+        # A label adds weight to one round only, however often the log is read: its own, or the
+        # next unless an earlier learner may have uploaded it.
+        is_new = round_number > self._first_round or time_s > self._creation_time_s
+        last_round = round_number + is_new
+        is_counted = round_number > 0 and round_number - 1 <= self.job.key.round <= last_round
+        self._learner.add_examples(examples, time_s, is_counted=is_counted, last_round=last_round)
         self._learner.set_focus(self.job.focus)  # a log that is read again has outdated labels
 
     def run_next_step(self, now_s: float) -> Progress:
@@ -119,15 +120,6 @@ class TrainerCore:
     def take_adapted_heads(self) -> AdaptedHeads | None:
         """Return new heads for the server, if any. Call this after `run_next_step`."""
         return None if self._learner is None else self._learner.take_adapted_heads()
-
-    def _get_counted_rounds(self, job: TrainingJob) -> range:
-        """Return the rounds whose labels add weight to the update of `job`, if they have not yet.
-
-        An earlier learner may have uploaded the labels of this one's first round.
-        """
-        round_number = job.key.round
-        has_whole_previous_round = round_number - 1 > self._first_round
-        return range(round_number - has_whole_previous_round, round_number + 2)
 
     def _plan_trial(self, job: TrainingJob, learner: VariantLearner) -> TrialStep | None:
         if job.trial is not None and job.trial != self._finished_trial:
@@ -162,9 +154,9 @@ class TrainerCore:
         model, weights = self._load_model_file(job.base)
         if self._learner is None or model is not self._model:
             self._model, self._learner = model, self._create_learner(model)
-            self._first_round = job.key.round
+            self._first_round, self._creation_time_s = job.key.round, now_s
         self._stop_training()
-        self._learner.expire_counts(self._get_counted_rounds(job).start)
+        self._learner.expire_counts(job.key.round)
         self._learner.start_round(weights, job.base.version, job.base.variant)
         self._started, self._start_time_s = (job.key.round, job.base), now_s
         self._checkpoint_count, self._is_final_sent = 0, False
@@ -172,6 +164,8 @@ class TrainerCore:
     def _build_checkpoint(
         self, job: TrainingJob, learner: VariantLearner, is_final: bool
     ) -> Checkpoint:
+        if isinstance(self._step, Step):
+            learner.count_untrained_examples()
         header = CheckpointHeader(job.key, is_final, self._step is not None, job.focus.is_alarmed)
         return Checkpoint(header, learner.build_update())
 

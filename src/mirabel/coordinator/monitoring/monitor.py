@@ -119,6 +119,7 @@ class FleetMonitor:
                     for item in manifest.rejected
                     if item.reason not in _ROUTINE_REJECTIONS
                 }
+                | {item.box_id: item.note for item in manifest.updates if item.note == "no_compute"}
             )
         self.rounds.append(
             RoundSummary(

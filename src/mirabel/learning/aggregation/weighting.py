@@ -88,7 +88,7 @@ def weight_updates(
         score_factors *= _compute_clip_factors(lengths, _get_length_max(lengths))
         weights = _normalize_sum(scores * score_factors)
     coefficients = weights * norm_factors
-    notes: list[str | None] = [None] * len(records)
+    notes = [None if record.step_count else "no_compute" for record in records]
     for note, factors in (("weight_capped", score_factors), ("norm_clipped", norm_factors)):
         for index in np.flatnonzero(factors < _NOTED_FACTOR_MAX):
             notes[index] = note

@@ -69,15 +69,19 @@ class LocalLearner:
         self._round: _Round | None = None
         self._sample_credit = 0.0  # new labels earn it and steps spend it
         # An example counts toward the round of the first step after its arrival.
-        self._pending_counts: dict[int, Array] = {}  # as `_Round.counts`, by `round_number`
+        self._pending_counts: dict[int, Array] = {}  # as `_Round.counts`, by `last_round`
         self.new_drift_task_index: int | None = None  # whose drift the base model has not learned
 
+    @property
+    def step_count(self) -> int:
+        return 0 if self._round is None else self._round.trajectory.step_count
+
     def add_examples(
-        self, examples: Examples, now_s: float, *, is_counted: bool = True, round_number: int = 0
+        self, examples: Examples, now_s: float, *, is_counted: bool = True, last_round: int = 0
     ) -> None:
         """Without `is_counted`, the examples are trained on but add no weight to an update.
 
-        `round_number` is the key for `expire_counts`.
+        `last_round` is the last in which they may add weight; see `expire_counts`.
         """
         model = self._model
         examples = examples.select_rows(model.can_train(examples.labels, examples.task_indices))
@@ -89,14 +93,20 @@ class LocalLearner:
         if not is_counted:
             return
         tasks, task_count = examples.task_indices, self._model.task_count
-        counts = self._pending_counts.setdefault(round_number, np.zeros((2, task_count), np.int64))
+        counts = self._pending_counts.setdefault(last_round, np.zeros((2, task_count), np.int64))
         counts[0] += np.bincount(tasks, minlength=task_count)
         counts[1] += np.bincount(tasks[examples.is_wrong], minlength=task_count)
 
-    def expire_counts(self, round_min: int) -> None:
-        """Examples of rounds before `round_min` that no step has followed add no weight."""
+    def expire_counts(self, round_number: int) -> None:
+        """Drop the weight of uncounted examples whose `last_round` is before `round_number`."""
         pending = self._pending_counts
-        self._pending_counts = {key: pending[key] for key in pending if key >= round_min}
+        self._pending_counts = {key: pending[key] for key in pending if key >= round_number}
+
+    def count_pending_examples(self) -> None:
+        """Add the examples since the last step to the weight of this round's update."""
+        if self._round is not None:
+            self._round.counts += sum(self._pending_counts.values())
+            self._pending_counts.clear()
 
     def start_round(self, base_weights: Weights, base_version: int) -> None:
         """Train from `base_weights`, which must stay valid until the next call returns."""
@@ -107,6 +117,8 @@ class LocalLearner:
         trajectory = Trajectory(model, base_weights, extrapolation)
         counts = np.zeros((2, model.task_count), np.int64)
         self._round = _Round(base_version, trajectory, counts, np.zeros(model.task_count))
+        if self._pending_counts:  # labels too few to earn a step get one before they expire
+            self._sample_credit = max(self._sample_credit, self._settings.batch_size)
 
     def discard_examples(self, task_index: int, before_s: float) -> None:
         """Declare that the task drifted at `before_s`. Its older examples are only restyled."""
@@ -162,18 +174,19 @@ class LocalLearner:
         self._uncharged_operations.add_operations(element_count=trajectory.record_step())
         self._sample_credit -= max(self._settings.batch_size, len(step.batch.labels))
         self._round.task_weight_sums += self._task_weights
-        self._round.counts += sum(self._pending_counts.values())
-        self._pending_counts.clear()
+        self.count_pending_examples()
 
     def build_update(self) -> bytes | None:
-        """Encode the progress so far, with no side effect. `None` if no new label was used."""
+        """Encode the progress so far, with no side effect. `None` if no new label counts."""
         if self._round is None:
             return None
         trajectory = self._round.trajectory
         example_counts, wrong_counts = map(tuple, self._round.counts.tolist())
-        if not any(example_counts) or trajectory.step_count == 0:
+        if not any(example_counts):
             return None
-        mean_weights = self._round.task_weight_sums / trajectory.step_count
+        mean_weights = self._task_weights
+        if trajectory.step_count:
+            mean_weights = self._round.task_weight_sums / trajectory.step_count
         record = TrainingRecord(
             example_counts,
             wrong_counts,
@@ -237,6 +250,7 @@ class LocalLearner:
     def _compute_delta(self, state: _Round) -> FloatArray:
         # A box with no wrong answer has nothing new to teach. It sends zeros, which compress to a
         # few bytes, and not nothing: its weight keeps a few other boxes from moving the model far.
-        if self._policy.aggregation.weighting == "errors" and not state.counts[1].any():
+        is_correct = self._policy.aggregation.weighting == "errors" and not state.counts[1].any()
+        if is_correct or state.trajectory.step_count == 0:
             return np.zeros(self._model.parameter_count, np.float32)
         return state.trajectory.compute_delta(self._optimizer.finish_update)

@@ -68,7 +68,7 @@ class VariantLearner:
             self._adapter.start_model(base_weights, version, variant)
 
     def add_examples(
-        self, examples: Examples, now_s: float, *, is_counted: bool = True, round_number: int = 0
+        self, examples: Examples, now_s: float, *, is_counted: bool = True, last_round: int = 0
     ) -> None:
         """Without `is_counted`, the examples are only trained on, as in `LocalLearner`."""
         model = self._model
@@ -79,14 +79,16 @@ class VariantLearner:
             self._trial_rows.add_examples(examples, now_s)
         is_trained = ~np.isin(examples.task_indices, self._list_excluded_tasks())
         self._learner.add_examples(
-            examples.select_rows(is_trained),
-            now_s,
-            is_counted=is_counted,
-            round_number=round_number,
+            examples.select_rows(is_trained), now_s, is_counted=is_counted, last_round=last_round
         )
 
-    def expire_counts(self, round_min: int) -> None:
-        self._learner.expire_counts(round_min)
+    def expire_counts(self, round_number: int) -> None:
+        self._learner.expire_counts(round_number)
+
+    def count_untrained_examples(self) -> None:
+        """Keep the weight of a box that serving leaves no compute, or quiet boxes would take it."""
+        if self._is_weighted_by_requests():
+            self._learner.count_pending_examples()
 
     def set_focus(self, focus: TrainingFocus) -> None:
         """Drop the labels from before a drift, which would teach what the box no longer sees."""
@@ -133,7 +135,7 @@ class VariantLearner:
     def build_update(self) -> bytes | None:
         """Return `LocalLearner.build_update`, with the variant and its drift in the record."""
         payload, task_count = self._learner.build_update(), self._model.task_count
-        if payload is None:
+        if payload is None or not (self._learner.step_count or self._is_weighted_by_requests()):
             return None
         scores = self._focus.drift_scores
         return replace_record(
@@ -143,6 +145,10 @@ class VariantLearner:
             variant_task_indices=self._focus.variant_task_indices,
             label_fractions=self._label_fractions,
         )
+
+    def _is_weighted_by_requests(self) -> bool:
+        """A drifted box's weight also depends on its steps; see `compute_score`."""
+        return self._is_enabled and self._variant == STABLE and not self._focus.is_alarmed
 
     def _list_excluded_tasks(self) -> tuple[int, ...]:
         """Scales fit the statistics of a batch, which must therefore not mix conditions."""
