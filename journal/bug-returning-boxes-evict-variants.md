@@ -7,7 +7,8 @@ took the number of another drift's variant. When that drift returned, its camera
 
 **Cause.** A continuation could evict any unused variant except its parent, like a new drift.
 
-**Fix.** It evicts a public variant only while there is no private one, so continuations cost at most one.
+**Fix.** It evicts a public variant only while there is no private one, so continuations cost at most one. It
+evicts none that a box serves: pairs displaced single boxes in turn, and three never met on the public variant.
 
 **Cost.** Later boxes get `no_free_variant`, and keep serving the public variant, until three contribute to it.
 

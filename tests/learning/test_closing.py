@@ -550,11 +550,12 @@ def test_the_last_boxes_of_a_public_variant_do_not_take_its_number():
 
 
 @pytest.mark.parametrize("private_box_ids", [None, frozenset({"first"})])
-def test_boxes_that_return_to_a_variant_one_by_one_evict_at_most_one_other(private_box_ids):
+@pytest.mark.parametrize("count", [1, 2])
+def test_boxes_that_return_to_a_variant_one_by_one_evict_at_most_one_other(private_box_ids, count):
     base = create_base({}, {}, {}, {"private_box_ids": private_box_ids})
     base = base._replace(box_count=17, serving_counts={1: 1, 4: 1})
-    result = close_round(CLOSER, base, create_updates("next", 1, 1))
-    assert result.rejected == ({"next0": "no_free_variant"} if private_box_ids else {})
+    result = close_round(CLOSER, base, create_updates("next", count, 1))
+    assert result.skip_reason == ("no_free_variant" if private_box_ids else None)
 
 
 @pytest.mark.parametrize("healthy_count", [1, 0])

@@ -55,7 +55,7 @@ class _Group(NamedTuple):
     box_ids: list[str]
     is_new: bool = False
     absent_count: int = 0  # of the boxes that serve its model and have no update
-    is_continuation: bool = False  # of a public variant, with no new drift
+    is_continuation: bool = False  # of a public variant; it takes no number that a box serves
 
 
 def route_updates(
@@ -182,7 +182,7 @@ def _assign_number(
         public = {number for number, item in variants.items() if item.private_box_ids is None}
         kept |= public if len(public) < len(variants) else {fork.parent}
     number = min(set(range(1, VARIANT_COUNT_MAX + 1)) - kept, key=rank_number)
-    if count_boxes(number) < len(fork.box_ids):
+    if count_boxes(number) < (1 if fork.is_continuation else len(fork.box_ids)):
         evicted, groups[number] = groups[number], fork
         return dict.fromkeys(evicted.box_ids, "variant_evicted")
     if fork.parent != STABLE and not (parent := groups[fork.parent]).is_new:
