@@ -132,6 +132,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An outage left clean cameras on a variant](bug-clean-cameras-on-variant-in-outage.md)
 - [An interrupted `rollback` took effect rounds later](bug-command-expiry.md)
 - [A connection that was opened during a pause stayed unread after it](bug-connection-from-pause-unread.md)
+- [A replica's descriptors grew without a plateau](bug-connection-pools-never-shrink.md)
 - [A random constant differed in each process](bug-constant-differs-by-process.md)
 - [The server answered from a damaged model file](bug-corrupt-model-served.md)
 - [A cut link made a replica discard its intact etcd log](bug-cut-link-discards-log.md)
@@ -197,6 +198,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One replica with another secret stopped its boxes and every command](bug-one-replica-refuses-credentials.md)
 - [One box's odd counter outweighed a surge of 300 boxes](bug-one-report-sets-task-weights.md)
 - [Admission ignored the cost of heads and replies](bug-output-cost-not-admitted.md)
+- [A burst above a box's capacity gave the whole round to the quiet boxes](bug-overloaded-boxes-have-no-weight.md)
 - [The gate file that `fit` wrote was refused](bug-own-gate-file-refused.md)
 - [Intact webcam frames got 400](bug-padded-jpeg-rejected.md)
 - [A request that pinned the current version got 404](bug-pinned-current-version.md)
@@ -246,6 +248,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [With stored frames, a slow disk made the box refuse every request](bug-slow-disk-refuses-inference.md)
 - [A replica never obtained a file whose transfer took over 60 s](bug-slow-peer-transfer.md)
 - [A box swapped to a version that was too slow for it](bug-slower-version-refuses-all.md)
+- [A box with under five labels in a round never counted them](bug-sparse-labels-never-count.md)
 - [One flipped bit in SQLite's log undid confirmed writes](bug-sqlite-loses-writes.md)
 - [A version was served with a tensor of an earlier one](bug-stale-graph-constants.md)
 - [Stale connections made a ready majority refuse uploads](bug-stale-peer-connections.md)
