@@ -18,3 +18,4 @@ def test_overlapping_requests_are_compared_only_within_one_connection(pipelines,
     check_version_order(history, {}, result)
     kinds = [call.args[0] for call in result.add_violation.call_args_list]
     assert kinds == ["P3 version_decreased"] * violation_count
+    assert f"{violation_count} within a pipeline" in result.figures["versions"]

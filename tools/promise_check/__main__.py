@@ -30,6 +30,7 @@ STAGES = {
     "int8": Stage(options=(*_TORCH, "int8")),
     "scales": Stage(options=(*_TORCH, "fp32"), overrides=_SCALES, has_second_record=False),
     "scales-int8": Stage(options=(*_TORCH, "int8"), overrides=_SCALES),
+    "pipelines": Stage(load_options=("--streaming",)),
     "control": Stage(1),
 }
 # A stage without every fault gets this many, drawn from the seed.

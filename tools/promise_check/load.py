@@ -1,6 +1,7 @@
-"""The inference client, in its own process: `load.py NODES_FILE OUTPUT_FILE SEED`, until SIGTERM.
+"""The inference client: `load.py NODES_FILE OUTPUT_FILE SEED [--streaming]`, until SIGTERM.
 
 Arrivals are Poisson and do not wait for replies. Most requests use aiohttp; some are pipelined.
+With `--streaming`, those of aiohttp share one pipelined connection per box instead.
 """
 
 import asyncio
@@ -40,6 +41,8 @@ _JSON_STYLE_WEIGHTS = {"compact": 60, "spaced": 34, "nested": 3, "float": 3}
 _CONNECTION_ERRORS = (aiohttp.ClientError, OSError, asyncio.IncompleteReadError)
 _DATASET = model.generate_traffic_dataset()
 
+RequestQueue = asyncio.Queue[Inference | None]  # None ends it
+
 
 def encode_pixels(images: np.ndarray, json_style: str) -> msgspec.Raw:
     values = images.tolist() if json_style == "nested" else images.ravel().tolist()
@@ -70,6 +73,19 @@ def encode_request(request: Inference) -> tuple[str, dict[str, str], bytes]:
     if request.binary:
         return path, {_JSON_LENGTH_HEADER: str(len(body))}, body + images.tobytes()
     return path, {"Content-Type": "application/json"}, body
+
+
+def encode_http_request(request: Inference) -> bytes:
+    path, headers, body = encode_request(request)
+    headers |= {"Host": "box", "Content-Length": str(len(body))}
+    lines = [f"POST {path} HTTP/1.1", *(f"{k}: {v}" for k, v in headers.items()), "", ""]
+    return "\r\n".join(lines).encode() + body
+
+
+def record_connection_error(requests: list[Inference], error: Exception) -> None:
+    for request in requests:
+        if not request.received_s:
+            request.received_s, request.error = time.monotonic(), repr(error)[:100]
 
 
 def decode_reply(request: Inference, status: int, json_length: str | None, body: bytes) -> None:
@@ -108,13 +124,19 @@ class BoxClient:
         self._version, self._start_s = 1, time.monotonic()
         self._unlabelled: list[Inference] = []
         self._tasks: set[asyncio.Task] = set()
+        self._stream: RequestQueue | None = None
 
-    async def send_requests(self, rate_per_s: float, stopped: asyncio.Event) -> None:
+    async def send_requests(
+        self, rate_per_s: float, stopped: asyncio.Event, is_streaming: bool
+    ) -> None:
         due_s = time.monotonic()
         while not stopped.is_set():
             if self._random.random() < 0.02:
                 requests = [self._draw_request() for _ in range(_PIPELINE_DEPTH)]
                 self._start_task(self._send_pipeline(requests))
+            elif is_streaming:
+                requests = [self._draw_request()]
+                self._stream_request(requests[0])
             else:
                 requests = [self._draw_request()]
                 self._start_task(self._send_request(requests[0]))
@@ -123,6 +145,8 @@ class BoxClient:
                 self._unlabelled = []
             due_s += self._random.expovariate(rate_per_s / len(requests))
             await asyncio.sleep(due_s - time.monotonic())
+        if self._stream is not None:
+            self._stream.put_nowait(None)
         await asyncio.gather(*self._tasks)
 
     def _start_task(self, coroutine: Coroutine) -> None:
@@ -168,12 +192,7 @@ class BoxClient:
         self._observe_reply(request)
 
     async def _send_pipeline(self, requests: list[Inference]) -> None:
-        pipeline, data = next(self._numbers), b""
-        for request in requests:
-            path, headers, body = encode_request(request)
-            headers |= {"Host": "box", "Content-Length": str(len(body))}
-            lines = [f"POST {path} HTTP/1.1", *(f"{k}: {v}" for k, v in headers.items()), "", ""]
-            data += "\r\n".join(lines).encode() + body
+        pipeline, data = next(self._numbers), b"".join(map(encode_http_request, requests))
         for request in requests:
             request.pipeline, request.sent_s = pipeline, time.monotonic()
         address = urlsplit(self._url)
@@ -185,9 +204,41 @@ class BoxClient:
                     for request in requests:
                         await self._read_reply(request, reader)
         except _CONNECTION_ERRORS as error:
-            for request in requests:
-                if not request.received_s:
-                    request.received_s, request.error = time.monotonic(), repr(error)[:100]
+            record_connection_error(requests, error)
+
+    def _stream_request(self, request: Inference) -> None:
+        if self._stream is None:
+            self._stream = RequestQueue()
+            self._start_task(self._run_stream(self._stream))
+        request.sent_s = time.monotonic()
+        self._stream.put_nowait(request)
+
+    async def _run_stream(self, unsent: RequestQueue) -> None:
+        """Pipeline the requests of `unsent` on one connection, until that fails."""
+        pipeline, address = next(self._numbers), urlsplit(self._url)
+        requests, unanswered = [], RequestQueue()
+
+        async def write_requests(writer: asyncio.StreamWriter) -> None:
+            while request := await unsent.get():
+                request.pipeline, request.sent_s = pipeline, time.monotonic()
+                requests.append(request)
+                unanswered.put_nowait(request)
+                if not writer.is_closing():
+                    writer.write(encode_http_request(request))
+            unanswered.put_nowait(None)
+
+        try:
+            async with asyncio.timeout(_REPLY_TIMEOUT_S):
+                reader, writer = await asyncio.open_connection(address.hostname, address.port)
+            with contextlib.closing(writer), contextlib.ExitStack() as stack:
+                stack.callback(asyncio.create_task(write_requests(writer)).cancel)
+                while request := await unanswered.get():
+                    async with asyncio.timeout(_REPLY_TIMEOUT_S):
+                        await self._read_reply(request, reader)
+        except _CONNECTION_ERRORS as error:
+            self._stream = None
+            requests += filter(None, (unsent.get_nowait() for _ in range(unsent.qsize())))
+            record_connection_error(requests, error)
 
     async def _read_reply(self, request: Inference, reader: asyncio.StreamReader) -> None:
         status_line, _, head = (await reader.readuntil(b"\r\n\r\n")).partition(b"\r\n")
@@ -217,7 +268,7 @@ class BoxClient:
             )
 
 
-async def record_traffic(nodes_file: Path, seed: int) -> Traffic:
+async def record_traffic(nodes_file: Path, seed: int, is_streaming: bool) -> Traffic:
     traffic, stopped = Traffic(), asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopped.set)
     boxes = json.loads(nodes_file.read_bytes())["boxes"]
@@ -228,7 +279,9 @@ async def record_traffic(nodes_file: Path, seed: int) -> Traffic:
         print("ready", flush=True)
         await asyncio.gather(
             *(
-                BoxClient(box, session, traffic, seed).send_requests(rate_per_s, stopped)
+                BoxClient(box, session, traffic, seed).send_requests(
+                    rate_per_s, stopped, is_streaming
+                )
                 for box, rate_per_s in zip(boxes, RATES_PER_S, strict=True)
             )
         )
@@ -239,5 +292,7 @@ async def record_traffic(nodes_file: Path, seed: int) -> Traffic:
 if __name__ == "__main__":
     request_real_time_priority(3)
     gc.disable()
-    recorded = uvloop.run(record_traffic(Path(sys.argv[1]), int(sys.argv[3])))
+    recorded = uvloop.run(
+        record_traffic(Path(sys.argv[1]), int(sys.argv[3]), "--streaming" in sys.argv)
+    )
     Path(sys.argv[2]).write_bytes(msgspec.msgpack.encode(recorded))

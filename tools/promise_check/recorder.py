@@ -32,6 +32,7 @@ class Stage(NamedTuple):
     overrides: tuple[str, ...] = ()  # of `_POLICY`
     has_second_record: bool = True
     has_every_fault: bool = False
+    load_options: tuple[str, ...] = ()  # of load.py
 
 
 async def record_run(
@@ -52,7 +53,7 @@ async def record_run(
         if not stage.has_second_record:
             await cluster.remove_second_records()
         session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=cluster.tls_context))
-        async with session, run_load(cluster, directory, seed):
+        async with session, run_load(cluster, directory, seed, stage.load_options):
             client = FleetClient(cluster, session, directory / "models", seed)
             try:
                 await run_clients(cluster, client, schedule(FaultSchedule(cluster, client, seed)))
@@ -89,7 +90,9 @@ async def run_clients(cluster: Cluster, client: FleetClient, faults: Awaitable[N
 
 
 @contextlib.asynccontextmanager
-async def run_load(cluster: Cluster, directory: Path, seed: int) -> AsyncIterator[None]:
+async def run_load(
+    cluster: Cluster, directory: Path, seed: int, options: tuple[str, ...]
+) -> AsyncIterator[None]:
     async def start_module(name: str, *arguments: object) -> asyncio.subprocess.Process:
         words = ["-m", f"tools.promise_check.{name}", *map(str, arguments)]
         return await asyncio.create_subprocess_exec(sys.executable, *words, stdout=PIPE)
@@ -98,7 +101,7 @@ async def run_load(cluster: Cluster, directory: Path, seed: int) -> AsyncIterato
     watchers = [await start_module("stalls", subject) for subject in subjects]
     outputs = asyncio.gather(*(watcher.communicate() for watcher in watchers))
     traffic_file = directory / "traffic.msgpack"
-    load = await start_module("load", cluster.nodes_file, traffic_file, seed)
+    load = await start_module("load", cluster.nodes_file, traffic_file, seed, *options)
     await load.stdout.readline()
     cluster.history.steps.append((time.monotonic(), "start the load"))
     try:

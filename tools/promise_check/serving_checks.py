@@ -216,13 +216,25 @@ def count_json_styles(history: History, exports: dict[int, Export], result: Resu
     result.figures["JSON inputs"] = f"by style and status: {dict(sorted(counts.items()))}"
 
 
+def count_spanned_swaps(answers: list[Inference]) -> int:
+    """Count the changes of version between requests that overlapped on one connection."""
+    swap_count, previous_answers = 0, {}
+    for request in answers:
+        previous = previous_answers.get(request.pipeline)
+        if previous and request.pipeline is not None and request.sent_s < previous.received_s:
+            swap_count += request.version != previous.version
+        previous_answers[request.pipeline] = request
+    return swap_count
+
+
 def check_version_order(history: History, exports: dict[int, Export], result: Result) -> None:
-    swap_count = 0
+    swap_count = spanned_count = 0
     for box_id, requests in group_by_box(history).items():
         answers = [request for request in requests if request.status == 200]
         by_receipt = sorted(answers, key=get_received_s)
         highest = [0, *itertools.accumulate((item.version for item in by_receipt), max)]
         swap_count += len(set(highest)) - 2
+        spanned_count += count_spanned_swaps(answers)
         pipeline_versions: dict[int | None, int] = {}
         for request in answers:
             floor = highest[bisect.bisect(by_receipt, request.sent_s, key=get_received_s)]
@@ -239,7 +251,10 @@ def check_version_order(history: History, exports: dict[int, Export], result: Re
         for item in history.faults
         if item.node_id.startswith("box") and item.kind in ("kill", "terminate")
     )
-    result.figures["versions"] = f"{swap_count} swaps; box restarts by disk: {dict(boots)}"
+    result.figures["versions"] = (
+        f"{swap_count} swaps, {spanned_count} within a pipeline; "
+        f"box restarts by disk: {dict(boots)}"
+    )
 
 
 def measure_service(requests: list[Inference]) -> np.ndarray:
