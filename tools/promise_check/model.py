@@ -101,12 +101,15 @@ def encode_marker_update(
     """Return a full-size update whose only nonzero marker identifies `box_id` and the round.
 
     An update of a variant also moves the first layer, in one direction for each half of the boxes.
+    One that claims a drift moves it in a common direction, or its box would be isolated.
     """
     names = [name for name in sorted(template) if not name.endswith(_BUFFER_SUFFIXES)]
     delta = {name: np.zeros_like(template[name]) for name in names}
     get_markers(delta)[get_marker_column(box_id, round_number)] = 1
     for name in delta.keys() & _FIRST_LAYER_NAMES if variant else ():
         delta[name].flat[-1 - UPLOADER_IDS.index(box_id) % 2] = 0.5
+    for name in delta.keys() & _FIRST_LAYER_NAMES if drift_score else ():
+        delta[name].flat[-3] = 1
     count = len(TASKS)
     record = [[40] * count, [wrong_count] * count, [1 / count] * count, round_number, base_version]
     record += [variant, [drift_score] * count] if drift_score or variant else []
