@@ -125,6 +125,7 @@ class BoxClient:
         self._unlabelled: list[Inference] = []
         self._tasks: set[asyncio.Task] = set()
         self._stream: RequestQueue | None = None
+        self._stream_reader: asyncio.StreamReader | None = None
 
     async def send_requests(
         self, rate_per_s: float, stopped: asyncio.Event, is_streaming: bool
@@ -145,8 +146,7 @@ class BoxClient:
                 self._unlabelled = []
             due_s += self._random.expovariate(rate_per_s / len(requests))
             await asyncio.sleep(due_s - time.monotonic())
-        if self._stream is not None:
-            self._stream.put_nowait(None)
+        self._end_stream()
         await asyncio.gather(*self._tasks)
 
     def _start_task(self, coroutine: Coroutine) -> None:
@@ -206,7 +206,14 @@ class BoxClient:
         except _CONNECTION_ERRORS as error:
             record_connection_error(requests, error)
 
+    def _end_stream(self) -> None:
+        if self._stream is not None:
+            self._stream.put_nowait(None)
+        self._stream = self._stream_reader = None
+
     def _stream_request(self, request: Inference) -> None:
+        if (reader := self._stream_reader) and (reader.at_eof() or reader.exception()):
+            self._end_stream()  # the box has exited while the connection was idle
         if self._stream is None:
             self._stream = RequestQueue()
             self._start_task(self._run_stream(self._stream))
@@ -230,13 +237,16 @@ class BoxClient:
         try:
             async with asyncio.timeout(_REPLY_TIMEOUT_S):
                 reader, writer = await asyncio.open_connection(address.hostname, address.port)
+            if self._stream is unsent:
+                self._stream_reader = reader
             with contextlib.closing(writer), contextlib.ExitStack() as stack:
                 stack.callback(asyncio.create_task(write_requests(writer)).cancel)
                 while request := await unanswered.get():
                     async with asyncio.timeout(_REPLY_TIMEOUT_S):
                         await self._read_reply(request, reader)
         except _CONNECTION_ERRORS as error:
-            self._stream = None
+            if self._stream is unsent:
+                self._end_stream()
             requests += filter(None, (unsent.get_nowait() for _ in range(unsent.qsize())))
             record_connection_error(requests, error)
 
