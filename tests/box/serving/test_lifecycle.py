@@ -386,7 +386,7 @@ def test_requests_that_arrive_after_a_pause_overtake_its_expired_connections(tmp
             clients = [server.connect() for _ in range(200)]
             for client in clients:
                 client.socket.sendall(encode_inference(IMAGE))
-        wait_until(lambda: server.shared_state.refused[0] > 8)
+        wait_until(lambda: server.shared_state.late_count[0] > 8)
         assert established.send_request(encode_inference(IMAGE)).status == 200
-        assert server.shared_state.refused[0] < 150
+        assert server.shared_state.late_count[0] < 150
         assert {client.read_reply().status for client in clients} == {503}

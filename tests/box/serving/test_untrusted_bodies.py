@@ -87,7 +87,7 @@ def list_steps(request):
         engine.submit.return_value = None
         endpoint = inference.InferenceEndpoint(model, engine, answers, None, 0.15, 256)
         route = inference.InferenceRoute(head, "crowding", None, None)
-        job = endpoint.handle_request(route, None, body, 0.0, 0.0)
+        job = endpoint.handle_request(route, Mock(), body, 0.0, 0.0)
     yield 0.0
     yield from job.steps
 

@@ -74,6 +74,8 @@ class Connection:
         self._reader = RequestReader(pool.heads)
         self._replies: list[Reply] = []
         self._versioned_reply_ids: set[int] = set()  # of those that are complete and name a version
+        self._flushed_count = 0  # the index of `_replies[0]`
+        self._deadlines_s: dict[int, float] = {}  # of complete replies in `_replies`, by index
         self._output = bytearray()  # accepted for sending, and not yet taken by the kernel
         self._resumes_after_output = False  # `_resume` runs once the kernel has taken `_output`
         self._buffered_bytes = 0
@@ -158,6 +160,18 @@ class Connection:
         self._send_plaintext(content)
         return True
 
+    def get_reply_index(self) -> int:
+        """Return the index of the reply to the request that is being handled."""
+        replies = self._replies
+        if replies and replies[-1] is _JOB_PLACEHOLDER:
+            return self._flushed_count + len(replies) - 1
+        return self._flushed_count + len(replies)
+
+    def set_reply_deadline(self, reply_index: int, deadline_s: float) -> None:
+        """Report a complete reply as late if earlier ones delay it beyond `deadline_s`."""
+        if reply_index > self._flushed_count:
+            self._deadlines_s[reply_index] = deadline_s
+
     def delay_swap_for(self, reply: Reply) -> None:
         """Keep the served version, which the complete `reply` names, until `reply` is sent."""
         if self._replies and not self._is_closed:
@@ -178,6 +192,9 @@ class Connection:
             self._versioned_reply_ids.difference_update(map(id, replies[: len(contents)]))
             if not self._versioned_reply_ids:
                 self._pool.swap_delaying_connections.discard(self)
+        if self._deadlines_s:
+            self._report_late_replies(len(contents))
+        self._flushed_count += len(contents)
         del replies[: len(contents)]
         if self._is_closed:
             return
@@ -188,6 +205,12 @@ class Connection:
             self._send_plaintext(b"".join(contents))
         if is_finished:
             self._shut_down()
+
+    def _report_late_replies(self, reply_count: int) -> None:
+        now_s = time.monotonic()
+        for index in range(self._flushed_count, self._flushed_count + reply_count):
+            if now_s > self._deadlines_s.pop(index, math.inf):
+                self._pool.on_late_reply(now_s)
 
     def refuse(self, error: HttpError) -> None:
         """Answer with `error` after the pending replies, and end the connection."""
@@ -435,6 +458,7 @@ class ConnectionPool:
         self._sorted_at_s = -math.inf
         self.buffered_bytes = self.unsent_bytes = 0
         self.refusal_counts: dict[str, int] = Counter()  # by reason
+        self.on_late_reply: Callable[[float], object] = lambda now_s: None
         # The last time at which a client could not continue until the server read or wrote.
         self.waited_on_at_s = -math.inf
 

@@ -88,24 +88,27 @@ class InferenceEngine:
         if not self.core:
             return None
         reason = self.core.check_arrival(arrival_s, now_s) or self.core.check_overload(task_indices)
-        return self.count_refusal(reason, task_indices, 1) if reason else None
+        return self.count_refusal(reason, task_indices, 1, now_s - arrival_s) if reason else None
 
     def check_decoding(
         self, task_indices: tuple[int, ...], arrival_s: float, now_s: float
     ) -> str | None:
         """Refuse a request whose decoding has taken too long."""
+        age_s = now_s - arrival_s
         if self.core and (reason := self.core.check_decoding(arrival_s, now_s)):
-            return self.count_refusal(reason, task_indices, 1)
-        if not self.core and now_s - arrival_s > self._saturated_s:
-            return self.count_refusal(self.closed_reason or "no_model", task_indices, 1)
+            return self.count_refusal(reason, task_indices, 1, age_s)
+        if not self.core and age_s > self._saturated_s:
+            return self.count_refusal(self.closed_reason or "no_model", task_indices, 1, age_s)
         return None
 
     def submit(self, request: Inference, now_s: float, output_s: float = 0.0) -> str | None:
         """Admit `request`, or return why not. `output_s` is that of its `Layout`."""
         core, task_indices, row_count = self.core, request.task_indices, request.row_count
         is_swapping = self.next_loaded and (self.is_swap_overdue or self._needs_empty_queue())
+        age_s = now_s - request.arrival_s
         if self.closed_reason or not core or is_swapping:
-            return self.count_refusal(self.closed_reason or "no_model", task_indices, row_count)
+            closed_reason = self.closed_reason or "no_model"
+            return self.count_refusal(closed_reason, task_indices, row_count, age_s)
         decode_s = request.images.decode_s * get_cpu_slowdown() if request.images else 0.0
         if decode_s and self._device.is_metered:  # the CPU decodes while that device works
             decode_s = max(0.0, decode_s - row_count * core.latency.row_s)
@@ -113,7 +116,7 @@ class InferenceEngine:
         if reason := core.submit(
             request, task_indices, row_count, request.arrival_s, request.deadline_s, now_s, decode_s
         ):
-            return self.count_refusal(reason, task_indices, row_count)
+            return self.count_refusal(reason, task_indices, row_count, age_s)
         self._pinned_count += request.is_pinned
         self.pending_count += 1
         for task_index in task_indices:
@@ -121,10 +124,17 @@ class InferenceEngine:
             self._shared_state.backlog[task_index] += row_count
         return None
 
-    def count_refusal(self, reason: str, task_indices: tuple[int, ...], row_count: int) -> str:
+    def count_refusal(
+        self, reason: str, task_indices: tuple[int, ...], row_count: int, age_s: float
+    ) -> str:
+        """If the request's `age_s` exceeds the deadline, it is late and its rows are not refused."""
+        is_late = age_s > self._deadline_s
         for task_index in task_indices:
             self._shared_state.offered[task_index] += row_count
-            self._shared_state.refused[task_index] += row_count
+            if not is_late:
+                self._shared_state.refused[task_index] += row_count
+        if is_late:
+            self.record_late_request(time.monotonic(), "refusal")
         self.counters.refusals[reason] += 1
         return reason
 
@@ -202,9 +212,10 @@ class InferenceEngine:
                     )
             self._remove_requests(requests)
 
-    def record_late_request(self, now_s: float) -> str:
-        """Count a request that missed its deadline, and return the cause."""
-        cause = "slowdown" if now_s - self._slowed_at_s < 2 * self._deadline_s else "stalled"
+    def record_late_request(self, now_s: float, cause: str | None = None) -> str:
+        """Count a request that missed its deadline, and return the cause. A 504 passes none."""
+        if cause is None:
+            cause = "slowdown" if now_s - self._slowed_at_s < 2 * self._deadline_s else "stalled"
         self.counters.late[cause] += 1
         self._shared_state.late_count[0] += 1
         if now_s - self._late_logged_at_s > _LOG_INTERVAL_S and self.core:

@@ -46,6 +46,7 @@ class InferenceRoute(msgspec.Struct):
 
 class _Exchange(Inference, gc=False):
     connection: Connection
+    reply_index: int
     id: str
     layout: Layout
     content: bytes | None = None
@@ -108,17 +109,19 @@ class InferenceEndpoint:
         if decoder is None or engine.loaded is None or decoder.model is not engine.loaded.model:
             names = (*self._model.spec.task_names, ALL_TASKS)
             if not engine.loaded and route.model_name not in names:
-                return REFUSAL_REPLIES["no_model"]  # the version that it waits for may add the task
+                # The version that it waits for may add the task.
+                engine.count_refusal("no_model", (), 1, now_s - arrival_s)
+                return self._create_refusal("no_model", connection, arrival_s, now_s)
             decoder = self._get_decoder(route.model_name)
         if reason := engine.check_arrival(decoder.task_indices, arrival_s, now_s):
-            return REFUSAL_REPLIES[reason]
+            return self._create_refusal(reason, connection, arrival_s, now_s)
         template = route.template
         request = template.match_body(body) if template and template.decoder is decoder else None
         if request is not None:
             return self._submit(route, connection, request, arrival_s, now_s)
         steps = self._decode_request(route, connection, decoder, body, arrival_s)
-        check_deadline = functools.partial(self._check_arrival, decoder, arrival_s)
-        check_expiry = functools.partial(self._check_decoding, decoder, arrival_s)
+        check_deadline = functools.partial(self._check_arrival, connection, decoder, arrival_s)
+        check_expiry = functools.partial(self._check_decoding, connection, decoder, arrival_s)
         return Job(steps, len(body), check_deadline, check_expiry=check_expiry)
 
     def send_answers(self, exchanges: Sequence[Any], result: BatchResult | None) -> None:
@@ -152,6 +155,9 @@ class InferenceEndpoint:
             if not exchange.connection.send_reply(exchange, content):
                 exchange.connection.delay_swap_for(exchange)
                 pipelines.add(exchange.connection)
+                if now_s <= exchange.deadline_s:
+                    deadline_s = exchange.arrival_s + self._deadline_s
+                    exchange.connection.set_reply_deadline(exchange.reply_index, deadline_s)
             first_pair += len(labels)
         for connection in pipelines:
             connection.flush()
@@ -172,17 +178,25 @@ class InferenceEndpoint:
             self.get_tasks()
         return decoder
 
+    def _create_refusal(
+        self, reason: str, connection: Connection, arrival_s: float, now_s: float
+    ) -> bytes:
+        if now_s - arrival_s <= self._deadline_s:  # otherwise the engine has counted it as late
+            deadline_s = arrival_s + self._deadline_s
+            connection.set_reply_deadline(connection.get_reply_index(), deadline_s)
+        return REFUSAL_REPLIES[reason]
+
     def _check_arrival(
-        self, decoder: RequestDecoder, arrival_s: float, now_s: float
+        self, connection: Connection, decoder: RequestDecoder, arrival_s: float, now_s: float
     ) -> bytes | None:
         reason = self._engine.check_arrival(decoder.task_indices, arrival_s, now_s)
-        return REFUSAL_REPLIES[reason] if reason else None
+        return self._create_refusal(reason, connection, arrival_s, now_s) if reason else None
 
     def _check_decoding(
-        self, decoder: RequestDecoder, arrival_s: float, now_s: float
+        self, connection: Connection, decoder: RequestDecoder, arrival_s: float, now_s: float
     ) -> bytes | None:
         reason = self._engine.check_decoding(decoder.task_indices, arrival_s, now_s)
-        return REFUSAL_REPLIES[reason] if reason else None
+        return self._create_refusal(reason, connection, arrival_s, now_s) if reason else None
 
     def _decode_request(
         self,
@@ -249,11 +263,12 @@ class InferenceEndpoint:
             None,
             layout.needs_probabilities,
             connection,
+            connection.get_reply_index(),
             request_id,
             layout,
         )
         reason = self._engine.submit(exchange, now_s, layout.output_s)
-        return REFUSAL_REPLIES[reason] if reason else exchange
+        return self._create_refusal(reason, connection, arrival_s, now_s) if reason else exchange
 
 
 def _create_image_error(message: str) -> HttpError:

@@ -7,7 +7,12 @@ import itertools
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 
-from mirabel.box.serving.refusals import LATE_CAUSES, LIMIT_REASONS, REFUSAL_REASONS
+from mirabel.box.serving.refusals import (
+    DELAYED_REPLY_CAUSES,
+    LATE_CAUSES,
+    LIMIT_REASONS,
+    REFUSAL_REASONS,
+)
 from mirabel.box.shared_state import SharedState
 from mirabel.learning.variants.selection import SWITCH_REASONS
 
@@ -20,7 +25,9 @@ class ServingCounters:
     refusals: dict[str, int] = field(
         default_factory=lambda: dict.fromkeys((*REFUSAL_REASONS, *LIMIT_REASONS), 0)
     )
-    late: dict[str, int] = field(default_factory=lambda: dict.fromkeys(LATE_CAUSES, 0))
+    late: dict[str, int] = field(
+        default_factory=lambda: dict.fromkeys((*LATE_CAUSES, *DELAYED_REPLY_CAUSES), 0)
+    )
     batch_count: int = 0
     latency_counts: list[int] = field(default_factory=lambda: [0] * (len(LATENCY_BOUNDS_S) + 1))
     latency_sum_s: float = 0.0
@@ -36,7 +43,7 @@ def generate_metrics(
     """`gauges` holds a name, a description and a value for each."""
     for name, description, counts in (
         ("offered_rows_total", "Rows of well-formed inference requests.", state.offered),
-        ("refused_rows_total", "Rows refused at admission.", state.refused),
+        ("refused_rows_total", "Rows refused within the deadline.", state.refused),
         ("labelled_rows_total", "Answered rows whose label has arrived.", state.labelled),
         ("wrong_rows_total", "Labelled rows that were answered wrongly.", state.wrong),
         ("drift_alarm", "1 while the task's error is clearly too high.", state.drift_alarms),
@@ -47,7 +54,7 @@ def generate_metrics(
     switches = dict(zip(SWITCH_REASONS, state.switch_counts, strict=True))
     for name, description, label, values in (
         ("refused_requests_total", "Requests refused at admission.", "reason", counters.refusals),
-        ("late_requests_total", "Admitted requests answered with 504.", "cause", counters.late),
+        ("late_requests_total", "Replies with 504 or after the deadline.", "cause", counters.late),
         ("labels_total", "Entries posted to /v1/labels.", "result", label_counts),
         ("variant_switches_total", "Changes of the variant or its cameras.", "reason", switches),
     ):

@@ -15,6 +15,8 @@ LATE_CAUSES = {
     "stalled": "the server process was paused or not scheduled",
     "slowdown": "the device became slower after admission",
 }
+# No reply names these: a refusal after the deadline, and a reply that waited behind an earlier one.
+DELAYED_REPLY_CAUSES = ("refusal", "pipeline")
 
 REFUSAL_REPLIES = {
     reason: HttpError(503, f"refused: {reason} ({description})").encode_reply()
