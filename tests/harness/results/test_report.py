@@ -55,7 +55,7 @@ def test_report_draws_every_series_and_keeps_text_as_text(tmp_path):
         metrics = {"width": 390, "height": 800, "deviceScaleFactor": 1, "mobile": True}
         browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
         browser.refresh()
-        assert browser.execute_script(TAP_CHART) == {"cut": 0, "time": "0:30"}
+        assert browser.execute_script(TAP_CHART) == {"cut": 0, "time": "0:29"}
         assert browser.find_element("css selector", "#promises td:last-child").size["width"] > 250
         assert list_console_errors(browser) == []
     for expected in (

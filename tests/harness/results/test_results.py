@@ -1,13 +1,18 @@
 import json
+import socket
 import subprocess
 import sys
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from mirabel.harness.history.events import ResourceSample, TaskWeightSample, Transfer
 from mirabel.harness.results.writer import write_results
-from tests.support.histories import HistoryBuilder, create_manifest
+from mirabel.harness.runner import recovery
+from mirabel.harness.runner.observer import ReplicaObserver
+from mirabel.wire.manifest import CountedUpdate
+from tests.support.histories import HistoryBuilder, create_digest, create_manifest
 
 
 @pytest.fixture
@@ -91,6 +96,39 @@ def test_surge_and_drift_are_broken_down_by_group_task_and_version(history):
     assert summary.rounds[0].surging_weight_share == pytest.approx(0.6)
     assert summary.rounds[0].surging_request_share == pytest.approx(201 / 252)
     assert summary.groups["quiet"]["hazards"].error_rate is None
+
+
+def test_surging_share_is_given_for_each_models_own_average(history, tmp_path):
+    history.add_injection("surge", 0, 30, task="crowding")
+    updates = (
+        CountedUpdate("box-0000", create_digest(1), 1.0, variant=1),
+        CountedUpdate("box-0001", create_digest(2), 1.0),
+    )
+    history.add_rounds(create_manifest(1, updates=updates))
+    history.add_requests([5] * 10, box_index=[0] * 9 + [1])
+    assert history.summarize_run().rounds[0].surging_weight_share == pytest.approx(0.9)
+    write_results(tmp_path)
+    assert "stable 0.0%, variant 1 100.0%" in (tmp_path / "report.html").read_text()
+
+
+def test_violation_names_the_boxes_with_the_most_cases(history):
+    history.add_requests([5] * 4, latency_ms=900, box_index=0)
+    history.add_requests([46] * 210, latency_ms=900, box_index=2)
+    (violation,) = (item for item in history.summarize_run().violations if item.rule == "late")
+    assert "210 on box-0002, 4 on box-0000" in violation.extent
+
+
+async def test_box_that_is_down_at_the_end_breaks_p1_and_not_p2(history, monkeypatch):
+    monkeypatch.setattr(recovery, "_TIMEOUT_S", 0)
+    observer = Mock(_writer=Mock(append_event=history.events.append))
+    observer._clock.get_time_s.return_value = 70.0
+    with socket.socket() as unused, ReplicaObserver.record_failure(observer):
+        unused.bind(("127.0.0.1", 0))
+        box = Mock(id="box-0001", url=f"http://127.0.0.1:{unused.getsockname()[1]}")
+        await recovery.wait_for_boxes([box], "crowding", 2)
+    (violation,) = history.summarize_run().violations
+    assert (violation.promise, violation.rule) == ("P1", "not_recovered")
+    assert violation.example.endswith("box-0001 does not answer: Connection refused")
 
 
 def test_resource_trend_shows_a_leak(history):

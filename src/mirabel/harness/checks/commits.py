@@ -45,7 +45,11 @@ def check_commits(run: RunInfo, events: EventLog) -> Finding:
         *_check_agreement(observations, first_observations),
         *_check_chain(manifests),
         *_check_pointers(manifests, polls),
-        *(("not_recovered", event.description) for event in events.get_events(RecoveryFailure)),
+        *(
+            ("not_recovered", event.description)
+            for event in events.get_events(RecoveryFailure)
+            if event.promise == "P2"
+        ),
     ]
     commit_count = sum(manifest.status == "committed" for manifest in manifests)
     evidence = format_count(commit_count, "commit")

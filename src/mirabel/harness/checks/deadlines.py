@@ -10,6 +10,7 @@ from mirabel.harness.history.events import (
     EventLog,
     Injection,
     ManifestObservation,
+    RecoveryFailure,
 )
 from mirabel.harness.history.requests import (
     STATUS_ANSWERED,
@@ -36,6 +37,11 @@ class DeadlineChecker:
     def __init__(self, run: RunInfo, events: EventLog) -> None:
         self._run = run
         self._injections = events.get_events(Injection)
+        self._recovery_cases = [
+            ("not_recovered", event.description)
+            for event in events.get_events(RecoveryFailure)
+            if event.promise == "P1"
+        ]
         self._exemptions = Exemptions(run, self._injections)
         manifests = [event.manifest for event in events.get_events(ManifestObservation)]
         self._committed_versions = np.array(
@@ -72,7 +78,7 @@ class DeadlineChecker:
             evidence += f", {count:,} exempted by a {cause}"
         violations = [item for counter in counters for item in counter.list_violations(self._run)]
         cases = check_throughput(self._run, self._injections, timeline)
-        violations += collect_violations("P1", list(cases))
+        violations += collect_violations("P1", [*cases, *self._recovery_cases])
         return Finding("P1", evidence, violations, self._request_count > 0)
 
     def _observe_misses(self, requests: Requests, outcomes: NDArray[np.uint8]) -> None:

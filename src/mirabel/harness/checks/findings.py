@@ -36,6 +36,7 @@ _STATUS_DESCRIPTIONS = {
 }
 _EPISODE_GAP_S = 30  # violations closer together than this are one episode
 _EPISODE_COUNT_MAX = 3
+_NAMED_BOX_COUNT_MAX = 3
 
 
 class Violation(msgspec.Struct, frozen=True):
@@ -73,7 +74,7 @@ class ViolationCounter:
         self._rule = rule
         self._earliest: np.void | None = None
         self._counts_by_second: Counter[int] = Counter()
-        self._box_indices: set[int] = set()
+        self._counts_by_box: Counter[int] = Counter()
         self.count = 0
 
     def add_requests(self, requests: Requests, mask: NDArray[np.bool_]) -> None:
@@ -83,7 +84,8 @@ class ViolationCounter:
         self.count += len(selected)
         seconds, counts = np.unique(selected["scheduled_us"] // 1_000_000, return_counts=True)
         self._counts_by_second.update(dict(zip(seconds.tolist(), counts.tolist(), strict=True)))
-        self._box_indices.update(np.unique(selected["box_index"]).tolist())
+        indices, counts = np.unique(selected["box_index"], return_counts=True)
+        self._counts_by_box.update(dict(zip(indices.tolist(), counts.tolist(), strict=True)))
         earliest = selected[selected["scheduled_us"].argmin()]
         if self._earliest is None or earliest["scheduled_us"] < self._earliest["scheduled_us"]:
             self._earliest = earliest.copy()
@@ -100,15 +102,20 @@ class ViolationCounter:
             f"{outcome} after {request['latency_us'] / 1000:.1f} ms, "
             f"of which {request['send_lag_us'] / 1000:.1f} ms before the send"
         )
-        return [Violation(self._promise, self._rule, self.count, example, self._describe_extent())]
+        extent = self._describe_extent(run)
+        return [Violation(self._promise, self._rule, self.count, example, extent)]
 
-    def _describe_extent(self) -> str:
+    def _describe_extent(self, run: RunInfo) -> str:
         seconds = np.array(sorted(self._counts_by_second))
         episodes = [
             (sum(self._counts_by_second[second] for second in part), part[0], part[-1] + 1)
             for part in np.split(seconds, np.flatnonzero(np.diff(seconds) > _EPISODE_GAP_S) + 1)
         ]
         largest = sorted(episodes, reverse=True)[:_EPISODE_COUNT_MAX]
-        box_count = len(self._box_indices)
+        box_count = len(self._counts_by_box)
+        boxes = ", ".join(
+            f"{count:,} on {run.box_ids[index]}"
+            for index, count in self._counts_by_box.most_common(_NAMED_BOX_COUNT_MAX)
+        )
         periods = ", ".join(f"{count:,} from {start} to {end} s" for count, start, end in largest)
-        return f"on {box_count:,} {'box' if box_count == 1 else 'boxes'}; {periods}"
+        return f"on {box_count:,} {'box' if box_count == 1 else 'boxes'}; {boxes}; {periods}"

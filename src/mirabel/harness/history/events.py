@@ -93,6 +93,7 @@ class RecoveryFailure(Event, frozen=True, kw_only=True):
     """After every fault had ended, a node did not reach the committed version in time."""
 
     description: str
+    promise: Literal["P1", "P2"] = "P2"  # P1 for a box that does not answer
 
 
 _DECODER = msgspec.json.Decoder(

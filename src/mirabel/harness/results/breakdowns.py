@@ -11,6 +11,7 @@ from mirabel.harness.events import ALL_TASKS
 from mirabel.harness.history.events import Injection, ReplicaObservation, ResourceSample
 from mirabel.harness.history.requests import Outcome
 from mirabel.harness.history.timeline import select_seconds_within
+from mirabel.wire.manifest import Manifest
 
 RESOURCE_NAMES = ("memory_bytes", "descriptor_count", "disk_bytes", "cpu_cores")
 
@@ -58,7 +59,8 @@ class RoundResult(msgspec.Struct, frozen=True):
     commit_delay_s: float
     update_count: int
     rejected_count: int
-    surging_weight_share: float | None  # of the backbone's average
+    surging_weight_shares: dict[int, float]  # of each model's average, by variant
+    surging_weight_share: float | None  # their mean, weighted by the contributors' requests
     surging_request_share: float | None
 
 
@@ -163,10 +165,8 @@ def summarize_rounds(checked: CheckedRun) -> list[RoundResult]:
         )
         surging_ids = {checked.run.box_ids[index] for index in np.flatnonzero(surging)}
         offered = checked.timeline.counts[select_seconds_within(start_s, end_s)].sum(axis=(0, 2, 3))
-        weight_share = divide_counts(
-            sum(update.weight for update in manifest.updates if update.box_id in surging_ids),
-            sum(update.weight for update in manifest.updates),
-        )
+        request_counts = dict(zip(checked.run.box_ids, offered.tolist(), strict=True))
+        weight_shares, weight_share = _compute_weight_shares(manifest, surging_ids, request_counts)
         request_share = divide_counts(offered[surging].sum(), offered.sum())
         results.append(
             RoundResult(
@@ -178,12 +178,28 @@ def summarize_rounds(checked: CheckedRun) -> list[RoundResult]:
                 commit_delay_s=manifest.commit_delay_s,
                 update_count=len(manifest.updates),
                 rejected_count=len(manifest.rejected),
+                surging_weight_shares=weight_shares if surging_ids else {},
                 surging_weight_share=weight_share if surging_ids else None,
                 surging_request_share=request_share if surging_ids else None,
             )
         )
         start_s = end_s
     return results
+
+
+def _compute_weight_shares(
+    manifest: Manifest, box_ids: set[str], request_counts: dict[str, int]
+) -> tuple[dict[int, float], float | None]:
+    """Return the share of `box_ids` in each variant's average, and the mean of those shares."""
+    shares, weighted_sum, request_total = {}, 0.0, 0
+    for variant in sorted({update.variant for update in manifest.updates if update.weight}):
+        weights = {item.box_id: item.weight for item in manifest.updates if item.variant == variant}
+        weight = sum(weight for box_id, weight in weights.items() if box_id in box_ids)
+        shares[variant] = weight / sum(weights.values())
+        request_count = sum(request_counts.get(box_id, 0) for box_id in weights)
+        weighted_sum += request_count * shares[variant]
+        request_total += request_count
+    return shares, divide_counts(weighted_sum, request_total)
 
 
 def group_resource_samples(checked: CheckedRun) -> dict[str, list[ResourceSample]]:

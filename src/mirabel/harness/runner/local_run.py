@@ -217,7 +217,8 @@ async def _play_scenario(
                 version = await freeze_after_last_round(
                     client, observer, scenario.round_period_s, had_faults
                 )
-                await wait_for_boxes(cluster.read_nodes().boxes, task_names[0], version)
+                with observer.record_failure():  # the stores are compared even if a box is down
+                    await wait_for_boxes(cluster.read_nodes().boxes, task_names[0], version)
                 await wait_for_equal_stores(cluster.layout)
             await observer.record_final_state()
         await playback.wait_for_threads()

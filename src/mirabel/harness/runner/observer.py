@@ -26,6 +26,10 @@ _POLL_INTERVAL_S = 0.5
 _STATUS_AGE_MAX_S = 1.5
 
 
+class UnreachableBoxError(OperationError):
+    """A box does not answer, which says nothing about the committed versions."""
+
+
 class ReplicaObserver:
     def __init__(
         self,
@@ -71,8 +75,12 @@ class ReplicaObserver:
         try:
             yield
         except OperationError as error:
-            time_s = self._clock.get_time_s()
-            self._writer.append_event(RecoveryFailure(time_s=time_s, description=str(error)))
+            failure = RecoveryFailure(
+                time_s=self._clock.get_time_s(),
+                description=str(error),
+                promise="P1" if isinstance(error, UnreachableBoxError) else "P2",
+            )
+            self._writer.append_event(failure)
 
     async def record_final_state(self) -> None:
         """Read every manifest from each replica, and verify the bytes of every stored model."""

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+import urllib.error
 import urllib.request
 from collections.abc import Awaitable, Callable
 
@@ -12,7 +13,7 @@ from mirabel.cluster.backups import read_coordinator_configs
 from mirabel.cluster.layout import BoxNode, FleetLayout
 from mirabel.cluster.operator_client import OperatorClient
 from mirabel.common.errors import OperationError
-from mirabel.harness.runner.observer import ReplicaObserver
+from mirabel.harness.runner.observer import ReplicaObserver, UnreachableBoxError
 from mirabel.harness.runner.stores import find_store_difference
 from mirabel.wire.operator import FleetState
 
@@ -75,21 +76,31 @@ async def wait_for_boxes(nodes: list[BoxNode], task_name: str, version: int) -> 
     """Wait until every box serves `version`."""
     boxes = list(nodes)
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    is_unreachable = False
 
     def find_problem() -> str | None:
+        nonlocal is_unreachable
+        is_unreachable = False
         while boxes:
             box = boxes[-1]
             try:
                 with opener.open(f"{box.url}/v2/models/{task_name}", timeout=5) as response:
                     versions = msgspec.json.decode(response.read(), type=_ModelMetadata).versions
             except OSError as error:
-                return f"{box.id} does not answer: {error}"
+                is_unreachable = True
+                cause = error.reason if isinstance(error, urllib.error.URLError) else error
+                return f"{box.id} does not answer: {getattr(cause, 'strerror', None) or cause}"
             if versions != (str(version),):
                 return f"{box.id} serves versions {list(versions)}, expected {version}"
             boxes.pop()
         return None
 
-    await _wait_for_no_problem(lambda: asyncio.to_thread(find_problem))
+    try:
+        await _wait_for_no_problem(lambda: asyncio.to_thread(find_problem))
+    except OperationError as error:
+        if is_unreachable:
+            raise UnreachableBoxError(str(error)) from None
+        raise
 
 
 async def wait_for_equal_stores(layout: FleetLayout) -> None:

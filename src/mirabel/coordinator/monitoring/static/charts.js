@@ -195,7 +195,7 @@ class TimeAxis {
       cursor.style.display = hovering ? "" : "none";
       if (!hovering) return;
       cursor.setAttribute("transform", `translate(${scaleX(this.times[index])})`);
-      cursorTime.textContent = formatDuration(this.times[index]);
+      cursorTime.textContent = formatDuration(Math.trunc(this.times[index])); // second 46 is drawn at 46.5
     });
     this.frames.push({ svg, scaleX });
     container.onpointerdown = container.onpointermove = (event) => {
