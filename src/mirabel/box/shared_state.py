@@ -178,6 +178,10 @@ class SharedState:
             _VERSION_FORMAT.pack(0, 0, 0) + b"\0", _VERSION_FORMAT.size + 2 * _PATH_BYTES_MAX
         )
 
+        # The supervisor writes these.
+        self.follows_hang = False  # this state replaces that of a server that hung
+        self.is_server_hung = _allocate_counters(1)  # 1 while the server misses its probes
+
         # The agent writes these.
         self._repair_count = _allocate_counters(1)
         self.has_drift = _allocate_counters(1)  # 1 while the box has a drift to learn
@@ -248,6 +252,12 @@ class SharedState:
 
     def get_wake_count(self) -> int:
         return self._wake_count[0]
+
+    def get_hang_age_s(self) -> float | None:
+        """Return the time since the server hung: 0 while it does, and `None` if it has not."""
+        if self.is_server_hung[0]:
+            return 0.0
+        return time.monotonic() - self.booted_at_s if self.follows_hang else None
 
     def get_announcement(self) -> Announcement | None:
         content = self._announcement.read()

@@ -139,6 +139,7 @@ class _Watchdog:
             previous_count, self._wake_count = self._wake_count, self._shared_state.get_wake_count()
             is_missed = self._wake_count == previous_count
             self._remaining_count = self._remaining_count - 1 if is_missed else PROBE_MISS_COUNT_MAX
+            self._shared_state.is_server_hung[0] = is_missed and self._wake_count > 0
             self.probe_time_s = now_s + PROBE_INTERVAL_S
             self._shared_state.wake_server()
         return self._remaining_count > 0
@@ -178,6 +179,7 @@ def run_box(
             announcement = shared_state.get_announcement()
             os.close(shared_state.announcement_descriptor)
             shared_state = SharedState(model)
+            shared_state.follows_hang = True
             if announcement is not None:
                 shared_state.announce_model(*announcement)
 

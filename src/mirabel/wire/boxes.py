@@ -80,6 +80,7 @@ class Report(Message, frozen=True, array_like=True):
     witness_version: NonNegativeInt | None = None  # of the witness that the box holds, or 0
     drift: DriftStatus = DriftStatus()
     model_format: NonNegativeInt = 2  # the newest that the box loads, unless it runs 0.1.0
+    hang_age_s: NonNegativeFloat | None = None  # since its server hung; 0 while it does
 
 
 class Directive(Message, frozen=True, array_like=True):

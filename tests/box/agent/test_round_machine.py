@@ -146,7 +146,7 @@ def test_only_a_box_with_a_drift_uploads_in_a_short_round(
     machine.accept_directive(create_directive(119.0, 6), 121.0)
     machine.accept_directive(create_directive(duration_s - 5.0, 6), 125.0)
     effects = machine.accept_checkpoint(create_checkpoint(key=key), 108.0 + duration_s)
-    assert effects == [StoreUpdate(key, b"update") if is_sent else UploadResult(6, "nothing_new")]
+    assert effects == [StoreUpdate(key, b"update") if is_sent else UploadResult(6, "early_round")]
 
 
 @pytest.mark.parametrize(("rollback_s", "heard_s"), [(20.0, 65.0), (80.0, 125.0)])
@@ -161,7 +161,7 @@ def test_a_full_round_that_a_box_hears_of_late_is_not_taken_for_an_early_one(
 
 def test_a_quiet_box_does_not_upload_when_its_first_round_is_shortened(machine):
     machine.accept_directive(create_directive(12.0), 38.0)
-    assert machine.accept_checkpoint(create_checkpoint(), 39.0) == [UploadResult(5, "nothing_new")]
+    assert machine.accept_checkpoint(create_checkpoint(), 39.0) == [UploadResult(5, "early_round")]
 
 
 @pytest.mark.parametrize(

@@ -151,6 +151,7 @@ class Agent:
             model_format=NEWEST_FORMAT,
             has_version_floor=self._context.config.version_floor_file is not None,
             drift=self._drift.create_status(time.monotonic()),
+            hang_age_s=state.get_hang_age_s(),
         )
 
     def _accept_directive(self, directive: Directive) -> bool:

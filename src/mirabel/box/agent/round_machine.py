@@ -239,9 +239,11 @@ class RoundMachine:
             is_early = (
                 self._end_time_s - self._start_time_s < EARLY_ROUND_FRACTION * self._round_period_s
             )
-            if is_early and not self._models.selector.has_drift:
-                payload = None
             if payload is not None and (header.is_final or is_due):
+                if is_early and not self._models.selector.has_drift:
+                    if header.is_final:
+                        self._phase, self._checkpoint = _Phase.FINISHED, None
+                    return self._record_result(self.key.round, "early_round")
                 if not header.is_final:
                     self._record_checkpoint_delay(now_s, completed=False)
                 self._phase, self._checkpoint = _Phase.STORING, None
