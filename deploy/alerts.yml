@@ -108,6 +108,12 @@ groups:
         annotations:
           summary: Boxes missed deadlines. `mirabel boxes --state late` names them.
 
+      - alert: MirabelBoxHung
+        expr: max(mirabel_fleet_box_states{state="hung"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Servers stopped answering. `mirabel boxes --state hung` names the boxes.
+
       - alert: MirabelVersionLag
         expr: >
           max(
@@ -135,7 +141,7 @@ groups:
         expr: increase(mirabel_box_late_requests_total[5m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} missed deadlines after admission: {{ $labels.cause }}."
+          summary: "{{ $labels.instance }} missed deadlines: {{ $labels.cause }}."
 
       - alert: MirabelBoxLabelsUnmatched
         expr: >

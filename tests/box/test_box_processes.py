@@ -16,7 +16,9 @@ import msgspec
 import numpy as np
 import pytest
 
+from mirabel.box import supervisor
 from mirabel.box.config import DeviceSettings
+from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.label_log import LabelLogReader
 from mirabel.box.storage.swap_log import read_periods
 from mirabel.box.supervisor import run_box
@@ -24,6 +26,8 @@ from mirabel.cluster.ports import PortReservation
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import open_data_directory
 from mirabel.common.toml_files import encode_toml
+from mirabel.coordinator.monitoring.box_states import classify_boxes
+from mirabel.coordinator.monitoring.telemetry import FleetTelemetry
 from mirabel.learning.exchange.updates import inspect_update
 from mirabel.learning.model.model import load_model
 from mirabel.learning.model.spec import TaskSpec
@@ -300,6 +304,36 @@ async def test_server_that_hangs_is_restarted_and_needs_no_coordinator(box, flee
         await box.wait_for_service()
     assert box.pids["server"] != hung_pid
     assert (await box.infer(create_images(1)))[1]["model_version"] == "2"
+
+
+async def test_box_is_in_trouble_after_the_restart_of_a_hung_server(box, fleet):
+    def is_hung():
+        telemetry = FleetTelemetry(MODEL.task_count, round_period_s=120)
+        telemetry.observe_report(fleet.reports[-1], 0.0)
+        return list(classify_boxes(telemetry, {}, (), 2, 0.0).values()) == ["hung"]
+
+    def get_boot_id():
+        return fleet.reports[-1].demand.boot_id
+
+    fleet.commit_version()
+    await box.start()
+    await asyncio.sleep(1.0)  # the server answers its first probe
+    boot_id = get_boot_id()
+    os.kill(box.pids["server"], signal.SIGSTOP)
+    await asyncio.wait_for(box.wait_for_service(), 60)
+    await wait_until_async(lambda: get_boot_id() != boot_id)
+    assert is_hung()
+
+
+def test_server_is_hung_from_its_first_missed_probe_until_it_responds(monkeypatch):
+    state = SharedState(MODEL)
+    watchdog, ages_s = supervisor._Watchdog(state), []
+    for wake_count in (0, 1, 1, 2):  # the server is still starting at the first probe
+        monkeypatch.setattr(state, "get_wake_count", lambda count=wake_count: count)
+        assert watchdog.probe_server(watchdog.probe_time_s)
+        ages_s.append(state.get_hang_age_s())
+    os.close(state.announcement_descriptor)
+    assert ages_s == [None, None, 0, None]
 
 
 async def test_restart_and_exit_do_not_wait_for_a_trainer_that_is_slow_to_die(box, monkeypatch):

@@ -7,7 +7,7 @@ that learns its result only afterwards, as when its upload is cut off, is in the
 from collections import defaultdict
 from collections.abc import Collection, Mapping
 
-from mirabel.coordinator.monitoring.telemetry import BoxRecord, FleetTelemetry
+from mirabel.coordinator.monitoring.telemetry import FleetTelemetry
 from mirabel.coordinator.registry import BoxEntry
 from mirabel.wire.manifest import Manifest
 
@@ -35,6 +35,7 @@ _REASONS = {
     "round_closed": "the round closed while the box was down",
     "canary": "it serves a canary, which is never trained",
     "nothing_new": "it had nothing new to teach, so it saved the bytes",
+    "early_round": "the round ended early for a drift, and only boxes with a drift upload then",
     "byte_budget": "its byte budget did not cover the upload",
     "unfinished": _UNFINISHED,
     "link_too_slow": _UNFINISHED,  # from a box that runs 0.2.0, which could not tell either
@@ -79,14 +80,26 @@ def find_absences(
     return group_by_reason(reasons)
 
 
-def find_corrections(records: Mapping[str, BoxRecord], manifest: Manifest) -> Absences:
-    """Return the results for the round of `manifest` that boxes reported after it was decided."""
-    reasons = {}
+def find_corrections(telemetry: FleetTelemetry, manifest: Manifest, now_s: float) -> Absences:
+    """Return the reasons for the round of `manifest` that became known after it was decided."""
+    records, reasons = telemetry.boxes, {}
     for recorded, box_ids in manifest.absent.items():
         for box_id in records.keys() & box_ids:
-            if (result := records[box_id].upload_results.get(manifest.round, recorded)) != recorded:
+            record = records[box_id]
+            if (result := record.upload_results.get(manifest.round, recorded)) != recorded:
                 reasons[box_id] = result
+            elif (
+                recorded == "no_attempt"
+                and record.report.upload_round < manifest.round
+                and not telemetry.is_reporting(record, now_s)
+            ):
+                reasons[box_id] = "offline"
     return group_by_reason(reasons)
+
+
+def apply_corrections(absent: Absences, corrections: Absences) -> Absences:
+    groups = (*absent.items(), *corrections.items())
+    return group_by_reason({box_id: reason for reason, box_ids in groups for box_id in box_ids})
 
 
 def explain_decided_round(
@@ -111,10 +124,10 @@ def explain_decided_round(
         return False, f"The round took no updates: {manifest.reason}."
     if is_ended_by_command(manifest):
         return False, f"No update was due: `mirabel {manifest.reason}` ended the round early."
-    for reason, box_ids in (*corrections.items(), *manifest.absent.items()):
+    for reason, box_ids in apply_corrections(manifest.absent, corrections).items():
         if box_id in box_ids:
             text = _REASONS.get(reason, "the box reported the result {reason!r}")
-            box_count = len({*corrections.get(reason, ()), *manifest.absent.get(reason, ())})
+            box_count = len(box_ids)
             return False, f"No update arrived: {text.format(reason=reason, box_count=box_count)}."
     if manifest.decided_at is None:
         return False, "No update arrived. The release that decided this round kept no reasons."

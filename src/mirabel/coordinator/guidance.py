@@ -84,8 +84,10 @@ class GuidanceService:
             self._start_controller(head, tasks)
 
     def advance_controller(self, is_leader: bool) -> None:
+        now_s = asyncio.get_running_loop().time()
+        self._early_commits.exclude_boxes(self._monitor.inactive_box_ids, now_s)
         if self._controller is not None:
-            guidance = self._controller.advance(asyncio.get_running_loop().time())
+            guidance = self._controller.advance(now_s)
             if is_leader:
                 self.guidance = guidance
 

@@ -309,6 +309,7 @@ class Node:
     async def follow_manifests(self) -> None:
         """Show each decided round to the controller, the monitor and the spool, forever."""
         archive, view = self.replica.archive, self.replica.view
+        self.monitor.first_round = view.get_head().round
         while True:
             head = view.get_head()
             self.ingest.spool.prune_rounds(head.round - 1)

@@ -7,6 +7,7 @@ GET  /v1/manifests?after=R&limit=N   list[Manifest]; one page, empty after the l
 GET  /v1/versions/{version}          ModelPointer; the bytes are at /v1/models/{digest}
 GET  /v1/boxes                       BoxPage; takes `tag`, `state`, `variant`, `search`, `limit`
 GET  /v1/boxes/{box_id}?round=ROUND  BoxExplanation
+GET  /v1/absences/{round}            box ids by reason, as `BoxExplanation` gives the reasons
 POST /v1/admin/freeze                FleetState; no round closes until the fleet is resumed
 POST /v1/admin/resume                FleetState; the open round gets a full period
 POST /v1/admin/rollback/{version}    FleetState
@@ -94,6 +95,7 @@ class ReplicaStatus(Message, frozen=True, kw_only=True):
 
 # In the order in which boxes are listed.
 BoxState = Literal[
+    "hung",
     "not_serving",
     "late",
     "silent",

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from selenium.webdriver.support.expected_conditions import alert_is_present
 from selenium.webdriver.support.wait import WebDriverWait
 
 from mirabel.coordinator import node
@@ -21,7 +22,7 @@ def operate_fleet(url, credential):
 
         def confirm_click(selector):
             browser.find_element("css selector", selector).click()
-            browser.switch_to.alert.accept()
+            WebDriverWait(browser, 30, 0.05).until(alert_is_present()).accept()
 
         browser.get(url)
         wait_for_text("notice", "Sign in")
@@ -43,6 +44,27 @@ def operate_fleet(url, credential):
         wait_for_text("command-message", "Version 5 has the weights of version 1")
         confirm_click("#freeze")
         wait_for_text("command-message", "Rounds have resumed")
+
+
+async def test_participants_have_the_reason_that_a_box_gave_after_the_close(replica):
+    def read_participants():
+        with open_browser(accepts_any_certificate=True) as browser:
+            browser.get(replica.urls[0])
+            credential = replica.issue_credential("operator", "operator")
+            browser.find_element("id", "credential").send_keys(credential, "\n")
+            wait = WebDriverWait(browser, 30, 0.05)
+            wait.until(lambda _: browser.find_element("id", "rounds").text)
+            browser.find_element("id", "round").send_keys("1\n")
+            return wait.until(lambda _: browser.find_element("id", "participants").text)
+
+    zeros = (0,) * len(replica.config.fleet.model.tasks)
+    demand, client = DemandReport(1, 1, 1, *[zeros] * 5), replica.create_client("box-a")
+    await client.send_report(Report("box-a", demand, 1, 0, 0))
+    await replica.decide_round(1)
+    await client.send_report(Report("box-a", demand, 1, 0, 0, 1, "unreachable"))
+    assert "box-a absent: unreachable" in await asyncio.to_thread(read_participants)
+    await replica.decide_round(2)
+    assert "box-a absent: unreachable" in await asyncio.to_thread(read_participants)
 
 
 async def test_operator_finds_a_box_rolls_back_and_resumes(tmp_path, monkeypatch):

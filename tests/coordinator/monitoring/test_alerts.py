@@ -52,6 +52,7 @@ FAULTS = {
     "MirabelReplicaFault": {"mirabel_coordinator_fault": "1+0"},
     "MirabelDriftNotLearned": {"mirabel_fleet_unrecovered_boxes": "3+0"},
     "MirabelFleetLate": {"mirabel_fleet_late_total": "0+1"},
+    "MirabelBoxHung": {'mirabel_fleet_box_states{state="hung"}': "1+0"},
     "MirabelModelWorse": {'mirabel_model_wrong{period="current"}': "350+0"},
     "MirabelNoCommit": {'mirabel_rounds_total{status="committed"}': "7+0"},
     "MirabelFrozen": {"mirabel_frozen": "1+0", "mirabel_round_remaining_seconds": "0-60"},

@@ -5,10 +5,12 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 from selenium.webdriver import ActionChains
-from selenium.webdriver.support.expected_conditions import staleness_of
+from selenium.webdriver.support.expected_conditions import alert_is_present, staleness_of
 from selenium.webdriver.support.wait import WebDriverWait
 
-from mirabel.wire.manifest import CountedUpdate, RejectedUpdate
+from mirabel.coordinator.monitoring.routes import create_monitoring_routes
+from mirabel.coordinator.monitoring.snapshot import build_snapshot
+from mirabel.wire.manifest import CountedUpdate, RejectedUpdate, VariantRecord
 from mirabel.wire.operator import BoxPage, BoxSummary
 from tests.support.browser import list_console_errors, open_browser
 from tests.support.histories import create_digest, create_manifest
@@ -41,6 +43,10 @@ async def list_manifests(request):
     return web.Response(body=msgspec.json.encode([MANIFEST]))
 
 
+async def list_absences(_):
+    return web.json_response({})
+
+
 async def list_boxes(_):
     page = BoxPage(1, [BoxSummary(id="box-0042", state="late", tags={"depot": MARKUP})])
     return web.Response(body=msgspec.json.encode(page))
@@ -64,6 +70,7 @@ async def test_dashboard_shows_a_fleet_of_6000_boxes(fleet, application, browser
     fleet.monitor.observe_manifest(MANIFEST)
     application.router.add_get("/v1/manifests", list_manifests)
     application.router.add_get("/v1/boxes", list_boxes)
+    application.router.add_get("/v1/absences/4", list_absences)
     application.router.add_route("*", "/v1/admin/freeze", freeze_fleet)
 
     def inspect_page(url):
@@ -122,6 +129,97 @@ async def test_dashboard_shows_a_fleet_of_6000_boxes(fleet, application, browser
     wait_for_text(browser, "health", "does not answer")
     assert "leader" not in browser.find_element("id", "replicas").text
     assert "stale" in browser.find_element("id", "figures").get_attribute("class")
+
+
+async def read_page(client, browser):
+    """Return the texts of the first screen, once it has figures."""
+
+    def read_texts():
+        browser.get(str(client.make_url("/")))
+        wait_for_text(browser, "replicas", "coordinator-0")
+        script = "return [...document.querySelectorAll(arguments[0])].map((e) => e.innerText)"
+        selectors = ("#health", "#health.good", "#notice", ".tile.bad")
+        return {key: " ".join(browser.execute_script(script, key)) for key in selectors}
+
+    return await asyncio.to_thread(read_texts)
+
+
+async def test_isolated_replica_does_not_claim_that_rounds_have_stopped(fleet, client, browser):
+    fleet.send_status(ready=False, waiting_reason="no majority")
+    for peer_id in ("coordinator-1", "coordinator-2"):
+        fleet.monitor.observe_replica(peer_id, None)
+    assert (await read_page(client, browser))["#health"].startswith("Cannot tell")
+    assert "stopped" not in browser.find_element("id", "tiles").text
+
+
+async def test_fleet_in_which_every_box_is_silent_gets_a_notice(fleet, client, browser):
+    fleet.send_report("box-0", 10)
+    fleet.now_s += 30
+    fleet.send_status()
+    texts = await read_page(client, browser)
+    assert "No box reports" in texts["#notice"]
+    assert "Boxes reporting" in texts[".tile.bad"]
+    assert not texts["#health.good"]
+
+
+async def test_late_tile_counts_the_requests_of_the_boxes_beside_it(fleet, client, browser):
+    fleet.send_status()
+    for uptime_s, late_count in ((10, 0), (20, 208), (30, 208)):
+        fleet.now_s += 1
+        fleet.send_report("box-0", uptime_s, fields={"late_count": late_count})
+    text = " ".join((await read_page(client, browser))[".tile.bad"].split())
+    assert text == "Late requests 208 in 5 minutes, on 1 box"
+
+
+@pytest.mark.parametrize("status", [401, 503])
+async def test_replica_that_refuses_the_request_is_not_unreachable(fleet, browser, status):
+    statuses = []
+
+    @web.middleware
+    async def refuse_request(request, handler):
+        return web.json_response({}, status=status) if statuses else await handler(request)
+
+    fleet.send_status()
+    application = web.Application(middlewares=[refuse_request])
+    application.add_routes(create_monitoring_routes(fleet.monitor))
+    async with TestServer(application) as server:
+        await read_page(server, browser)
+        statuses.append(status)
+        expected = "Not signed in" if status == 401 else "no quorum"
+        await asyncio.to_thread(wait_for_text, browser, "health", expected)
+        assert "coordinator-0 unknown" in browser.find_element("id", "replicas").text
+
+
+async def test_row_and_rollback_dialog_name_the_canary(fleet, application, browser):
+    async def get_version(_):
+        return web.json_response({"version": 3, "variants": [{"variant": 2, "canary": True}]})
+
+    def inspect_page(url):
+        browser.get(url)
+        wait_for_text(browser, "rounds", "version 3")
+        text = browser.find_element("id", "rounds").text
+        assert "with canary 2" in text
+        assert "canary 2: 1%" in text
+        browser.find_element("id", "credential").send_keys(CREDENTIAL, "\n")
+        browser.find_element("id", "version").send_keys("3\n")
+        dialog = WebDriverWait(browser, 30, 0.05).until(alert_is_present())
+        text = dialog.text
+        dialog.dismiss()
+        assert "canary 2" in text
+
+    canary = VariantRecord(
+        variant=2,
+        created_version=3,
+        model_digest=create_digest(9),
+        canary_tag="bus=box-7",
+        gate_accuracies={"crowding": 0.01},
+    )
+    fleet.send_status()
+    fleet.monitor.observe_manifest(create_manifest(2, variants=(canary,)))
+    assert "box-7" not in str(build_snapshot(fleet.monitor))
+    application.router.add_get("/v1/versions/3", get_version)
+    async with TestServer(application) as server:
+        await asyncio.to_thread(inspect_page, str(server.make_url("/")))
 
 
 async def test_dashboard_of_a_replica_that_knows_nothing_renders(client, browser):

@@ -127,7 +127,7 @@ class InferenceEngine:
     def count_refusal(
         self, reason: str, task_indices: tuple[int, ...], row_count: int, age_s: float
     ) -> str:
-        """If the request's `age_s` exceeds the deadline, it is late and its rows are not refused."""
+        """A request whose `age_s` exceeds the deadline counts as late, not as refused rows."""
         is_late = age_s > self._deadline_s
         for task_index in task_indices:
             self._shared_state.offered[task_index] += row_count

@@ -14,17 +14,24 @@ from mirabel.coordinator.api.replies import (
     parse_precondition,
 )
 from mirabel.coordinator.box_commands import BoxCommands
-from mirabel.coordinator.explanation import explain_decided_round, find_corrections
+from mirabel.coordinator.explanation import (
+    Absences,
+    apply_corrections,
+    explain_decided_round,
+    find_corrections,
+)
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.monitoring.box_states import BOX_STATES, summarize_box
 from mirabel.coordinator.monitoring.last_reports import LAST_REPORTS_PATH
 from mirabel.coordinator.node import Node
+from mirabel.coordinator.protocol.records import Head
 from mirabel.security.credentials import (
     VIEWER_NAME,
     Identity,
     issue_credential,
     verify_authorization,
 )
+from mirabel.wire.manifest import Manifest
 from mirabel.wire.operator import BoxExplanation, BoxPage, BoxState, Enrollment, parse_tags
 
 
@@ -39,6 +46,7 @@ class InventoryRoutes:
             web.get("/v1/credential", self._check_credential),
             web.get("/v1/boxes", self._get_boxes),
             web.get("/v1/boxes/{box_id}", self._get_explanation),
+            web.get("/v1/absences/{round}", self._get_absences),
             web.get("/v1/admin/{action:enroll|revoke|tag}/{box_id}", self._get_box_revision),
             web.get("/v1/admin/generation/{box_id}", self._get_generation),
             web.post("/v1/admin/enroll/{box_id}", self._post_enrollment),
@@ -96,7 +104,6 @@ class InventoryRoutes:
         await self._node.authenticate(request, "operator")
         box_id = _parse_box_id(request)
         self._node.check_ready()
-        history = self._node.replica.history
         head, _ = await self._node.replica.head_store.read_existing_head()
         default_round = str(max(head.round - 1, 1))
         round_number = parse_parameter(
@@ -104,17 +111,7 @@ class InventoryRoutes:
         )
         counted, text, decided_at = False, "The round is still open.", None
         if round_number != head.round:
-            manifest = await history.read_manifest(head, round_number)
-            if manifest is None:
-                raise RequestError(
-                    404,
-                    "unknown_round",
-                    f"round {round_number} has no stored manifest; the open round is {head.round}",
-                )
-            if next_manifest := await history.read_manifest(head, round_number + 1):
-                corrections = next_manifest.previously_absent
-            else:
-                corrections = find_corrections(self._monitor.telemetry.boxes, manifest)
+            manifest, corrections = await self._read_round(head, round_number)
             counted, text = explain_decided_round(box_id, manifest, corrections)
             decided_at = manifest.decided_at
         last_report = self._monitor.get_last_report(box_id)
@@ -128,6 +125,27 @@ class InventoryRoutes:
             decided_at=decided_at,
         )
         return create_json_reply(explanation)
+
+    async def _get_absences(self, request: web.Request) -> web.Response:
+        await self._node.admit_request(request, "operator")
+        round_number = parse_parameter("round", request.match_info["round"], PositiveInt)
+        head, _ = await self._node.replica.head_store.read_existing_head()
+        manifest, corrections = await self._read_round(head, round_number)
+        return create_json_reply(apply_corrections(manifest.absent, corrections))
+
+    async def _read_round(self, head: Head, round_number: int) -> tuple[Manifest, Absences]:
+        """Return a decided round's manifest, and the later corrections of its `absent`."""
+        history = self._node.replica.history
+        manifest = await history.read_manifest(head, round_number)
+        if manifest is None:
+            raise RequestError(
+                404,
+                "unknown_round",
+                f"round {round_number} has no stored manifest; the open round is {head.round}",
+            )
+        if next_manifest := await history.read_manifest(head, round_number + 1):
+            return manifest, next_manifest.previously_absent
+        return manifest, find_corrections(self._monitor.telemetry, manifest, self._monitor.clock())
 
     async def _get_box_revision(self, request: web.Request) -> web.Response:
         await self._node.authenticate(request, "operator")

@@ -9,14 +9,14 @@ from mirabel.coordinator.monitoring.telemetry import BoxRecord, FleetTelemetry, 
 from mirabel.coordinator.registry import BoxEntry
 from mirabel.wire.operator import BoxState, BoxSummary
 
-LATE_DURATION_S = 300.0  # a box is `late` for this long after it reported a late request
+LATE_DURATION_S = 300.0  # a box is `late` or `hung` for this long afterwards
 REFUSAL_RATE_MAX = 0.02
 VERSION_LAG_MAX = 2
 
 BOX_STATES: tuple[BoxState, ...] = get_args(BoxState)
 _UNREGISTERED = BoxEntry()
 # The upload results after which a box has nothing left to teach.
-_HEALTHY_RESULTS = frozenset({"uploaded", "nothing_new", "canary"})
+_HEALTHY_RESULTS = frozenset({"uploaded", "nothing_new", "early_round", "canary"})
 
 
 def classify_boxes(
@@ -66,6 +66,8 @@ def count_states(states: Mapping[str, BoxState]) -> dict[BoxState, int]:
 def _classify_reporting_box(
     record: BoxRecord, is_not_learning: bool, version: int, now_s: float
 ) -> BoxState:
+    if record.report.hang_age_s is not None and record.report.hang_age_s < LATE_DURATION_S:
+        return "hung"
     if record.report.serving_version == 0:
         return "not_serving"
     if now_s - record.last_late_s < LATE_DURATION_S:
@@ -122,7 +124,7 @@ def summarize_box(
         alarm_count=report.drift.alarm_count,
         switch_count=report.drift.switch_count,
         switch_reason=report.drift.switch_reason,
-        late_count=report.late_count,
+        late_count=None if state == "hung" else report.late_count,  # a hung server counts nothing
         upload_result=report.upload_result,
         software_version=report.software_version,
     )

@@ -4,6 +4,7 @@ import time
 from collections import Counter, deque
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from datetime import datetime
 
 from mirabel.coordinator.explanation import (
     Absences,
@@ -26,6 +27,7 @@ from mirabel.wire.operator import BoxState, LiveError, ReplicaStatus
 SAMPLE_INTERVAL_S = 2.0
 SAMPLE_COUNT_MAX = 600
 ROUND_COUNT_MAX = 30
+_OUTAGE_MIN_S = 2.0  # between two observations of a ready replica
 # In a quiet fleet with a good model, these follow from having little to teach.
 _ROUTINE_REJECTIONS = ("no_examples", "too_few_contributors")
 _SMALL_ROUND_COUNT = 3  # this many in a row with too few contributors are a warning
@@ -35,8 +37,8 @@ RECOVERY_ROUND_COUNT = 2  # learning should end a drift alarm within this many r
 @dataclass(frozen=True, slots=True)
 class FleetSample:
     time_s: float
-    box_count: int  # boxes that are reporting
-    rates: Usage | None  # `None` while this replica takes no reports
+    box_count: int  # behind `rates`
+    rates: Usage | None  # `None` during an outage of this replica, and until the boxes report
     late_total: float  # a short burst can fall between the two reports that `rates` compares
     task_weights: dict[str, float] | None
 
@@ -51,10 +53,12 @@ class RoundSummary:
     rejected_count: int
     task_weights: dict[str, float]
     commit_delay_s: float
-    observed_s: float
+    decided_s: float | None  # by the monitor's clock
     absent_count: int
     decided_at: str | None
     gate_accuracies: dict[str, float] | None
+    # The gate's accuracies by variant. The tags are left out, since one may name a box.
+    canaries: dict[int, dict[str, float] | None]
 
 
 class FleetMonitor:
@@ -75,20 +79,24 @@ class FleetMonitor:
         self.telemetry = FleetTelemetry(len(self.task_names), fleet.round_period_s)
         self.live_errors = LiveErrors()
         self.last_ready_s: float | None = None
+        self._stopped_s: float | None = None  # when the previous process saved its reports
         self.replicas: dict[str, ReplicaStatus | None] = {}
         self.samples: deque[FleetSample] = deque(maxlen=SAMPLE_COUNT_MAX)
         self.rounds: deque[RoundSummary] = deque(maxlen=ROUND_COUNT_MAX)
         self.last_manifest: Manifest | None = None
-        self.round_counts: Counter[str] = Counter()
+        self.first_round = 0  # the round that was open when this replica started
+        self.round_counts: Counter[str] = Counter()  # from `first_round` on
         self.upload_counts: Counter[str] = Counter()
         self.upload_bytes = 0
         self._rejections: deque[dict[str, str]] = deque(maxlen=2)
         self._learning_failures: dict[str, str] = {}  # the cause by box, as of the last sample
         self.unrecovered_box_ids: list[str] = []  # those whose drift alarm outlasts the recovery
+        self.inactive_box_ids: set[str] = set()  # silent or revoked, as of the last sample
 
     def observe_report(self, report: Report) -> None:
         """Record a report that this replica received from a box or from another replica."""
         previous = self.telemetry.boxes.get(report.box_id)
+        self.inactive_box_ids.discard(report.box_id)
         if self.telemetry.observe_report(report, self.clock()):
             previous_report = previous.report if previous else None
             self.live_errors.observe_report(report, previous_report, self.get_version())
@@ -103,6 +111,8 @@ class FleetMonitor:
     def restore_reports(self, reports: Iterable[AgedReport], elapsed_s: float = 0.0) -> None:
         """Adopt what `list_reports` returned `elapsed_s` ago."""
         listed_s = self.clock() - elapsed_s
+        if elapsed_s:
+            self._stopped_s = listed_s
         for report in reports:
             self.telemetry.restore_report(report, listed_s)
 
@@ -111,7 +121,8 @@ class FleetMonitor:
         if self.last_manifest is not None and manifest.round <= self.last_manifest.round:
             return
         self.last_manifest = manifest
-        self.round_counts[manifest.status] += 1
+        if manifest.round >= self.first_round:
+            self.round_counts[manifest.status] += 1
         if not is_ended_by_command(manifest):
             self._rejections.append(
                 {
@@ -131,12 +142,23 @@ class FleetMonitor:
                 rejected_count=len(manifest.rejected),
                 task_weights=manifest.task_weights,
                 commit_delay_s=manifest.commit_delay_s,
-                observed_s=self.clock(),
+                decided_s=self._convert_decision_time(manifest),
                 absent_count=sum(map(len, manifest.absent.values())),
                 decided_at=manifest.decided_at,
                 gate_accuracies=manifest.gate_accuracies,
+                canaries={
+                    item.variant: item.gate_accuracies
+                    for item in manifest.variants
+                    if item.canary_tag
+                },
             )
         )
+
+    def _convert_decision_time(self, manifest: Manifest) -> float | None:
+        if manifest.decided_at is None:
+            return None
+        age_s = time.time() - datetime.fromisoformat(manifest.decided_at).timestamp()
+        return self.clock() - max(age_s, 0.0)
 
     def observe_replica(self, replica_id: str, status: ReplicaStatus | None) -> None:
         """Record a replica's status, or `None` if it did not answer.
@@ -145,16 +167,19 @@ class FleetMonitor:
         """
         self.replicas[replica_id] = status
         now_s = self.clock()
-        if replica_id == self.replica_id and status is not None and status.ready:
-            self.last_ready_s = now_s
+        if (own_status := self.get_status()) is not None and own_status.ready:
+            self._record_readiness(now_s)
             # The weights name the current version's tasks, to which a publish may have added.
-            if status.task_weights and tuple(status.task_weights) != self.task_names:
-                self.task_names = tuple(status.task_weights)
+            if own_status.task_weights and tuple(own_status.task_weights) != self.task_names:
+                self.task_names = tuple(own_status.task_weights)
                 self.telemetry.set_task_count(len(self.task_names))
         if not self.samples or now_s - self.samples[-1].time_s >= SAMPLE_INTERVAL_S:
             self.telemetry.forget_old_boxes(now_s)
             self.samples.append(self.sample_fleet(now_s))
             records = self.telemetry.list_reporting_boxes(now_s)
+            reporting_ids = {item.report.box_id for item in records}
+            revoked_ids = {box_id for box_id, entry in self.entries.items() if entry.revoked}
+            self.inactive_box_ids = (self.telemetry.boxes.keys() - reporting_ids) | revoked_ids
             self._learning_failures = find_learning_failures(records, self._rejections)
             recovery_s = RECOVERY_ROUND_COUNT * self.fleet.round_period_s
             self.unrecovered_box_ids = [
@@ -162,6 +187,12 @@ class FleetMonitor:
                 for item in records
                 if item.report.drift.alarm_duration_s > recovery_s
             ]
+
+    def _record_readiness(self, now_s: float) -> None:
+        for start_s in (self.last_ready_s, self._stopped_s):
+            if start_s is not None and now_s - start_s > _OUTAGE_MIN_S:
+                self.telemetry.record_outage(start_s, now_s)
+        self.last_ready_s, self._stopped_s = now_s, None
 
     def observe_upload(self, result: str, byte_count: int) -> None:
         """Count one upload request. `result` is "stored" or the code of its `ErrorReply`."""
@@ -223,12 +254,12 @@ class FleetMonitor:
         self, round_number: int, base_version: int, uploader_ids: Collection[str]
     ) -> tuple[Absences, Absences]:
         """Return `absent` and `previously_absent` for the manifest of `round_number`."""
-        records, last = self.telemetry.boxes, self.last_manifest
+        last, now_s = self.last_manifest, self.clock()
         absent = find_absences(
-            self.telemetry, self.entries, round_number, base_version, uploader_ids, self.clock()
+            self.telemetry, self.entries, round_number, base_version, uploader_ids, now_s
         )
         is_previous = last is not None and last.round == round_number - 1
-        return absent, find_corrections(records, last) if last and is_previous else {}
+        return absent, find_corrections(self.telemetry, last, now_s) if last and is_previous else {}
 
     def get_task_weights(self) -> dict[str, float] | None:
         """Return the leader's task weights if it answers, and otherwise this replica's copy."""
@@ -253,7 +284,7 @@ class FleetMonitor:
         return None if record is None else (record.report, self.clock() - record.received_s)
 
     def sample_fleet(self, now_s: float) -> FleetSample:
-        records = self.telemetry.list_reporting_boxes(now_s)
-        rates = self.telemetry.sum_rates(records) if self.is_live else None
+        records = self.telemetry.list_measured_boxes(now_s) if self.is_live else None
+        rates = None if records is None else self.telemetry.sum_rates(records)
         late_total = self.telemetry.get_totals().late
-        return FleetSample(now_s, len(records), rates, late_total, self.get_task_weights())
+        return FleetSample(now_s, len(records or ()), rates, late_total, self.get_task_weights())

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from mirabel.coordinator.monitoring.assets import encode_series
-from mirabel.coordinator.monitoring.box_states import count_states
+from mirabel.coordinator.monitoring.box_states import LATE_DURATION_S, count_states
 from mirabel.coordinator.monitoring.metrics import count_boxes_by_lag
 from mirabel.coordinator.monitoring.monitor import SAMPLE_INTERVAL_S, FleetMonitor, FleetSample
 from mirabel.coordinator.monitoring.telemetry import Usage, Vector, resize_counts
@@ -44,8 +44,12 @@ def build_snapshot(monitor: FleetMonitor) -> dict[str, Any]:
         "upload_results": upload_results.most_common(UPLOAD_RESULT_COUNT_MAX),
         "box_counts_by_variant": monitor.count_boxes_by_variant(),
         "current": _describe_rates(current.rates),
+        "recently_late": _count_recently_late(monitor, current),
         "series": _build_series([*monitor.samples, current], monitor.task_names),
-        "rounds": [asdict(item) | {"age_s": now_s - item.observed_s} for item in monitor.rounds],
+        "rounds": [
+            asdict(item) | {"age_s": None if item.decided_s is None else now_s - item.decided_s}
+            for item in monitor.rounds
+        ],
         "live_errors": monitor.live_errors.list_errors(monitor.task_names),
         "variant_errors": monitor.compare_variants(),
     }
@@ -60,6 +64,17 @@ def _describe_rates(rates: Usage | None) -> dict[str, Any]:
         "late_per_s": encode_series(rates.late),
         "accuracy": encode_series((rates.labelled - rates.wrong).sum(), rates.labelled.sum()),
     }
+
+
+def _count_recently_late(monitor: FleetMonitor, current: FleetSample) -> dict[str, float | None]:
+    """The requests are unknown if some were reported before this replica started."""
+    start_s, samples = current.time_s - LATE_DURATION_S, [*monitor.samples, current]
+    records = monitor.telemetry.boxes.values()
+    times_s = [item.last_late_s for item in records if item.last_late_s > start_s]
+    first = next((item for item in reversed(samples) if item.time_s <= start_s), samples[0])
+    request_count = current.late_total - first.late_total if times_s else 0
+    is_known = all(time_s >= first.time_s for time_s in times_s)
+    return {"request_count": request_count if is_known else None, "box_count": len(times_s)}
 
 
 def _describe_replica(replica_id: str, status: ReplicaStatus | None) -> dict[str, Any]:
@@ -90,7 +105,7 @@ def _build_series(samples: list[FleetSample], names: tuple[str, ...]) -> dict[st
     times_s, late_totals = np.array([(item.time_s, item.late_total) for item in samples]).T
     durations_s = np.maximum(np.diff(times_s, prepend=times_s[0]), SAMPLE_INTERVAL_S)
     late = np.diff(late_totals, prepend=late_totals[0]) / durations_s
-    late[np.isnan(serving)] = np.nan
+    late[np.isnan(serving) & (late == 0)] = np.nan
     weights = [[(s.task_weights or {}).get(name, np.nan) for name in names] for s in samples]
     box_counts = [sample.box_count for sample in samples]
     return {

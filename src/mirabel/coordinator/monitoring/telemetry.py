@@ -47,6 +47,7 @@ class BoxRecord:
     rates: Vector  # per second of the box's uptime, between its last two reports
     last_late_s: float = -math.inf  # when a report last raised `late_count`
     upload_results: dict[int, str] = field(default_factory=dict)  # of the last two rounds
+    is_restored: bool = False  # from a file or a peer, so `rates` is unknown
 
 
 class AgedReport(Message, frozen=True, array_like=True):
@@ -67,9 +68,10 @@ class FleetTelemetry:
 
     def __init__(self, task_count: int, round_period_s: float) -> None:
         self.boxes: dict[str, BoxRecord] = {}
-        self._silence_s = max(
-            SILENCE_INTERVAL_COUNT * get_report_interval_s(round_period_s), SILENCE_MIN_S
-        )
+        interval_s = get_report_interval_s(round_period_s)
+        self._silence_s = max(SILENCE_INTERVAL_COUNT * interval_s, SILENCE_MIN_S)
+        self._overdue_s = min(interval_s + SILENCE_MIN_S, self._silence_s)
+        self._outage_start_s = self._outage_end_s = -math.inf
         self.task_count = 0
         self._totals = np.zeros(0)
         self.set_task_count(task_count)
@@ -102,6 +104,7 @@ class FleetTelemetry:
             if elapsed_s < 1e-3:
                 # A poll repeats the demand counters beside a newer version or upload result.
                 record.counters, record.rates = previous.counters, previous.rates
+                record.is_restored = previous.is_restored
             else:
                 increments = (counters - previous.counters).clip(0, COUNTER_INCREMENT_MAX)
                 self._totals += increments
@@ -120,7 +123,9 @@ class FleetTelemetry:
     def restore_report(self, aged: AgedReport, now_s: float) -> None:
         """Adopt a report that was received before this replica started, unless one is newer."""
         report, counters = aged.report, self._read_counters(aged.report)
-        restored = BoxRecord(report, now_s - aged.age_s, counters, np.zeros_like(counters))
+        restored = BoxRecord(
+            report, now_s - aged.age_s, counters, np.zeros_like(counters), is_restored=True
+        )
         known = self.boxes.get(report.box_id, restored)
         record = self.boxes[report.box_id] = max(known, restored, key=lambda item: item.received_s)
         record.last_late_s = max(known.last_late_s, now_s - aged.late_age_s)
@@ -136,7 +141,28 @@ class FleetTelemetry:
         return [record for record in self.boxes.values() if self.is_reporting(record, now_s)]
 
     def is_reporting(self, record: BoxRecord, now_s: float) -> bool:
-        return now_s - record.received_s <= self._silence_s
+        if now_s - record.received_s <= self._silence_s:
+            return True
+        return (
+            self._follows_outage(now_s)
+            and self._outage_start_s - record.received_s <= self._silence_s
+        )
+
+    def record_outage(self, start_s: float, end_s: float) -> None:
+        """This replica took no reports from `start_s` to `end_s`. Silence counts from `end_s`."""
+        if self._follows_outage(start_s):
+            start_s = min(start_s, self._outage_start_s)
+        self._outage_start_s, self._outage_end_s = start_s, end_s
+
+    def _follows_outage(self, now_s: float) -> bool:
+        return now_s - self._outage_end_s <= self._silence_s
+
+    def list_measured_boxes(self, now_s: float) -> list[BoxRecord] | None:
+        """Return the boxes whose rates are current, or `None` if the fleet's rates are unknown."""
+        records = self.list_reporting_boxes(now_s)
+        measured = [item for item in records if now_s - item.received_s <= self._overdue_s]
+        is_incomplete = len(measured) < len(records) and self._follows_outage(now_s)
+        return None if is_incomplete or any(item.is_restored for item in measured) else measured
 
     def count_boxes_by_version(self, now_s: float) -> dict[int, int]:
         records = self.list_reporting_boxes(now_s)

@@ -2,6 +2,7 @@
 
 import math
 from collections import OrderedDict
+from collections.abc import Set
 from typing import Annotated
 
 import msgspec
@@ -60,7 +61,17 @@ class EarlyCommitRule:
             self.alarmed_box_ids.discard(box_id)
         elif box_id not in self.alarmed_box_ids:
             self.alarmed_box_ids.add(box_id)
-            self._count_alarm(box_id, now_s)
+            self._alarm_times_s[box_id] = now_s
+            self._alarm_times_s.move_to_end(box_id)
+            self._detect_onset(now_s)
+
+    def exclude_boxes(self, box_ids: Set[str], now_s: float) -> None:
+        """Count none of `box_ids` as a part of the fleet until its next report."""
+        if excluded_ids := self._box_ids & box_ids:
+            self._box_ids -= excluded_ids
+            for box_id in excluded_ids:
+                self._alarm_times_s.pop(box_id, None)
+            self._detect_onset(now_s)
 
     def limit_round_end(self, end_s: float, now_s: float) -> float:
         """Return when the open round, now due at `end_s`, should end.
@@ -71,13 +82,12 @@ class EarlyCommitRule:
         shortest_s = max(self._round_fraction * self._period_s, _ROUND_MIN_S)
         return min(end_s, now_s + max(shortest_s, _ROUND_GROWTH * (now_s - self._onset_s)))
 
-    def _count_alarm(self, box_id: str, now_s: float) -> None:
+    def _detect_onset(self, now_s: float) -> None:
         times_s, box_count = self._alarm_times_s, len(self._box_ids)
-        times_s[box_id] = now_s
-        times_s.move_to_end(box_id)
-        while next(iter(times_s.values())) < now_s - _ONSET_WINDOW_PERIODS * self._period_s:
+        window_start_s = now_s - _ONSET_WINDOW_PERIODS * self._period_s
+        while times_s and next(iter(times_s.values())) < window_start_s:
             times_s.popitem(last=False)
         count_min = max(min(ONSET_BOX_COUNT, box_count), _ONSET_BOX_FRACTION * box_count)
         is_allowed = now_s - self._onset_s >= self._settings.onset_interval_periods * self._period_s
-        if is_allowed and len(times_s) >= count_min:
+        if is_allowed and times_s and len(times_s) >= count_min:
             self._onset_s = now_s

@@ -11,7 +11,7 @@ const LAG_STYLES = {
   "3+": ["3 or more", "bad"],
   not_serving: ["not serving", "series-3"],
 };
-const TROUBLE_STATES = ["not_serving", "late", "silent", "behind", "not_learning", "drifting", "refusing"];
+const TROUBLE_STATES = ["hung", "not_serving", "late", "silent", "behind", "not_learning", "drifting", "refusing"];
 const REPLICA_COLORS = { ready: "good", waiting: "warning", faulty: "bad", unreachable: "bad", unknown: "muted" };
 
 let snapshot = null;
@@ -21,6 +21,8 @@ let failure = null; // why the last poll failed
 function showHealth(text, kind) {
   showMessage("health", text, `badge ${kind}`);
 }
+
+const isFleetSilent = ({ is_live, reporting_count, box_states }) => is_live && !reporting_count && box_states.silent > 0;
 
 // Says what is wrong with the fleet or with the figures. Old figures are dimmed.
 function drawHealth() {
@@ -36,13 +38,18 @@ function drawHealth() {
     notice += `Open another replica's page.${snapshot ? ` The figures below are ${formatAge((Date.now() - receivedAt) / 1000)} old.` : ""}`;
   } else {
     const { replicas, state, blocked_reason, is_live, figures_age_s, warning_count } = snapshot;
-    const readyCount = replicas.filter(({ health }) => health === "ready").length;
+    const [readyCount, unreachableCount] = ["ready", "unreachable"].map((name) => replicas.filter(({ health }) => health === name).length);
+    const isMajority = (count) => 2 * count > replicas.length;
+    const mayBeIsolated = !is_live && !isMajority(readyCount) && isMajority(readyCount + unreachableCount);
     const text = `${readyCount} of ${replicas.length} replicas ready`;
-    if (2 * readyCount <= replicas.length || (blocked_reason && is_live)) showHealth(`Rounds have stopped · ${text}`, "bad");
+    if (mayBeIsolated) showHealth(`Cannot tell whether rounds commit · ${unreachableCount} of ${replicas.length} replicas unreachable from this one`, "bad");
+    else if (!isMajority(readyCount) || (blocked_reason && is_live)) showHealth(`Rounds have stopped · ${text}`, "bad");
+    else if (isFleetSilent(snapshot)) showHealth(`No box reports · ${text}`, "bad");
     else if (state?.frozen) showHealth(`Rounds frozen · ${text}`, "warning");
     else showHealth(text, readyCount === replicas.length ? "good" : "warning");
     if (blocked_reason) notice = `This replica cannot commit a round: ${blocked_reason}. Running boxes keep serving.`;
     if (!is_live) notice += figures_age_s === null ? " It has no current figures about them." : ` Its figures about them are ${formatAge(figures_age_s)} old.`;
+    if (isFleetSilent(snapshot)) notice += " No box reports: each is stopped, or cannot reach the replicas.";
     if (warning_count) notice += ` \`mirabel status\` has ${warning_count} ${warning_count === 1 ? "warning" : "warnings"}.`;
   }
   Object.assign(getElement("notice"), { textContent: notice, hidden: !notice });
@@ -52,26 +59,29 @@ function drawHealth() {
 
 function drawReplicas(replicas, isAnswering) {
   const rows = replicas.map(({ id, health, leader, software_version, reason }) => {
-    if (!isAnswering) [health, leader, reason] = [id === snapshot.replica_id ? "unreachable" : "unknown", false, null];
+    if (!isAnswering) [health, leader, reason] = [id === snapshot.replica_id && !failure?.status ? "unreachable" : "unknown", false, null];
     return [id, createBadge(health, REPLICA_COLORS[health]), reason ?? (leader ? "leader" : ""), software_version ?? ""];
   });
   fillTable("replicas", ["Replica", "Health", "", "Software"], rows);
 }
 
-function drawTiles({ state, is_live, current, reporting_count, box_states, version_lag }) {
+function drawTiles({ state, is_live, current, recently_late, reporting_count, box_states, version_lag }) {
   const describeRound = () => {
     if (state.frozen) return "frozen";
-    if (!is_live) return "stopped";
+    if (!is_live) return "as last known";
     return state.remaining_s < 0 ? "closing" : `ends in ${formatDuration(state.remaining_s)}`;
   };
   const formatLiveCount = (count) => (is_live ? formatCount(count) : "–");
   const currentShare = formatOptional(is_live && reporting_count ? version_lag[0] / reporting_count : null);
   const troubleCount = sumValues(TROUBLE_STATES.map((name) => box_states[name]));
+  const formatBoxCount = (count) => `${formatLiveCount(count)} ${count === 1 ? "box" : "boxes"}`;
+  const [lateCount, lateBoxCount] = [is_live ? recently_late.request_count : null, recently_late.box_count];
+  const lateNote = `in 5 minutes, on ${formatBoxCount(lateBoxCount)}${box_states.hung ? `; unknown on ${formatBoxCount(box_states.hung)} that hung` : ""}`;
   const tiles = [
-    ["Boxes reporting", formatLiveCount(reporting_count), `${formatLiveCount(troubleCount)} in trouble, ${formatLiveCount(box_states.silent)} of them silent`],
+    ["Boxes reporting", formatLiveCount(reporting_count), `${formatLiveCount(troubleCount)} in trouble, ${formatLiveCount(box_states.silent)} of them silent`, isFleetSilent(snapshot) || (is_live && box_states.hung)],
     ["Requests a second", formatOptional(current.offered_per_s, formatCount), "all tasks"],
     ["Refused", formatOptional(current.refusal_rate), "at admission"],
-    ["Late a second", formatOptional(current.late_per_s, formatCompact), `${formatLiveCount(box_states.late)} boxes in 5 minutes`, is_live && box_states.late],
+    ["Late requests", formatOptional(lateCount, formatCount), lateNote, is_live && (lateBoxCount || box_states.hung)],
     ["Live accuracy", formatOptional(current.accuracy), "on returned labels"],
     ["Model version", state ? `${state.model.version}` : "–", state ? `on ${currentShare} of boxes` : "unknown"],
     ["Round", state ? `${state.round}` : "–", state ? describeRound() : "unknown"],
@@ -84,11 +94,13 @@ function drawTiles({ state, is_live, current, reporting_count, box_states, versi
 }
 
 function drawCharts({ task_names, series, rounds }) {
+  const start = Math.min(series.times_s[0], -30);
+  const commits = rounds.filter(({ status, age_s }) => status === "committed" && age_s !== null && -age_s >= start);
   const axis = new TimeAxis({
     times: series.times_s,
-    start: Math.min(series.times_s[0], -30),
+    start,
     end: 0,
-    markers: rounds.filter(({ status }) => status === "committed").map(({ age_s, version }) => ({ time: -age_s, label: `v${version}` })),
+    markers: commits.map(({ age_s, version }) => ({ time: -age_s, label: `v${version}` })),
     restingIndex: series.times_s.length - 1,
   });
   const drawChart = (id, title, options) =>
@@ -137,16 +149,20 @@ function drawRounds({ rounds, task_names, live_errors, state }) {
     const committed = round.status === "committed";
     const result = createElement("span", {}, createBadge(committed ? `version ${round.version}` : "skipped", committed ? "good" : "warning"));
     result.append(` ${formatCode(round.reason ?? "")}`);
+    const canaries = committed ? Object.entries(round.canaries) : [];
+    for (const [variant] of canaries) result.append(" ", createBadge(`with canary ${variant}`, "warning"));
     const weights = task_names.map((name, index) => ({ name, value: round.task_weights[name] ?? 0, color: getTaskColor(index) }));
     const errors = committed ? live_errors.filter(({ version }) => version === round.version) : [];
     const sumErrors = (field) => sumValues(errors.flatMap((error) => Object.values(error[field])));
     const gate = Object.entries(round.gate_accuracies ?? {});
     const gateTitle = gate.map(([task, accuracy]) => `${task} ${formatPercent(accuracy)}`).join(", ");
+    const formatGate = (accuracies) => Object.values(accuracies ?? {}).map((accuracy) => formatPercent(accuracy)).join(" · ") || "–";
+    const canaryGates = canaries.filter(([, accuracies]) => accuracies).map(([variant, accuracies]) => `canary ${variant}: ${formatGate(accuracies)}`);
     return [
       createButton(`${round.round}`, "look-up", round.round),
       formatOptional(round.decided_at, (text) => new Date(text).toLocaleTimeString()),
       result,
-      createElement("span", { title: gateTitle }, gate.map(([, accuracy]) => formatPercent(accuracy)).join(" · ") || "–"),
+      createElement("span", { title: gateTitle }, [formatGate(round.gate_accuracies), ...canaryGates].join("; ")),
       formatError(sumErrors("wrong"), sumErrors("labelled")),
       ...[round.update_count, round.rejected_count, round.absent_count].map(formatCount),
       `${round.commit_delay_s.toFixed(2)} s`,

@@ -110,14 +110,14 @@ async function lookUpRound(lastRound) {
     } else {
       const [manifest] = await fetchJson(`v1/manifests?after=${round - 1}&limit=1`);
       if (manifest?.round !== Number(round)) throw new Error(`round ${round} is not decided or no longer stored`);
-      drawParticipants(manifest);
+      drawParticipants(manifest, await fetchJson(`v1/absences/${round}`));
     }
   } catch (error) {
     showMessage("lookup-message", `Cannot look that up: ${error.message}`, "bad");
   }
 }
 
-function drawParticipants({ round, updates, rejected, absent = {} }) {
+function drawParticipants({ round, updates, rejected }, absent) {
   const absences = Object.entries(absent).flatMap(([reason, ids]) => ids.map((id) => [id, `absent: ${formatCode(reason)}`]));
   const describeUpdate = ({ weight, variant }) => `weight ${weight.toPrecision(3)}${variant ? ` in variant ${variant}` : ""}`;
   const rows = [
@@ -143,12 +143,12 @@ function expireCommandMessage(state, requestedAt) {
 
 // The revision keeps a request that timed out from taking effect after a later command,
 // and the lease makes it expire.
-async function runCommand(path, question, describeResult) {
+async function runCommand(path, getQuestion, describeResult) {
   let result = null;
   let renewalTimer;
   try {
     requireOperator();
-    if (!confirm(question)) return;
+    if (!confirm(await getQuestion())) return;
     lastCommand = null;
     showMessage("command-message", "Working…", "muted");
     const lease = {};
@@ -165,14 +165,20 @@ async function runCommand(path, question, describeResult) {
 }
 
 const freezeRounds = () =>
-  runCommand("freeze", "Stop committing rounds? Boxes keep serving the current version.", () => "Rounds are frozen.");
+  runCommand("freeze", () => "Stop committing rounds? Boxes keep serving the current version.", () => "Rounds are frozen.");
 
-const resumeRounds = () => runCommand("resume", "Commit rounds again?", () => "Rounds have resumed.");
+const resumeRounds = () => runCommand("resume", () => "Commit rounds again?", () => "Rounds have resumed.");
+
+async function describeRollback(version) {
+  const { variants = [] } = await fetchJson(`v1/versions/${version}`);
+  const canaries = variants.filter(({ canary }) => canary).map(({ variant }) => ` It includes canary ${variant}, which the boxes with its tag will serve.`);
+  return `Serve the weights of version ${version} on every box?${canaries.join("")} Training continues from this version unless rounds are frozen.`;
+}
 
 const rollBack = (version) =>
   runCommand(
     `rollback/${version}`,
-    `Serve the weights of version ${version} on every box? Training continues from them unless rounds are frozen.`,
+    () => describeRollback(version),
     (state) => `Version ${state.model.version} has the weights of version ${version}.`,
   );
 

@@ -2,6 +2,7 @@
 "use strict";
 
 const BOX_STATE_COLORS = {
+  hung: "bad",
   not_serving: "bad",
   late: "series-4",
   silent: "series-3",

@@ -1,0 +1,126 @@
+"""The figures after an outage of a replica or of a box are true, or unknown."""
+
+import asyncio
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+from mirabel.coordinator.guidance import GuidanceService
+from mirabel.coordinator.monitoring.snapshot import build_snapshot
+from mirabel.coordinator.registry import BoxEntry
+from mirabel.learning.policy.policies import get_policy
+from tests.support.coordinators import run_embedded_replica
+from tests.support.histories import create_manifest
+from tests.support.metrics import parse_metrics
+from tests.support.waiting import wait_until_async
+
+
+def run_replica(fleet, duration_s, **status):
+    for _ in range(duration_s):
+        fleet.now_s += 1
+        fleet.send_status(**status)
+
+
+def read_demand_and_silent_count(fleet):
+    snapshot = build_snapshot(fleet.monitor)
+    return snapshot["current"]["offered_per_s"], snapshot["box_states"]["silent"]
+
+
+@pytest.mark.parametrize("outage", ["pause", "no_majority", "restart"])
+def test_boxes_are_not_silent_and_demand_is_unknown_after_an_outage(fleet, outage):
+    fleet.send_report("dead-before", 10)
+    run_replica(fleet, 30)
+    for box_id, uptime_s in (("alive", 10), ("alive", 20), ("dead-during", 20)):
+        fleet.send_report(box_id, uptime_s)
+    run_replica(fleet, 1)
+    if outage == "pause":
+        fleet.now_s += 60
+    elif outage == "no_majority":
+        run_replica(fleet, 60, ready=False)
+    else:
+        reports, fleet = fleet.monitor.list_reports(), type(fleet)()
+        fleet.monitor.restore_reports(reports, elapsed_s=30)
+        run_replica(fleet, 30, ready=False)
+    run_replica(fleet, 3)
+    assert read_demand_and_silent_count(fleet) == (None, 1)
+    for uptime_s in (80, 90, 100):
+        fleet.send_report("alive", uptime_s)
+        run_replica(fleet, 10)
+    assert read_demand_and_silent_count(fleet) == (30, 2)
+
+
+def test_rates_of_a_box_end_once_its_report_is_overdue(fleet):
+    for uptime_s in (10, 20):
+        fleet.send_report("box-0", uptime_s)
+    run_replica(fleet, 14)
+    assert read_demand_and_silent_count(fleet) == (30, 0)
+    run_replica(fleet, 2)
+    assert read_demand_and_silent_count(fleet) == (0, 0)
+
+
+def test_box_that_died_just_before_the_close_is_corrected_to_offline(fleet):
+    for box_id in ("alive", "dead"):
+        fleet.send_report(box_id, 10)
+    run_replica(fleet, 5)
+    absent, _ = fleet.monitor.list_absences(2, 5, ())
+    assert absent == {"no_attempt": ("alive", "dead")}
+    fleet.monitor.observe_manifest(create_manifest(2, absent=absent))
+    run_replica(fleet, 120)
+    fleet.send_report("alive", 135)
+    assert fleet.monitor.list_absences(3, 5, ())[1] == {"offline": ("dead",)}
+
+
+def test_quiet_box_is_not_in_trouble_after_two_early_rounds(fleet):
+    for number in (1, 2):
+        fields = {"upload_round": number, "upload_result": "early_round"}
+        fleet.send_report("box-0", number, fields=fields, refused=(0, 0))
+    fleet.send_status()
+    assert fleet.monitor.classify_boxes() == {"box-0": "serving"}
+
+
+def test_commit_is_dated_by_its_decision_and_not_by_the_restart(fleet):
+    decided_at = (datetime.now(UTC) - timedelta(hours=1)).isoformat()
+    fleet.monitor.observe_manifest(create_manifest(1))
+    fleet.monitor.observe_manifest(create_manifest(2, decided_at=decided_at))
+    ages_s = [item["age_s"] for item in build_snapshot(fleet.monitor)["rounds"]]
+    assert ages_s == [None, pytest.approx(3600, abs=60)]
+
+
+async def test_restarted_replica_does_not_count_earlier_rounds_again(tmp_path):
+    async def count_commits():
+        async def has_observed_commit():
+            _, body = await replica.send_request("GET", "/dashboard/data.json")
+            return b'"committed"' in body
+
+        await wait_until_async(has_observed_commit)
+        _, body = await replica.send_request("GET", "/metrics")
+        return parse_metrics(body.decode())["mirabel_rounds_total", "committed"]
+
+    async with run_embedded_replica(tmp_path) as replica:
+        await asyncio.to_thread(replica.operator.roll_back, 1)
+        assert await count_commits() == 1
+        await replica.stop()
+        await replica.start()
+        assert await count_commits() == 0
+
+
+@pytest.mark.parametrize(("state", "is_early"), [("revoked", 1), ("silent", 1), ("serving", 0)])
+async def test_small_fleet_commits_early_without_its_inactive_boxes(fleet, state, is_early):
+    guidance = GuidanceService(fleet.monitor.fleet, get_policy("dpp"), fleet.monitor, ())
+
+    def send_report(box_id, uptime_s, **changes):
+        fleet.send_report(box_id, uptime_s, **changes)
+        guidance.observe_report(fleet.monitor.get_last_report(box_id)[0])
+
+    for box_id in ("box-0", "box-1", "box-2"):
+        send_report(box_id, 1)
+    fleet.monitor.entries["box-2"] = BoxEntry(revoked=state == "revoked")
+    run_replica(fleet, 30 if state == "silent" else 3)
+    guidance.advance_controller(is_leader=True)
+    for box_id in ("box-0", "box-1"):
+        send_report(box_id, 39)
+    guidance.advance_controller(is_leader=True)
+    send_report("box-0", 40, alarm_task_indices=(0,))
+    assert guidance.limit_remaining_s(100) == pytest.approx(100)
+    send_report("box-1", 40, alarm_task_indices=(0,))
+    assert (guidance.limit_remaining_s(100) < 50) == is_early
