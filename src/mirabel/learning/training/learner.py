@@ -44,11 +44,13 @@ class _Round:
     task_weight_sums: Array
     scale_gradients: ScaleGradients | None = None  # created by the first step
     has_measured_drift: bool = False
+    lacks_compute: bool = False  # so it has an update even with no step
 
     def restart_steps(self, shifts: Weights) -> None:
         """As `Trajectory.restart`. The examples still count, once another step has run."""
         self.trajectory.restart(shifts)
         self.task_weight_sums[:] = 0
+        self.lacks_compute = False
 
 
 class LocalLearner:
@@ -102,11 +104,11 @@ class LocalLearner:
         pending = self._pending_counts
         self._pending_counts = {key: pending[key] for key in pending if key >= round_number}
 
-    def count_pending_examples(self) -> None:
-        """Add the examples since the last step to the weight of this round's update."""
+    def count_untrained_examples(self) -> None:
+        """Add the examples that wait for compute to the weight of this round's update."""
         if self._round is not None:
-            self._round.counts += sum(self._pending_counts.values())
-            self._pending_counts.clear()
+            self._round.lacks_compute = True
+            self._count_pending_examples(self._round)
 
     def start_round(self, base_weights: Weights, base_version: int) -> None:
         """Train from `base_weights`, which must stay valid until the next call returns."""
@@ -174,7 +176,7 @@ class LocalLearner:
         self._uncharged_operations.add_operations(element_count=trajectory.record_step())
         self._sample_credit -= max(self._settings.batch_size, len(step.batch.labels))
         self._round.task_weight_sums += self._task_weights
-        self.count_pending_examples()
+        self._count_pending_examples(self._round)
 
     def build_update(self) -> bytes | None:
         """Encode the progress so far, with no side effect. `None` if no new label counts."""
@@ -182,7 +184,7 @@ class LocalLearner:
             return None
         trajectory = self._round.trajectory
         example_counts, wrong_counts = map(tuple, self._round.counts.tolist())
-        if not any(example_counts):
+        if not any(example_counts) or not (trajectory.step_count or self._round.lacks_compute):
             return None
         mean_weights = self._task_weights
         if trajectory.step_count:
@@ -197,6 +199,10 @@ class LocalLearner:
         update_bits = self._policy.codec.get_update_bits(self._model.trains_scales)
         bits = update_bits if update_bits < FLOAT_BITS else None
         return encode_update(self._model, record, self._compute_delta(self._round), bits)
+
+    def _count_pending_examples(self, state: _Round) -> None:
+        state.counts += sum(self._pending_counts.values())
+        self._pending_counts.clear()
 
     def _recenter_model(self, state: _Round, slots: Array) -> float:
         """If a new drift has moved the inputs, start again for them. Return the units spent."""

@@ -88,7 +88,7 @@ class VariantLearner:
     def count_untrained_examples(self) -> None:
         """Keep the weight of a box that serving leaves no compute, or quiet boxes would take it."""
         if self._is_weighted_by_requests():
-            self._learner.count_pending_examples()
+            self._learner.count_untrained_examples()
 
     def set_focus(self, focus: TrainingFocus) -> None:
         """Drop the labels from before a drift, which would teach what the box no longer sees."""
