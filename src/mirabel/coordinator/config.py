@@ -77,6 +77,10 @@ class CoordinatorConfig(Settings, frozen=True, kw_only=True):
     restore: RestoreSettings | None = None
 
     @property
+    def restored_version(self) -> int:
+        return self.restore.first_version if self.restore else 0
+
+    @property
     def cluster_suffix(self) -> str:
         """Ends the names of the metadata files, so that files from before a restore are ignored."""
         return f"-{self.restore.first_version}" if self.restore else ""

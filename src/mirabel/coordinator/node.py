@@ -134,6 +134,7 @@ class Node:
 
     async def authorize_monitoring(self, request: web.Request) -> None:
         if not self.has_public_monitoring:
+            self.access.refuse_if_replaced(request.headers.get(hdrs.AUTHORIZATION))
             await self.authenticate(request, "operator", "viewer")
 
     def get_disk_fault(self) -> str | None:
@@ -334,7 +335,7 @@ class Node:
             start_frozen=config.start_frozen,
             initial_model=self.aggregator.initial_model,
             manifest_retention_s=config.manifest_retention_days * 86_400,
-            restored_round=config.restore.first_version if config.restore else 0,
+            restored_round=config.restored_version,
         )
         environment = Environment(
             upload_disk=self.disks["uploads"],
