@@ -9,7 +9,7 @@ say how to write a new set of replicas.
 **Cause.** `retire` deletes the pending key that it needs, and provisioning did not clean up.
 
 **Fix.** `retire` succeeds if only one key is left. Provisioning removes the directories that it created if it
-fails or is interrupted; after SIGKILL they must still be removed by hand. The option and the steps were added.
+fails or is interrupted; after SIGKILL [the next attempt does](bug-killed-provisioning.md). The option and the steps were added.
 
 **Cost.** None.
 

@@ -4,7 +4,9 @@ Each directory under `nodes` holds all that one node needs and names its files b
 so it can be copied to that node's machine. `operator` holds the operator's files and the CA's key.
 """
 
+import contextlib
 import functools
+import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -32,7 +34,7 @@ from mirabel.cluster.plan import (
     format_url,
 )
 from mirabel.common.errors import InputError
-from mirabel.common.files import create_directory, write_atomically
+from mirabel.common.files import create_directory, lock_directory, sync_directory, write_atomically
 from mirabel.common.toml_files import encode_toml, read_toml
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings, ReplicaAddress, TlsSettings
 from mirabel.coordinator.consensus.membership import bootstrap_replica
@@ -42,6 +44,7 @@ from mirabel.security.tls import is_loopback
 
 _WRITER_THREAD_COUNT = 16  # concurrent fsyncs share journal commits
 _DIRECTORY_NAMES = ("nodes", "operator", "data", "records")
+_INCOMPLETE_MARKER_NAME = ".incomplete"
 _SECRET_FILE = Path("secret.key")
 _MODEL_FILE = Path("version-1.safetensors")
 _VALIDATION_FILE = Path("validation.npz")
@@ -58,6 +61,10 @@ def check_coordinator_count(count: int) -> None:
 
 
 def check_unprovisioned(directory: Path) -> None:
+    """Accept the files of a `provision_fleet` that was killed, which the next call replaces."""
+    is_complete = FleetLayout(directory).operator_config_file.exists()
+    if (directory / _INCOMPLETE_MARKER_NAME).exists() and not is_complete:
+        return
     for name in _DIRECTORY_NAMES:
         if (directory / name).exists():
             raise InputError(f"{directory / name} already exists; choose another directory")
@@ -66,15 +73,25 @@ def check_unprovisioned(directory: Path) -> None:
 def provision_fleet(directory: Path, plan: FleetPlan, *, bootstrap: bool = False) -> None:
     """With `bootstrap`, also mark each coordinator's data directory on this machine as new."""
     check_coordinator_count(len(plan.coordinators))
-    check_unprovisioned(directory)
     create_directory(directory)
-    (directory / "nodes").mkdir()  # of two concurrent calls, only one continues
-    try:
-        _write_fleet(FleetLayout(directory), plan, bootstrap)
-    except BaseException:  # such as Ctrl-C; the next call would refuse these files
-        for name in _DIRECTORY_NAMES:
-            shutil.rmtree(directory / name, ignore_errors=True)
-        raise
+    with contextlib.ExitStack() as stack:
+        stack.callback(os.close, lock_directory(directory))
+        check_unprovisioned(directory)
+        _remove_fleet(directory)
+        create_directory(directory / _INCOMPLETE_MARKER_NAME)
+        try:
+            _write_fleet(FleetLayout(directory), plan, bootstrap)
+        except BaseException:  # such as Ctrl-C
+            _remove_fleet(directory)
+            raise
+        finally:
+            (directory / _INCOMPLETE_MARKER_NAME).rmdir()
+            sync_directory(directory)
+
+
+def _remove_fleet(directory: Path) -> None:
+    for name in _DIRECTORY_NAMES:
+        shutil.rmtree(directory / name, ignore_errors=True)
 
 
 def _write_fleet(layout: FleetLayout, plan: FleetPlan, bootstrap: bool) -> None:
