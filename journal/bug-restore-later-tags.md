@@ -6,7 +6,7 @@
 
 **Cause.** Nothing outside the metadata store recorded tags.
 
-**Fix.** An entry counts its changes. `tag` and `enroll` record it in the directory, and the restore takes the
+**Fix.** `tag` and `enroll` record the box's entry in the directory, and the restore takes the
 later entry.
 
 **Cost.** One read after each `tag`.

@@ -5,6 +5,7 @@
 
 import asyncio
 import contextlib
+import shutil
 import sqlite3
 import time
 
@@ -12,8 +13,10 @@ import numpy as np
 import pytest
 
 from mirabel.cluster.backups import prepare_restore, write_backup
+from mirabel.cluster.change_records import ChangeRecords
 from mirabel.cluster.publishing import publish_model, replace_gate_data
 from mirabel.common.errors import InputError, OperationError
+from mirabel.coordinator.consensus.sqlite_store import SqliteStore
 from mirabel.coordinator.protocol.records import Catalog, Head
 from mirabel.learning.datasets.datasets import write_dataset
 from mirabel.learning.exchange.updates import TrainingRecord, encode_update
@@ -123,6 +126,79 @@ async def test_tags_are_the_latest(replica):
     expected = await describe_boxes(replica)
     await restore_backup(replica)
     assert await describe_boxes(replica) == expected
+
+
+async def test_slow_command_keeps_the_record_of_a_later_one(replica, monkeypatch):
+    def revoke_and_write(*arguments):
+        monkeypatch.undo()
+        replica.operator.revoke_box("stolen")
+        replica.operator.tag_box("stolen", ["depot=south"])
+        ChangeRecords.write_box(*arguments)
+
+    await save_backup(replica)
+    monkeypatch.setattr(ChangeRecords, "write_box", revoke_and_write)
+    await asyncio.to_thread(replica.operator.tag_box, "stolen", ["depot=north"])
+    await restore_backup(replica)
+    assert (await replica.send_request("GET", "/v1/model", "stolen", "box"))[0] == 401
+    assert await describe_boxes(replica) == {"stolen": (True, {"depot": "south"})}
+
+
+def test_recorded_generations_never_fall(tmp_path):
+    records = ChangeRecords(tmp_path / "config.toml")
+    for generation in (2, 1):
+        records.write_viewer_generation(generation)
+        records.write_box("box-a", generation)
+    assert (records.read_viewer_generation(), records.read_box_generations()) == (2, {"box-a": 2})
+
+
+async def test_tag_that_an_earlier_release_wrote_outranks_an_older_record(replica):
+    await asyncio.to_thread(replica.operator.tag_box, "box-a", ["group=canary"])
+    await replica.stop()
+    store, key = SqliteStore(*replica.config.data_dir.rglob("*.sqlite")), "v1/boxes/box-a"
+    revision = (await store.read_key(key)).revision
+    assert await store.compare_and_swap(key, revision, b'{"tags":{"group":"stable"}}')
+    await store.close()
+    await replica.start()
+    await save_backup(replica)
+    await restore_backup(replica)
+    assert await describe_boxes(replica) == {"box-a": (False, {"group": "stable"})}
+
+
+async def test_records_are_ordered_across_restores(replica, tmp_path):
+    for index in range(20):  # more revisions than the restored store has
+        await asyncio.to_thread(replica.operator.tag_box, "remote", [f"route={index}"])
+    await save_backup(replica)
+    first_file = shutil.copy(tmp_path / "backup.zip", tmp_path / "first.zip")
+    await restore_replica(replica, first_file, 1000)
+    await replica.send_request("POST", "/v1/admin/tag/remote?tag=route=night")
+    await asyncio.to_thread(replica.operator.tag_box, "local", ["route=7"])
+    await save_backup(replica)
+    expected = await describe_boxes(replica)
+    await restore_replica(replica, tmp_path / "backup.zip", 2000)
+    assert await describe_boxes(replica) == expected
+    await restore_replica(replica, first_file, 3000)
+    assert (await describe_boxes(replica))["local"] == expected["local"]
+
+
+async def test_command_is_recorded_although_the_fleet_fails_after_its_reply(replica, monkeypatch):
+    operator, send_with_failover = replica.operator, replica.operator.send_with_failover
+
+    def fail_later_read(method, *arguments):
+        if method == "GET":
+            raise OperationError("no coordinator succeeded")
+        return send_with_failover(method, *arguments)
+
+    await save_backup(replica)
+    with monkeypatch.context() as patch:
+        patch.setattr(operator, "send_with_failover", fail_later_read)
+        await asyncio.to_thread(operator.revoke_box, "stolen")
+        await asyncio.to_thread(operator.enroll_box, "new", ["depot=south"])
+        await asyncio.to_thread(operator.tag_box, "tagged", ["depot=north"])
+        await publish_tasks(replica, TaskSpec("weather", 3))
+    expected = await describe_boxes(replica)
+    await restore_backup(replica)
+    assert await describe_boxes(replica) == expected
+    assert b"weather" in (await replica.send_request("GET", "/v1/architecture"))[1]
 
 
 async def test_variant_number_of_a_later_version_selects_no_restored_variant(replica):

@@ -194,7 +194,7 @@ def _merge_identities(
     advance_generation("viewer", VIEWER_NAME, records.read_viewer_generation())
     for box_id, record in records.read_boxes().items():
         key = get_generation_key("box", box_id)
-        if record.is_after(BoxSnapshot(generations.get(key, 0), boxes.get(box_id, BoxEntry()))):
+        if record.is_after(BoxSnapshot(generations.get(key, 0), BoxEntry(), index.fleet_revision)):
             generations[key], boxes[box_id] = record.generation, record.entry
     for box_id, generation in records.read_box_generations().items():
         advance_generation("box", box_id, generation)

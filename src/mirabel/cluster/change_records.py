@@ -1,5 +1,9 @@
 """What the operator's commands record beside their configuration, for a later restore."""
 
+import contextlib
+import fcntl
+import os
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -8,25 +12,30 @@ import msgspec
 from mirabel.common.errors import InputError
 from mirabel.common.files import create_directory, write_atomically
 from mirabel.coordinator.registry import BoxSnapshot
-from mirabel.learning.model.spec import TaskSpec
+from mirabel.learning.model.spec import TaskSpec, find_task_conflict
 
 
 class ChangeRecords:
-    """Each file is JSON. Release 0.3.0 records, and answers with, only a box's generation."""
+    """Each file is JSON. Release 0.3.0 records, and answers with, only a box's generation.
+
+    Commands may finish out of order, so a write never replaces a later record.
+    """
 
     def __init__(self, operator_config_file: Path) -> None:
         self._generation_directory = operator_config_file.with_name("generations")
         self._box_directory = operator_config_file.with_name("boxes")
         self._viewer_file = operator_config_file.with_name("viewer-generation")
         self._tasks_file = operator_config_file.with_name("known-tasks.json")
+        self._lock_file = operator_config_file.with_name(".records.lock")
 
     def write_box(self, box_id: str, record: BoxSnapshot | int) -> None:
-        create_directory(self._generation_directory)
         generation = record if isinstance(record, int) else record.generation
-        _write_json(self._generation_directory / box_id, generation)
-        if isinstance(record, BoxSnapshot):
-            create_directory(self._box_directory)
-            _write_json(self._box_directory / box_id, record)
+        with self._lock_records():
+            _advance_generation(self._generation_directory / box_id, generation)
+            if isinstance(record, BoxSnapshot):
+                stored = _read_replaced_json(self._box_directory / box_id, BoxSnapshot)
+                if stored is None or record.is_after(stored):
+                    _write_json(self._box_directory / box_id, record)
 
     def read_boxes(self) -> dict[str, BoxSnapshot]:
         return _read_directory(self._box_directory, BoxSnapshot)
@@ -35,19 +44,43 @@ class ChangeRecords:
         return _read_directory(self._generation_directory, int)
 
     def write_viewer_generation(self, generation: int) -> None:
-        _write_json(self._viewer_file, generation)
+        with self._lock_records():
+            _advance_generation(self._viewer_file, generation)
 
     def read_viewer_generation(self) -> int:
         return _read_json(self._viewer_file, int) or 0
 
     def write_tasks(self, tasks: tuple[TaskSpec, ...]) -> None:
-        _write_json(self._tasks_file, tasks)
+        with self._lock_records():
+            stored = _read_replaced_json(self._tasks_file, tuple[TaskSpec, ...])
+            if stored is None or find_task_conflict(tasks, stored):
+                _write_json(self._tasks_file, tasks)
 
     def read_tasks(self) -> tuple[TaskSpec, ...]:
         return _read_json(self._tasks_file, tuple[TaskSpec, ...]) or ()
 
+    @contextlib.contextmanager
+    def _lock_records(self) -> Iterator[None]:
+        # Read-only, so that operators who share the directory can all open it.
+        with os.fdopen(os.open(self._lock_file, os.O_RDONLY | os.O_CREAT, 0o644), "rb") as file:
+            with contextlib.suppress(OSError):  # NFS may refuse the lock
+                fcntl.flock(file, fcntl.LOCK_EX)
+            yield
+
+
+def _advance_generation(path: Path, generation: int) -> None:
+    _write_json(path, max(generation, _read_replaced_json(path, int) or 0))
+
+
+def _read_replaced_json(path: Path, value_type: Any) -> Any:
+    """Return `None` for a damaged record, so that the next command repairs it."""
+    with contextlib.suppress(InputError):
+        return _read_json(path, value_type)
+    return None
+
 
 def _write_json(path: Path, value: object) -> None:
+    create_directory(path.parent)
     write_atomically(path, msgspec.json.encode(value) + b"\n")
 
 

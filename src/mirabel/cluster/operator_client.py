@@ -26,7 +26,7 @@ from mirabel.common.structs import IDENTIFIER_DESCRIPTION, Identifier, Settings
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.commands import COMMAND_ID_BITS
 from mirabel.coordinator.registry import BoxSnapshot
-from mirabel.learning.model.spec import ModelSpec
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
 from mirabel.security.credentials import read_credential
 from mirabel.security.tls import check_url, create_client_context
 from mirabel.wire.boxes import ErrorReply, ModelPointer
@@ -195,17 +195,11 @@ class OperatorClient:
 
     def enroll_box(self, box_id: str, tags: Sequence[str] = ()) -> Enrollment:
         """Each tag is `KEY=VALUE`. The box keeps its other tags."""
-        path = f"/v1/admin/enroll/{validate_box_id(box_id)}{_encode_tags(tags)}"
-        enrollment = self._call("POST", path, Enrollment)
-        self._record_box(box_id)
-        return enrollment
+        return msgspec.json.decode(self._change_box("enroll", box_id, tags), type=Enrollment)
 
     def tag_box(self, box_id: str, tags: Sequence[str]) -> dict[str, str]:
         """Like `enroll_box`, but the credential stays. Return all of the box's tags."""
-        path = f"/v1/admin/tag/{validate_box_id(box_id)}{_encode_tags(tags)}"
-        result = self._call("POST", path, dict[str, str])
-        self._record_box(box_id)
-        return result
+        return msgspec.json.decode(self._change_box("tag", box_id, tags), type=dict[str, str])
 
     def was_box_enrolled(self, box_id: str) -> bool:
         record = self._read_box_record(box_id)
@@ -214,16 +208,26 @@ class OperatorClient:
         return record.generation != 0 and not record.entry.is_only_revoked
 
     def revoke_box(self, box_id: str) -> None:
-        self.send_with_failover("POST", f"/v1/admin/revoke/{validate_box_id(box_id)}")
-        self._record_box(box_id)
+        self._change_box("revoke", box_id, ())
 
-    def record_known_tasks(self) -> None:
+    def publish_content(self, content: bytes, query: dict[str, str]) -> bytes:
+        """Return the encoded `Publication`."""
+        path = f"/v1/admin/publish?record=true&{urlencode(query)}"
+        reply = self.send_with_failover("POST", path, content, REPLY_TIMEOUT_S)
+        result, tasks = _split_reply(reply, tuple[TaskSpec, ...])
         with _warn_if_unrecorded("the tasks and classes"):
-            self._records.write_tasks(self._call("GET", "/v1/architecture", ModelSpec).tasks)
+            tasks = tasks or self._call("GET", "/v1/architecture", ModelSpec).tasks
+            self._records.write_tasks(tasks)
+        return result
 
-    def _record_box(self, box_id: str) -> None:
+    def _change_box(self, action: str, box_id: str, tags: Sequence[str]) -> bytes:
+        parse_tags(tags)
+        query = urlencode({"record": "true", "tag": tags}, doseq=True)
+        path = f"/v1/admin/{action}/{validate_box_id(box_id)}?{query}"
+        result, snapshot = _split_reply(self.send_with_failover("POST", path), BoxSnapshot)
         with _warn_if_unrecorded(box_id):
-            self._records.write_box(box_id, self._read_box_record(box_id))
+            self._records.write_box(box_id, snapshot or self._read_box_record(box_id))
+        return result
 
     def _read_box_record(self, box_id: str) -> BoxSnapshot | int:
         path = f"/v1/admin/generation/{validate_box_id(box_id)}?entry=true"
@@ -269,7 +273,7 @@ class OperatorClient:
         """Renew the lease until the replica replies. Give up once the lease has expired."""
         if lease_id is None:
             return self.send_request(url, "POST", path, body, timeout_s)
-        outcome = Future[bytes]()
+        outcome, deadline_s = Future[bytes](), time.monotonic() + LEASE_DURATION_S
 
         def request_reply() -> None:
             try:
@@ -277,15 +281,18 @@ class OperatorClient:
             except Exception as error:
                 outcome.set_exception(error)
 
-        threading.Thread(target=request_reply, daemon=True).start()
-        deadline_s = time.monotonic() + LEASE_DURATION_S
-        while wait([outcome], _RENEWAL_INTERVAL_S).not_done:
-            if (remaining_s := deadline_s - time.monotonic()) <= 0:
-                raise ReplicaUnavailableError(f"{url}: the command expired", request_sent=True)
+        def renew_lease() -> None:
+            nonlocal deadline_s
             with contextlib.suppress(OperationError), _convert_errors(url):
-                renewal_timeout_s = min(remaining_s, self._timeout_s, _READ_TIMEOUT_S)
-                self._open_reply(url, "POST", LEASE_PATH, None, renewal_timeout_s, lease_id).close()
+                self._open_reply(url, "POST", LEASE_PATH, None, LEASE_DURATION_S, lease_id).close()
                 deadline_s = time.monotonic() + LEASE_DURATION_S
+
+        threading.Thread(target=request_reply, daemon=True).start()
+        while wait([outcome], _RENEWAL_INTERVAL_S).not_done:
+            if time.monotonic() >= deadline_s:
+                raise ReplicaUnavailableError(f"{url}: the command expired", request_sent=True)
+            # Renewals overlap, because on a slow uplink each queues behind the command's body.
+            threading.Thread(target=renew_lease, daemon=True).start()
         return outcome.result()
 
     def _retry_replicas(
@@ -407,9 +414,12 @@ def _warn_if_unrecorded(subject: str) -> Iterator[None]:
         logger.warning("A restore will not repeat this change of %s: %s", subject, error)
 
 
-def _encode_tags(tags: Sequence[str]) -> str:
-    parse_tags(tags)
-    return f"?{urlencode({'tag': tags}, doseq=True)}" if tags else ""
+def _split_reply(reply: bytes, record_type: type[T]) -> tuple[bytes, T | None]:
+    """Return a command's result and its record, which a replica that runs 0.3.0 omits."""
+    if not reply.startswith(b"["):
+        return reply, None
+    result, record = msgspec.json.decode(reply, type=tuple[msgspec.Raw, msgspec.Raw])
+    return bytes(result), msgspec.json.decode(record, type=record_type)
 
 
 def validate_box_id(box_id: str) -> str:

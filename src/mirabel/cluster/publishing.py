@@ -2,7 +2,6 @@
 
 from collections.abc import Mapping
 from pathlib import Path
-from urllib.parse import urlencode
 
 import msgspec
 
@@ -36,10 +35,7 @@ def publish_model(
     parse_tags([] if canary_tag is None else [canary_tag])
     print_step(f"Sending {len(content) / 1e6:.1f} MB, and measuring the model on the gate's data")
     query = {"force": str(force).lower()} | ({} if canary_tag is None else {"canary": canary_tag})
-    reply = client.send_with_failover(
-        "POST", f"/v1/admin/publish?{urlencode(query)}", content, REPLY_TIMEOUT_S
-    )
-    client.record_known_tasks()
+    reply = client.publish_content(content, query)
     return msgspec.json.decode(reply, type=Publication)
 
 

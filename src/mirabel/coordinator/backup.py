@@ -26,7 +26,7 @@ from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.publishing import restore_table
 from mirabel.coordinator.protocol.records import Catalog, Head, VersionDetails
 from mirabel.coordinator.protocol.replica import Replica
-from mirabel.coordinator.registry import REGISTRY_PREFIX, BoxEntry
+from mirabel.coordinator.registry import REGISTRY_PREFIX, BoxEntry, FleetRevision
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.learning.exchange.variants import VariantTable
 from mirabel.learning.model.spec import ModelSpec
@@ -51,6 +51,7 @@ class BackupIndex(Message, frozen=True, kw_only=True):
     generations: dict[str, int]  # by metadata key
     created_at_s: float = 0.0  # Unix time, by the replica's clock
     boxes: dict[str, BoxEntry] = {}  # noqa: RUF012 (msgspec copies empty defaults)
+    fleet_revision: FleetRevision = (0, 0)  # of `generations` and `boxes`
     last_reports: bytes = b""  # the content of a replica's file of that name
     lost_files: tuple[str, ...] = ()  # no replica had them, so `catalog` omits them
 

@@ -14,57 +14,62 @@ Tags = Mapping[str, str | None]
 
 
 class BoxCommands:
-    def __init__(self, store: MetadataStore, access: AccessControl, registry: BoxRegistry) -> None:
+    def __init__(
+        self,
+        store: MetadataStore,
+        access: AccessControl,
+        registry: BoxRegistry,
+        restored_version: int = 0,
+    ) -> None:
         self._store = store
         self._access = access
         self._registry = registry
+        self._restored_version = restored_version
 
     async def read_snapshot(self, box_id: str) -> BoxSnapshot:
-        return _decode_snapshot(*(await self._read_entries(box_id)).values())
+        return self._decode_snapshot(*(await self._read_entries(box_id)).values())
 
     async def read_revision(self, box_id: str, tags: Tags) -> int:
         """Return the revision for the `Precondition` of a command that sets `tags`."""
         return _select_revision(tags, *(await self._read_entries(box_id)).values())
 
-    async def enroll_box(self, box_id: str, tags: Tags, precondition: Precondition) -> int:
-        """Return the generation of the box's new credential."""
-
+    async def enroll_box(self, box_id: str, tags: Tags, precondition: Precondition) -> BoxSnapshot:
         def plan_change(old: BoxSnapshot, revision: int) -> BoxSnapshot:
             number = self._access.plan_generation("enroll", old.generation, revision, precondition)
             if number == old.generation:
                 return old
-            return BoxSnapshot(number, old.entry.update_tags(box_id, tags).mark_enrolled())
+            entry = old.entry.update_tags(box_id, tags).mark_enrolled()
+            return replace(old, generation=number, entry=entry)
 
-        return (await self._run_command(box_id, tags, plan_change)).generation
+        return await self._run_command(box_id, tags, plan_change)
 
-    async def revoke_box(self, box_id: str, precondition: Precondition) -> None:
+    async def revoke_box(self, box_id: str, precondition: Precondition) -> BoxSnapshot:
         """Replace the box's credential with one that nobody receives."""
 
         def plan_change(old: BoxSnapshot, revision: int) -> BoxSnapshot:
             number = self._access.plan_generation("revoke", old.generation, revision, precondition)
-            is_only_revoked = old.entry.is_only_revoked or old == BoxSnapshot(0, BoxEntry())
+            is_unknown = old.generation == 0 and old.entry == BoxEntry()
+            is_only_revoked = old.entry.is_only_revoked or is_unknown
             entry = replace(old.entry, revoked=True, is_only_revoked=is_only_revoked)
-            return BoxSnapshot(number, entry)
+            return replace(old, generation=number, entry=entry)
 
-        await self._run_command(box_id, {}, plan_change)
+        return await self._run_command(box_id, {}, plan_change)
 
-    async def tag_box(self, box_id: str, tags: Tags, precondition: Precondition) -> dict[str, str]:
-        """Return all of the box's tags."""
-
+    async def tag_box(self, box_id: str, tags: Tags, precondition: Precondition) -> BoxSnapshot:
         def plan_change(old: BoxSnapshot, revision: int) -> BoxSnapshot:
             if not precondition.check_revision(revision, old.entry.last_command_id):
                 return old
             entry = old.entry.update_tags(box_id, tags)
             return replace(old, entry=replace(entry, last_command_id=precondition.command_id))
 
-        return (await self._run_command(box_id, tags, plan_change)).entry.tags
+        return await self._run_command(box_id, tags, plan_change)
 
     async def _run_command(
         self, box_id: str, tags: Tags, plan_change: Callable[[BoxSnapshot, int], BoxSnapshot]
     ) -> BoxSnapshot:
         while True:
             entries = await self._read_entries(box_id)
-            old = _decode_snapshot(*entries.values())
+            old = self._decode_snapshot(*entries.values())
             new = plan_change(old, _select_revision(tags, *entries.values()))
             values = (b"%d" % new.generation, msgspec.json.encode(new.entry))
             changes = {
@@ -72,10 +77,13 @@ class BoxCommands:
                 for (key, entry), value in zip(entries.items(), values, strict=True)
                 if key.startswith(REGISTRY_PREFIX) or value != entry.value
             }
-            if new == old or await self._store.swap_entries(changes):
+            revision = (
+                old.fleet_revision[1] if new == old else await self._store.swap_entries(changes)
+            )
+            if revision is not None:
                 await self._access.refresh_cache()
                 await self._registry.refresh_cache()
-                return new
+                return replace(new, fleet_revision=(self._restored_version, revision))
 
     async def _read_entries(self, box_id: str) -> dict[str, Entry]:
         """Return the generation and the registry's entry by key, as they were at one moment."""
@@ -90,9 +98,12 @@ class BoxCommands:
                     entry_key: entry or Entry(b"{}", 0),
                 }
 
-
-def _decode_snapshot(generation: Entry, entry: Entry) -> BoxSnapshot:
-    return BoxSnapshot(int(generation.value), msgspec.json.decode(entry.value, type=BoxEntry))
+    def _decode_snapshot(self, generation: Entry, entry: Entry) -> BoxSnapshot:
+        return BoxSnapshot(
+            int(generation.value),
+            msgspec.json.decode(entry.value, type=BoxEntry),
+            (self._restored_version, max(generation.revision, entry.revision)),
+        )
 
 
 def _select_revision(tags: Tags, generation: Entry, entry: Entry) -> int:

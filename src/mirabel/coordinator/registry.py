@@ -19,12 +19,14 @@ from mirabel.wire.operator import TAG_COUNT_MAX
 REGISTRY_PREFIX = "v1/boxes/"
 REFRESH_PERIOD_S = 1.0
 
+# The last restore's first version, and a revision of the metadata store, which a restore resets.
+FleetRevision = tuple[int, int]
+
 
 class BoxEntry(Message, frozen=True):
     tags: dict[str, str] = {}  # noqa: RUF012 (msgspec copies empty defaults)
     revoked: bool = False
     is_only_revoked: bool = False  # no other command has named the id, so it may be mistyped
-    change_count: int = 0
     last_command_id: int | None = None  # set if the last change was that of `tag`
 
     def update_tags(self, box_id: str, tags: Mapping[str, str | None]) -> Self:
@@ -32,7 +34,7 @@ class BoxEntry(Message, frozen=True):
         merged = {name: value for name, value in {**self.tags, **tags}.items() if value}
         if len(merged) > TAG_COUNT_MAX:
             raise InputError(f"{box_id} would have {len(merged)} tags, at most {TAG_COUNT_MAX}")
-        return replace(self, tags=merged, change_count=self.change_count + 1, last_command_id=None)
+        return replace(self, tags=merged, last_command_id=None)
 
     def mark_enrolled(self) -> Self:
         return replace(self, revoked=False, is_only_revoked=False)
@@ -43,11 +45,10 @@ class BoxSnapshot(Message, frozen=True):
 
     generation: int
     entry: BoxEntry
+    fleet_revision: FleetRevision
 
     def is_after(self, other: Self) -> bool:
-        if self.generation != other.generation:
-            return self.generation > other.generation
-        return self.entry.change_count > other.entry.change_count
+        return (self.generation, self.fleet_revision) > (other.generation, other.fleet_revision)
 
 
 class BoxRegistry:

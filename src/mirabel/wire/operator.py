@@ -26,6 +26,9 @@ effect.
 
 The GET's reply also has `LEASE_HEADER`. A POST that gives it back to the same replica fails with
 503 once `LEASE_DURATION_S` pass with no renewal. Every POST is cancelled if its client disconnects.
+
+With `record=true`, enroll, tag, revoke and publish answer with a pair: the result, and what a later
+restore needs, which is the BoxSnapshot or every task so far.
 """
 
 import re

@@ -16,6 +16,7 @@ from mirabel.coordinator.protocol import operations
 from mirabel.coordinator.transport import connections
 from mirabel.wire.operator import LEASE_HEADER, LEASE_PATH
 from tests.support.commands import invoke_command
+from tests.support.waiting import wait_until
 
 
 async def read_revision(replica, path):
@@ -186,3 +187,26 @@ async def test_late_reply_of_a_write_keeps_a_later_tag_in_the_cache(replica, mon
     may_reply.set()
     await first
     assert await read_tags(replica) == {"box-a": {"route": "7", "depot": "north"}}
+
+
+async def test_renewals_may_wait_behind_the_body_of_their_command(replica, monkeypatch):
+    operator, is_finished, timeouts_s = replica.operator, threading.Event(), []
+    barrier, open_reply = CommitBarrier(monkeypatch), operator._open_reply
+
+    def delay_renewal(url, method, path, body=None, timeout_s=None, lease_id=None):
+        if path == LEASE_PATH:
+            timeouts_s.append(timeout_s)
+            is_finished.wait(30)
+        return open_reply(url, method, path, body, timeout_s, lease_id)
+
+    monkeypatch.setattr(operator, "_open_reply", delay_renewal)
+    monkeypatch.setattr(operator_client, "_RENEWAL_INTERVAL_S", 0.05)
+    command = asyncio.create_task(asyncio.to_thread(operator.roll_back, 1))
+    with contextlib.ExitStack() as stack:
+        stack.callback(is_finished.set)
+        stack.callback(barrier.is_open.set)
+        await asyncio.to_thread(wait_until, lambda: timeouts_s)
+        assert timeouts_s[0] == operator_client.LEASE_DURATION_S
+        await asyncio.to_thread(wait_until, lambda: len(timeouts_s) > 1)
+        barrier.is_open.set()
+        assert (await asyncio.wait_for(command, 20)).model.version == 2

@@ -9,6 +9,7 @@ from mirabel.common.structs import Identifier, NonNegativeInt, PositiveInt
 from mirabel.coordinator.api.peer_client import encode_frame_header
 from mirabel.coordinator.api.replies import (
     RequestError,
+    create_command_reply,
     create_json_reply,
     parse_parameter,
     parse_precondition,
@@ -39,7 +40,9 @@ class InventoryRoutes:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._monitor = node.monitor
-        self._commands = BoxCommands(node.membership.store, node.access, node.registry)
+        self._commands = BoxCommands(
+            node.membership.store, node.access, node.registry, node.config.restored_version
+        )
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -161,20 +164,22 @@ class InventoryRoutes:
     async def _post_enrollment(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)
         box_id, tags = _parse_box_id(request), _parse_tags(request)
-        generation = await self._commands.enroll_box(box_id, tags, parse_precondition(request))
-        credential = issue_credential(self._node.secret, Identity("box", box_id, generation))
-        return create_json_reply(Enrollment(box_id, credential))
+        snapshot = await self._commands.enroll_box(box_id, tags, parse_precondition(request))
+        identity = Identity("box", box_id, snapshot.generation)
+        enrollment = Enrollment(box_id, issue_credential(self._node.secret, identity))
+        return create_command_reply(request, enrollment, snapshot)
 
     async def _post_revocation(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)
-        await self._commands.revoke_box(_parse_box_id(request), parse_precondition(request))
-        return web.Response(status=204)
+        box_id = _parse_box_id(request)
+        snapshot = await self._commands.revoke_box(box_id, parse_precondition(request))
+        return create_command_reply(request, None, snapshot)
 
     async def _post_tags(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)
         box_id, precondition = _parse_box_id(request), parse_precondition(request)
-        tags = await self._commands.tag_box(box_id, _parse_tags(request), precondition)
-        return create_json_reply(tags)
+        snapshot = await self._commands.tag_box(box_id, _parse_tags(request), precondition)
+        return create_command_reply(request, snapshot.entry.tags, snapshot)
 
     async def _get_viewer_revision(self, request: web.Request) -> web.Response:
         await self._node.authenticate(request, "operator")

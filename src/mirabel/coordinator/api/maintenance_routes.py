@@ -73,13 +73,12 @@ class MaintenanceRoutes:
         if HEAD_KEY not in entries:
             raise MetadataUnavailableError(f"{node.config.id} has no committed version")
         head = msgspec.json.decode(entries[HEAD_KEY].value, type=Head)
-        revision = max(entry.revision for entry in entries.values())
-        return create_json_reply(
-            UnconfirmedIndex(revision, await self._create_index(head, entries))
-        )
+        index = await self._create_index(head, entries)
+        return create_json_reply(UnconfirmedIndex(index.fleet_revision[1], index))
 
     async def _create_index(self, head: Head, entries: dict[str, Entry]) -> BackupIndex:
         node = self._node
+        revision = max((entry.revision for entry in entries.values()), default=0)
         return BackupIndex(
             fleet_id=node.config.fleet.fleet_id,
             model=node.config.fleet.model,
@@ -95,6 +94,7 @@ class MaintenanceRoutes:
                 for key, entry in entries.items()
                 if key.startswith(REGISTRY_PREFIX)
             },
+            fleet_revision=(node.config.restored_version, revision),
             created_at_s=time.time(),
             last_reports=encode_last_reports(node.monitor),
         )

@@ -8,13 +8,18 @@ from aiohttp import hdrs, web
 from mirabel.common.errors import InputError
 from mirabel.common.structs import PositiveInt
 from mirabel.coordinator.api.bodies import read_large_body
-from mirabel.coordinator.api.replies import create_json_reply, parse_parameter, parse_precondition
+from mirabel.coordinator.api.replies import (
+    create_command_reply,
+    create_json_reply,
+    parse_parameter,
+    parse_precondition,
+)
 from mirabel.coordinator.commands import CommandRefusedError
 from mirabel.coordinator.mismatches import format_ids
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.operations import CheckChange, ModelChange
-from mirabel.coordinator.protocol.records import Architecture, Tasks
+from mirabel.coordinator.protocol.records import Architecture
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.model_files import (
     INT8_METADATA,
@@ -22,6 +27,7 @@ from mirabel.learning.model.model_files import (
     decode_metadata,
     describe_model,
 )
+from mirabel.learning.model.spec import ModelSpec
 from mirabel.wire.operator import parse_tags
 from mirabel.wire.publishing import BODY_BYTES_MAX, GateData, Publication
 
@@ -42,9 +48,7 @@ class PublishingRoutes:
 
     async def _get_architecture(self, request: web.Request) -> web.Response:
         await self._node.access.authenticate(request.headers.get(hdrs.AUTHORIZATION), "operator")
-        return create_json_reply(
-            self._node.aggregator.get_model(await self._read_known_tasks()).spec
-        )
+        return create_json_reply(await self._read_known_spec())
 
     async def _post_model(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)
@@ -61,14 +65,15 @@ class PublishingRoutes:
             self._create_check(request, allows_int8=INT8_METADATA.items() <= metadata.items()),
             may_anchor=not self._list_boxes_below(NEWEST_FORMAT),
         )
-        return await self._describe_publication("publish", tag, note)
+        publication = await self._describe_publication("publish", tag, note)
+        return create_command_reply(request, publication, (await self._read_known_spec()).tasks)
 
     async def _post_promotion(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)
         await self._replica.operations.promote_canary(
             parse_precondition(request), self._create_check(request)
         )
-        return await self._describe_publication("promote", None)
+        return create_json_reply(await self._describe_publication("promote", None))
 
     async def _post_rollback(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)
@@ -92,7 +97,7 @@ class PublishingRoutes:
 
     async def _describe_publication(
         self, command: str, tag: str | None, note: str | None = None
-    ) -> web.Response:
+    ) -> Publication:
         """Read the outcome from its manifest, since an earlier attempt may have committed it."""
         node, archive = self._node, self._replica.archive
         for key in reversed((await archive.read_catalog(self._replica.view.get_head())).manifests):
@@ -105,7 +110,7 @@ class PublishingRoutes:
         await node.registry.refresh_cache()
         name, _, value = (tag or "").partition("=")
         entries = node.registry.entries.values()
-        publication = Publication(
+        return Publication(
             fleet=node.get_fleet_state(),
             version=manifest.version,
             variant=canary.variant if canary else STABLE,
@@ -115,7 +120,6 @@ class PublishingRoutes:
             previous_gate_accuracies=manifest.previous_gate_accuracies or {},
             note=note,
         )
-        return create_json_reply(publication)
 
     def _create_check(self, request: web.Request, allows_int8: bool = True) -> CheckChange:
         is_forced = parse_parameter("force", request.query.get("force", "false"), bool)
@@ -164,9 +168,10 @@ class PublishingRoutes:
             if (record.report.model_format if record.report.software_version else 1) < model_format
         } - revoked_ids
 
-    async def _read_known_tasks(self) -> Tasks:
+    async def _read_known_spec(self) -> ModelSpec:
         head, _ = await self._replica.head_store.read_existing_head()
-        return (await self._replica.archive.read_catalog(head)).known_tasks
+        catalog = await self._replica.archive.read_catalog(head)
+        return self._node.aggregator.get_model(catalog.known_tasks).spec
 
 
 def _parse_canary_tag(request: web.Request) -> str | None:

@@ -82,6 +82,13 @@ def create_json_reply(value: object, status: int = 200) -> web.Response:
     return web.Response(status=status, body=body, content_type="application/json")
 
 
+def create_command_reply(request: web.Request, result: object, record: object) -> web.Response:
+    """`record` is what the client keeps for a later restore."""
+    if request.query.get("record") == "true":
+        return create_json_reply((result, record))
+    return web.Response(status=204) if result is None else create_json_reply(result)
+
+
 def parse_precondition(request: web.Request) -> Precondition:
     revision, command_id = (
         parse_parameter(name, request.query[name], value_type) if name in request.query else None

@@ -1,0 +1,103 @@
+"""What a command, a restore or a replica with no quorum has no way to know."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from mirabel.cluster.backups import write_backup
+from mirabel.cluster.change_records import ChangeRecords
+from mirabel.coordinator.access import get_generation_key
+from mirabel.coordinator.consensus.sqlite_store import SqliteStore
+from mirabel.scheduling.demand import DemandReport
+from mirabel.security.credentials import VIEWER_NAME
+from mirabel.wire.boxes import Report
+from tests.support.coordinators import restore_replica, run_embedded_replica
+from tests.support.revocations import expire_revocations
+
+
+@pytest.fixture
+async def replica(tmp_path):
+    async with run_embedded_replica(tmp_path) as replica:
+        await asyncio.to_thread(write_backup, replica.operator, tmp_path / "backup.zip")
+        yield replica
+
+
+async def read_box_states(replica):
+    return {box.id: box.state for box in await asyncio.to_thread(replica.operator.list_boxes)}
+
+
+@pytest.mark.xfail(
+    reason="a write that the metadata store already has cannot be withdrawn",
+    strict=True,
+    raises=AssertionError,
+)
+async def test_write_in_flight_ends_with_its_command(replica, monkeypatch):
+    is_sent, is_applied, swap_entries = asyncio.Event(), asyncio.Event(), SqliteStore.swap_entries
+
+    async def apply_after_cancellation(store, entries):
+        if "v1/boxes/box-a" not in entries:
+            return await swap_entries(store, entries)
+        is_sent.set()
+        try:
+            await asyncio.Event().wait()
+        finally:
+            await swap_entries(store, entries)
+            is_applied.set()
+
+    monkeypatch.setattr(SqliteStore, "swap_entries", apply_after_cancellation)
+    request = asyncio.create_task(replica.send_request("POST", "/v1/admin/revoke/box-a"))
+    await asyncio.wait_for(is_sent.wait(), 30)
+    request.cancel()
+    with contextlib.suppress(asyncio.CancelledError):
+        await request
+    await asyncio.wait_for(is_applied.wait(), 30)
+    assert await replica.send_request("GET", "/v1/admin/generation/box-a") == (200, b"0")
+
+
+@pytest.mark.xfail(
+    reason="only the lost disks knew a box that first reported after the backup",
+    strict=True,
+    raises=AssertionError,
+)
+async def test_box_that_first_reported_after_the_backup_still_counts(replica, tmp_path):
+    report = Report("box-a", DemandReport(1, 1, 1.0, *[(0, 0)] * 5), 1, 0.0, 0.0)
+    await replica.create_client("box-a").send_report(report)
+    await restore_replica(replica, tmp_path / "backup.zip")
+    assert "box-a" in await read_box_states(replica)
+
+
+@pytest.mark.xfail(
+    reason="a record of 0.3.0 does not say whether its command was enroll or revoke",
+    strict=True,
+    raises=AssertionError,
+)
+async def test_box_that_an_earlier_release_revoked_is_listed_as_revoked(replica, tmp_path):
+    await replica.send_request("POST", "/v1/admin/revoke/box-a")
+    _, generation = await replica.send_request("GET", "/v1/admin/generation/box-a")
+    ChangeRecords(replica.operator.config_file).write_box("box-a", int(generation))
+    await restore_replica(replica, tmp_path / "backup.zip")
+    assert await read_box_states(replica) == {"box-a": "revoked"}
+
+
+@pytest.mark.xfail(
+    reason="a replica with no quorum cannot tell a valid credential from a replaced one",
+    strict=True,
+    raises=AssertionError,
+)
+async def test_credential_replaced_in_a_partition_reads_no_old_figures(replica, monkeypatch):
+    credential = await asyncio.to_thread(replica.operator.issue_viewer_credential)
+    await expire_revocations(monkeypatch)
+    stores, read_prefix = asyncio.Queue(), SqliteStore.read_prefix
+
+    async def record_store(store, *arguments):
+        stores.put_nowait(store)
+        return await read_prefix(store, *arguments)
+
+    monkeypatch.setattr(SqliteStore, "read_prefix", record_store)
+    store, key = await stores.get(), get_generation_key("viewer", VIEWER_NAME)
+    entry = await store.read_key(key)
+    await store.compare_and_swap(key, entry.revision, b"%d" % (int(entry.value) + 1))
+    headers = {"Authorization": f"Bearer {credential}"}
+    _, metrics = await replica.send_request("GET", "/metrics", headers=headers)
+    assert b"mirabel_model_version" not in metrics
