@@ -260,3 +260,28 @@ def test_a_module_that_boxes_cannot_train_needs_force(load_model, tmp_path):
     options = ("--model", FACTORY, "--weights", tmp_path / "model", "-o", tmp_path / "next")
     with pytest.raises(InputError, match=r"cannot train.*use_reentrant.*--force"):
         invoke_command("fit", *options)
+
+
+class UnpackedConstant(Dense):
+    def __init__(self):
+        super().__init__()
+        self.token = torch.ones(1, 4, 6)
+
+    def forward(self, images):
+        first, second = torch.stack(tensors=[images, self.token.expand(images.shape[0], -1, -1)])
+        return super().forward(first + second)
+
+
+class ReshapedActivation(Dense):
+    def forward(self, images):
+        centred = images - 0.5
+        return super().forward(centred.flatten(1).relu_().view_as(centred))
+
+
+@pytest.mark.parametrize("module_type", [UnpackedConstant, ReshapedActivation])
+def test_a_module_that_a_trace_represents_is_served_by_its_graph(load_model, module_type):
+    model = load_model(module_type)
+    weights = draw_weights(model, 1)
+    prepared, expected = model.prepare(weights), model.compute_features(weights, INPUTS)
+    assert prepared.runtime == "onnxruntime"
+    np.testing.assert_allclose(prepared.compute_features(INPUTS), expected, atol=1e-5)

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 import torch
 
-from mirabel.learning.runtime.torch_modules import flatten_values, get_tensors
+from mirabel.learning.runtime.torch_modules import flatten_values, get_tensors, list_read_tensors
 
 # The exporter carries an assignment to a slice over to the tensor that was sliced.
 _ASSIGNMENTS = ("__setitem__", "copy_")
@@ -29,8 +29,8 @@ class _WriteTracker(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     ) -> Any:
         keywords, name = keywords or {}, getattr(function, "__name__", "")
         output = function(*arguments, **keywords)
-        operands = _list_tensors([*arguments, *keywords.values()])
-        results = _list_tensors([output])
+        operands = list_read_tensors(function, arguments, keywords)
+        results = list(filter(torch.is_tensor, flatten_values([output])))
         if results:
             self.has_stale_read |= not self.stale_ids.isdisjoint(map(id, operands))
         is_in_place = name.endswith("_") and not name.endswith("__")
@@ -55,10 +55,6 @@ def has_aliased_write(module: Any, run_module: Callable[[], Any]) -> bool:
     with torch.no_grad(), _WriteTracker(module) as tracker:
         output = run_module()
     return bool(tracker.has_stale_read or id(output) in tracker.stale_ids)
-
-
-def _list_tensors(values: list[Any]) -> list[Any]:
-    return list(filter(torch.is_tensor, flatten_values(values)))
 
 
 def _overlaps(first: Any, second: Any) -> bool:

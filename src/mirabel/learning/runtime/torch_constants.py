@@ -10,7 +10,7 @@ from typing import Any
 
 import torch
 
-from mirabel.learning.runtime.torch_modules import flatten_values, get_tensors
+from mirabel.learning.runtime.torch_modules import flatten_values, get_tensors, list_read_tensors
 
 
 class _ReadRecorder(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
@@ -27,15 +27,8 @@ class _ReadRecorder(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     ) -> Any:
         output = function(*arguments, **(keywords or {}))
         results = {id(item): item for item in flatten_values([output]) if torch.is_tensor(item)}
-        operands = [*arguments, *(keywords or {}).values()]
-        name = getattr(function, "__name__", "")
-        # These take only the type or the shape of one operand.
-        if name.startswith("new") or name.endswith("_like"):
-            operands = operands[1:]
-        elif name.endswith("_as"):
-            operands = operands[:1]
         if results or output is None:  # an assignment to a slice returns `None`
-            for item in filter(torch.is_tensor, flatten_values(operands)):
+            for item in list_read_tensors(function, arguments, keywords):
                 if id(item) not in self._traced:
                     self.untraced_reads[id(item)] = item
         is_data = getattr(function, "__self__", None) is torch.Tensor.data

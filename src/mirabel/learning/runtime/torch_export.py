@@ -9,7 +9,7 @@ import torch
 from mirabel.learning.model.backbone import FloatArray
 from mirabel.learning.runtime.onnx_runtime import INPUT_NAME, OnnxGraph
 from mirabel.learning.runtime.torch_aliases import has_aliased_write
-from mirabel.learning.runtime.torch_modules import SCRIPT_MODULE_TYPE, get_tensors
+from mirabel.learning.runtime.torch_modules import SCRIPT_MODULE_TYPE, flatten_values, get_tensors
 
 _ONNX_OPSET = 17
 
@@ -63,9 +63,18 @@ class _CallRecorder(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     ) -> Any:
         self.functions.append(function)
         # A tensor that the module has not registered is still on the CPU.
-        if any(torch.is_tensor(item) and item.is_meta for item in arguments):
-            arguments = [item.to("meta") if torch.is_tensor(item) else item for item in arguments]
-        return function(*arguments, **(keywords or {}))
+        keywords = keywords or {}
+        operands = flatten_values([*arguments, *keywords.values()])
+        if len({item.is_meta for item in filter(torch.is_tensor, operands)}) > 1:
+            arguments = _move_to_meta(arguments)
+            keywords = {name: _move_to_meta(value) for name, value in keywords.items()}
+        return function(*arguments, **keywords)
+
+
+def _move_to_meta(value: Any) -> Any:
+    if type(value) in (list, tuple):
+        return type(value)(map(_move_to_meta, value))
+    return value.to("meta") if torch.is_tensor(value) else value
 
 
 def _list_calls(module: Any, input_shape: tuple[int, ...]) -> list[Any] | None:

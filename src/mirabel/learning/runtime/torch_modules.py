@@ -82,6 +82,17 @@ def flatten_values(values: Sequence[Any]) -> Iterator[Any]:
         yield from flatten_values(value) if isinstance(value, list | tuple) else (value,)
 
 
+def list_read_tensors(function: Any, arguments: Sequence[Any], keywords: Any) -> list[Any]:
+    """Return a call's tensor operands, except those that give only their type or shape."""
+    operands = [*arguments, *(keywords or {}).values()]
+    name = getattr(function, "__name__", "")
+    if name.startswith("new") or name.endswith("_like"):
+        operands = operands[1:]
+    elif name.endswith("_as"):
+        operands = operands[:1]
+    return list(filter(torch.is_tensor, flatten_values(operands)))
+
+
 def _copy_structure(module: Any) -> Any:
     placeholders = {
         id(tensor): torch.nn.Parameter(
