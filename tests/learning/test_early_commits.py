@@ -79,3 +79,17 @@ def test_a_large_fleet_needs_alarms_on_one_box_in_fifty(alarm_count, expected_en
 def test_they_are_on_by_default_for_scales_and_for_long_periods(enabled, period_s, expected):
     rule = EarlyCommitRule(EarlyCommitSettings(enabled=enabled), period_s)
     assert [rule.follow_model(trains_scales) for trains_scales in (False, True)] == expected
+
+
+def test_first_boxes_after_a_gap_in_coverage_are_not_the_whole_fleet():
+    rule = EarlyCommitRule(EarlyCommitSettings(), period_s=120)
+    box_ids = {f"box-{index}" for index in range(10)}
+    for box_id in box_ids:
+        rule.observe_alarm(box_id, False, 0)
+    rule.exclude_boxes(box_ids, 30)
+    rule.exclude_boxes(box_ids, 99)
+    for box_id in ("box-0", "box-1"):
+        rule.observe_alarm(box_id, True, 100)
+    assert rule.limit_round_end(240, 100) == 240
+    rule.exclude_boxes(box_ids - {"box-0", "box-1"}, 131)
+    assert rule.limit_round_end(240, 131) < 240

@@ -14,6 +14,8 @@ ONSET_BOX_COUNT = 3
 # In a large fleet, false alarms alone reach that count, so an onset needs this share of it.
 _ONSET_BOX_FRACTION = 0.02
 _ONSET_WINDOW_PERIODS = 0.5
+# After every box was silent, those that run have reported again within this time.
+_RETURN_PERIODS = 0.25
 _ROUND_MIN_S = 1.5
 # A whole model takes longer to train and to upload, so its shortest round is longer.
 _WHOLE_MODEL_ROUND_FACTOR = 2
@@ -41,7 +43,9 @@ class EarlyCommitRule:
         self._settings = settings
         self._period_s = period_s
         self._round_fraction = settings.round_fraction
-        self._box_ids: set[str] = set()
+        self._known_box_ids: set[str] = set()
+        self._box_ids: set[str] = set()  # those that are not excluded
+        self._return_end_s: float | None = None  # set while the boxes are expected to return
         self.alarmed_box_ids: set[str] = set()
         self._alarm_times_s: OrderedDict[str, float] = OrderedDict()  # by box, oldest first
         self._onset_s = -math.inf
@@ -56,6 +60,7 @@ class EarlyCommitRule:
 
     def observe_alarm(self, box_id: str, has_alarm: bool, now_s: float) -> None:
         """Call this for every report."""
+        self._known_box_ids.add(box_id)
         self._box_ids.add(box_id)
         if not has_alarm:
             self.alarmed_box_ids.discard(box_id)
@@ -67,10 +72,16 @@ class EarlyCommitRule:
 
     def exclude_boxes(self, box_ids: Set[str], now_s: float) -> None:
         """Count none of `box_ids` as a part of the fleet until its next report."""
-        if excluded_ids := self._box_ids & box_ids:
-            self._box_ids -= excluded_ids
-            for box_id in excluded_ids:
-                self._alarm_times_s.pop(box_id, None)
+        excluded_ids = self._box_ids & box_ids
+        self._box_ids -= excluded_ids
+        for box_id in excluded_ids:
+            self._alarm_times_s.pop(box_id, None)
+        if not self._box_ids:
+            self._return_end_s = now_s + _RETURN_PERIODS * self._period_s
+        elif self._return_end_s is not None and now_s >= self._return_end_s:
+            self._return_end_s = None
+            self._detect_onset(now_s)
+        elif excluded_ids:
             self._detect_onset(now_s)
 
     def limit_round_end(self, end_s: float, now_s: float) -> float:
@@ -83,11 +94,17 @@ class EarlyCommitRule:
         return min(end_s, now_s + max(shortest_s, _ROUND_GROWTH * (now_s - self._onset_s)))
 
     def _detect_onset(self, now_s: float) -> None:
-        times_s, box_count = self._alarm_times_s, len(self._box_ids)
+        times_s, known_count = self._alarm_times_s, len(self._known_box_ids)
         window_start_s = now_s - _ONSET_WINDOW_PERIODS * self._period_s
         while times_s and next(iter(times_s.values())) < window_start_s:
             times_s.popitem(last=False)
-        count_min = max(min(ONSET_BOX_COUNT, box_count), _ONSET_BOX_FRACTION * box_count)
+        count_min = _compute_alarm_count_min(len(self._box_ids))
+        if self._return_end_s is not None and 2 * len(self._box_ids) <= known_count:
+            count_min = _compute_alarm_count_min(known_count)
         is_allowed = now_s - self._onset_s >= self._settings.onset_interval_periods * self._period_s
         if is_allowed and times_s and len(times_s) >= count_min:
             self._onset_s = now_s
+
+
+def _compute_alarm_count_min(box_count: int) -> float:
+    return max(min(ONSET_BOX_COUNT, box_count), _ONSET_BOX_FRACTION * box_count)
