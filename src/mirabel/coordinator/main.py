@@ -28,7 +28,7 @@ from mirabel.coordinator.deadline import keep_deadline
 from mirabel.coordinator.memory import reduce_garbage_collection, release_memory_after_rounds
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.monitoring.last_figures import LastFigures
-from mirabel.coordinator.monitoring.last_reports import keep_last_reports
+from mirabel.coordinator.monitoring.last_reports import follow_peer_silences, keep_last_reports
 from mirabel.coordinator.monitoring.routes import create_monitoring_routes
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.records import Architecture
@@ -92,6 +92,8 @@ async def _run_tasks(node: Node) -> None:
         for peer_id in node.peers.states:
             tasks.create_task(node.send_heartbeats(peer_id))
             tasks.create_task(node.copy_last_reports(peer_id))
+            fetch_reports = functools.partial(node.peers.fetch_last_reports, peer_id)
+            tasks.create_task(follow_peer_silences(node.monitor, fetch_reports))
         tasks.create_task(keep_last_reports(node.monitor, node.config))
         loading = tasks.create_task(replica.load_files())
         await membership.start()

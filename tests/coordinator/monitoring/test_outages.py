@@ -6,6 +6,7 @@ from datetime import UTC, datetime, timedelta
 import pytest
 
 from mirabel.coordinator.guidance import GuidanceService
+from mirabel.coordinator.monitoring.last_reports import follow_peer_silences
 from mirabel.coordinator.monitoring.snapshot import build_snapshot
 from mirabel.coordinator.registry import BoxEntry
 from mirabel.learning.policy.policies import get_policy
@@ -124,3 +125,35 @@ async def test_small_fleet_commits_early_without_its_inactive_boxes(fleet, state
     assert guidance.limit_remaining_s(100) == pytest.approx(100)
     send_report("box-1", 40, alarm_task_indices=(0,))
     assert (guidance.limit_remaining_s(100) < 50) == is_early
+
+
+@pytest.mark.parametrize(("is_peer_ready", "expected"), [(True, "silent"), (False, "serving")])
+def test_restarted_replica_adopts_the_silence_that_a_ready_peer_saw(fleet, is_peer_ready, expected):
+    fleet.send_report("box-0", 10, refused=(0, 0))
+    restarted = type(fleet)()
+    restarted.monitor.restore_reports(fleet.monitor.list_reports(), elapsed_s=60)
+    run_replica(fleet, 60, ready=is_peer_ready)
+    restarted.monitor.restore_reports(fleet.monitor.list_reports())
+    run_replica(restarted, 3)
+    assert restarted.monitor.classify_boxes() == {"box-0": expected}
+
+
+async def test_resumed_replica_asks_a_peer_which_boxes_are_silent(fleet):
+    peer, has_asked = type(fleet)(), asyncio.Event()
+
+    async def fetch_reports():
+        has_asked.set()
+        return peer.monitor.list_reports()
+
+    for replica in (fleet, peer):
+        for box_id in ("alive", "dead"):
+            replica.send_report(box_id, 10)
+        run_replica(replica, 1)
+    run_replica(peer, 60)
+    peer.send_report("alive", 70)
+    fleet.now_s += 60
+    run_replica(fleet, 1)
+    task = asyncio.create_task(follow_peer_silences(fleet.monitor, fetch_reports))
+    await asyncio.wait_for(has_asked.wait(), 30)
+    task.cancel()
+    assert fleet.monitor.classify_boxes() == {"alive": "serving", "dead": "silent"}

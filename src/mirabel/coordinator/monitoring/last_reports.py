@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import logging
 import time
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Literal
 
@@ -20,11 +21,14 @@ from mirabel.coordinator.backup import BackupReader
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
 from mirabel.coordinator.monitoring.telemetry import AgedReport
+from mirabel.coordinator.protocol.messages import UnavailableError
 
 logger = logging.getLogger(__name__)
 
 LAST_REPORTS_PATH = "/v1/replica/last-reports"
 SAVE_INTERVAL_S = 30.0
+_SILENCE_CHECK_INTERVAL_S = 0.25
+_SILENCE_FETCH_INTERVAL_S = 4.0
 
 AgedReports = list[AgedReport]
 
@@ -65,3 +69,15 @@ async def keep_last_reports(monitor: FleetMonitor, config: CoordinatorConfig) ->
         content = encode_last_reports(monitor)
         with contextlib.suppress(OSError):  # the replica's health reports a failing disk
             await asyncio.to_thread(write_atomically, path, content)
+
+
+async def follow_peer_silences(
+    monitor: FleetMonitor, fetch_reports: Callable[[], Awaitable[AgedReports]]
+) -> None:
+    """After each outage of this replica, ask a peer which boxes are silent, until cancelled."""
+    while True:
+        await asyncio.sleep(_SILENCE_CHECK_INTERVAL_S)
+        if monitor.telemetry.has_undecided_boxes(monitor.clock()):
+            with contextlib.suppress(UnavailableError):
+                monitor.adopt_silences(await fetch_reports())
+            await asyncio.sleep(_SILENCE_FETCH_INTERVAL_S)

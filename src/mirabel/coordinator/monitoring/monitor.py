@@ -103,18 +103,30 @@ class FleetMonitor:
 
     def list_reports(self) -> list[AgedReport]:
         now_s = self.clock()
+        takes_reports = self.last_ready_s is not None and now_s - self.last_ready_s <= _OUTAGE_MIN_S
         return [
-            AgedReport(item.report, now_s - item.received_s, now_s - item.last_late_s)
+            AgedReport(
+                item.report,
+                now_s - item.received_s,
+                now_s - item.last_late_s,
+                is_silent=takes_reports and not self.telemetry.is_reporting(item, now_s),
+            )
             for item in self.telemetry.boxes.values()
         ]
 
-    def restore_reports(self, reports: Iterable[AgedReport], elapsed_s: float = 0.0) -> None:
+    def restore_reports(self, reports: Sequence[AgedReport], elapsed_s: float = 0.0) -> None:
         """Adopt what `list_reports` returned `elapsed_s` ago."""
         listed_s = self.clock() - elapsed_s
         if elapsed_s:
             self._stopped_s = listed_s
         for report in reports:
             self.telemetry.restore_report(report, listed_s)
+        self.adopt_silences(reports)
+
+    def adopt_silences(self, reports: Iterable[AgedReport]) -> None:
+        for aged in reports:
+            if aged.is_silent and (record := self.telemetry.boxes.get(aged.report.box_id)):
+                record.is_silent_on_peer = True
 
     def observe_manifest(self, manifest: Manifest) -> None:
         """Record a decided round. Pass rounds in ascending order; a repeat is ignored."""

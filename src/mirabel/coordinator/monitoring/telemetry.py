@@ -48,12 +48,14 @@ class BoxRecord:
     last_late_s: float = -math.inf  # when a report last raised `late_count`
     upload_results: dict[int, str] = field(default_factory=dict)  # of the last two rounds
     is_restored: bool = False  # from a file or a peer, so `rates` is unknown
+    is_silent_on_peer: bool = False  # so this replica's outage does not explain its silence
 
 
 class AgedReport(Message, frozen=True, array_like=True):
     report: Report
     age_s: float
     late_age_s: float = math.inf  # of `BoxRecord.last_late_s`
+    is_silent: bool = False  # on a replica that takes reports
 
 
 def resize_counts(counts: Sequence[float] | Vector, length: int) -> Vector:
@@ -145,7 +147,14 @@ class FleetTelemetry:
             return True
         return (
             self._follows_outage(now_s)
+            and not record.is_silent_on_peer
             and self._outage_start_s - record.received_s <= self._silence_s
+        )
+
+    def has_undecided_boxes(self, now_s: float) -> bool:
+        """Return whether only this replica's outage keeps a box from being silent."""
+        return self._follows_outage(now_s) and any(
+            now_s - item.received_s > self._silence_s for item in self.list_reporting_boxes(now_s)
         )
 
     def record_outage(self, start_s: float, end_s: float) -> None:
