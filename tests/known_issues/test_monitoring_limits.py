@@ -1,0 +1,100 @@
+"""Figures and reasons that are not yet what the manual promises."""
+
+import time
+
+import pytest
+
+from mirabel.coordinator.explanation import explain_decided_round, find_corrections
+from mirabel.coordinator.monitoring.snapshot import build_snapshot
+from tests.box.serving.test_late_requests import (
+    DEADLINE_MS,
+    INFERENCE,
+    read_counters,
+    read_outcomes,
+    send_inference,
+)
+from tests.coordinator.monitoring.conftest import MonitoredFleet
+from tests.coordinator.monitoring.test_outages import run_replica
+from tests.support.histories import create_manifest
+from tests.support.serving import create_images, encode_inference, run_server_process
+from tests.support.waiting import wait_until
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(reason=reason, strict=True, raises=AssertionError)
+
+
+@expect_failure("a later report, or silence, corrects the reason until the next round is decided")
+@pytest.mark.parametrize("has_report", [True, False])
+def test_explanation_of_a_decided_round_never_changes(has_report):
+    fleet, manifest = MonitoredFleet(), create_manifest(2, absent={"no_attempt": ("absent",)})
+
+    def explain_box():
+        corrections = find_corrections(fleet.monitor.telemetry, manifest, fleet.now_s)
+        return explain_decided_round("absent", manifest, corrections)
+
+    fleet.send_report("absent", 10)
+    expected = explain_box()
+    run_replica(fleet, 30)
+    if has_report:
+        fleet.send_report("absent", 40, fields={"upload_round": 2, "upload_result": "unreachable"})
+    assert explain_box() == expected
+
+
+@expect_failure("if no replica took reports, silence is counted from the outage's end")
+def test_box_that_died_in_an_outage_of_all_replicas_is_not_serving():
+    fleet = MonitoredFleet()
+    fleet.send_report("box-0", 10, refused=(0, 0))
+    run_replica(fleet, 1)
+    run_replica(fleet, 60, ready=False)
+    run_replica(fleet, 20)
+    assert fleet.monitor.classify_boxes() != {"box-0": "serving"}
+
+
+@expect_failure("a box reports every 10 s, and its rates count until a report is 5 s overdue")
+def test_rates_of_a_dead_box_end_with_its_report_interval():
+    fleet = MonitoredFleet()
+    for uptime_s in (10, 20):
+        fleet.send_report("box-0", uptime_s)
+    run_replica(fleet, 12)
+    assert not build_snapshot(fleet.monitor)["current"]["offered_per_s"]
+
+
+@pytest.mark.cluster
+@pytest.mark.xfail(
+    reason="requests that are read together get the earliest possible arrival",
+    strict=False,  # a stall of the host makes the second request late too
+    raises=AssertionError,
+)
+def test_timely_request_behind_a_late_one_is_not_counted_as_late(tmp_path):
+    with run_server_process(tmp_path, deadline_ms=DEADLINE_MS) as server:
+        client = server.connect()
+        client.send_request(INFERENCE)
+        with server.pause(0):
+            requests = [send_inference(client)]
+            time.sleep(2.1)
+            requests += [send_inference(client) for _ in range(3)]
+        assert read_outcomes(requests)["late"] == read_counters(server)["late"]
+
+
+@pytest.mark.cluster
+@expect_failure("the rows are counted as refused before the reply is delayed")
+def test_refusal_that_a_pipeline_delays_is_counted_once(tmp_path):
+    with run_server_process(tmp_path, deadline_ms=DEADLINE_MS, device="metered") as server:
+        infeasible = encode_inference(create_images(1), parameters={"timeout": 1})
+        content = encode_inference(create_images(200)) + infeasible
+        request = send_inference(server.connect(), content)
+        wait_until(lambda: server.shared_state.offered[0] > 200)
+        with server.pause(2.1):
+            pass
+        assert read_outcomes([request] * 2) == read_counters(server)
+
+
+@pytest.mark.cluster
+@expect_failure("a refusal at a limit is not timed")
+def test_late_refusal_at_the_connection_limit_is_counted_as_late(tmp_path):
+    with run_server_process(tmp_path, deadline_ms=DEADLINE_MS, connection_count_max=2) as server:
+        with server.pause(0):
+            requests = [send_inference(server.connect()) for _ in range(3)]
+            time.sleep(2.1)
+        assert read_outcomes(requests)["late"] == server.shared_state.late_count[0]
