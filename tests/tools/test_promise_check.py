@@ -1,17 +1,22 @@
 import ast
+import json
 import os
+import threading
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 from mirabel.learning.datasets.datasets import read_dataset
 from mirabel.learning.exchange.updates import inspect_update
 from mirabel.learning.model.model import load_model
 from tools.promise_check import model as checker_model
 from tools.promise_check.cluster import copy_extents
-from tools.promise_check.evidence import Export
-from tools.promise_check.history import Inference, Stall
-from tools.promise_check.serving_checks import matches_export, measure_stalls
+from tools.promise_check.evidence import Export, Result
+from tools.promise_check.history import History, Inference, Stall, Traffic
+from tools.promise_check.serving_checks import check_deadlines, matches_export, measure_stalls
+from tools.promise_check.stalls import parse_stalls, watch_servers
+from tools.promise_check.throughput_checks import list_disturbances
 
 
 def test_the_check_imports_nothing_from_the_product():
@@ -43,10 +48,35 @@ def test_an_answer_must_state_the_precision_of_its_model():
     assert matches_export(answer, export)
 
 
-def test_simultaneous_stalls_of_several_cores_count_once():
+def test_overlapping_stalls_of_one_source_count_once():
     request = Inference("", "box", "task", [0], True, sent_s=10, received_s=20, status=200)
-    stalls = [Stall("core", 17, 19, 1), *[Stall("core", 9, 13, 4)] * 8, Stall("client", 11, 14, 2)]
-    assert measure_stalls(request, stalls) == {"core": 4, "client": 2}
+    stalls = [Stall("box:core", 17, 19, 1), *[Stall("box:core", 9, 13, 4)] * 8]
+    stalls.append(Stall("client", 11, 14, 2))
+    assert measure_stalls(request, stalls) == {"box:core": 4, "client": 2}
+
+
+@pytest.mark.parametrize(("stalled_core", "is_excused"), [(1, False), (2, True), (3, False)])
+def test_only_a_stall_of_the_servers_own_core_explains_a_late_reply(stalled_core, is_excused):
+    lines = ["box:migration 0 0.01 1", "box:migration 9 9.01 2", "box:migration 11 11.01 3"]
+    lines += ["other:migration 0 0.01 3", f"core 10 10.2 {stalled_core}"]
+    request = Inference("", "box", "task", [0], True, sent_s=10, received_s=10.25, status=200)
+    history, result = History(3, Traffic([request], [], parse_stalls(lines))), Result()
+    check_deadlines(history, {}, result)
+    assert (len(result.host_misses), len(result.violations)) == (is_excused, not is_excused)
+    assert len(list_disturbances(history, "box", [request])) == is_excused
+
+
+def test_the_watcher_reports_the_core_of_a_server(tmp_path, monkeypatch, capsys):
+    box = {"id": "box", "pids": [os.getpid()], "server_pid": threading.get_native_id()}
+    (nodes_file := tmp_path / "cluster.json").write_text(json.dumps({"boxes": [box]}))
+    monkeypatch.setattr("tools.promise_check.stalls.generate_intervals", lambda _: [(1, 2)])
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {max(cores)})
+    try:
+        watch_servers(nodes_file)
+    finally:
+        os.sched_setaffinity(0, cores)
+    assert capsys.readouterr().out == f"box:migration 1 2 {max(cores)}\n"
 
 
 def test_a_sparse_file_is_copied_exactly(tmp_path):

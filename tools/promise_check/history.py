@@ -50,7 +50,7 @@ class LabelPost(Struct):
 class Stall(Struct):
     """Within this interval, the host withheld the CPU for `duration_s`."""
 
-    source: str  # "core", "client", or a box's id, a colon, and what its server waited for
+    source: str  # "client", or a box's id, a colon, and what its server waited for
     start_s: float
     end_s: float
     duration_s: float

@@ -18,7 +18,8 @@ from tools.promise_check import model
 from tools.promise_check.cluster import ROUND_PERIOD_S, Cluster, RecoveryError, wait_until
 from tools.promise_check.faults import FaultSchedule
 from tools.promise_check.fleet_client import FleetClient
-from tools.promise_check.history import History, Stall, Traffic
+from tools.promise_check.history import History, Traffic
+from tools.promise_check.stalls import parse_stalls
 from tools.promise_check.stores import read_stores
 
 Schedule = Callable[[FaultSchedule], Awaitable[None]]
@@ -113,6 +114,5 @@ async def run_load(
             watcher.terminate()
     cluster.history.traffic = msgspec.msgpack.decode(traffic_file.read_bytes(), type=Traffic)
     traffic_file.unlink()
-    for output, _ in await outputs:
-        for source, *times_s in map(str.split, output.decode().splitlines()):
-            cluster.history.traffic.stalls.append(Stall(source, *map(float, times_s)))
+    lines = [line for output, _ in await outputs for line in output.decode().splitlines()]
+    cluster.history.traffic.stalls += parse_stalls(lines)

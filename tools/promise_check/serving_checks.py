@@ -71,9 +71,9 @@ def is_exempt(request: Inference, outages: list[Fault]) -> bool:
 def measure_stalls(request: Inference, stalls: list[Stall]) -> Counter[str]:
     """Return the time lost to each source. A slow client cannot make the box send a 504.
 
-    Simultaneous stalls of several cores count once.
+    Overlapping stalls of one source count once.
     """
-    sources = ["core", request.box_id] + ["client"] * (request.status != 504)
+    sources = [request.box_id] + ["client"] * (request.status != 504)
     totals: Counter[str] = Counter()
     counted_until_s: dict[str, float] = {}
     stalls = [s for s in stalls if s.end_s > request.sent_s and s.start_s < request.received_s]

@@ -17,8 +17,12 @@ _OFFERED_ROW_COUNT_MIN = 30
 def list_disturbances(
     history: History, box_id: str, requests: list[Inference]
 ) -> list[tuple[float, float]]:
-    """Return the box's outages, its waits for a model, and the host's long stalls."""
-    stalls = [item for item in history.traffic.stalls if item.duration_s > DEADLINE_S / 3]
+    """Return the box's outages, its waits for a model, and its and the client's long stalls."""
+    stalls = [
+        item
+        for item in history.traffic.stalls
+        if item.duration_s > DEADLINE_S / 3 and item.source.partition(":")[0] in (box_id, "client")
+    ]
     return [
         *((item.start_s, item.end_s) for item in list_outages(history, box_id)),
         *((item.sent_s, item.sent_s) for item in requests if "no_model" in item.error),
