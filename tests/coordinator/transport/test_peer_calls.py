@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import gc
+import weakref
 from types import SimpleNamespace
 
 import pytest
@@ -90,3 +92,24 @@ async def test_an_append_is_cancelled_when_its_sender_leaves(tmp_path, monkeypat
         call.cancel()
         await asyncio.wait(tasks, timeout=8)
         assert tasks[0].cancelled()
+
+
+async def test_a_cancelled_call_frees_its_payload_without_a_garbage_collection(tmp_path):
+    config, _ = create_configs(tmp_path, SimpleNamespace(reserve_port=lambda: 1), 2)
+    frontend = SimpleNamespace(post_file=lambda *_: asyncio.Event().wait())
+    client = PeerClient(config, generate_secret(), frontend, None, None)
+    client.states["replica-1"].is_same_cluster = True
+    payload = memoryview(b"update")
+    reference, append = weakref.ref(payload), Append(UploadEntry(1, "box-a", "0" * 64, 6, b""))
+    with peer_client.forward_from_file(tmp_path / "upload"):
+        call = asyncio.create_task(client.call("replica-1", append, payload))
+    await asyncio.sleep(0)
+    gc.disable()
+    try:
+        assert call.cancel()
+        await asyncio.wait([call])
+        del call, payload
+        await asyncio.sleep(0)
+        assert reference() is None
+    finally:
+        gc.enable()

@@ -9,6 +9,7 @@ import contextlib
 import io
 import math
 import struct
+import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextvars import ContextVar
 from dataclasses import dataclass, field
@@ -176,10 +177,12 @@ class PeerClient:
         if not state.is_same_cluster:
             raise UnavailableError(f"{replica_id} has not answered as a replica of this cluster")
         timeout = asyncio.timeout(CALL_TIMEOUT_S)
+        # `timeout` refers to the task, and a cancelled task to the caller's frame and its payload.
+        reference = weakref.ref(timeout)
 
         def restart_timeout() -> None:
-            if timeout in state.call_timeouts and not timeout.expired():
-                timeout.reschedule(asyncio.get_running_loop().time() + CALL_TIMEOUT_S)
+            if (item := reference()) and item in state.call_timeouts and not item.expired():
+                item.reschedule(asyncio.get_running_loop().time() + CALL_TIMEOUT_S)
 
         try:
             async with timeout:
