@@ -10,7 +10,7 @@ from aiohttp.test_utils import RawTestServer
 
 from mirabel.common.files import compute_digest
 from mirabel.scheduling.demand import DemandReport
-from mirabel.wire.boxes import Report
+from mirabel.wire.boxes import Health, Report
 from mirabel.wire.client import (
     CoordinatorClient,
     RefusedError,
@@ -18,6 +18,7 @@ from mirabel.wire.client import (
     Upload,
     create_session,
 )
+from mirabel.wire.upload_connection import Progress
 from tests.support.fake_coordinator import BOX_ID, serve_fake_fleet
 from tests.support.learning import load_small_model
 from tests.support.protocol_simulation.event_loop import VirtualTimeLoop
@@ -273,3 +274,37 @@ def test_no_attempt_starts_after_the_upload_has_ended(monkeypatch):
         monkeypatch.setattr("mirabel.wire.client.time", clock)
         runner.run(upload_and_wait())
     assert client.put_update.call_count == 1
+
+
+@pytest.mark.parametrize(
+    ("stall_s", "expected_s", "expected_urls"),
+    [
+        pytest.param(1.5, 20, "a", id="a slow handshake"),
+        pytest.param(20, 20, "ab", id="a hung replica"),
+        pytest.param(1.5, 5, "ab", id="overdue"),
+    ],
+)
+def test_a_failed_probe_repeats_only_a_stalled_or_overdue_upload(
+    monkeypatch, stall_s, expected_s, expected_urls
+):
+    urls = []
+
+    async def put_update(url, upload, offset, connection):
+        urls.append(url)
+        connection.was_opened = True
+        connection.read_progress = lambda: Progress(int(1000 * max(0, clock.monotonic() - stall_s)))
+        await asyncio.sleep(18)
+
+    async def get_health(url, reply_type):
+        if url.startswith("a"):
+            await asyncio.sleep(2)
+            raise UnavailableError("timeout")
+        return Health()
+
+    client = CoordinatorClient(None, "abc", "credential")
+    client.put_update, client._get = put_update, get_health
+    with asyncio.Runner(loop_factory=lambda: VirtualTimeLoop(lambda: 0.0)) as runner:
+        clock = SimpleNamespace(monotonic=runner.get_loop().time)
+        monkeypatch.setattr("mirabel.wire.client.time", clock)
+        runner.run(client.upload_update(UPLOAD, expected_s))
+    assert "".join(urls) == expected_urls

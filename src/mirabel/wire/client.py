@@ -92,6 +92,8 @@ class _Attempt:
     may_resume: bool = True
     return_count: int = 0
     is_unauthorized: bool = False
+    start_time_s: float = 0.0  # of `task`
+    stalled_bytes: int | None = None  # transferred at the latest stall, unless it was then overdue
 
     @property
     def is_running(self) -> bool:
@@ -100,6 +102,11 @@ class _Attempt:
     @property
     def is_resumable(self) -> bool:
         return self.may_resume and self.connection.was_opened
+
+    @property
+    def has_stall_ended(self) -> bool:
+        transferred_bytes = self.connection.read_progress().transferred_bytes
+        return self.stalled_bytes is not None and transferred_bytes > self.stalled_bytes
 
 
 def create_session(
@@ -249,8 +256,11 @@ class CoordinatorClient:
                 attempt = await self._select_attempt(attempts[self.current_url], latest)
                 if outcome.done():  # a probe that times out as it is cancelled hides the latter
                     return
+                if latest.has_stall_ended:  # its own bytes may have delayed the probes
+                    attempt = latest
                 if attempt is not None:
                     if not attempt.is_running:
+                        attempt.start_time_s = time.monotonic()
                         attempt.task = asyncio.create_task(run_attempt(attempt))
                     await self._wait_while_healthy(latest := attempt, upload, expected_s)
                 # Thousands of boxes that probe twice a second would slow a replica's recovery.
@@ -390,6 +400,8 @@ class CoordinatorClient:
             transferred_bytes = attempt.connection.read_progress().transferred_bytes
             if transferred_bytes != previous_bytes:
                 progress_time_s = now_s
+            is_overdue = now_s >= attempt.start_time_s + expected_s + margin_s
+            attempt.stalled_bytes = None if is_overdue else transferred_bytes
             if attempt.url != self.current_url and now_s >= progress_time_s + margin_s:
                 break
             if now_s >= min(overdue_time_s, progress_time_s + stall_timeout_s):
