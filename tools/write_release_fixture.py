@@ -1,7 +1,7 @@
 """Have a released version write one of everything that it stores, for tests/compatibility.
 
 Usage: PYTHONPATH=RELEASE_CHECKOUT/src:. python tools/write_release_fixture.py OUTPUT.tar.xz
-It imports the modules of the newest release, 0.2.0, and needs GNU tar and the oldest supported
+It imports the modules of the newest release, 0.3.0, and needs GNU tar and the oldest supported
 etcd series. The keys in the archive protect nothing.
 """
 
@@ -17,7 +17,6 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
-from mirabel.learning.updates import TrainingRecord, create_random_update, encode_update
 
 from mirabel.box.storage.label_log import LabelLogReader
 from mirabel.box.storage.outbox import Outbox
@@ -25,8 +24,9 @@ from mirabel.cluster.local import LocalCluster
 from mirabel.common.files import compute_digest
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.config import CoordinatorConfig
-from mirabel.learning.datasets import read_dataset
-from mirabel.learning.model import load_model
+from mirabel.learning.datasets.datasets import read_dataset
+from mirabel.learning.exchange.updates import TrainingRecord, create_random_update, encode_update
+from mirabel.learning.model.model import load_model
 from mirabel.wire.client import CoordinatorClient, Upload, create_session
 
 SCENARIO = """
@@ -42,6 +42,7 @@ label_delay_s = 0.1
 """
 PERCEPTRON = "mirabel.learning.reference:create_small_backbone"
 PYTORCH_BACKBONE = "tests.compatibility.backbones:create_backbone"
+SCALES_OPTIONS = ("--model", PYTORCH_BACKBONE, "--policy", "dpp,training.parameters=scales")
 IMAGE = np.arange(64).reshape(1, 8, 8) * 4
 
 
@@ -97,10 +98,10 @@ def fill_catalog(directory, client, config):
     run_command(directory, "gate-data", "../gate.npz", *fleet_option)
     if len(client.freeze_fleet().model.variants) < 3:
         sys.exit("the version has fewer than three variants")
-    time.sleep(3)  # the boxes install it
 
 
-def write_fleet(root, name, coordinator_count):
+def write_fleet(root, name, coordinator_count, trains_scales=False):
+    """The fleet that trains scales has no variants, and its revocation follows its backup."""
     directory = root / name
     directory.mkdir()
     (directory / "scenario.toml").write_text(SCENARIO.format(coordinator_count=coordinator_count))
@@ -108,7 +109,7 @@ def write_fleet(root, name, coordinator_count):
         directory,
         *("run", "scenario.toml", "--output-dir", "results", "--keep-data"),
         *("--dataset", "../dataset.npz"),
-        *("--model", PERCEPTRON),
+        *(SCALES_OPTIONS if trains_scales else ("--model", PERCEPTRON)),
     )
     fleet = (directory / "results/cluster").rename(directory / "fleet")
     (fleet / "records").mkdir()
@@ -121,11 +122,19 @@ def write_fleet(root, name, coordinator_count):
     with LocalCluster(fleet) as cluster:
         client = cluster.create_operator_client()
         credentials = {key: client.enroll_box(key).credential for key in ("kept", "revoked")}
-        client.revoke_box("revoked")
-        fill_catalog(directory, client, config)
+        if trains_scales:
+            payload = Outbox(fleet / "data/box-0000").read_upload().payload
+            if (version := client.freeze_fleet().model.version) == 1:
+                sys.exit("no round has committed scales")
+            for _ in range(3):
+                client.roll_back(version)
+        else:
+            payload = create_random_update(load_model(config.fleet.model), 0)
+            client.revoke_box("revoked")
+            fill_catalog(directory, client, config)
         state = client.freeze_fleet()
+        time.sleep(3)  # the boxes install it
         versions = [1, *range(state.model.version - 3, state.model.version + 1)]
-        payload = create_random_update(load_model(config.fleet.model), 0)
         expected = {
             "state": state,
             "credentials": credentials,
@@ -137,6 +146,8 @@ def write_fleet(root, name, coordinator_count):
             "answers": [request_answer(box.url) for box in cluster.read_nodes().boxes],
         }
         run_command(directory, "backup", "backup.zip", "--data-dir", fleet)
+        if trains_scales:
+            client.revoke_box("revoked")
         run_command(
             directory, "export", versions[-1], "-o", "model.safetensors", "--data-dir", fleet
         )
@@ -154,7 +165,9 @@ def write_fleet(root, name, coordinator_count):
 
 def write_models(root):
     """Write the datasets, a model with one more task, and an INT8 model with its answers."""
-    images = np.random.default_rng(1).integers(256, size=(400, 8, 8), dtype=np.uint8)
+    # Uniform quadrants are easy to learn. The commands refuse a model that is near chance.
+    quadrants = np.random.default_rng(1).integers(256, size=(800, 2, 2), dtype=np.uint8)
+    images = quadrants.repeat(4, axis=1).repeat(4, axis=2)
     labels = {
         "labels_left": images[:, 0, 0] // 86,
         "classes_left": ["dark", "grey", "bright"],
@@ -188,6 +201,7 @@ def main():
         write_models(root)
         write_fleet(root, "replicated", 3)
         write_fleet(root, "single", 1)
+        write_fleet(root, "anchored", 1, trains_scales=True)
         options = ["--sparse", "--hole-detection=raw", "--owner=0", "--group=0", "--xz"]
         subprocess.run(
             ["tar", "--create", *options, "--file", output_file, "."], cwd=root, check=True

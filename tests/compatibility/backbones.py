@@ -1,4 +1,4 @@
-"""The PyTorch backbone of the INT8 model file in release-0.2.0.tar.xz."""
+"""The PyTorch backbone of the archives' INT8 model files, and of the fleet that trains scales."""
 
 from torch import nn
 

@@ -44,7 +44,7 @@ def move_to_free_ports(fleet, ports):
         path.write_text(text)
 
 
-@pytest.fixture(scope="module", params=["0.1.0", "0.2.0"])
+@pytest.fixture(scope="module", params=["0.1.0", "0.2.0", "0.3.0"])
 def root(tmp_path_factory, request):
     tmp_path = tmp_path_factory.mktemp("release")
     # etcd's files name their ports, so simultaneous test runs take turns.
@@ -55,8 +55,8 @@ def root(tmp_path_factory, request):
         fcntl.flock(lock, fcntl.LOCK_EX)
         with tarfile.open(Path(__file__).with_name(f"release-{request.param}.tar.xz")) as archive:
             archive.extractall(tmp_path, filter="data")
-        for name in ("replicated", "single"):
-            move_to_free_ports(tmp_path / name / "fleet", ports)
+        for fleet in sorted(tmp_path.glob("*/fleet")):
+            move_to_free_ports(fleet, ports)
         for name in ("restored", "unstarted"):  # a fleet that runs changes its files
             shutil.copytree(tmp_path / "single/fleet", tmp_path / name)
         yield tmp_path
@@ -86,7 +86,7 @@ def assert_history_and_credentials(cluster, expected):
 
 
 def assert_same_answers(cluster, expected):
-    """Return the versions that answered. In 0.2.0, the second box serves a canary."""
+    """Return the versions that answered. Since 0.2.0, the second box may serve a canary."""
     boxes = cluster.read_nodes().boxes
     answers = expected.get("answers") or [expected["answer"]] * len(boxes)
     return {assert_same_answer(box.url, answer) for box, answer in zip(boxes, answers, strict=True)}
@@ -113,9 +113,7 @@ def post_label(cluster, request_id):
         return json.load(reply)
 
 
-@pytest.mark.cluster
-@pytest.mark.parametrize("name", ["replicated", "single"])
-def test_fleet_resumes_with_its_versions_credentials_and_receipts(root, name):
+def assert_fleet_resumes(root, name):
     expected = read_expected(root / name)
     with LocalCluster(root / name / "fleet") as cluster:
         assert_history_and_credentials(cluster, expected)
@@ -133,18 +131,39 @@ def test_fleet_resumes_with_its_versions_credentials_and_receipts(root, name):
         if manifest.variants:  # the canary has a task that only the stored gate data has labels for
             assert "top" in promote_canary(client, force=True).gate_accuracies
         version, digest = list(expected["digests"].items())[1]
-        assert client.roll_back(int(version)).model.digest == digest
+        # A download checks each file's digest, and folds scales into their base.
+        content = client.download_model(client.roll_back(int(version)).model.version)
+        assert compute_digest(content) == digest
 
 
-@pytest.mark.cluster
-def test_backup_restores(root):
-    fleet, expected = root / "restored", read_expected(root / "single")
+def assert_backup_restores(root, name, fleet):
+    expected = read_expected(root / name)
     shutil.rmtree(fleet / "data")
-    invoke_command("restore", root / "single/backup.zip", "--data-dir", fleet)
+    invoke_command("restore", root / name / "backup.zip", "--data-dir", fleet)
     with LocalCluster(fleet) as cluster:
         assert_history_and_credentials(cluster, expected)
         [version] = assert_same_answers(cluster, expected)
         assert version > expected["state"]["model"]["version"]
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("name", ["replicated", "single"])
+def test_fleet_resumes_with_its_versions_credentials_and_receipts(root, name):
+    assert_fleet_resumes(root, name)
+
+
+@pytest.mark.cluster
+def test_backup_restores(root):
+    assert_backup_restores(root, "single", root / "restored")
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("root", ["0.3.0"], indirect=True)
+def test_fleet_that_trains_scales_resumes_and_restores(root):
+    fleet = shutil.copytree(root / "anchored/fleet", root / "anchored/restored")
+    assert list(fleet.glob("data/box-0000/models/*.base"))
+    assert_fleet_resumes(root, "anchored")
+    assert_backup_restores(root, "anchored", fleet)
 
 
 def test_box_keeps_its_labels_and_its_update(root):
@@ -154,14 +173,14 @@ def test_box_keeps_its_labels_and_its_update(root):
     assert Outbox(data_dir).read_upload().digest == expected["outbox_digest"]
 
 
-@pytest.mark.parametrize("root", ["0.2.0"], indirect=True)
+@pytest.mark.parametrize("root", ["0.2.0", "0.3.0"], indirect=True)
 def test_box_keeps_its_record_of_served_versions(root):
     output = invoke_command("served", root / "unstarted/nodes/box-0000/config.toml", "--json")
     expected = read_expected(root / "single")["served"]
     assert [{key: item[key] for key in expected[0]} for item in json.loads(output)] == expected
 
 
-@pytest.mark.parametrize("root", ["0.2.0"], indirect=True)
+@pytest.mark.parametrize("root", ["0.2.0", "0.3.0"], indirect=True)
 def test_int8_model_file_gives_the_same_answers(root):
     spec, data = read_dataset(root / "dataset.npz")
     model = load_model(
