@@ -38,7 +38,7 @@ def create_backbone(spec):
     return mirabel.TorchBackbone(SmallNetwork, spec)
 
 
-def test_an_early_commit_of_scales_restores_surging_boxes_and_spares_the_quiet_one(tmp_path):
+def run_main_job(tmp_path, **data_options):
     photographs = write_photographs(tmp_path / "photographs.npz")
     frames, weights = tmp_path / "frames.npz", tmp_path / "v1.safetensors"
     invoke_command("compose-frames", photographs, frames, "--mosaic-size", 24, "--count", 2000)
@@ -57,7 +57,7 @@ def test_an_early_commit_of_scales_restores_surging_boxes_and_spares_the_quiet_o
         round_period_s=60,  # so only an early commit can help
         traffic={"task_mix": {"_all": 1}, "jpeg_size": [64, 36], "shot_length": 2}
         | {"label_fraction": 0.5, "label_delay_s": 0.5},
-        data={"source": str(photographs), "mosaic_size": 24, "precision": "fp32"},
+        data={"source": str(photographs), "mosaic_size": 24} | data_options,
     )
     (scenario_file := tmp_path / "scenario.toml").write_bytes(encode_toml(scenario))
     run_command(
@@ -65,8 +65,11 @@ def test_an_early_commit_of_scales_restores_surging_boxes_and_spares_the_quiet_o
         *("--model", FACTORY, "--weights", weights, "--policy", "dpp,training.parameters=scales"),
         cwd=ROOT,
     )
+    return summarize_run(tmp_path)
 
-    summary = summarize_run(tmp_path)
+
+def test_an_early_commit_of_scales_restores_surging_boxes_and_spares_the_quiet_one(tmp_path):
+    summary = run_main_job(tmp_path, precision="fp32")
     assert summary.refused < 0.02 * summary.offered
     assert len(summary.drifts) == 3
     first, last = (
@@ -77,3 +80,10 @@ def test_an_early_commit_of_scales_restores_surging_boxes_and_spares_the_quiet_o
     assert last.mean() < first.mean() / 2
     quiet_errors = [item.error_rate for drift in summary.drifts for item in drift.errors["quiet"]]
     assert max(quiet_errors) < 0.2 < first.min()
+
+
+def test_main_job_in_the_default_precision_halves_the_error_of_each_task(tmp_path):
+    for drift in run_main_job(tmp_path).drifts:
+        first, *_, last = drift.errors["drifted"]
+        assert last.error_rate < first.error_rate / 2
+        assert max(version.error_rate for version in drift.errors["quiet"]) < 0.15

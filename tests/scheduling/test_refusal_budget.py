@@ -59,6 +59,10 @@ def test_larger_reservation_refuses_only_the_heavy_task_and_stays_within_its_bou
     assert outcomes.get_refused_fraction(outcomes.task_indices > 0) < 0.01
 
 
+def test_reservation_for_training_refuses_at_most_7_5_points_more():
+    assert get_extra_refusals(simulate_surge(True, reserve_training=True)) <= 0.075
+
+
 @pytest.mark.parametrize("fraction", [0.0, 0.015])
 def test_overloaded_box_that_gains_nothing_by_waiting_reserves_the_allowance(fraction):
     # As on a CPU with a large model, rows cost much more than a batch's overhead.

@@ -197,6 +197,25 @@ async def test_stalled_uploads_do_not_hold_up_others(tmp_path, monkeypatch):
         assert len((await replica.decide_round(1)).updates) == 4
 
 
+@pytest.mark.parametrize("tls", [False, True])
+async def test_slow_uploads_reach_the_spool_with_a_memory_limit_of_1_byte(
+    tmp_path, monkeypatch, tls
+):
+    monkeypatch.setattr(ingest, "MEMORY_BYTES_MAX", 1)
+    async with run_embedded_replica(tmp_path, tls=tls) as replica:
+        uploads = [replica.create_upload(f"box-{index}", seed=index) for index in range(4)]
+        sent_counts, connections = [len(uploads[0].payload) - 1, 100, 200, 300], []
+        for upload, sent_bytes in zip(uploads, sent_counts, strict=True):
+            connections.append(await start_upload(replica, upload, sent_bytes))
+            await wait_for_partial(replica, upload, sent_bytes)
+        for upload, sent_bytes, (reader, writer) in zip(
+            uploads, sent_counts, connections, strict=True
+        ):
+            writer.write(upload.payload[sent_bytes:])
+            assert upload.digest.encode() in await reader.readuntil(b"}")
+            writer.close()
+
+
 async def test_complete_uploads_wait_in_the_spool_while_all_memory_is_in_use(replica, monkeypatch):
     is_released, write_blocks, read_spooled = (
         threading.Event(),

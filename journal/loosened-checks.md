@@ -1,0 +1,46 @@
+# Checks that were loosened before 0.4.0
+
+A model that had made none of these changes reviewed them. Each existing test keeps its bounds, and each stricter form is a separate test.
+
+## Made strict again
+
+| Loosened | Now |
+| --- | --- |
+| The black-box check excused a late reply, and omitted throughput windows, for a stall of any core | Only the core of that server's main thread counts (`test_only_a_stall_of_the_servers_own_core_explains_a_late_reply`). The published runs were not repeated |
+| The chaos test passed on commits of private variants | `test_stable_commits.py` requires steps of the stable model under four fixed faults. It passed 3 of 4 runs; in the fourth the load generator lagged on a shared host |
+| The main job halves the mean error, allows the quiet box 20%, and forces float32 | A second test requires each task, 15% and the default precision (3 of 3 runs) |
+| `reserve_training` may refuse 10 points | A second test requires 7.5 |
+| The test of slow uploads was replaced with the transport | It is back, with and without TLS |
+| A box stays on its variant for 240 s, and trials end by 200 s | `test_long_drifts.py` requires 600 s, 1,500 s and 160 s |
+
+## Stricter forms that fail
+
+| Loosened | File in `tests/known_issues/` |
+| --- | --- |
+| A moving class mix may alarm, if not with certainty | `test_drift_alarms.py`: 2.7% against 0.1% |
+| P1 exempts a slowdown's first second, and stops were tested without a latency target | `test_late_replies.py` |
+| `collapse` omits shared cores and 15 s after a crash; P5 omits a nearly full device | `test_checker_gaps.py` |
+| `no_model` is allowed at a change of precision | `test_unanswered_requests.py` |
+| The default codec's error bound | `test_original_bounds.py`: 0.77 of a Gaussian vector against 0.5 |
+| 50 idle units a second, on one seed | The same file: 39 on the worst of ten |
+
+## Changes that stand
+
+- **Throughput windows around `no_model` are omitted.** `stopped_serving` judges each such reply.
+- **`benchmarks/late_requests.py` accepts any vCPU's stall.** Its records lack the server's core, and it gives no verdict. The manual says so.
+- **A killed or paused box is exempt from P1.** It cannot reply, and its misses are still counted.
+- **A damaged replica counts as a holder for 3 s.** The check itself removed that copy, and a repair needs a peer. The other six
+  [corrections](independent-promise-check.md) of that time removed false reports, and `variant_evicted` is a documented rejection.
+- **The simulator's agreement uses rounds of 6 s.** With 4 s, milliseconds decided a whole step. Its tolerance fell, and it compares device times too.
+- **INT8's error may be as low as 1e-4.** That lower bound only shows that INT8 ran. The upper bound is unchanged.
+- **The hung spool's test counts reads.** The buffers that it counted no longer exist.
+- **Early commits give five rounds.** The test requires that exact count, and each round's duration.
+- **The rounds benchmark omits 0.01% of a compressed round's parameters.** Rounding moves a few by a whole level. The markers that reveal
+  a lost update are only in uncompressed rounds, which compare every parameter.
+- **Signal tests run alone, test modules are frozen against collection, and two set-ups retry.** No assertion changed.
+- **The manual's added limits** are true. Those that are bugs are in the README's known issues.
+
+## Gaps that remain
+
+The surviving mutations were not named, so they were not tried again. The suite's 200 seeds of the protocol simulation miss rare faults.
+The black-box check's page lists what it does not cover.

@@ -1,0 +1,65 @@
+"""Boxes, signatures and programs of other releases."""
+
+import asyncio
+import contextlib
+import hmac
+import json
+
+import pytest
+import safetensors.numpy
+
+from mirabel.common.errors import OperationError
+from mirabel.coordinator.consensus.etcd_process import _find_executable
+from mirabel.learning.model.model_files import _METADATA_KEY, NEWEST_FORMAT
+from mirabel.learning.model.spec import TaskSpec
+from mirabel.security.credentials import read_secret
+from mirabel.wire.boxes import Witness
+from mirabel.wire.client import UnavailableError
+from tests.box.agent.conftest import box as box
+from tests.box.agent.conftest import fleet as fleet
+from tests.coordinator.api.conftest import replica as replica
+from tests.coordinator.test_restored_state import publish_tasks
+from tests.coordinator.test_witness import create_report, get_status
+from tests.support.known_issues import mark_known_issue
+
+
+@mark_known_issue("without a floor, a box cannot tell that it never served the newer version")
+async def test_box_that_cannot_load_the_current_version_serves_after_a_reboot(box, fleet):
+    await box.boot()
+    await box.wait_for_version(1)
+    metadata = {_METADATA_KEY: json.dumps({"format": NEWEST_FORMAT + 1})}
+    content = safetensors.numpy.save(dict(fleet.model.initialize_weights(2)), metadata)
+    fleet.add_version(fleet.add_file(content))
+    await box.wait_for_requests("/v1/reports", 3)
+    if box.get_version() != 1:
+        pytest.fail(f"the box announced version {box.get_version()} before its reboot, expected 1")
+    await box.boot()
+    await box.wait_for_requests("/v1/reports", 12)
+    assert box.get_version() == 1
+
+
+@mark_known_issue("the coordinators learn a box's release only from its reports")
+async def test_new_task_needs_force_while_the_release_of_an_enrolled_box_is_unknown(replica):
+    await asyncio.to_thread(replica.operator.enroll_box, "parked")
+    with contextlib.suppress(OperationError):
+        await publish_tasks(replica, TaskSpec("weather", 3), force=False)
+    assert (await replica.get_open_round())[1] == 1
+
+
+@mark_known_issue("a signature of release 0.2.0 does not name its restore")
+async def test_signature_from_a_restore_drill_of_release_0_2_0_halts_nothing(replica):
+    version, digest = 10**9, "0" * 64
+    claims = f"witness1.{replica.config.fleet.fleet_id}.{version}.{digest}".encode()
+    key = read_secret(replica.config.secret_file).split()[0]
+    witness = Witness(version, digest, hmac.digest(key, claims, "sha256")[:16].hex())
+    with contextlib.suppress(UnavailableError):
+        await replica.create_client("bus-7").send_report(create_report(replica, 0, witness=witness))
+    assert (await get_status(replica)).waiting_reason is None
+
+
+@pytest.mark.xfail(reason="only etcd 3.4 and 3.5 are supported", strict=True, raises=OperationError)
+def test_etcd_3_6_is_accepted(tmp_path):
+    executable = tmp_path / "etcd"
+    executable.write_text("#!/bin/sh\necho 'etcd Version: 3.6.5'\n")
+    executable.chmod(0o700)
+    assert _find_executable(str(executable))[1] == (3, 6, 5)

@@ -1,0 +1,27 @@
+"""Bounds that passing tests had before they were loosened. See journal/loosened-checks.md."""
+
+import numpy as np
+
+from mirabel.learning.exchange.quantization import dequantize_vector, quantize_vector
+from mirabel.learning.model.model import load_model
+from mirabel.learning.policy.policies import get_policy
+from tests.learning.test_codec import REFERENCE_SPEC
+from tests.scheduling.test_core import SURGE
+from tests.support.known_issues import mark_known_issue
+from tests.support.scheduling import draw_arrivals, simulate_box
+
+
+@mark_known_issue("the default codec has 1.5 bits, to pay for early commits")
+def test_default_codec_loses_under_half_of_an_update():
+    model, bits = load_model(REFERENCE_SPEC), get_policy("dpp").codec.update_bits
+    for distribution in ("standard_normal", "laplace", "uniform"):
+        draw_values = getattr(np.random.default_rng(0), distribution)
+        vector = draw_values(size=model.parameter_count).astype(np.float32)
+        error = dequantize_vector(model, quantize_vector(model, vector, bits)) - vector
+        assert np.linalg.norm(error) / np.linalg.norm(vector) < 0.5
+
+
+@mark_known_issue("two constants of the scheduler were tuned on seed 0")
+def test_lazy_batching_leaves_50_units_a_second_with_every_seed():
+    outcomes = [simulate_box(*draw_arrivals(SURGE, 120, seed=seed)) for seed in range(10)]
+    assert min(item.leftover_units_per_s for item in outcomes) > 50

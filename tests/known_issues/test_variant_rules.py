@@ -1,0 +1,66 @@
+"""Variants that harm clean cameras or healthy boxes, or that stop learning."""
+
+import numpy as np
+
+from mirabel.learning.exchange.updates import decode_update, encode_update
+from tests.learning.test_closing import CLOSER, MODEL, create_base, create_updates
+from tests.learning.test_selection import DAY, NIGHT, Box, create_offer
+from tests.support.known_issues import mark_known_issue
+from tests.support.learning import advance_version, close_round
+from tests.support.scheduling import DEADLINE_S, create_server, draw_arrivals
+
+
+@mark_known_issue("a busy box runs one model for each batch")
+def test_busy_box_answers_clean_cameras_with_the_stable_model():
+    arrivals_s, task_indices = draw_arrivals((250, 8, 4), 10)
+    server = create_server()
+    server.core.stable_task_indices = (1, 2)
+    arrivals = zip(arrivals_s, task_indices, strict=True)
+    server.run_until(11, [(time_s, (index,), 1, DEADLINE_S) for time_s, index in arrivals])
+    assert np.count_nonzero(task_indices[server.mixed]) == 0
+
+
+@mark_known_issue("a booted box has no labels, so it selects every task of its variant")
+def test_rebooted_box_keeps_its_clean_camera_on_the_stable_model():
+    box = Box(create_offer(1, task_indices=(0, 1)), start_variant=1, tasks=(0, 1))
+    box.run(20, {0: [0.7, 0.2], 1: [0.1, 0.3]}, {0: NIGHT, 1: DAY})
+    assert box.selector.task_indices == {0}
+
+
+@mark_known_issue("a variant's step need only be finite")
+def test_one_box_cannot_lower_the_accuracy_of_its_shared_variant():
+    base = create_base({"task_indices": (0, 1, 2)})
+    payloads = create_updates("member", 3, 1, scale=0.01)
+    record = decode_update(MODEL, payloads["member0"])[0]
+    step = np.zeros(MODEL.parameter_count, np.float32)
+    MODEL.view_parameters(step)["heads.weight"][:, 0] = 1  # favours the first class
+    harmful = {"member0": encode_update(MODEL, record, step)}
+    accuracies = []
+    for updates in (payloads, payloads | harmful):
+        version = base
+        for _ in range(10):
+            version = advance_version(version, close_round(CLOSER, version, updates))
+        accuracies.append(CLOSER.gate.create_reference(version.weights[1]).accuracies[0])
+    assert accuracies[1] > accuracies[0] - 0.05
+
+
+@mark_known_issue("boxes with a certain alarm found a variant together although they disagree")
+def test_faulty_box_is_not_among_the_founders_of_a_variant():
+    payloads = create_updates("rain", 6, score=20) | create_updates("faulty", 1, score=20)
+    counted = close_round(CLOSER, create_base(), payloads).counted
+    assert counted["faulty0"].variant != counted["rain0"].variant
+
+
+@mark_known_issue("private variants never merge")
+def test_four_boxes_with_one_drift_on_two_private_variants_share_a_step():
+    pairs = (frozenset({"rain0", "rain1"}), frozenset({"rain2", "rain3"}))
+    base = create_base(*({"private_box_ids": pair} for pair in pairs))
+    payloads = create_updates("rain", 4, 2) | create_updates("rain", 2, 1)
+    assert len({item.variant for item in close_round(CLOSER, base, payloads).counted.values()}) == 1
+
+
+@mark_known_issue("a private continuation evicts no public variant while a private one exists")
+def test_second_box_that_returns_to_a_drift_alone_learns():
+    base = create_base({}, {}, {}, {"private_box_ids": frozenset({"first"})})
+    base = base._replace(box_count=17, serving_counts={1: 1, 4: 1})
+    assert close_round(CLOSER, base, create_updates("second", 1, 1)).rejected == {}
