@@ -87,6 +87,7 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 - [The simulator](simulator.md)
 - [Synthetic scenes and drifts](synthetic-data.md)
 - [A workload of photographs](photograph-workload.md)
+- [Checks that were loosened before 0.4.0](loosened-checks.md)
 - [The test suite's duration](test-suite.md)
 
 ## Comparisons
@@ -120,17 +121,20 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The alarm of a task that a rollback removed stopped training](bug-alarm-of-a-removed-task.md)
 - [An in-place write through a view was missing from the served graph](bug-aliased-write-exported-away.md)
 - [A client with no credential pinned a coordinator's memory](bug-anonymous-client-pins-memory.md)
+- [A replica that refused a credential was shown as unreachable](bug-answering-replica-is-unreachable.md)
 - [A commit during a backup made it fail](bug-backup-during-commits.md)
 - [Backup and restore crashed with an unset clock](bug-backup-unset-clock.md)
 - [One lost old file prevented every backup](bug-backup-with-lost-file.md)
 - [A published model's base file ignored the byte budget](bug-base-exceeds-budget.md)
 - [A canary moved untagged boxes back to a variant that they had left](bug-canary-returns-founders.md)
 - [A canary's requests were answered with the stable weights](bug-canary-with-stable-weights.md)
+- [A cancelled call to a peer kept its upload in memory](bug-cancelled-call-keeps-payload.md)
 - [The second chaos test committed nothing in half of its runs](bug-chaos-test-commits-nothing.md)
 - [Activation checkpointing crashed the trainer of scales](bug-checkpointing-crashes-trainer.md)
 - [Class directories overwrote a model's only task](bug-class-directories-get-wrong-task.md)
 - [An outage left clean cameras on a variant](bug-clean-cameras-on-variant-in-outage.md)
 - [An interrupted `rollback` took effect rounds later](bug-command-expiry.md)
+- [Earlier commits were drawn at a replica's restart](bug-commits-are-drawn-at-the-restart.md)
 - [A connection that was opened during a pause stayed unread after it](bug-connection-from-pause-unread.md)
 - [A replica's descriptors grew without a plateau](bug-connection-pools-never-shrink.md)
 - [A random constant differed in each process](bug-constant-differs-by-process.md)
@@ -142,11 +146,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One damaged etcd database and one lagging replica stopped the fleet](bug-damaged-snapshot-stops-fleet.md)
 - [One dark FP32 camera discarded the other cameras' examples](bug-dark-camera-discards-labels.md)
 - [A data row became the header of a CSV file](bug-data-row-becomes-header.md)
+- [After a replica's restart or pause, it listed dead boxes as serving](bug-dead-box-serves-after-an-outage.md)
+- [A dead box kept its rates, and was explained as making no attempt](bug-dead-box-still-counts.md)
 - [An upload waited on a dead connection or a hung replica](bug-dead-upload-connection.md)
 - [Decoding was not limited to 30% of the server's time](bug-decoding-time-share.md)
 - [Bursts on several pipelined connections were refused late](bug-deferred-pipelines-late.md)
 - [A delayed attempt of `tag` overwrote a later one](bug-delayed-tag.md)
 - [A slow download started again at each version](bug-download-restarts.md)
+- [A quiet box reported `nothing_new` in an early round](bug-early-round-is-nothing-new.md)
 - [An election in etcd used up the grace](bug-election-ended-the-grace.md)
 - [A connection with unread replies was evicted as idle](bug-eviction-discards-replies.md)
 - [A box with a read-only disk downloaded a model in every round](bug-failed-disk-downloads.md)
@@ -155,6 +162,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A model factory that raised did not stop the box](bug-failing-factory.md)
 - [With no free number, a mislabelling box counted in a shared variant](bug-faulty-box-with-no-free-variant.md)
 - [A valid FP32 model could never commit](bug-finiteness-probe-out-of-range.md)
+- [After a gap in coverage, one box's alarm ended the fleet's round](bug-first-box-is-the-whole-fleet.md)
 - [Float images with a maximum just above 1 became black](bug-float-images-become-black.md)
 - [Temporary files stayed on the floor's storage](bug-floor-temporary-files.md)
 - [One failed write emptied the stored frames](bug-full-disk-empties-stored-frames.md)
@@ -170,10 +178,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A head was fitted at 224 px and served at 96](bug-head-fitted-at-another-size.md)
 - [A replica with a hung disk leaked eight connections a second](bug-hung-disk-leaks-handlers.md)
 - [A peer with a hung disk kept a restarted replica from recovering](bug-hung-peer-blocks-recovery.md)
+- [A hung server left no trace for the operator](bug-hung-server-leaves-no-trace.md)
+- [A revoked or dead box prevented a small fleet's early commit](bug-inactive-box-prevents-early-commit.md)
 - [Ctrl-C during `publish` did not stop it](bug-interrupted-publish.md)
+- [An isolated replica said that rounds had stopped](bug-isolated-replica-says-rounds-stopped.md)
 - [A tiny JPEG blocked the device for 300 ms](bug-jpeg-cost-at-full-size.md)
 - [Two valid forms of JPEG were refused or misread](bug-jpeg-fill-and-xmp-quotes.md)
 - [JSON frames were refused after their deadline during a surge](bug-json-refused-late.md)
+- [A killed `init` or `up` left files that it then refused](bug-killed-provisioning.md)
 - [Labels lost their weight after a round with no step](bug-labels-after-the-stop.md)
 - [Labels that waited for a full disk were lost](bug-labels-queued-for-full-disk-lost.md)
 - [4 MiB of tags stopped every replica on etcd 3.4.16](bug-large-database-stops-fleet.md)
@@ -182,6 +194,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A late label was stored with a later frame that reused its id](bug-late-label-reaches-reused-id.md)
 - [Late labels of an ended drift moved clean cameras to its variant](bug-late-labels-move-clean-cameras.md)
 - [Late labels raised no alarm beside prompt ones](bug-late-labels-never-alarm.md)
+- [Most late requests were counted as refused](bug-late-refusals-are-not-counted.md)
 - [A branch on `len(tensor)` was missing from the served graph](bug-length-branch-traced-away.md)
 - [Refusals at a limit reached no metric](bug-limit-refusals-not-counted.md)
 - [Four limits of what replicas can know](bug-limits-of-a-minority.md)
@@ -191,12 +204,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`publish` committed a model that no box could download](bug-model-too-large-to-download.md)
 - [A module that wrote to a weight crashed the boxes](bug-module-writes-to-weights.md)
 - [An overloaded box left new connections unread for seconds](bug-new-connections-starve.md)
+- [With no quorum, a valid credential got no dashboard](bug-no-figures-without-quorum.md)
 - [An old, read-only floor lowered the version](bug-old-read-only-floor.md)
 - [A single replica never became ready with SQLite before 3.35](bug-old-sqlite-never-ready.md)
 - [A step of three boxes could be one box's update](bug-one-box-dominates-a-shared-step.md)
 - [Healthy boxes with one drift were split into private variants](bug-one-drift-split-into-private-variants.md)
 - [One replica with another secret stopped its boxes and every command](bug-one-replica-refuses-credentials.md)
 - [One box's odd counter outweighed a surge of 300 boxes](bug-one-report-sets-task-weights.md)
+- [A replica's outage made running boxes silent](bug-outage-makes-boxes-silent.md)
 - [Admission ignored the cost of heads and replies](bug-output-cost-not-admitted.md)
 - [A burst above a box's capacity gave the whole round to the quiet boxes](bug-overloaded-boxes-have-no-weight.md)
 - [The gate file that `fit` wrote was refused](bug-own-gate-file-refused.md)
@@ -222,11 +237,16 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Repeating an upload gave 409 after its round was skipped](bug-repeated-upload-loses-receipt.md)
 - [A replaced machine displaced its successor](bug-replaced-machine-returns.md)
 - [A replayed `enroll` returned the current credential](bug-replayed-enroll.md)
+- [The runbook's change of the replica count lost versions](bug-replica-count-loses-commits.md)
+- [The report added the weights of separate averages](bug-report-adds-separate-averages.md)
+- [The report named the wrong promise and box](bug-report-blames-wrong-promise-and-box.md)
+- [A restarted replica counted old commits again](bug-restart-counts-old-commits.md)
 - [After a restart of the replicas, equal boxes got weights 25 times apart](bug-restart-skews-update-weights.md)
 - [A server's restart waited for the idle-priority trainer to exit](bug-restart-waits-for-trainer.md)
 - [One restarted replica's wrong clock ended the round early](bug-restarted-clock-shortens-round.md)
 - [A restore discarded later tags](bug-restore-later-tags.md)
 - [A restore forgot parked boxes](bug-restore-parked-boxes.md)
+- [A restore replaced a tag of its backup with an older one](bug-restore-prefers-older-tag.md)
 - [A restore kept a later credential, but not the revoked flag](bug-restore-revoked-flag.md)
 - [Each timeout started a restore's seeding again](bug-restore-seeding-restarts.md)
 - [After a restore, labels of one task trained another](bug-restore-task-index.md)
@@ -236,6 +256,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A retried frame's label was accepted again](bug-retried-frame-labelled-again.md)
 - [Boxes that returned to one variant evicted the other unused variants](bug-returning-boxes-evict-variants.md)
 - [A replica with no quorum served a revoked credential](bug-revoked-credential-without-quorum.md)
+- [A rollback on the dashboard restored a canary without naming it](bug-rollback-hides-canary.md)
 - [After a rollback, the bad model's late labels moved every box to a variant](bug-rollback-raises-false-drift.md)
 - [Requests that routing rejected leaked their bodies](bug-routing-errors-leak-bodies.md)
 - [A backbone that depends on the row's index was accepted](bug-row-index-dependence.md)
@@ -243,10 +264,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A box on a variant was not isolated when another of its cameras failed](bug-second-camera-never-isolated.md)
 - [etcd's log outgrew the documented 256 MB](bug-second-record-fills.md)
 - [`mirabel served` named a version for all times since 1970](bug-served-spans-decades.md)
+- [A fleet with no running box looked healthy](bug-silent-fleet-looks-healthy.md)
 - [A replica that died silently lost its boxes' updates](bug-silent-replica-drops-uploads.md)
+- [A slow command erased the record of a later revocation](bug-slow-command-erases-record.md)
 - [A replica with a slow disk kept uploads in memory without a bound](bug-slow-disk-queues-uploads.md)
 - [With stored frames, a slow disk made the box refuse every request](bug-slow-disk-refuses-inference.md)
 - [A replica never obtained a file whose transfer took over 60 s](bug-slow-peer-transfer.md)
+- [A probe that timed out made a box send its update twice](bug-slow-probe-repeats-upload.md)
+- [A command with a large body expired on a slow uplink](bug-slow-uplink-expires-command.md)
 - [A box swapped to a version that was too slow for it](bug-slower-version-refuses-all.md)
 - [A box with under five labels in a round never counted them](bug-sparse-labels-never-count.md)
 - [One flipped bit in SQLite's log undid confirmed writes](bug-sqlite-loses-writes.md)
@@ -264,12 +289,15 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Serving threads inherited the loader's niceness](bug-thread-pool-niceness.md)
 - [TLS input after close_notify was kept without limit](bug-tls-input-unbounded.md)
 - [One TLS connection could kill a box](bug-tls-write-kills-box.md)
+- [Two checks of a trace took the graph, and INT8, from modules that it represents](bug-traceable-module-loses-its-graph.md)
 - [The count of trained values included unnamed ones](bug-trained-value-count.md)
 - [The trainer trained from damaged weights](bug-trainer-corrupt-base.md)
 - [Under a CPU quota, requests waited on training](bug-trainer-spends-cpu-quota.md)
+- [The dashboard gave two reasons for one absence](bug-two-reasons-for-one-absence.md)
 - [Unread replies had no memory limit](bug-unread-replies-unbounded.md)
 - [One unreadable block stopped a replica at every start](bug-unreadable-block-stops-replica.md)
 - [An unreadable model header killed the agent](bug-unreadable-model-header.md)
+- [A command was not recorded if the fleet failed just after it](bug-unrecorded-command.md)
 - [One flipped bit in the stored update pinned a box's version](bug-update-header-pins-version.md)
 - [An update with a receipt that every disk has lost is not counted (open)](bug-update-lost-on-every-disk.md)
 - [A cut upload resumed only if the link was back within 20 ms](bug-upload-restarts-after-outage.md)

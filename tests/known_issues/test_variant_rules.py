@@ -2,8 +2,10 @@
 
 import numpy as np
 
+from mirabel.learning.exchange.sketches import SKETCH_BYTES
 from mirabel.learning.exchange.updates import decode_update, encode_update
-from tests.learning.test_closing import CLOSER, MODEL, create_base, create_updates
+from mirabel.learning.variants.clustering import cluster_sketches
+from tests.learning.test_closing import CLOSER, MODEL, create_base, create_updates, draw_vectors
 from tests.learning.test_selection import DAY, NIGHT, Box, create_offer
 from tests.support.known_issues import mark_known_issue
 from tests.support.learning import advance_version, close_round
@@ -64,3 +66,12 @@ def test_second_box_that_returns_to_a_drift_alone_learns():
     base = create_base({}, {}, {}, {"private_box_ids": frozenset({"first"})})
     base = base._replace(box_count=17, serving_counts={1: 1, 4: 1})
     assert close_round(CLOSER, base, create_updates("second", 1, 1)).rejected == {}
+
+
+@mark_known_issue("the sketches of a few boxes also cluster by their class mixes")
+def test_six_boxes_with_one_drift_and_different_class_mixes_form_one_group():
+    class_vectors = draw_vectors(1, 5, 0, SKETCH_BYTES)
+    for seed in range(50):
+        rows = (np.random.default_rng(seed).dirichlet([1] * 5, 6) - 0.16) @ class_vectors
+        rows /= np.linalg.norm(rows, axis=1, keepdims=True)
+        assert len(cluster_sketches(rows, np.arange(len(rows)))) == 1
