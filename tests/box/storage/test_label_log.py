@@ -95,3 +95,38 @@ def test_retries_on_a_full_disk_lose_and_repeat_nothing(tmp_path, examples):
     writer.close()
     assert read_times(reader) == [2]
     assert read_times(LabelLogReader(tmp_path)) == [1, 2]
+
+
+def test_intermittently_full_disk_evicts_nothing(tmp_path, examples, monkeypatch):
+    monkeypatch.setattr("mirabel.box.storage.label_log.SEGMENT_COUNT_MAX", 4)
+    writer, limits = LabelLogWriter(tmp_path, BYTES_MAX), resource.getrlimit(resource.RLIMIT_FSIZE)
+    for time_s in range(10):
+        writer.append_record(LabelRecord(time_s, examples))
+        resource.setrlimit(resource.RLIMIT_FSIZE, (writer.end.offset + 100, limits[1]))
+        try:
+            with pytest.raises(OSError, match="too large"):
+                writer.append_record(LabelRecord(-1, examples))
+        finally:
+            resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    writer.close()
+    assert read_times(LabelLogReader(tmp_path)) == list(range(10))
+
+
+def test_failed_record_is_not_completed_when_space_returns(tmp_path, examples):
+    writer, limits = LabelLogWriter(tmp_path, BYTES_MAX), resource.getrlimit(resource.RLIMIT_FSIZE)
+    writer.append_record(LabelRecord(1, examples))
+
+    def restore_limits(*_):
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+
+    handler = signal.signal(signal.SIGXFSZ, restore_limits)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (writer.end.offset + 100, limits[1]))
+    try:
+        with pytest.raises(OSError, match="too large"):
+            writer.append_record(LabelRecord(2, examples))
+    finally:
+        restore_limits()
+        signal.signal(signal.SIGXFSZ, handler)
+    writer.append_record(LabelRecord(2, examples))
+    writer.close()
+    assert read_times(LabelLogReader(tmp_path)) == [1, 2]

@@ -6,6 +6,7 @@ only be a segment's last. Every append is fsynced.
 
 import contextlib
 import dataclasses
+import errno
 import os
 import re
 import struct
@@ -29,6 +30,7 @@ _MERGED_BYTES_MAX = 4 << 20
 _MERGED_SPAN_MAX_S = 2.5
 _HEADER = struct.Struct("<II")  # the record's length and CRC-32
 _SEGMENT_PATTERN = re.compile("[0-9]{12}")
+_NO_SPACE_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 
 
 class LabelRecord(NamedTuple):
@@ -86,18 +88,24 @@ class LabelLogWriter:
         body = _encode_record(record)
         content = _HEADER.pack(len(body), zlib.crc32(body)) + body
         self._remove_unconfirmed_record()
+        is_writing = False
         try:
             if self._segment is None or len(content) > self._free_bytes:
                 self._segment = self._open_segment(len(content))
                 sync_directory(self._directory)
                 sync_directory(self._directory.parent)
             path, offset = Path(self._segment.name), self._segment_bytes - self._free_bytes
-            self._segment.write(content)
-            self._segment.flush()
-            self._unconfirmed = path, offset
-            os.fsync(self._segment.fileno())
-        except OSError:
-            self._discard_torn_record()
+            is_writing, descriptor, byte_count = True, self._segment.fileno(), 0
+            # A buffered file would complete a failed write when it is closed.
+            while byte_count < len(content):
+                byte_count += os.pwrite(descriptor, content[byte_count:], offset + byte_count)
+            is_writing, self._unconfirmed = False, (path, offset)
+            os.fsync(descriptor)
+        except OSError as error:
+            # The next record overwrites one that did not fit. If each such failure opened a
+            # segment, `SEGMENT_COUNT_MAX` would evict the log.
+            if not (is_writing and error.errno in _NO_SPACE_ERRORS):
+                self._discard_torn_record()
             raise
         self._unconfirmed = None
         self._free_bytes -= len(content)
