@@ -237,3 +237,35 @@ def test_refusal_of_an_incomplete_request_waits_for_the_label(tmp_path, monkeypa
         time.sleep(0.5)  # longer than a transfer may take, or a label may delay an answer
         disk.state["is_hung"] = False
         assert [client.read_reply().status for _ in range(2)] == [200, 503]
+
+
+def test_queued_labels_do_not_time_out_while_the_disk_makes_progress(tmp_path, monkeypatch):
+    find_answers = FrameStore.find_answers
+
+    def find_slowly(*arguments):
+        time.sleep(0.05)
+        return find_answers(*arguments)
+
+    monkeypatch.setattr(FrameStore, "find_answers", find_slowly)
+    monkeypatch.setattr(os, "fsync", lambda _: None)  # a busy disk must not cause a timeout
+    with run_server_process(tmp_path, stored_frames={}) as server:
+        client = server.connect()
+        client.socket.sendall(encode_label("a") * 50)
+        assert [client.read_reply().document for _ in range(50)] == [UNKNOWN] * 50
+
+
+def test_timed_out_labels_are_applied_after_those_that_await_a_reply(
+    tmp_path, monkeypatch, frames_disk
+):
+    monkeypatch.setattr("mirabel.box.serving.label_requests.DISK_TIMEOUT_S", 3600)
+    with run_server_process(tmp_path, stored_frames={}) as server:
+        answer_frames(server, "running", "timed out", "waiting")
+        frames_disk.state["is_hung"] = True
+        client = server.connect()
+        earlier_requests = encode_label("running", 0) + encode_label("timed out", 1)
+        client.socket.sendall(earlier_requests + encode_request("/v2") + encode_label("waiting", 2))
+        assert [client.read_reply().status for _ in range(3)] == [504, 504, 200]
+        frames_disk.state["is_hung"] = False
+        assert client.read_reply().document == ACCEPTED
+        wait_until(lambda: len(read_logged_labels(tmp_path)) == 3)
+    assert read_logged_labels(tmp_path) == [0, 2, 1]

@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections import deque
+from collections import OrderedDict, deque
 from concurrent.futures import Future
 from typing import Any, NamedTuple
 
@@ -13,6 +13,8 @@ from mirabel.box.serving.label_replies import TIMEOUT_REPLY, LabelReplies, Label
 from mirabel.box.serving.labels import LabelEndpoint
 
 DISK_TIMEOUT_S = 2.0
+# Bounds the connections that wait behind a disk that is slow but makes progress.
+QUEUE_TIMEOUT_S = 30.0
 
 _REQUEST_OVERHEAD_BYTES = 2048
 _TIME_SLICE_S = 0.001
@@ -33,21 +35,28 @@ class LabelRequests:
         self._bytes_max = bytes_max
         self._replies = LabelReplies()
         self._queued: deque[_Request] = deque()
-        self._queued_bytes = 0
+        # By a hash of the body: those that have had their 504. They run when no other is queued.
+        self._timed_out: OrderedDict[int, _Request] = OrderedDict()
+        self._queued_bytes = 0  # of both queues
         self._matching: tuple[Job, LabelReply] | None = None
         self._awaited: Future[Any] | None = None  # by the job, from the stored frames
+        self._awaited_until_s = math.inf
         self._writing: deque[LabelReply] = deque()
 
     @property
     def is_busy(self) -> bool:
-        return self._replies.is_busy or self.endpoint.is_writing or bool(self._queued)
+        has_requests = bool(self._queued or self._timed_out)
+        return self._replies.is_busy or self.endpoint.is_writing or has_requests
 
     def handle_request(
         self, head: RequestHead, connection: Connection, body: Body, arrival_s: float, now_s: float
     ) -> LabelReply:
         reply = self._replies.create_reply(connection, arrival_s)
         # The factor makes large bodies leave room for smaller ones.
-        if self._matching and self._queued_bytes + 8 * len(body) > self._bytes_max:
+        queued_bytes_max = self._bytes_max - 8 * len(body)
+        while self._timed_out and self._queued_bytes > queued_bytes_max:
+            self._release_request(self._timed_out.popitem(last=False)[1])
+        if self._matching and self._queued_bytes > queued_bytes_max:
             message = f"refused: memory (waiting labels near buffered_bytes_max={self._bytes_max})"
             self._replies.complete_reply(reply, HttpError(503, message).encode_reply())
         else:
@@ -67,15 +76,27 @@ class LabelRequests:
         wake_at_s = min(self._expire_unmatched(now_s), self._finish_writing(now_s))
         return min(wake_at_s, self._replies.send_replies(now_s, is_swapping))
 
-    def _pop_request(self) -> _Request:
-        request = self._queued.popleft()
+    def _release_request(self, request: _Request) -> None:
         self._queued_bytes -= len(request.body) + _REQUEST_OVERHEAD_BYTES
-        return request
+
+    def _defer_request(self, request: _Request) -> None:
+        """Keep one copy of a body that has timed out, however often its client repeats it."""
+        if self._timed_out.setdefault(hash(bytes(request.body)), request) is not request:
+            self._release_request(request)
 
     def _start_jobs(self) -> None:
         slice_end_s = time.monotonic() + _TIME_SLICE_S
-        while self._queued and not self._matching and time.monotonic() < slice_end_s:
-            request = self._pop_request()
+        while not self._matching and time.monotonic() < slice_end_s:
+            if self._queued:
+                request = self._queued.popleft()
+                if request.reply.content is not None:
+                    self._defer_request(request)
+                    continue
+            elif self._timed_out:
+                _, request = self._timed_out.popitem(last=False)
+            else:
+                return
+            self._release_request(request)
             # Its bytes are not charged to the runner, where they could refuse an inference request.
             job = Job(self.endpoint.apply_labels(*request), 0)
             self._matching = job, request.reply
@@ -98,19 +119,25 @@ class LabelRequests:
     def _expire_unmatched(self, now_s: float) -> float:
         """Time out the requests that wait for the stored frames. Return the next such time."""
         if self._matching is None:
-            return now_s if self._queued else math.inf
+            return now_s if self._queued or self._timed_out else math.inf
         job, reply = self._matching
         if not isinstance(job.next_step, Future) or job.next_step.done():
             return math.inf
         if job.next_step is not self._awaited:
-            self._awaited, reply.timeout_at_s = job.next_step, now_s + DISK_TIMEOUT_S
+            self._awaited = job.next_step
+            self._awaited_until_s = reply.timeout_at_s = now_s + DISK_TIMEOUT_S
         if now_s >= reply.timeout_at_s:  # the job continues, and a repeat reports its writes
             self._replies.complete_reply(reply, TIMEOUT_REPLY)
             reply.timeout_at_s = math.inf
-        while self._queued and now_s >= self._queued[0].reply.timeout_at_s:
-            self._replies.complete_reply(self._pop_request().reply, TIMEOUT_REPLY)
-        queued_until_s = self._queued[0].reply.timeout_at_s if self._queued else math.inf
-        return min(reply.timeout_at_s, queued_until_s)
+        while self._queued:
+            oldest = self._queued[0].reply
+            stalled_at_s = max(oldest.timeout_at_s, self._awaited_until_s)
+            timeout_at_s = min(stalled_at_s, oldest.arrival_s + QUEUE_TIMEOUT_S)
+            if now_s < timeout_at_s:
+                return min(reply.timeout_at_s, timeout_at_s)
+            self._replies.complete_reply(oldest, TIMEOUT_REPLY)
+            self._defer_request(self._queued.popleft())
+        return reply.timeout_at_s
 
     def _finish_writing(self, now_s: float) -> float:
         """Return the time of the next timeout. Writes end in order, so only the oldest matters."""
