@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -12,10 +13,11 @@ from mirabel.common.errors import OperationError
 from mirabel.harness.clock import RunClock
 from mirabel.harness.data.pools import PoolKey, ScenePools
 from mirabel.harness.history.events import ComputeSample, read_events
-from mirabel.harness.history.requests import list_request_files
+from mirabel.harness.history.requests import STATUS_NO_REPLY, list_request_files
 from mirabel.harness.history.run import create_history
 from mirabel.harness.load.generator import compute_tick_ns, start_shards
 from mirabel.harness.load.schedule import Schedule
+from mirabel.harness.load.shard import Shard
 from mirabel.harness.results.summary import summarize_run
 from mirabel.harness.runner.playback import create_workload, describe_run
 from mirabel.harness.workers import Workers
@@ -111,3 +113,32 @@ def test_stalled_generator_sends_everything_and_fails_the_run(tmp_path):
     assert "generator_fell_behind" in rules
     assert "incomplete_history" not in rules
     assert summary.late > 0
+
+
+@pytest.mark.parametrize(
+    ("replies", "expected_count"),
+    [
+        ([(400, b"")], 1),
+        ([(504, b""), (200, b'{"accepted":0,"dropped":1}'), (200, b'{"accepted":1}')], 3),
+        ([(STATUS_NO_REPLY, b""), (503, b""), (200, b'{"accepted":0,"unknown":1}')], 3),
+        ([(504, b"")] * 10, 5),
+    ],
+)
+def test_unconfirmed_labels_are_posted_again(tmp_path, monkeypatch, replies, expected_count):
+    messages = []
+
+    def send_request(endpoint, message, handler, context, now_ns):
+        handler(context, *replies[len(messages)], now_ns)
+        messages.append(message)
+
+    client = Mock(send_request=send_request)
+    monkeypatch.setattr("mirabel.harness.load.shard.HttpClient", lambda: client)
+    monkeypatch.setattr("mirabel.harness.load.shard.lock_mapped_memory", Mock())
+    workload = create_workload(create_scenario(box_count=1), POOLS, tmp_path, RunClock())
+    create_history(tmp_path, describe_run(workload, "dpp", 1))
+    shard = Shard(workload, "load", {0: Mock()}, 0)
+    shard._queue_label(0, (1, "task", 2))
+    for second in range(100):
+        shard._send_due_labels(time.monotonic_ns() + second * 10**9)
+    shard._recorder.close(0)
+    assert messages == [messages[0]] * expected_count

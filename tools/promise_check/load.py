@@ -35,6 +35,7 @@ _DRIFTED_BOX_IDS = ((), ("box-0000", "box-0001", "box-0002"), (), ("box-0001",))
 _DRIFT_PHASE_S = 15.0
 _JSON_LENGTH_HEADER = "Inference-Header-Content-Length"
 _REPLY_TIMEOUT_S = 10.0
+_LABEL_RETRY_DELAY_S, _LABEL_RETRY_TIMEOUT_S = 1.0, 8.0
 _PIPELINE_DEPTH = 4
 # The box converts the first two styles for a whole batch at once, and the others one by one.
 _JSON_STYLE_WEIGHTS = {"compact": 60, "spaced": 34, "nested": 3, "float": 3}
@@ -264,18 +265,37 @@ class BoxClient:
                 self._unlabelled.append(request)
 
     async def _post_labels(self, requests: list[Inference]) -> None:
+        """Post until every label is confirmed. Record the first outcome that is not a 504.
+
+        A lost reply may have counted the labels as accepted, so nothing is recorded after one.
+        """
         labels = []
         for request in requests:
             values = _DATASET[f"labels_{request.task}"][request.rows].tolist()
             labels.append({"id": request.id, "label": values if len(values) > 1 else values[0]})
-        with contextlib.suppress(*_CONNECTION_ERRORS):
-            async with self._session.post(f"{self._url}/v1/labels", json={"labels": labels}) as r:
-                accepted_count = (await r.json()).get("accepted", 0)
-            self._traffic.label_posts.append(
-                LabelPost(
-                    self._box_id, requests[0].sent_s, time.monotonic(), len(labels), accepted_count
+        has_outcome, timeout_at_s = False, time.monotonic() + _LABEL_RETRY_TIMEOUT_S
+        while True:
+            status, counts = await self._send_labels(labels)
+            now_s = time.monotonic()
+            is_last = now_s >= timeout_at_s
+            if not has_outcome and (status != 504 or is_last):
+                has_outcome, sent_s = True, requests[0].sent_s
+                post = LabelPost(
+                    self._box_id, sent_s, now_s, len(labels), counts.get("accepted", 0)
                 )
-            )
+                if status is not None:
+                    self._traffic.label_posts.append(post)
+            if is_last or not (status in (None, 503, 504) or "dropped" in counts):
+                return
+            await asyncio.sleep(_LABEL_RETRY_DELAY_S)
+
+    async def _send_labels(self, labels: list[dict]) -> tuple[int | None, dict]:
+        """Return the status, or `None` if there was no reply, and the reply's document."""
+        try:
+            async with self._session.post(f"{self._url}/v1/labels", json={"labels": labels}) as r:
+                return r.status, await r.json()
+        except _CONNECTION_ERRORS:
+            return None, {}
 
 
 async def record_traffic(nodes_file: Path, seed: int, is_streaming: bool) -> Traffic:

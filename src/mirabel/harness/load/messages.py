@@ -10,7 +10,12 @@ import numpy as np
 
 from mirabel.harness.data.pools import ScenePools
 from mirabel.harness.events import ALL_TASKS
-from mirabel.harness.history.requests import STATUS_ANSWERED, STATUS_REFUSED
+from mirabel.harness.history.requests import (
+    STATUS_ANSWERED,
+    STATUS_NO_CONNECTION,
+    STATUS_NO_REPLY,
+    STATUS_REFUSED,
+)
 from mirabel.harness.load.client import STATUS_INVALID_REPLY
 
 METRICS_REQUEST = b"GET /metrics HTTP/1.1\r\nHost: box\r\n\r\n"
@@ -107,6 +112,13 @@ def _read_label(output: _Output) -> int:
     if not all(type(flag) is bool for flag in output.data):
         raise ValueError(f"data = {output.data}: expected one integer, or flags")
     return sum(flag << bit for bit, flag in enumerate(output.data))
+
+
+def must_post_again(status: int, body: bytes) -> bool:
+    """Return whether this outcome of a request to /v1/labels leaves a label unconfirmed."""
+    if status == STATUS_ANSWERED:
+        return b'"dropped"' in body
+    return status in (STATUS_NO_CONNECTION, STATUS_NO_REPLY, STATUS_REFUSED, 504)
 
 
 def encode_labels(labels: list[LabelEntry]) -> bytes:

@@ -7,6 +7,7 @@ import time
 from collections import deque
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 from mirabel.box.serving.priority import (
     SERVER_REAL_TIME_PRIORITY,
@@ -31,6 +32,8 @@ _MAINTENANCE_INTERVAL_NS = 60_000_000
 _SEND_COUNT_MAX = 256  # between polls, so that a late shard reuses its connections
 _REPLY_GRACE_NS = 1_000_000_000  # after the deadline; a request is then lost
 _LABEL_BATCH_NS = round(LABEL_BATCH_S * 1e9)
+_LABEL_RETRY_DELAY_NS = 1_000_000_000
+_LABEL_ATTEMPT_COUNT_MAX = 5
 _SCRAPES_PER_S = 50  # at most, over the whole fleet
 _LAG_S_MAX = 30  # far less fails the run; this ends one that is only occupying the machine
 _NICENESS = -20
@@ -55,6 +58,12 @@ def estimate_connection_count(workload: Workload, box_index: int) -> int:
     return min(math.ceil(mean + 3 * math.sqrt(mean * scenario.traffic.clump_size)) + 1, 128)
 
 
+class _LabelPost(NamedTuple):
+    box_index: int
+    message: bytes
+    attempt_count: int = 1
+
+
 class Shard:
     """Times are monotonic nanoseconds, except that the schedule counts from `_origin_ns`."""
 
@@ -76,6 +85,7 @@ class Shard:
         # A batch is its opening time, its box and its labels.
         self._label_batches: deque[tuple[int, int, list[messages.LabelEntry]]] = deque()
         self._last_label_batches: dict[int, tuple[int, int, list[messages.LabelEntry]]] = {}
+        self._label_retries: deque[tuple[int, _LabelPost]] = deque()  # with their due times
         self._compute_samples: list[ComputeSample] = []
         self._scrape_order = itertools.cycle(endpoints)
         self._scrape_count = 0
@@ -187,10 +197,20 @@ class Shard:
         delay_ns = round(self._scenario.traffic.label_delay_s * 1e9) + _LABEL_BATCH_NS
         while self._label_batches and self._label_batches[0][0] + delay_ns <= now_ns:
             _, box_index, labels = self._label_batches.popleft()
-            message = messages.encode_labels(labels)
-            self._client.send_request(
-                self._endpoints[box_index], message, _ignore_reply, None, now_ns
-            )
+            self._post_labels(_LabelPost(box_index, messages.encode_labels(labels)), now_ns)
+        while self._label_retries and self._label_retries[0][0] <= now_ns:
+            self._post_labels(self._label_retries.popleft()[1], now_ns)
+
+    def _post_labels(self, post: _LabelPost, now_ns: int) -> None:
+        endpoint = self._endpoints[post.box_index]
+        self._client.send_request(endpoint, post.message, self._handle_label_reply, post, now_ns)
+
+    def _handle_label_reply(
+        self, post: _LabelPost, status: int, body: bytes, received_ns: int
+    ) -> None:
+        if post.attempt_count < _LABEL_ATTEMPT_COUNT_MAX and messages.must_post_again(status, body):
+            retry = post._replace(attempt_count=post.attempt_count + 1)
+            self._label_retries.append((received_ns + _LABEL_RETRY_DELAY_NS, retry))
 
     def _scrape_metrics(self, now_ns: int) -> None:
         """Read each box's compute split in turn, at an even pace."""
@@ -218,7 +238,3 @@ class Shard:
                     training_s=times_s[1],
                 )
             )
-
-
-def _ignore_reply(*_: object) -> None:
-    """A label that a box misses is not sent again."""
