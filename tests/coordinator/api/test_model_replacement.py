@@ -160,3 +160,15 @@ async def test_a_model_that_boxes_cannot_download_is_always_refused(tmp_path):
         _, path = write_model(replica, "large", TaskSpec("routes", 4096))
         with pytest.raises(OperationError, match="boxes download at most"):
             await run_command(replica, "publish", path, "--force")
+
+
+async def test_changing_a_task_that_the_gate_has_no_labels_for_needs_force(replica, tmp_path):
+    model, path = write_model(replica, "other")
+    data = label_random_inputs(model, model.initialize_weights(7))
+    data.labels[0][:] = -1
+    write_dataset(tmp_path / "gate.npz", model.spec, data)
+    await run_command(replica, "gate-data", tmp_path / "gate.npz")
+    with pytest.raises(OperationError, match=rf"no label for {model.spec.task_names[0]}.*--force"):
+        await run_command(replica, "publish", path)
+    await run_command(replica, "publish", path, "--force")
+    await run_command(replica, "publish", path)

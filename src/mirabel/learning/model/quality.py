@@ -34,7 +34,11 @@ class Assessment(NamedTuple):
 
 
 def assess_model(
-    prepared: PreparedModel, data: LabelledData, previous: PreparedModel | None = None
+    prepared: PreparedModel,
+    data: LabelledData,
+    previous: PreparedModel | None = None,
+    *,
+    compares_unlabelled_tasks: bool = False,
 ) -> Assessment:
     """Find the tasks on which `prepared` is near chance, or clearly worse than `previous`.
 
@@ -48,6 +52,9 @@ def assess_model(
     for task, all_labels in zip(tasks, data.labels, strict=True):
         rows = np.flatnonzero(all_labels != NO_LABEL)
         if len(rows) == 0:
+            if compares_unlabelled_tasks and task.name in previous_tasks:
+                new, old = answers[task.name], previous_answers[task.name]
+                assessment.defects.extend(filter(None, [_compare_without_labels(task, new, old)]))
             continue
         labels, new = all_labels[rows], answers[task.name][rows]
         assessment.accuracies[task.name] = _measure_accuracy(task, new, labels)
@@ -96,6 +103,16 @@ def _compare_with_chance(task: TaskSpec, answers: Array, labels: Array) -> str |
     return (
         f"{task.name} is near chance: {accuracy:.1%} right on {len(labels):,} rows, "
         f"and {chance:.1%} with the same answers in random order"
+    )
+
+
+def _compare_without_labels(task: TaskSpec, answers: Array, previous_answers: Array) -> str | None:
+    """Any changed answer may be a loss, so `previous_answers` stand in for the labels."""
+    if _compare_with_previous(task, answers, previous_answers, previous_answers) is None:
+        return None
+    return (
+        f"the gate has no label for {task.name}, and the model changes "
+        f"{1 - _measure_accuracy(task, answers, previous_answers):.1%} of that task's answers"
     )
 
 

@@ -13,7 +13,7 @@ def assess_replacement(
 ) -> Assessment:
     """`data` has labels for the tasks and classes of both models, in the order of their indices."""
     data = LabelledData(data.inputs, data.labels[: candidate.model.task_count])
-    assessment = assess_model(candidate, data, stable)
+    assessment = assess_model(candidate, data, stable, compares_unlabelled_tasks=True)
     return assessment._replace(
         defects=[*_find_losses(candidate, stable), *assessment.defects],
         adopts_int8=INT8_RANGES in candidate.weights and INT8_RANGES not in stable.weights,
