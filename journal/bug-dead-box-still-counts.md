@@ -6,10 +6,11 @@
 
 **Cause.** Both waited for silence, and only a later report corrected a reason.
 
-**Fix.** Rates end once the next report is 5 s overdue. `no_attempt` becomes `offline` once the box is silent
-with no result for that round.
+**Fix.** Rates end once the next report is 5 s overdue. The reason stays `no_attempt`, whose text says that the box
+may have stopped. Correcting it to `offline` made `explain` change its answer, and change it back when the box returned.
 
 **Cost.** Rates still count for up to 15 s after the last report, since a box reports only every 10 s.
 
 **Test.**
-`tests/coordinator/monitoring/test_outages.py::test_box_that_died_just_before_the_close_is_corrected_to_offline`
+`tests/coordinator/monitoring/test_outages.py::test_rates_of_a_box_end_once_its_report_is_overdue`
+and `test_silence_after_the_close_does_not_change_a_reason`

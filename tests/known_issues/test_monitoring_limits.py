@@ -24,20 +24,18 @@ def expect_failure(reason):
     return pytest.mark.xfail(reason=reason, strict=True, raises=AssertionError)
 
 
-@expect_failure("a later report, or silence, corrects the reason until the next round is decided")
-@pytest.mark.parametrize("has_report", [True, False])
-def test_explanation_of_a_decided_round_never_changes(has_report):
+@expect_failure("a later report corrects the reason until the next round is decided")
+def test_explanation_of_a_decided_round_never_changes():
     fleet, manifest = MonitoredFleet(), create_manifest(2, absent={"no_attempt": ("absent",)})
 
     def explain_box():
-        corrections = find_corrections(fleet.monitor.telemetry, manifest, fleet.now_s)
+        corrections = find_corrections(fleet.monitor.telemetry, manifest)
         return explain_decided_round("absent", manifest, corrections)
 
     fleet.send_report("absent", 10)
     expected = explain_box()
     run_replica(fleet, 30)
-    if has_report:
-        fleet.send_report("absent", 40, fields={"upload_round": 2, "upload_result": "unreachable"})
+    fleet.send_report("absent", 40, fields={"upload_round": 2, "upload_result": "unreachable"})
     assert explain_box() == expected
 
 

@@ -80,20 +80,14 @@ def find_absences(
     return group_by_reason(reasons)
 
 
-def find_corrections(telemetry: FleetTelemetry, manifest: Manifest, now_s: float) -> Absences:
-    """Return the reasons for the round of `manifest` that became known after it was decided."""
+def find_corrections(telemetry: FleetTelemetry, manifest: Manifest) -> Absences:
+    """Return the results for the round of `manifest` that boxes reported after it was decided."""
     records, reasons = telemetry.boxes, {}
     for recorded, box_ids in manifest.absent.items():
         for box_id in records.keys() & box_ids:
             record = records[box_id]
             if (result := record.upload_results.get(manifest.round, recorded)) != recorded:
                 reasons[box_id] = result
-            elif (
-                recorded == "no_attempt"
-                and record.report.upload_round < manifest.round
-                and not telemetry.is_reporting(record, now_s)
-            ):
-                reasons[box_id] = "offline"
     return group_by_reason(reasons)
 
 

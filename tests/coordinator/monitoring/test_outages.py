@@ -59,7 +59,7 @@ def test_rates_of_a_box_end_once_its_report_is_overdue(fleet):
     assert read_demand_and_silent_count(fleet) == (0, 0)
 
 
-def test_box_that_died_just_before_the_close_is_corrected_to_offline(fleet):
+def test_silence_after_the_close_does_not_change_a_reason(fleet):
     for box_id in ("alive", "dead"):
         fleet.send_report(box_id, 10)
     run_replica(fleet, 5)
@@ -68,7 +68,7 @@ def test_box_that_died_just_before_the_close_is_corrected_to_offline(fleet):
     fleet.monitor.observe_manifest(create_manifest(2, absent=absent))
     run_replica(fleet, 120)
     fleet.send_report("alive", 135)
-    assert fleet.monitor.list_absences(3, 5, ())[1] == {"offline": ("dead",)}
+    assert fleet.monitor.list_absences(3, 5, ())[1] == {}
 
 
 def test_quiet_box_is_not_in_trouble_after_two_early_rounds(fleet):

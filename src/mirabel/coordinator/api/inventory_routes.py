@@ -148,7 +148,7 @@ class InventoryRoutes:
             )
         if next_manifest := await history.read_manifest(head, round_number + 1):
             return manifest, next_manifest.previously_absent
-        return manifest, find_corrections(self._monitor.telemetry, manifest, self._monitor.clock())
+        return manifest, find_corrections(self._monitor.telemetry, manifest)
 
     async def _get_box_revision(self, request: web.Request) -> web.Response:
         await self._node.authenticate(request, "operator")

@@ -271,7 +271,7 @@ class FleetMonitor:
             self.telemetry, self.entries, round_number, base_version, uploader_ids, now_s
         )
         is_previous = last is not None and last.round == round_number - 1
-        return absent, find_corrections(self.telemetry, last, now_s) if last and is_previous else {}
+        return absent, find_corrections(self.telemetry, last) if last and is_previous else {}
 
     def get_task_weights(self) -> dict[str, float] | None:
         """Return the leader's task weights if it answers, and otherwise this replica's copy."""
