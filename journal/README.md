@@ -180,6 +180,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A peer with a hung disk kept a restarted replica from recovering](bug-hung-peer-blocks-recovery.md)
 - [A hung server left no trace for the operator](bug-hung-server-leaves-no-trace.md)
 - [A revoked or dead box prevented a small fleet's early commit](bug-inactive-box-prevents-early-commit.md)
+- [An intermittently full disk evicted accepted labels](bug-intermittently-full-disk-evicts-labels.md)
 - [Ctrl-C during `publish` did not stop it](bug-interrupted-publish.md)
 - [An isolated replica said that rounds had stopped](bug-isolated-replica-says-rounds-stopped.md)
 - [A tiny JPEG blocked the device for 300 ms](bug-jpeg-cost-at-full-size.md)
@@ -198,6 +199,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A branch on `len(tensor)` was missing from the served graph](bug-length-branch-traced-away.md)
 - [Refusals at a limit reached no metric](bug-limit-refusals-not-counted.md)
 - [Four limits of what replicas can know](bug-limits-of-a-minority.md)
+- [Bodies with many line ends get their connection to a replica closed (open)](bug-line-ends-close-connection.md)
+- [The project's load clients did not post labels again](bug-load-clients-do-not-repeat-labels.md)
 - [A lossless JPEG killed a box that had Pillow before 13](bug-lossless-jpeg-kills-box.md)
 - [Old copies with a bootstrap mark started a second cluster](bug-marked-copies-bootstrap-again.md)
 - [A publish or a rollback made valid multi-label masks invalid](bug-masks-refused-after-rollback.md)
@@ -224,6 +227,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The probe altered the user's normalisation constants](bug-probe-alters-shared-tensors.md)
 - [`publish` silently changed the fleet's precision](bug-publish-changes-precision.md)
 - [`publish` removed tasks and classes, and reported a gain](bug-publish-removes-tasks.md)
+- [Queued label requests timed out on a healthy disk](bug-queued-labels-time-out.md)
 - [A box's kernel cut an upload that waited for its turn](bug-queued-upload-timed-out.md)
 - [One read error made a replica forget an intact file](bug-read-error-forgets-blob.md)
 - [After a read-only interval, labels reached other frames](bug-read-only-disk-mismatches-labels.md)
@@ -232,6 +236,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A refused `enroll` changed tags](bug-refused-enroll-tags.md)
 - [An update that got `conflicting_update` was counted](bug-refused-update-counted.md)
 - [Releasing a module emptied a shared activation](bug-release-clears-shared-submodule.md)
+- [Pipelined labels that were posted again got 504 indefinitely](bug-repeated-labels-livelock.md)
 - [Minor faults of the maintenance commands](bug-repeated-maintenance-steps.md)
 - [A mistyped `revoke` succeeded when it was repeated](bug-repeated-mistyped-revoke.md)
 - [Repeating an upload gave 409 after its round was skipped](bug-repeated-upload-loses-receipt.md)
@@ -294,6 +299,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The trainer trained from damaged weights](bug-trainer-corrupt-base.md)
 - [Under a CPU quota, requests waited on training](bug-trainer-spends-cpu-quota.md)
 - [The dashboard gave two reasons for one absence](bug-two-reasons-for-one-absence.md)
+- [`publish` replaced a task with a wrong head, once the gate had no label for it](bug-unlabelled-task-is-replaced.md)
 - [Unread replies had no memory limit](bug-unread-replies-unbounded.md)
 - [One unreadable block stopped a replica at every start](bug-unreadable-block-stops-replica.md)
 - [An unreadable model header killed the agent](bug-unreadable-model-header.md)
