@@ -14,8 +14,7 @@ file is unreadable, or if it repeats on a copy run alone while an empty member r
 their member is removed. Asking the member whether it has heard from a leader was rejected on paper: etcd
 serves no client before it has joined a quorum.
 
-**Cost.** A member that hangs on damaged files, without exiting, is no longer replaced: the operator empties
-its disk. No test has produced one.
+**Cost.** A member that hangs on damaged files needs [a check of its own](bug-hung-member-never-replaced.md).
 
 **Test.** The first three in tests/coordinator/consensus/test_replacement.py, and
 `benchmarks.membership.random_faults --partitions`.

@@ -13,6 +13,7 @@ from mirabel.coordinator.storage.buffers import BLOCK_BYTES
 from mirabel.coordinator.storage.segments import UploadEntry, encode_header, scan_segment
 from tests.support.coordinators import run_embedded_replicas
 from tests.support.protocol_simulation.disk import SimulatedDisk
+from tests.support.waiting import wait_until_async
 
 
 @pytest.mark.parametrize("block_index", range(6))
@@ -55,3 +56,28 @@ async def test_replica_with_an_unreadable_metadata_file_rejoins(tmp_path, monkey
         (tmp_path / "damaged").hardlink_to(damaged_path)
         monkeypatch.setattr(Path, "open", open_unless_damaged)
         assert await asyncio.gather(replica.start(), return_exceptions=True) == [None]
+
+
+@pytest.mark.cluster
+async def test_logs_that_are_readable_again_start_as_they_are(tmp_path, monkeypatch):
+    """Shared storage fails on every replica at once, so no member can be replaced."""
+    open_path, failed_paths = Path.open, set()
+
+    def open_unless_log(path, *arguments, **options):
+        if path.suffix == ".wal":
+            failed_paths.add(path)
+            raise OSError(errno.EIO, "Input/output error")
+        return open_path(path, *arguments, **options)
+
+    async def has_failed_everywhere():
+        return len(failed_paths) == 2
+
+    async with run_embedded_replicas(tmp_path, 3, record_root=tmp_path / "records") as replicas:
+        await asyncio.gather(*(replica.stop() for replica in replicas))
+        with monkeypatch.context() as patch:
+            patch.setattr(Path, "open", open_unless_log)
+            starts = asyncio.gather(
+                *(replica.start() for replica in replicas[:2]), return_exceptions=True
+            )
+            await wait_until_async(has_failed_everywhere)
+        assert await starts == [None, None]

@@ -4,6 +4,7 @@ Usage: python -m tests.support.replica_process CONFIG_FILE [CRASH_STEP]
 """
 
 import asyncio
+import contextlib
 import os
 import signal
 import sys
@@ -60,8 +61,11 @@ async def run_replica(config):
         """Lengthen the log. etcd compacts it every 1,000 entries."""
 
         async def write_share():
-            for _ in range(count // 20):
-                await store.compare_and_swap("absent", 1, b"")
+            written_count = 0
+            while written_count < count // 20:
+                with contextlib.suppress(MetadataUnavailableError):  # a timeout on a busy machine
+                    await store.compare_and_swap("absent", 1, b"")
+                    written_count += 1
 
         await asyncio.gather(*(write_share() for _ in range(20)))
 

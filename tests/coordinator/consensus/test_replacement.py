@@ -16,11 +16,11 @@ from tests.support.waiting import wait_until
 pytestmark = pytest.mark.cluster
 
 
-def wait_for_starts_or_replacement(replica, start_count):
+def wait_for_starts_or_replacement(replica, start_count, timeout_s=60):
     """Start `replica`. Return whether its member was replaced before `start_count` starts."""
     replica.log_file.write_text("")
     replica.start()
-    wait_until(lambda: replica.count_member_starts() >= start_count, 60)
+    wait_until(lambda: replica.count_member_starts() >= start_count, timeout_s)
     return bool(replica.count_events("etcd_learner_added"))
 
 
@@ -40,6 +40,14 @@ def create_successor(replica, ports):
             etcd=replace(config.etcd, client_port=client_port, peer_port=peer_port),
         )
     )
+
+
+def wrap_etcd(replica, wrapper, script):
+    """Run the shell `script` before each start of the replica's etcd."""
+    wrapper.write_text(f'#!/bin/sh\n{script}\nexec {shutil.which("etcd")} "$@"\n')
+    wrapper.chmod(0o755)
+    settings = replace(replica.config.etcd, executable=os.fspath(wrapper))
+    replica.config = replace(replica.config, etcd=settings)
 
 
 def test_cut_link_does_not_cost_an_intact_member_its_vote(tmp_path, monkeypatch):
@@ -66,22 +74,34 @@ def test_cut_link_does_not_cost_an_intact_member_its_vote(tmp_path, monkeypatch)
 
 def test_exits_that_the_machine_causes_are_not_damage(tmp_path):
     """The wrapper fails as Go does at a limit on threads, whatever the member's files hold."""
-    wrapper, limit_file = tmp_path / "etcd", tmp_path / "thread-limit"
-    wrapper.write_text(
-        f'#!/bin/sh\nif [ "$1" != --version ] && [ -e {limit_file} ]; then\n'
-        f'echo "fatal error: newosproc" >&2; exit 2; fi\nexec {shutil.which("etcd")} "$@"\n'
+    limit_file = tmp_path / "thread-limit"
+    script = (
+        f'if [ "$1" != --version ] && [ -e {limit_file} ]; then\n'
+        'echo "fatal error: newosproc" >&2; exit 2; fi'
     )
-    wrapper.chmod(0o755)
     with create_replicas(tmp_path) as replicas:
         limited = replicas[0]
-        settings = replace(limited.config.etcd, executable=os.fspath(wrapper))
-        limited.config = replace(limited.config, etcd=settings)
+        wrap_etcd(limited, tmp_path / "etcd", script)
         start_replicas(replicas)
         limited.kill()
         limit_file.touch()
         assert not wait_for_starts_or_replacement(limited, 4)
         limit_file.unlink()
         wait_until_joined(replicas)
+
+
+def test_member_that_hangs_on_its_files_is_replaced(tmp_path):
+    """The wrapper hangs on any data directory that has the file `damage`, also on a copy."""
+    script = 'for flag; do [ -e "${flag#--data-dir=}/damage" ] && exec sleep 600; done'
+    with create_replicas(tmp_path) as replicas:
+        damaged = replicas[0]
+        wrap_etcd(damaged, tmp_path / "etcd", script)
+        start_replicas(replicas)
+        damaged.write_value("20")
+        damaged.kill()
+        (damaged.get_storage().data_directory / "damage").touch()
+        assert wait_for_starts_or_replacement(damaged, 2, timeout_s=120)
+        assert damaged.read_value() == "20"
 
 
 def test_files_of_a_removed_member_never_run_again(tmp_path):

@@ -70,6 +70,7 @@ class EtcdMembership:
         self._attempt_ids_at_start: dict[str, str] = {}
         self._failure_count = 0
         self._is_voter = False
+        self._is_excluded = False  # whether the member stayed outside the others' quorum
         self._supervisor: asyncio.Task[None] | None = None
         self._has_joined = asyncio.Event()
         self.waiting_reason: str | None = "starting"
@@ -162,6 +163,7 @@ class EtcdMembership:
     async def _run_member(self, cluster: InitialCluster) -> None:
         """Run the member until it exits. Running is also what verifies its files' structure."""
         self._attempt_ids_at_start = dict(self._peers.attempt_ids)
+        self._is_excluded = False
         await self._process.start(self._storage, cluster)
         start_time_s = time.monotonic()
         self.store.withdraw_candidacy()
@@ -179,12 +181,18 @@ class EtcdMembership:
         if self._failure_count >= FAILURE_COUNT_MAX:
             self._failure_count = 0
             await self._examine_files(member_exit)
+        elif (
+            self._is_excluded
+            and await self._join.read_position() != EMPTY_LOG
+            and await self._trial.do_files_cause_hang()
+        ):
+            self._join.defect = "is damaged (etcd hangs on its files)"
 
     async def _examine_files(self, member_exit: MemberExit) -> None:
         """Record a defect only on evidence that the files, not the machine, cause the exits."""
-        if path := await asyncio.to_thread(self._storage.find_unreadable_file):
-            self._join.defect = f"is damaged ({path} is unreadable)"
-        elif member_exit.is_damage or (
+        if not await self._join.check_files_readable():
+            return
+        if member_exit.is_damage or (
             member_exit.may_be_damage and await self._trial.do_files_cause_exit()
         ):
             self._join.defect = f"is damaged ({member_exit.reason})"
@@ -268,6 +276,7 @@ class EtcdMembership:
                 if is_excluded and was_excluded:
                     # A cut link looks the same, so this is no evidence against the files.
                     logger.warning("etcd_member_excluded")
+                    self._is_excluded = True
                     return False
                 if self._peers.errors and not (is_excluded or self._join.is_log_current):
                     return False

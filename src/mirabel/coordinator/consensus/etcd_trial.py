@@ -29,6 +29,7 @@ from mirabel.coordinator.consensus.etcd_process import (
 )
 from mirabel.coordinator.consensus.etcd_storage import MemberStorage
 from mirabel.coordinator.consensus.etcd_store import has_valid_checksums
+from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.security.credentials import generate_secret
 
 logger = logging.getLogger(__name__)
@@ -62,6 +63,11 @@ class MemberTrial:
         has_exited = isinstance(outcome, MemberExit) and outcome.may_be_damage
         return has_exited and isinstance(await self._run_alone(), _Database)
 
+    async def do_files_cause_hang(self) -> bool:
+        """Return whether etcd hangs on a copy of the files, although it runs without them."""
+        outcome = await self._run_alone(self._storage.data_directory, self._storage.wal_directory)
+        return outcome is None and isinstance(await self._run_alone(), _Database)
+
     async def read_newest_database(self) -> RangeResult | None:
         """Return the newest intact database on this disk, which may be a replaced member's."""
         outcomes = [await self._run_alone(*item) for item in self._storage.list_voter_directories()]
@@ -72,8 +78,11 @@ class MemberTrial:
         ]
         return max(contents, key=lambda item: item.key_range.revision, default=None)
 
-    async def _run_alone(self, *sources: Path) -> _Database | MemberExit:
-        """`sources` are a data directory and its log's. Without them, run a new, empty member."""
+    async def _run_alone(self, *sources: Path) -> _Database | MemberExit | None:
+        """`sources` are a data directory and its log's. Without them, run a new, empty member.
+
+        Return `None` if the member neither exits nor answers within `BULK_TIMEOUT_S`.
+        """
         config, directory = self._config, self._directory
         async with self._directory_lock, contextlib.AsyncExitStack() as stack:
             await asyncio.to_thread(shutil.rmtree, directory, ignore_errors=True)
@@ -106,7 +115,7 @@ class MemberTrial:
             if isinstance(result, BaseException):
                 reason = f"{result!r}; {exiting.result().reason}"
                 logger.warning("etcd_copy_not_checked", extra={"reason": reason})
-                return exiting.result()
+                return None if isinstance(result, MetadataUnavailableError) else exiting.result()
             return _Database(result, await has_valid_checksums(gateway, result))
 
 

@@ -78,6 +78,7 @@ class JoinProcedure:
         self.is_log_current = progress.is_current and record.own_position.last_term > 0
         self.defect = "is an old copy" if progress.is_rolled_back else None  # of etcd's files
         self.database_defect: str | None = None  # unlike `defect`, it leaves the log usable
+        self._read_defect: str | None = None  # unlike `defect`, it ends once the files are readable
         self._is_vote_required = False  # whether the member runs despite `database_defect`
 
     @property
@@ -85,18 +86,25 @@ class JoinProcedure:
         return self._progress.has_counted or not self._record.is_empty
 
     def get_defect(self) -> str | None:
-        return self.defect or self.database_defect
+        return self.defect or self._read_defect or self.database_defect
+
+    async def check_files_readable(self) -> bool:
+        """Read every file of the stopped member. It does not start while one is unreadable."""
+        path = await asyncio.to_thread(self._storage.find_unreadable_file)
+        self._read_defect = f"is damaged ({path} is unreadable)" if path else None
+        self._stopped_position = None
+        return path is None
 
     async def read_position(self) -> LogPosition:
         """Return the end of the log, or `EMPTY_LOG` if the files must not run."""
-        if self.defect:
+        if self.defect or self._read_defect:
             return EMPTY_LOG
         try:
             return self._stopped_position or await asyncio.to_thread(self._storage.read_position)
         except OSError as error:
             if not is_media_error(error):
                 raise
-            self.defect = f"is damaged (its etcd log is unreadable: {error.strerror})"
+            self._read_defect = f"is damaged (its etcd log is unreadable: {error.strerror})"
             return EMPTY_LOG
 
     async def read_voting_position(self) -> LogPosition:
@@ -107,17 +115,20 @@ class JoinProcedure:
 
     async def prepare_member(self) -> InitialCluster:
         """Return once the member may start, or raise `CannotJoinError` or `PeerError`."""
+        if self._read_defect:
+            await self.check_files_readable()
         position = self._stopped_position = await self.read_position()
         statuses = await self._peers.poll_statuses()
         term_min, index_min = self._record.own_position
         index_min = max([index_min, *(item.requester_log_index for item in statuses.values())])
-        if (position.last_term < term_min or position.last_index < index_min) and not self.defect:
+        is_short = position.last_term < term_min or position.last_index < index_min
+        if is_short and not (self.defect or self._read_defect):
             self.defect = (
                 f"has a log of {position.last_index} entries in term {position.last_term}, "
                 f"expected at least {index_min} in term {term_min}"
             )
             await asyncio.to_thread(self._progress.mark_incomplete)
-        if position == EMPTY_LOG or self.defect:
+        if self.defect or (position == EMPTY_LOG and not self._read_defect):
             position, self.is_log_current = EMPTY_LOG, False
         quorum_peers = find_quorum_peers(self._config, statuses)
         if self.database_defect and position != EMPTY_LOG:
@@ -199,7 +210,7 @@ class JoinProcedure:
         await asyncio.to_thread(self._storage.switch_to_empty, is_learner=True)
         logger.warning("etcd_learner_added", extra={"peer": peer.id, "defect": self.defect})
         self.defect, self.database_defect, self._is_vote_required = None, None, False
-        self.is_log_current = False
+        self._read_defect, self.is_log_current = None, False
         return InitialCluster("existing", tuple(item["peerURLs"][0] for item in reply["members"]))
 
     async def _check_successor(self, members: list[Json]) -> None:
@@ -243,7 +254,7 @@ class JoinProcedure:
             return get_restart_cluster(self._config)
         await asyncio.to_thread(self._storage.switch_to_empty, is_learner=False)
         logger.info("etcd_bootstrapping")
-        self.defect = None
+        self.defect = self._read_defect = None
         return InitialCluster("new", tuple(map(format_peer_url, self._config.replicas)))
 
     def _require_every_peer(self, statuses: Statuses) -> None:
