@@ -177,6 +177,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One box moved other boxes' clean cameras to a variant that nobody had measured](bug-harmless-with-no-evidence.md)
 - [A head was fitted at 224 px and served at 96](bug-head-fitted-at-another-size.md)
 - [A replica with a hung disk leaked eight connections a second](bug-hung-disk-leaks-handlers.md)
+- [A member that hung on a damaged database was never replaced](bug-hung-member-never-replaced.md)
 - [A peer with a hung disk kept a restarted replica from recovering](bug-hung-peer-blocks-recovery.md)
 - [A hung server left no trace for the operator](bug-hung-server-leaves-no-trace.md)
 - [A revoked or dead box prevented a small fleet's early commit](bug-inactive-box-prevents-early-commit.md)
@@ -298,6 +299,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The count of trained values included unnamed ones](bug-trained-value-count.md)
 - [The trainer trained from damaged weights](bug-trainer-corrupt-base.md)
 - [Under a CPU quota, requests waited on training](bug-trainer-spends-cpu-quota.md)
+- [A transient read error on two disks stopped the fleet](bug-transient-read-error-stops-fleet.md)
 - [The dashboard gave two reasons for one absence](bug-two-reasons-for-one-absence.md)
 - [`publish` replaced a task with a wrong head, once the gate had no label for it](bug-unlabelled-task-is-replaced.md)
 - [Unread replies had no memory limit](bug-unread-replies-unbounded.md)
