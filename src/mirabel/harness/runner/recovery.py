@@ -15,6 +15,7 @@ from mirabel.cluster.operator_client import OperatorClient
 from mirabel.common.errors import OperationError
 from mirabel.harness.runner.observer import ReplicaObserver, UnreachableBoxError
 from mirabel.harness.runner.stores import find_store_difference
+from mirabel.scheduling.report_timing import get_report_interval_s
 from mirabel.wire.operator import FleetState
 
 _TIMEOUT_S = 60.0
@@ -35,11 +36,13 @@ async def freeze_after_last_round(
 ) -> int:
     """Close the last round, freeze the fleet and return its version.
 
-    With `had_faults`, a short round always closes, which shows that rounds have resumed.
+    With `had_faults`, a short round always closes, which shows that rounds have resumed. One that
+    is due already does not show that, since its updates may precede the faults.
     """
     state = await _wait_for_replicas(observer, lambda _state: True, "agree on a round")
     if state.remaining_s < min(_ROUND_WAIT_S_MAX, math.inf if had_faults else round_period_s / 2):
-        open_round = state.round
+        is_due = state.remaining_s <= get_report_interval_s(round_period_s)
+        open_round = state.round + (had_faults and is_due and round_period_s < _ROUND_WAIT_S_MAX)
         await _wait_for_replicas(
             observer, lambda state: state.round > open_round, f"close round {open_round}"
         )
