@@ -7,12 +7,11 @@ that the majority had revoked.
 
 **Cause.** Its cache of generations never expired, and the status and monitoring routes ignored a failed check.
 
-**Fix.** The cache expires after 5 s. Without it, `/v1/status` gives only the replica's health,
-and every other route under `/v1/` 503. A replica that is cut off cannot tell a valid credential from a revoked one, so
-serving the figures to one means serving them to both. They therefore [stop at that moment](bug-no-figures-without-quorum.md),
-unless they need no credential.
+**Fix.** The cache expires after 5 s. Without it, `/v1/status` and `/metrics` give only the replica's health,
+and every other route 503. A replica that is cut off cannot tell a valid credential from a revoked one, so
+serving the figures to one means serving them to both. Figures that need no credential are served as before.
 
-**Cost.** After 5 s with no quorum, valid credentials get no downloads, warnings or newer figures from that
+**Cost.** After 5 s with no quorum, valid credentials get no downloads, warnings or fleet-wide figures from that
 replica either. The alerts about replicas and blocked rounds still work.
 
 **Test.** `tests/coordinator/api/test_unconfirmed_credentials.py`.

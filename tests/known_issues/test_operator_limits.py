@@ -7,13 +7,10 @@ import pytest
 
 from mirabel.cluster.backups import write_backup
 from mirabel.cluster.change_records import ChangeRecords
-from mirabel.coordinator.access import get_generation_key
 from mirabel.coordinator.consensus.sqlite_store import SqliteStore
 from mirabel.scheduling.demand import DemandReport
-from mirabel.security.credentials import VIEWER_NAME
 from mirabel.wire.boxes import Report
 from tests.support.coordinators import restore_replica, run_embedded_replica
-from tests.support.revocations import expire_revocations
 
 
 @pytest.fixture
@@ -78,26 +75,3 @@ async def test_box_that_an_earlier_release_revoked_is_listed_as_revoked(replica,
     ChangeRecords(replica.operator.config_file).write_box("box-a", int(generation))
     await restore_replica(replica, tmp_path / "backup.zip")
     assert await read_box_states(replica) == {"box-a": "revoked"}
-
-
-@pytest.mark.xfail(
-    reason="a replica with no quorum cannot tell a valid credential from a replaced one",
-    strict=True,
-    raises=AssertionError,
-)
-async def test_credential_replaced_in_a_partition_reads_no_old_figures(replica, monkeypatch):
-    credential = await asyncio.to_thread(replica.operator.issue_viewer_credential)
-    await expire_revocations(monkeypatch)
-    stores, read_prefix = asyncio.Queue(), SqliteStore.read_prefix
-
-    async def record_store(store, *arguments):
-        stores.put_nowait(store)
-        return await read_prefix(store, *arguments)
-
-    monkeypatch.setattr(SqliteStore, "read_prefix", record_store)
-    store, key = await stores.get(), get_generation_key("viewer", VIEWER_NAME)
-    entry = await store.read_key(key)
-    await store.compare_and_swap(key, entry.revision, b"%d" % (int(entry.value) + 1))
-    headers = {"Authorization": f"Bearer {credential}"}
-    _, metrics = await replica.send_request("GET", "/metrics", headers=headers)
-    assert b"mirabel_model_version" not in metrics

@@ -11,7 +11,6 @@ import asyncio
 import contextlib
 import hmac
 import secrets
-from collections.abc import Callable
 from typing import Literal
 
 from mirabel.coordinator.commands import COMMAND_ID_BITS, NO_PRECONDITION, Precondition
@@ -37,8 +36,6 @@ _NO_QUORUM_MESSAGE = "cannot read credential revocations without a quorum"
 class AccessControl:
     def __init__(self, secret: bytes, store: MetadataStore, is_restored: bool = False) -> None:
         """With `is_restored`, the generations are incomplete until the store has a head."""
-        self.on_cache_expiry: Callable[[], None] = lambda: None
-        self._expiry_timer: asyncio.TimerHandle | None = None
         self._awaits_head = is_restored
         self._secret = secret
         self._store = store
@@ -66,19 +63,11 @@ class AccessControl:
             await self.confirm(identity)
         return identity
 
-    def refuse_if_replaced(self, header: str | None) -> None:
-        """Raise if the cache, however old, shows that the credential was replaced."""
-        identity = verify_authorization(self._secret, header)
-        key = get_generation_key(identity.role, identity.name)
-        cached = self._generations.get(key, identity.generation)
-        if cached != identity.generation <= max(cached, UNORDERED_GENERATION_MAX):
-            raise _create_revocation_error(identity)
-
     async def confirm(self, identity: Identity) -> None:
         """Check linearizably that `identity` is not revoked. Concurrent calls share one read."""
         await self.refresh_cache()
         if not self._is_valid(identity):
-            raise _create_revocation_error(identity)
+            raise AuthenticationError(f"the credential of {identity.name} was revoked or replaced")
 
     async def read_revision(self, name: str, role: Role) -> int:
         """Return a number that changes whenever `name` is enrolled or revoked."""
@@ -154,9 +143,6 @@ class AccessControl:
                 self._generations[key] = int(entry.value)
                 self._revision = max(self._revision, entry.revision)
             self._loaded_at_s = started_s
-            if self._expiry_timer is not None:
-                self._expiry_timer.cancel()
-            self._expiry_timer = loop.call_at(started_s + CACHE_AGE_MAX_S, self.on_cache_expiry)
             return True
 
     def _is_valid(self, identity: Identity) -> bool:
@@ -166,7 +152,3 @@ class AccessControl:
 
 def get_generation_key(role: Role, name: str) -> str:
     return f"{GENERATIONS_PREFIX}{role}/{name}"
-
-
-def _create_revocation_error(identity: Identity) -> AuthenticationError:
-    return AuthenticationError(f"the credential of {identity.name} was revoked or replaced")

@@ -27,7 +27,6 @@ from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.deadline import keep_deadline
 from mirabel.coordinator.memory import reduce_garbage_collection, release_memory_after_rounds
 from mirabel.coordinator.metadata import MetadataUnavailableError
-from mirabel.coordinator.monitoring.last_figures import LastFigures
 from mirabel.coordinator.monitoring.last_reports import follow_peer_silences, keep_last_reports
 from mirabel.coordinator.monitoring.routes import create_monitoring_routes
 from mirabel.coordinator.node import Node
@@ -151,9 +150,5 @@ def _create_application(node: Node) -> web.Application:
     ):
         application.add_routes(routes.list_routes())
     application.add_routes(node.membership.routes)
-    last_figures = LastFigures(node.monitor)
-    node.access.on_cache_expiry = last_figures.capture_figures
-    application.add_routes(
-        create_monitoring_routes(node.monitor, node.authorize_monitoring, last_figures)
-    )
+    application.add_routes(create_monitoring_routes(node.monitor, node.authorize_monitoring))
     return application

@@ -134,7 +134,6 @@ class Node:
 
     async def authorize_monitoring(self, request: web.Request) -> None:
         if not self.has_public_monitoring:
-            self.access.refuse_if_replaced(request.headers.get(hdrs.AUTHORIZATION))
             await self.authenticate(request, "operator", "viewer")
 
     def get_disk_fault(self) -> str | None:

@@ -31,22 +31,22 @@ def _create_gauge(name: str, documentation: str, value: float) -> Metric:
 
 
 class FleetCollector(Collector):
-    def __init__(self, monitor: FleetMonitor) -> None:
+    def __init__(self, monitor: FleetMonitor, has_fleet_figures: bool = True) -> None:
         self._monitor = monitor
+        self._has_fleet_figures = has_fleet_figures
 
     def collect(self) -> Iterator[Metric]:
-        yield from self.collect_health()
-        yield from self.collect_progress()
+        yield from self._collect_replica()
+        if not self._has_fleet_figures:
+            return
+        yield from self._collect_rounds()
+        yield from self._collect_totals()
         # A replica that takes no reports exports no gauge about boxes, rather than an old one.
         if self._monitor.is_live:
             yield from self._collect_boxes()
             yield from self._collect_live_errors()
 
-    def collect_progress(self) -> Iterator[Metric]:
-        yield from self._collect_rounds()
-        yield from self._collect_totals()
-
-    def collect_health(self) -> Iterator[Metric]:
+    def _collect_replica(self) -> Iterator[Metric]:
         monitor, status = self._monitor, self._monitor.get_status()
         yield _create_gauge(
             "coordinator_ready",

@@ -7,11 +7,9 @@ import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, ProcessCollector
 from prometheus_client.exposition import generate_latest
-from prometheus_client.registry import Collector
 
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.monitoring.assets import read_asset
-from mirabel.coordinator.monitoring.last_figures import LastFigures
 from mirabel.coordinator.monitoring.metrics import FleetCollector
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
 from mirabel.coordinator.monitoring.snapshot import build_snapshot
@@ -27,38 +25,31 @@ _HEADERS = {
 
 
 def create_monitoring_routes(
-    monitor: FleetMonitor,
-    authorize: Callable[[web.Request], Awaitable[None]] | None = None,
-    last_figures: LastFigures | None = None,
+    monitor: FleetMonitor, authorize: Callable[[web.Request], Awaitable[None]] | None = None
 ) -> list[web.RouteDef]:
     """Return the routes. They answer in every state of the replica, and name no box.
 
     `authorize` raises unless the request may read the figures. If it cannot tell whether a
-    credential was revoked, the reply is made of `last_figures`.
+    credential was revoked, the metrics have only the replica's health, which alerts need.
     """
+    registry = CollectorRegistry()
+    registry.register(FleetCollector(monitor))
+    ProcessCollector(registry=registry)
+    health_registry = CollectorRegistry()
+    health_registry.register(FleetCollector(monitor, has_fleet_figures=False))
 
     def create_route(
-        path: str,
-        content_type: str,
-        render: Callable[[], bytes],
-        is_public: bool = False,
-        render_last: Callable[[LastFigures], bytes] | None = None,
+        path: str, content_type: str, render: Callable[[], bytes], is_public: bool = False
     ) -> web.RouteDef:
         body, expiry_s = b"", -math.inf
-        headers = _HEADERS | {"Content-Type": content_type}
 
         async def get_content(request: web.Request) -> web.Response:
             nonlocal body, expiry_s
             if authorize is not None and not is_public:
-                try:
-                    await authorize(request)
-                except MetadataUnavailableError:
-                    if last_figures is None or render_last is None:
-                        raise
-                    return web.Response(body=render_last(last_figures), headers=headers)
+                await authorize(request)
             if monitor.clock() >= expiry_s:
                 body, expiry_s = render(), monitor.clock() + CACHE_DURATION_S
-            return web.Response(body=body, headers=headers)
+            return web.Response(body=body, headers=_HEADERS | {"Content-Type": content_type})
 
         return web.get(path, get_content)
 
@@ -66,6 +57,15 @@ def create_monitoring_routes(
         return create_route(
             path, f"{content_type}; charset=utf-8", read_asset(name).encode, is_public=True
         )
+
+    metrics_route = create_route("/metrics", CONTENT_TYPE_LATEST, lambda: generate_latest(registry))
+
+    async def get_metrics(request: web.Request) -> web.StreamResponse:
+        try:
+            return await metrics_route.handler(request)
+        except MetadataUnavailableError:
+            headers = _HEADERS | {"Content-Type": CONTENT_TYPE_LATEST}
+            return web.Response(body=generate_latest(health_registry), headers=headers)
 
     return [
         create_asset_route("/", "text/html", "dashboard.html"),
@@ -78,19 +78,6 @@ def create_monitoring_routes(
             "/dashboard/data.json",
             "application/json",
             lambda: msgspec.json.encode(build_snapshot(monitor)),
-            render_last=LastFigures.encode_snapshot,
         ),
-        create_route(
-            "/metrics",
-            CONTENT_TYPE_LATEST,
-            lambda: _encode_metrics(FleetCollector(monitor)),
-            render_last=_encode_metrics,
-        ),
+        web.get("/metrics", get_metrics),
     ]
-
-
-def _encode_metrics(collector: Collector) -> bytes:
-    registry = CollectorRegistry()
-    registry.register(collector)
-    ProcessCollector(registry=registry)
-    return generate_latest(registry)

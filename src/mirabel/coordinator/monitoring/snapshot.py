@@ -34,7 +34,10 @@ def build_snapshot(monitor: FleetMonitor) -> dict[str, Any]:
         "state": status.fleet if status else None,
         "is_live": monitor.is_live,
         "figures_age_s": None if last_ready_s is None else now_s - monitor.get_figures_time_s(),
-        **describe_health(monitor),
+        "blocked_reason": status
+        and remove_witness_id(status.blocked_reason or status.waiting_reason),
+        "warning_count": len(status.warnings) if status else 0,
+        "replicas": [_describe_replica(*item) for item in sorted(monitor.replicas.items())],
         "reporting_count": len(records),
         "box_states": count_states(monitor.classify_boxes()),
         "version_lag": count_boxes_by_lag(counts_by_version, version),
@@ -49,16 +52,6 @@ def build_snapshot(monitor: FleetMonitor) -> dict[str, Any]:
         ],
         "live_errors": monitor.live_errors.list_errors(monitor.task_names),
         "variant_errors": monitor.compare_variants(),
-    }
-
-
-def describe_health(monitor: FleetMonitor) -> dict[str, Any]:
-    status = monitor.get_status()
-    return {
-        "blocked_reason": status
-        and remove_witness_id(status.blocked_reason or status.waiting_reason),
-        "warning_count": len(status.warnings) if status else 0,
-        "replicas": [_describe_replica(*item) for item in sorted(monitor.replicas.items())],
     }
 
 
