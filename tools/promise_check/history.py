@@ -41,14 +41,15 @@ class Inference(Struct, gc=False):
 
 class LabelPost(Struct):
     box_id: str
-    sent_s: float
+    sent_s: float  # of the first label's frame, or of the labels themselves for a 504
     received_s: float
     label_count: int
     accepted_count: int
+    status: int = 200
 
 
 class Stall(Struct):
-    """Within this interval, the host withheld the CPU for `duration_s`."""
+    """Within this interval, the host withheld the CPU or the disk for `duration_s`."""
 
     source: str  # "client", or a box's id, a colon, and what its server waited for
     start_s: float
@@ -127,6 +128,7 @@ class Traffic(Struct):
     inferences: list[Inference] = []
     label_posts: list[LabelPost] = []
     stalls: list[Stall] = []
+    disk_stalls: list[Stall] = []  # these excuse only labels, since no answer waits for the disk
 
 
 class History(Struct):

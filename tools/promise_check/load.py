@@ -265,9 +265,9 @@ class BoxClient:
                 self._unlabelled.append(request)
 
     async def _post_labels(self, requests: list[Inference]) -> None:
-        """Post until every label is confirmed. Record the first outcome that is not a 504.
+        """Post until every label is confirmed. Record each 504, and the first other outcome.
 
-        A lost reply may have counted the labels as accepted, so nothing is recorded after one.
+        A lost reply may have counted the labels as accepted, so it counts as that outcome.
         """
         labels = []
         for request in requests:
@@ -275,16 +275,17 @@ class BoxClient:
             labels.append({"id": request.id, "label": values if len(values) > 1 else values[0]})
         has_outcome, timeout_at_s = False, time.monotonic() + _LABEL_RETRY_TIMEOUT_S
         while True:
+            posted_s = time.monotonic()
             status, counts = await self._send_labels(labels)
             now_s = time.monotonic()
             is_last = now_s >= timeout_at_s
-            if not has_outcome and (status != 504 or is_last):
-                has_outcome, sent_s = True, requests[0].sent_s
-                post = LabelPost(
-                    self._box_id, sent_s, now_s, len(labels), counts.get("accepted", 0)
+            if status == 504 or (status is not None and not has_outcome):
+                sent_s = posted_s if status == 504 else requests[0].sent_s
+                accepted_count = counts.get("accepted", 0)
+                self._traffic.label_posts.append(
+                    LabelPost(self._box_id, sent_s, now_s, len(labels), accepted_count, status)
                 )
-                if status is not None:
-                    self._traffic.label_posts.append(post)
+            has_outcome |= status != 504
             if is_last or not (status in (None, 503, 504) or "dropped" in counts):
                 return
             await asyncio.sleep(_LABEL_RETRY_DELAY_S)

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from tools.promise_check import model
 from tools.promise_check.faults import CANARY_BOX_ID, ISOLATION_BOX_ID
-from tools.promise_check.history import NO_REPLY, Download, History, Inference, Manifest
+from tools.promise_check.history import NO_REPLY, Download, History, Inference, LabelPost, Manifest
 from tools.promise_check.throughput_checks import refuse_most_requests
 
 
@@ -30,6 +30,14 @@ def delay_answer(history: History) -> None:
     answer = find_answer(history, 2)
     answer.received_s = answer.sent_s + 0.151
     history.traffic.stalls.clear()
+
+
+def time_out_labels(history: History) -> None:
+    answer = find_answer(history, 1)
+    post = LabelPost(answer.box_id, answer.sent_s, answer.sent_s + 2, 8, 0, 504)
+    history.traffic.label_posts.append(post)
+    history.traffic.stalls.clear()
+    history.traffic.disk_stalls.clear()
 
 
 def perturb_output(history: History) -> None:
@@ -176,6 +184,7 @@ MUTATIONS: dict[str, Callable[[History], None]] = {
     "P1 collapse": refuse_most_requests,
     "P1 lost": drop_reply,
     "P1 late": delay_answer,
+    "P1 labels_not_accepted": time_out_labels,
     "P1 stopped_serving": refuse_for_lack_of_model,
     "P1 wrong_output": perturb_output,
     "P1 uncommitted_version": name_unknown_variant,

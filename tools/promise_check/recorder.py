@@ -98,7 +98,7 @@ async def run_load(
         words = ["-m", f"tools.promise_check.{name}", *map(str, arguments)]
         return await asyncio.create_subprocess_exec(sys.executable, *words, stdout=PIPE)
 
-    subjects = [*os.sched_getaffinity(0), cluster.nodes_file]
+    subjects = [*os.sched_getaffinity(0), cluster.nodes_file, cluster.directory]
     watchers = [await start_module("stalls", subject) for subject in subjects]
     outputs = asyncio.gather(*(watcher.communicate() for watcher in watchers))
     traffic_file = directory / "traffic.msgpack"
@@ -115,4 +115,6 @@ async def run_load(
     cluster.history.traffic = msgspec.msgpack.decode(traffic_file.read_bytes(), type=Traffic)
     traffic_file.unlink()
     lines = [line for output, _ in await outputs for line in output.decode().splitlines()]
-    cluster.history.traffic.stalls += parse_stalls(lines)
+    traffic = cluster.history.traffic
+    for stall in parse_stalls(lines):
+        (traffic.disk_stalls if stall.source == "disk" else traffic.stalls).append(stall)

@@ -13,6 +13,8 @@ from tools.promise_check.history import DEADLINE_S, NO_REPLY, Fault, History, In
 _LOG_PROBABILITY_TOLERANCE = 1e-3
 # The margin that a box leaves is unknown here, so a 504 is the host's after a stall of this length.
 _EXPIRY_STALL_MIN_S = 0.010
+# Labels get 504 after 2 s without progress. The watchers sample, so they miss a part of that.
+_LABEL_STALL_MIN_S = 1.5
 # The client takes this long to put a request on the socket, during which a SIGTERM can overtake it.
 _SEND_S = 0.005
 # After a stall, a box holds its widest margin for at most 6 s.
@@ -68,22 +70,25 @@ def is_exempt(request: Inference, outages: list[Fault]) -> bool:
     return False
 
 
-def measure_stalls(request: Inference, stalls: list[Stall]) -> Counter[str]:
-    """Return the time lost to each source. A slow client cannot make the box send a 504.
-
-    Overlapping stalls of one source count once.
-    """
-    sources = [request.box_id] + ["client"] * (request.status != 504)
+def sum_stalls(stalls: list[Stall], sent_s: float, received_s: float) -> Counter[str]:
+    """Return the time lost to each source. Overlapping stalls of one source count once."""
     totals: Counter[str] = Counter()
     counted_until_s: dict[str, float] = {}
-    stalls = [s for s in stalls if s.end_s > request.sent_s and s.start_s < request.received_s]
+    stalls = [s for s in stalls if s.end_s > sent_s and s.start_s < received_s]
     for stall in sorted(stalls, key=lambda item: item.start_s):
-        start_s = max(stall.start_s, counted_until_s.get(stall.source, request.sent_s))
-        overlap_s = min(stall.end_s, request.received_s, start_s + stall.duration_s) - start_s
-        if overlap_s > 0 and stall.source.partition(":")[0] in sources:
+        start_s = max(stall.start_s, counted_until_s.get(stall.source, sent_s))
+        overlap_s = min(stall.end_s, received_s, start_s + stall.duration_s) - start_s
+        if overlap_s > 0:
             totals[stall.source] += overlap_s
             counted_until_s[stall.source] = start_s + overlap_s
     return totals
+
+
+def measure_stalls(request: Inference, stalls: list[Stall]) -> Counter[str]:
+    """Sum the stalls that can delay `request`. A slow client cannot make the box send a 504."""
+    sources = [request.box_id] + ["client"] * (request.status != 504)
+    totals = sum_stalls(stalls, request.sent_s, request.received_s)
+    return Counter({key: totals[key] for key in totals if key.partition(":")[0] in sources})
 
 
 def check_deadlines(history: History, exports: dict[int, Export], result: Result) -> None:
@@ -138,11 +143,24 @@ def check_statuses(history: History, exports: dict[int, Export], result: Result)
                     served_s < boot_s for boot_s in boots if boot_s < request.sent_s + 1
                 ):
                     result.add_violation("P1 stopped_serving", describe_request(request))
-        for post in history.traffic.label_posts:
-            if (post.box_id == box_id and post.accepted_count != post.label_count) and not any(
-                post.sent_s <= item.end_s and post.received_s >= item.start_s for item in outages
-            ):
-                result.add_violation("P1 labels_not_accepted", repr(post))
+
+
+def check_labels(history: History, exports: dict[int, Export], result: Result) -> None:
+    """Outside an outage of its box, only a 504 in a stall of its disk or core is excused."""
+    traffic = history.traffic
+    for post in traffic.label_posts:
+        if post.accepted_count == post.label_count or any(
+            post.sent_s <= item.end_s and post.received_s >= item.start_s
+            for item in list_outages(history, post.box_id)
+        ):
+            continue
+        totals = sum_stalls(traffic.stalls + traffic.disk_stalls, post.sent_s, post.received_s)
+        stall_s, source = max((totals[key], key) for key in ("disk", f"{post.box_id}:core"))
+        text = f"{post!r}; stall of {source}: {1000 * stall_s:.0f} ms"
+        if post.status == 504 and stall_s >= _LABEL_STALL_MIN_S:
+            result.host_misses.append(text)
+        else:
+            result.add_violation("P1 labels_not_accepted", text)
 
 
 def check_refusal_durations(history: History, exports: dict[int, Export], result: Result) -> None:
@@ -297,6 +315,13 @@ def check_isolation(history: History, exports: dict[int, Export], result: Result
 
 
 CHECKS = (
-    *(check_deadlines, check_statuses, check_refusal_durations, check_outputs, count_json_styles),
+    *(
+        check_deadlines,
+        check_statuses,
+        check_labels,
+        check_refusal_durations,
+        check_outputs,
+        count_json_styles,
+    ),
     *(check_version_order, check_isolation),
 )

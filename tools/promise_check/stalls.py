@@ -1,7 +1,7 @@
 """Evidence that the host, and not the product, delayed a request.
 
-`stalls.py CORE` and `stalls.py NODES_FILE` print the input of `parse_stalls` until their parent
-exits.
+`stalls.py CORE`, `stalls.py NODES_FILE` and `stalls.py DIRECTORY` print the input of `parse_stalls`
+until their parent exits.
 """
 
 import asyncio
@@ -11,6 +11,7 @@ import json
 import math
 import os
 import sys
+import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -23,6 +24,7 @@ _STALL_MIN_S = 0.003
 _CORE_INTERVAL_S = 0.002
 _CLIENT_INTERVAL_S = 0.005
 _SERVER_INTERVAL_S = 0.01
+_DISK_INTERVAL_S = 0.05
 _PROCESSOR_FIELD_INDEX = 36  # in /proc/PID/stat, after the name
 
 
@@ -64,6 +66,16 @@ def watch_core(core: int) -> None:
     for start_s, end_s in generate_intervals(_CORE_INTERVAL_S):
         if (lag_s := end_s - start_s - _CORE_INTERVAL_S) > _STALL_MIN_S:
             print("core", start_s, start_s + lag_s, core, flush=True)
+
+
+def watch_disk(directory: Path) -> None:
+    """Print each slow append to a file of this process on the file system of `directory`."""
+    with tempfile.TemporaryFile(buffering=0, dir=directory) as file:
+        for _, start_s in generate_intervals(_DISK_INTERVAL_S):
+            file.write(b"0")
+            os.fsync(file.fileno())
+            if (duration_s := time.monotonic() - start_s) > _STALL_MIN_S:
+                print("disk", start_s, start_s + duration_s, duration_s, flush=True)
 
 
 def watch_servers(nodes_file: Path) -> None:
@@ -123,5 +135,7 @@ if __name__ == "__main__":
     request_real_time_priority(50)
     if sys.argv[1].isdecimal():
         watch_core(int(sys.argv[1]))
+    elif Path(sys.argv[1]).is_dir():
+        watch_disk(Path(sys.argv[1]))
     else:
         watch_servers(Path(sys.argv[1]))

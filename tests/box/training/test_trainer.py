@@ -1,12 +1,14 @@
 import contextlib
 import math
 import time
+from pathlib import Path
 
 import msgspec
 import numpy as np
 import psutil
 import pytest
 
+from mirabel.box.serving import sealed_files
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.label_log import LabelLogWriter, LabelRecord
 from mirabel.box.storage.models import ModelFile, ModelStore
@@ -225,6 +227,36 @@ def test_trainer_maps_nothing_from_the_disk(tmp_path, trainer, channel, job):
     ModelStore(tmp_path).get_path(BASE).write_bytes(b"")
     ((_, checkpoint),) = collect_checkpoints(trainer, channel, [0, 100])
     assert checkpoint.payload is not None
+
+
+def list_model_copies():
+    """Return the inodes of the model copies that this process's mappings and descriptors hold."""
+    lines = Path("/proc/self/maps").read_text().splitlines()
+    inodes = {int(line.split()[4]) for line in lines if "memfd:mirabel-model" in line}
+    for path in Path("/proc/self/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if "memfd:mirabel-model" in path.readlink().name:
+                inodes.add(path.stat().st_ino)
+    return inodes
+
+
+@pytest.mark.parametrize("is_served", [True, False])
+def test_base_takes_no_memory_if_it_is_served_and_else_one_copy(
+    tmp_path, monkeypatch, trainer, channel, job, is_served
+):
+    monkeypatch.setattr(sealed_files, "_LINK_DIRECTORY", tmp_path)
+    unrelated_copies = list_model_copies()
+    for version in range(2, 6):
+        base = store_model(tmp_path, version, 0, MODEL.serialize(MODEL.initialize_weights(version)))
+        path, earlier_copies = ModelStore(tmp_path).get_path(base), list_model_copies()
+        with sealed_files.map_sealed_copy(path)[0] if is_served else contextlib.nullcontext():
+            other_copies = unrelated_copies | (list_model_copies() - earlier_copies)
+            append_labels(tmp_path, version)
+            job = msgspec.structs.replace(job, key=RoundKey(version, version), base=base)
+            trainer.accept_job(job, 0.0)
+            assert len(list_model_copies() - other_copies) == (0 if is_served else 1)
+            assert collect_record(trainer, channel, [0, 100])
+            assert len(list_model_copies() - other_copies) == (0 if is_served else 1)
 
 
 def test_pruned_base_makes_the_trainer_wait(trainer, job):
