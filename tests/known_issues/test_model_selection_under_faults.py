@@ -12,21 +12,6 @@ from tests.support.waiting import wait_until_async
 
 
 @pytest.mark.xfail(
-    reason="a box downloads the stable model only for cameras that it has seen",
-    strict=True,
-    raises=AssertionError,
-)
-async def test_camera_that_first_appears_in_an_outage_gets_the_stable_model(box, fleet):
-    fleet.commit_version({0: 0, 1: 0}, assigned_variant=1)
-    await box.boot()
-    await box.wait_for_version(2, variant=1)
-    fleet.set_mode("unavailable")
-    box.state.frame_samples.add_frame((2,), bytes(48), 0.0)
-    await box.wait_for_requests("/v1/reports", 12)
-    assert box.state.get_announcement().stable_task_indices == (2,)
-
-
-@pytest.mark.xfail(
     reason="neither disk has a record that the newer version was served",
     strict=True,
     raises=AssertionError,

@@ -22,7 +22,7 @@ def test_busy_box_answers_clean_cameras_with_the_stable_model():
     assert np.count_nonzero(task_indices[server.mixed]) == 0
 
 
-@mark_known_issue("a booted box has no labels, so it selects every task of its variant")
+@mark_known_issue("a box that joins a variant at its boot has no labels, and selects every task")
 def test_rebooted_box_keeps_its_clean_camera_on_the_stable_model():
     box = Box(create_offer(1, task_indices=(0, 1)), start_variant=1, tasks=(0, 1))
     box.run(20, {0: [0.7, 0.2], 1: [0.1, 0.3]}, {0: NIGHT, 1: DAY})

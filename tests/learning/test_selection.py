@@ -706,3 +706,22 @@ def test_a_box_that_loses_a_private_variant_returns_to_its_public_parent_with_no
         assert box.run(30, [], NIGHT) == len(variants)
     box.start_version(0, variants=(create_offer(1),))
     assert box.run(2, [], NIGHT) == 1
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_drift_in_the_first_round_of_a_variant_raises_an_alarm(seed):
+    box = Box(replace(create_offer(1), error_rates=()), start_variant=1, seed=seed)
+    for error_rate in (0.1, 0.7):
+        box.run(60, [1.0, error_rate], has_compute=False)
+    assert box.selector.alarms.list_tasks() == (0,)
+
+
+@pytest.mark.parametrize("error_rate", [0.1, 0.5, 0.9])
+def test_constant_error_in_the_first_round_of_a_variant_raises_no_alarm(error_rate):
+    offer = replace(create_offer(1), error_rates=())
+    box = Box(offer, start_variant=1)
+    box.run(60, [1.0, 0.0], has_compute=False)
+    box.start_version(1, variants=(replace(offer, created_version=6),))  # it reuses the number
+    for _ in range(120):
+        box.run(1, [1.0, error_rate], has_compute=False)
+        assert box.selector.alarms.list_tasks() == ()

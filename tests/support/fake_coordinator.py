@@ -79,7 +79,7 @@ class FakeFleet:
         for replica in self.replicas:
             replica.mode = mode
 
-    def commit_version(self, parents=None, **fields):
+    def commit_version(self, parents=None, is_harmless=False, **fields):
         """`parents` maps each model that changes, by default only stable, to its base variant."""
         previous, parents = self.pointers[-1], parents or {0: 0}
         base = {0: VariantPointer(0, 1, previous.digest, previous.delta_base_digest)}
@@ -95,7 +95,13 @@ class FakeFleet:
             self.files[f"/v1/deltas/{digest}"] = delta
             created = base[variant].created_version if variant == parent else previous.version + 1
             models[variant] = VariantPointer(
-                variant, created, digest, base_digest, task_indices=(0,), error_rates=(0.1,)
+                variant,
+                created,
+                digest,
+                base_digest,
+                task_indices=(0,),
+                error_rates=(0.1,),
+                is_harmless=is_harmless,
             )
         stable = models.pop(0)
         fields = {"variants": tuple(models.values())} | fields

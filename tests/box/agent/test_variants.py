@@ -43,14 +43,17 @@ def count_downloads(fleet):
     return len(fleet.list_paths("/v1/deltas/")), len(fleet.list_paths("/v1/models/")) - 1
 
 
-async def test_box_downloads_one_delta_of_only_the_model_that_it_serves(box, fleet):
-    fleet.commit_version({0: 0, 1: 0, 2: 0}, assigned_variant=2)
+@pytest.mark.parametrize(("is_harmless", "delta_count"), [(True, 2), (False, 2 + 3)])
+async def test_box_downloads_one_delta_of_only_the_model_that_it_serves(
+    box, fleet, is_harmless, delta_count
+):
+    fleet.commit_version({0: 0, 1: 0, 2: 0}, is_harmless, assigned_variant=2)
     await box.wait_for_version(2, variant=2)
-    fleet.commit_version({0: 0, 1: 1, 2: 2})
+    fleet.commit_version({0: 0, 1: 1, 2: 2}, is_harmless)
     await box.wait_for_version(3, variant=2)
     fleet.commit_version({0: 0})
     await box.wait_for_version(4, variant=2)
-    assert count_downloads(fleet) == (2, 0)
+    assert count_downloads(fleet) == (delta_count, 0)
     assert (await box.receive_job()).base[:2] == (4, 2)
 
 
@@ -112,7 +115,7 @@ async def test_the_stable_model_of_each_version_is_announced_for_a_clean_camera(
     for version, assigned_variant in ((2, 1), (3, None)):
         fleet.commit_version({0: 0, 1: version - 2}, assigned_variant=assigned_variant)
         await box.wait_for_version(version, variant=1)
-        await wait_until_async(lambda: box.state.get_announcement().stable_task_indices == (2,))
+        await wait_until_async(lambda: box.state.get_announcement().stable_task_indices == (1, 2))
         stable_path = box.state.get_announcement().stable_path
         assert stable_path.read_bytes() == fleet.get_model_bytes(version, 0)
 
@@ -173,7 +176,7 @@ async def serve_variant_beside_stable_model(box, fleet):
     """Return a list that collects the later announcements."""
     box.state.frame_samples.add_frame((2,), bytes(48), 0.0)
     fleet.commit_version({0: 0, 1: 0}, assigned_variant=1)
-    await wait_until_async(lambda: box.state.get_announcement().stable_task_indices == (2,))
+    await wait_until_async(lambda: box.state.get_announcement().stable_task_indices == (1, 2))
     announcements = []
     box.state.wake_server = lambda: announcements.append(box.state.get_announcement())
     return announcements
@@ -188,7 +191,7 @@ async def test_variant_is_not_announced_before_the_stable_model_for_its_clean_ca
     await wait_until_async(lambda: "model_install_failed" in caplog.messages)
     fleet.files.update(withheld)
     await box.wait_for_version(3, variant=1)
-    assert [(item.version, item.stable_task_indices) for item in announcements] == [(3, (2,))]
+    assert [(item.version, item.stable_task_indices) for item in announcements] == [(3, (1, 2))]
 
 
 async def test_reboot_without_coordinators_keeps_the_clean_camera_on_the_stable_model(box, fleet):
@@ -219,6 +222,28 @@ async def test_clean_cameras_of_an_earlier_boot_end_with_the_variant(box, fleet)
     await serve_variant_beside_stable_model(box, fleet)
     await box.boot(version_floor_file=box.config.version_floor_file)
     await box.wait_for_version(fleet.commit_version(variants=()).version)
-    fleet.commit_version({0: 0, 1: 0}, assigned_variant=1)
+    fleet.commit_version({0: 0, 1: 0}, is_harmless=True, assigned_variant=1)
     await box.wait_for_version(4, variant=1)
     assert box.state.get_announcement().stable_path is None
+
+
+async def test_camera_that_first_appears_in_an_outage_gets_the_stable_model(box, fleet):
+    fleet.commit_version({0: 0, 1: 0}, assigned_variant=1)
+    await box.wait_for_version(2, variant=1)
+    fleet.set_mode("unavailable")
+    box.state.frame_samples.add_frame((2,), bytes(48), 0.0)
+    await box.wait_for_requests("/v1/reports", 12)
+    assert 2 in box.state.get_announcement().stable_task_indices
+
+
+async def test_reboot_keeps_a_clean_camera_although_its_task_has_drifted_on_other_boxes(box, fleet):
+    await serve_variant_beside_stable_model(box, fleet)
+    variants = (replace(fleet.pointers[-1].variants[0], task_indices=(0, 2)),)
+    fleet.add_version(fleet.pointers[-1].digest, variants=variants)
+    await box.wait_for_version(3, variant=1)
+    expected = box.state.get_announcement().stable_task_indices
+    assert 2 in expected
+    await box.boot(version_floor_file=box.config.version_floor_file)
+    fleet.add_version(fleet.pointers[-1].digest, variants=variants)
+    await box.wait_for_version(4, variant=1)
+    assert box.state.get_announcement().stable_task_indices == expected

@@ -46,6 +46,7 @@ class ModelPlanner:
         A new selector knows no camera, and without coverage not even the variant's tasks.
         """
         self.candidates[STABLE], self._restored_task_indices = stable, frozenset(task_indices)
+        self.selector.restored_clean_tasks = self._restored_task_indices
 
     def offer_pointer(self, pointer: ModelPointer) -> None:
         """Note a committed version. It may be stale."""
@@ -89,7 +90,7 @@ class ModelPlanner:
 
     def _list_stable_tasks(self, selector: VariantSelector) -> tuple[int, ...]:
         restored = self._restored_task_indices - selector.task_indices
-        return tuple(sorted(restored.union(selector.stable_task_indices)))
+        return tuple(sorted(restored.union(selector.stable_routes)))
 
     def is_worth_finishing(self, fetch: Fetch) -> bool:
         """Return whether `fetch` is an earlier version of the model that the box needs now.
@@ -128,7 +129,7 @@ class ModelPlanner:
             target = selector.requested_variant
         if (version, variant) != (pointer.version, target if target in files else STABLE):
             return Fetch(files.get(target, files[STABLE]), False)
-        needed = [STABLE] if selector.stable_task_indices else []
+        needed = [STABLE] if selector.stable_routes else []
         needed += selector.trial.variants if selector.trial else ()
         missing = (key for key in needed if key != variant and key not in self.candidates)
         return next((Fetch(files[key], True) for key in missing if is_selected), None)

@@ -1,7 +1,9 @@
 """A box's drift alarms: one detector for each task, on the model that answers that task."""
 
 import math
+from collections import defaultdict
 from collections.abc import Collection
+from functools import partial
 from statistics import fmean
 
 import numpy as np
@@ -24,6 +26,8 @@ class TaskAlarms:
         self._rated_version = 0  # that they describe
         self._served = ModelPointer(0, "").models[STABLE]
         self.detectors: list[ErrorDetector] = []
+        # By task. They only estimate the served variant's error rate, while it states none.
+        self._variant_estimators = defaultdict[int, ErrorDetector](partial(ErrorDetector, False))
         # By task: the newest version that has had a label, or that replaced a different model.
         self._labelled_versions: dict[int, int] = {}
         self._stable_digest = ""
@@ -39,6 +43,8 @@ class TaskAlarms:
         is_trained = self._stable_digest in {pointer.digest, pointer.delta_base_digest} - {""}
         if not is_trained or variant != self._served.variant:
             self._lineage_version = pointer.version
+        if pointer.models[variant] != self._served:
+            self._variant_estimators.clear()
         self._served, self._stable_digest = pointer.models[variant], pointer.digest
         for task in range(task_count):
             has_gate_data = _get_rate(self._gate_rates, task, -1) >= 0
@@ -73,9 +79,11 @@ class TaskAlarms:
                 # The variant's rate for this task may be this box's alone.
                 detectors[task].score_label(is_wrong, self.predict_stable_error([task]), now_s)
             elif task in drifted:
-                # Only its other boxes set a variant's level, which a commit or a rollback changes.
-                accuracy = 1 - _get_rate(self._served.error_rates, task, 1)
-                detectors[task].score_label(is_wrong, 1 - RATIO_MIN * accuracy, now_s)
+                # Its boxes' last round sets a variant's level, and before that this box's labels.
+                estimator = self._variant_estimators[task]
+                rate = _get_rate(self._served.error_rates, task, estimator.predict_error_rate(1))
+                detectors[task].score_label(is_wrong, 1 - RATIO_MIN * (1 - rate), now_s)
+                estimator.observe_label(is_wrong, 1, now_s)
             else:
                 detectors[task].observe_label(is_wrong, self._get_accuracy(task), now_s)
 

@@ -1,7 +1,7 @@
 """Which variant a box serves, and for which cameras: inputs choose, and labels check.
 
 The selector has no clock and runs no model. Its caller passes in frames, labels and the results of
-trials, and acts on `requested_variant`, `trial` and `stable_task_indices`. A camera is a task's
+trials, and acts on `requested_variant`, `trial` and `stable_routes`. A camera is a task's
 index, or `ALL_TASKS_CAMERA`. docs/variants.md lists the rules.
 """
 
@@ -62,6 +62,7 @@ class VariantSelector:
         self.alarms = TaskAlarms()
         self.version, self.variant = 0, STABLE  # of the served model
         self.task_indices = frozenset[int]()  # the tasks that need that variant
+        self.restored_clean_tasks = frozenset[int]()  # that did not need it before this boot
         self.trial: Trial | None = None  # until `record_trial`
         self._switches: list[Switch] = []
         self._task_count = task_count
@@ -84,12 +85,20 @@ class VariantSelector:
         return None if self._requested is None else self._requested.variant
 
     @property
-    def stable_task_indices(self) -> tuple[int, ...]:
-        """The cameras that the stable model should answer while the box has a variant."""
-        cameras = self._cameras.keys() - self.task_indices - {ALL_TASKS_CAMERA}
+    def stable_routes(self) -> tuple[int, ...]:
+        """The tasks whose own routes the stable model should answer while the box has a variant.
+
+        A route with no frame yet is included, since its first frame may come during an outage.
+        """
+        routes = {*range(self._task_count)} - self.task_indices
         if (served := self._models[self.variant]).is_harmless:
-            cameras &= {*served.task_indices}  # which the gate did not measure
-        return () if self.variant == STABLE else tuple(sorted(cameras))
+            routes &= {*served.task_indices}  # which the gate did not measure
+        return () if self.variant == STABLE else tuple(sorted(routes))
+
+    @property
+    def stable_task_indices(self) -> tuple[int, ...]:
+        """Those of `stable_routes` that have had a frame."""
+        return tuple(task for task in self.stable_routes if task in self._cameras)
 
     @property
     def has_drift(self) -> bool:
@@ -129,8 +138,10 @@ class VariantSelector:
                 reason: Reason = "withdrawn" if variant == STABLE else "assigned"
                 onsets_s = [item.onset_s for item in self.alarms.detectors if item.is_alarmed]
                 since_s = math.inf if is_booting else min(onsets_s, default=-math.inf)
-                tasks = self._select_tasks(variant, since_s) or self._list_variant_tasks(variant)
-                switch = Switch(variant, tasks, reason)
+                tasks = self._select_tasks(variant, since_s)
+                if is_booting:
+                    tasks -= self.restored_clean_tasks
+                switch = Switch(variant, tasks or self._list_variant_tasks(variant), reason)
             self._apply_switch(switch, switch.task_indices | self.task_indices, now_s)
 
     def observe_frames(self, camera: int, samples: Array, now_s: float) -> None:
