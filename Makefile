@@ -14,12 +14,13 @@ LOWEST_TESTS := tests/cli/test_operate.py tests/security/test_tls.py \
 demo: setup
 	@$(BIN)/mirabel demo
 
-# Tests marked `cluster` get the machine to themselves, unless they are also `untimed`.
+# Tests marked `cluster` get eight cores to themselves, unless they are also `untimed`.
 test: setup .venv/.torch
 	@tools/install-test-programs.sh .tools
 	$(BIN)/pytest -q -m "not cluster" $(PARALLEL) --dist worksteal
 	$(BIN)/pytest -q -m untimed $(PARALLEL) --dist loadfile
-	$(BIN)/pytest -q -m "cluster and not untimed"
+	$(BIN)/pytest -q -m "cluster and not untimed" -p tests.support.worker_cores \
+		--numprocesses auto --dist loadfile
 
 # The oldest release of each dependency that pyproject.toml allows, under a wheel of this checkout.
 test-lowest: setup
