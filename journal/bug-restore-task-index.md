@@ -9,10 +9,12 @@ backup, and learned its stored labels.
 store labels by index.
 
 **Fix.** `publish` writes the known tasks to `operator/known-tasks.json`, and the restore merges them into the
-catalog. A `publish` from another directory, or by 0.3.0, is still unknown to the restore. Covering that needs
-names in the box's label log, stored frames and answers, which was not attempted.
+catalog. A `publish` from another directory, or by 0.3.0, is still unknown to the restore. So each box also records,
+before it stores a model, the version in which an index changed its name. Every label already has the version that
+answered its frame, so the trainer omits those from before the change, late ones included, and no format changed.
 
-**Cost.** One read after each `publish`.
+**Cost.** One small file on each box. A class without a name, or a box that loses that file, has only the first
+protection. A late label of a new class is omitted too if its frame was answered before the change.
 
 **Test.** `tests/coordinator/test_restored_state.py`: `test_index_of_a_later_task_stays_reserved`.
-`tests/known_issues/test_unrecorded_publish.py` shows what remains.
+`tests/box/agent/test_reused_indices.py` covers the box.

@@ -26,6 +26,7 @@ from mirabel.box.storage.models import (
     VersionFloor,
     read_base_digest,
 )
+from mirabel.box.storage.task_history import TaskHistory, read_task_history, write_task_history
 from mirabel.common.backoff import generate_backoffs
 from mirabel.common.files import Bytes
 from mirabel.learning.exchange.variants import ModelPointer
@@ -249,6 +250,7 @@ class ModelInstaller:
     ) -> None:
         store = self._store
         try:
+            history = self._read_task_history()
             store.delete_models({*store.list_models()} - kept_files)
             store.delete_unused_bases(base_digests)
             for digest, base in bases.items():
@@ -256,13 +258,26 @@ class ModelInstaller:
             for file in sorted(models):
                 content = models[file]
                 # The server must be able to load it.
-                self._context.model.read_architecture(content).deserialize(content, store.read_base)
+                model = self._context.model.read_architecture(content)
+                model.deserialize(content, store.read_base)
+                history = history.add_version(file.version, model.spec.tasks)
+                write_task_history(self._context.config.data_dir, history)
                 store.write_model(file, content)
         except (OSError, InvalidModelError) as error:
             self._has_write_failed = isinstance(error, OSError)
             store.expire_verifications()  # a damaged base may be the cause
             raise
         self._has_write_failed = False
+
+    def _read_task_history(self) -> TaskHistory:
+        """Without its file, as after an upgrade, the history starts with the stored models."""
+        history = read_task_history(self._context.config.data_dir)
+        for file in () if history.tasks else self._store.list_models():
+            if content := self._store.read_model(file):
+                with contextlib.suppress(InvalidModelError):
+                    tasks = self._context.model.read_architecture(content).spec.tasks
+                    history = history.add_version(file.version, tasks)
+        return history
 
     async def _read_current_version(self) -> None:
         pointer, planner = await self._context.client.read_current_model(), self.planner

@@ -7,15 +7,22 @@ killed at any point.
 import math
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
-from mirabel.box.storage.label_log import LOG_POSITION_MAX, LabelLogReader, merge_records
+from mirabel.box.storage.label_log import (
+    LOG_POSITION_MAX,
+    LabelLogReader,
+    LabelRecord,
+    LogPosition,
+    merge_records,
+)
 from mirabel.box.storage.models import ModelFile, get_model_path
+from mirabel.box.storage.task_history import read_task_history
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.core import TrainerCore, compute_learner_seed
 from mirabel.box.training.device import MeteredDevice, NativeDevice
@@ -53,6 +60,7 @@ class Trainer:
         self._core = TrainerCore(create_learner, self._map_model_file, device)
         self._label_log = LabelLogReader(data_dir)
         self._label_time_s = -math.inf
+        self._task_history = read_task_history(data_dir)
         self._failed_files: set[ModelFile] = set()  # they are read again at the next job
         self._failures = FailureLog("training_model_load")
         self._has_mapped_file = False
@@ -67,8 +75,9 @@ class Trainer:
         self._failed_files.clear()
         if self._core.accept_job(job, now_s):
             self._label_log, self._label_time_s = LabelLogReader(self._data_dir), -math.inf
+            self._task_history = read_task_history(self._data_dir)
         if self._core.job is not None:
-            self._read_labels(now_s)
+            self._read_labels(self._core.job.base.version, now_s)
         if self._has_mapped_file:
             self._release_memory()
 
@@ -103,22 +112,28 @@ class Trainer:
         self._has_mapped_file = True
         return model, weights
 
-    def _read_labels(self, now_s: float) -> None:
+    def _read_labels(self, version: int, now_s: float) -> None:
         """Date labels as the agent did, since they are compared with the onsets of its alarms."""
         flushes = self._shared_state.list_label_flushes()
         # Only the wall clock spans a reboot.
         wall_time_s = time.time()
         end = flushes[0].end if flushes else LOG_POSITION_MAX
-        for record in merge_records(self._label_log.read_records(end)):
+        for record in self._read_records(version, end):
             age_s = wall_time_s - record.wall_time_s
             age_s = max(age_s, 0.0) if age_s > -CLOCK_STEP_MIN_S else UNKNOWN_AGE_S
             self._label_time_s = max(self._label_time_s, now_s - age_s)
             self._core.add_labels(record.examples, self._label_time_s, record.round)
         for time_s, end, round_number in flushes[1:]:
             if end > self._label_log.position:
-                for record in merge_records(self._label_log.read_records(end)):
+                for record in self._read_records(version, end):
                     self._label_time_s = max(self._label_time_s, time_s)
                     self._core.add_labels(record.examples, self._label_time_s, round_number)
+
+    def _read_records(self, version: int, end: LogPosition) -> Iterator[LabelRecord]:
+        """Yield the next labels that `version` may be trained on."""
+        for record in merge_records(self._label_log.read_records(end)):
+            if examples := self._task_history.select_examples(record.examples, version):
+                yield record._replace(examples=examples)
 
     def _release_memory(self) -> None:
         self._has_mapped_file = False

@@ -1,0 +1,86 @@
+"""Which task and classes each index had in which versions.
+
+Labels and answers are stored by index. A restore forgets what was published after its backup, so a
+later model can give such an index another meaning.
+"""
+
+import logging
+from pathlib import Path
+from typing import Literal, Self
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from mirabel.common.files import write_atomically
+from mirabel.common.structs import Message
+from mirabel.learning.model.examples import Examples
+from mirabel.learning.model.spec import TaskSpec, find_task_conflict
+
+logger = logging.getLogger(__name__)
+
+_FILE_NAME = "tasks.json"
+
+
+class _IndexChange(Message, frozen=True):
+    version: int  # the first with the new meaning
+    task_index: int
+    label_limit: int  # labels below this value mean the same in earlier versions
+
+
+class TaskHistory(Message, frozen=True):
+    format: Literal[1]
+    tasks: tuple[TaskSpec, ...] = ()  # the latest meaning of every index that a model has had
+    changes: tuple[_IndexChange, ...] = ()
+
+    def add_version(self, version: int, tasks: tuple[TaskSpec, ...]) -> Self:
+        if not self.tasks:
+            return replace(self, tasks=tasks)
+        if self.changes and version < self.changes[-1].version:
+            return self
+        known, changes = list(self.tasks), list(self.changes)
+        for index, task in enumerate(tasks):
+            if index == len(known):
+                known.append(task)
+                changes.append(_IndexChange(version, index, 0))
+            elif find_task_conflict((task,), (known[index],)):  # a rollback changes no meaning
+                if find_task_conflict((known[index],), (task,)):
+                    label_limit = _compute_label_limit(known[index], task)
+                    changes.append(_IndexChange(version, index, label_limit))
+                known[index] = task
+        return replace(self, tasks=tuple(known), changes=tuple(changes))
+
+    def select_examples(self, examples: Examples, version: int) -> Examples:
+        """Omit the rows whose task or class has another meaning in `version`."""
+        is_omitted = np.zeros(len(examples), np.bool)
+        for change in self.changes:
+            is_omitted |= (
+                ((examples.versions < change.version) != (version < change.version))
+                & (examples.task_indices == change.task_index)
+                & (examples.labels >= change.label_limit)
+            )
+        return examples.select_rows(~is_omitted) if is_omitted.any() else examples
+
+
+def read_task_history(data_dir: Path) -> TaskHistory:
+    """Return an empty history if the file is missing or unreadable."""
+    try:
+        return msgspec.json.decode((data_dir / _FILE_NAME).read_bytes(), type=TaskHistory)
+    except FileNotFoundError:
+        pass
+    except (OSError, ValueError) as error:
+        logger.error("task_history_corrupt", extra={"error": str(error)})
+    return TaskHistory(1)
+
+
+def write_task_history(data_dir: Path, history: TaskHistory) -> None:
+    if history != read_task_history(data_dir):
+        write_atomically(data_dir / _FILE_NAME, msgspec.json.encode(history))
+
+
+def _compute_label_limit(old: TaskSpec, new: TaskSpec) -> int:
+    if (old.name, old.kind) != (new.name, new.kind):
+        return 0
+    pairs = enumerate(zip(old.class_names, new.class_names, strict=False))
+    class_count = next((index for index, (first, second) in pairs if first != second), 0)
+    return 1 << class_count if new.kind == "multi_label" and class_count else class_count

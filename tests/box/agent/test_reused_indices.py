@@ -1,0 +1,60 @@
+"""After a restore, a model may give the index of a task or class another meaning."""
+
+import contextlib
+import time
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from mirabel.box.shared_state import SharedState
+from mirabel.box.storage.label_log import LabelLogWriter, LabelRecord
+from mirabel.box.training.trainer import Trainer
+from mirabel.learning.model.examples import Examples
+from mirabel.learning.model.spec import TaskSpec
+
+WEATHER = TaskSpec("weather", 3, class_names=("sun", "rain", "snow"))
+
+
+async def install_tasks(box, *tasks):
+    model = box.fleet.model.replace_tasks((*box.fleet.model.spec.tasks, *tasks))
+    digest = box.fleet.add_file(model.serialize(model.initialize_weights(1)))
+    await box.wait_for_version(version := box.fleet.add_version(digest).version)
+    return version
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+@pytest.mark.parametrize(
+    ("task", "expected_labels"),
+    [
+        (TaskSpec("graffiti", 3), []),
+        (TaskSpec("weather", 3, class_names=("sun", "rain", "fog")), [0, 1]),
+        (TaskSpec("weather", 4, class_names=(*WEATHER.class_names, "fog")), [0, 1, 2]),
+    ],
+)
+async def test_labels_train_only_the_task_and_class_that_they_named(
+    box, fleet, task, expected_labels, is_upgraded
+):
+    model = fleet.model
+    await box.boot()
+    version = await install_tasks(box, WEATHER)
+    examples = Examples(
+        inputs=np.zeros((4, *model.spec.input_shape), model.input_dtype),
+        task_indices=np.array([0, *[model.task_count] * 3]),
+        labels=np.array([1, 0, 1, 2]),
+        is_wrong=np.ones(4, bool),
+        versions=np.full(4, version),
+        variants=np.zeros(4, np.int8),
+    )
+    with contextlib.closing(LabelLogWriter(box.data_dir, 1 << 20)) as writer:
+        writer.append_record(LabelRecord(time.time(), examples))
+    if is_upgraded:
+        (box.data_dir / "tasks.json").unlink(missing_ok=True)
+    await install_tasks(box)
+    await box.boot()
+    await install_tasks(box, task)
+
+    learner = Mock()
+    trainer = Trainer(box.data_dir, model, lambda _: learner, Mock(), Mock(), SharedState(model))
+    trainer.accept_job(await box.receive_job(), 0.0)
+    assert learner.add_examples.call_args.args[0].labels.tolist() == [1, *expected_labels]
