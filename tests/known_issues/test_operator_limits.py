@@ -25,7 +25,7 @@ async def read_box_states(replica):
 
 
 @pytest.mark.xfail(
-    reason="a write that the metadata store already has cannot be withdrawn",
+    reason="a write cannot be withdrawn in the 5 s before it expires",
     strict=True,
     raises=AssertionError,
 )

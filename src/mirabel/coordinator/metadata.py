@@ -1,8 +1,12 @@
 """The interface of the linearizable store for small metadata."""
 
 from collections.abc import Mapping
+from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Protocol
+
+# If set, etcd discards a write of the current task that is delayed for this long on its way.
+write_expiry_s = ContextVar[int | None]("write_expiry_s", default=None)
 
 
 class MetadataUnavailableError(Exception):

@@ -11,6 +11,7 @@ from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
 from mirabel.coordinator.api.replies import RequestError
+from mirabel.coordinator.metadata import write_expiry_s
 from mirabel.coordinator.transport.connections import cancel_on_disconnect
 from mirabel.security.credentials import verify_authorization
 from mirabel.wire.operator import (
@@ -19,6 +20,8 @@ from mirabel.wire.operator import (
     LEASE_HEADER,
     LEASE_PATH,
 )
+
+WRITE_EXPIRY_S = 5
 
 
 @dataclass
@@ -47,14 +50,14 @@ class CommandLeases:
             raise ConnectionResetError("the command's client has disconnected")
         cancel_on_disconnect()
         if (lease_id := request.headers.get(LEASE_HEADER)) is None:
-            return await handler(request)
+            return await _run_command(request, handler)
         lease = self._get_lease(lease_id)
         if lease.timeout is not None:
             raise RequestError(400, "bad_request", f"another command has that {LEASE_HEADER}")
         timeout = lease.timeout = asyncio.timeout_at(lease.deadline_s)
         try:
             async with timeout:
-                return await handler(request)
+                return await _run_command(request, handler)
         except TimeoutError:
             if timeout.expired():
                 raise _create_expiry_error() from None
@@ -86,6 +89,14 @@ class CommandLeases:
         ):
             raise _create_expiry_error()
         return lease
+
+
+async def _run_command(request: web.Request, handler: Handler) -> web.StreamResponse:
+    token = write_expiry_s.set(WRITE_EXPIRY_S)
+    try:
+        return await handler(request)
+    finally:
+        write_expiry_s.reset(token)
 
 
 def _create_expiry_error() -> RequestError:

@@ -14,10 +14,11 @@ from mirabel.coordinator.consensus.etcd_client import (
     RangeResult,
     parse_range_reply,
 )
-from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
+from mirabel.coordinator.metadata import Entry, MetadataUnavailableError, write_expiry_s
 
 CANDIDATE_TTL_S = 2
 CANDIDATES_PREFIX = b"candidates/"
+WRITE_LEASE_KEY = b"write-lease"
 # etcd's database has no checksums, so each write adds one under a second key. UTF-8 never contains
 # this byte, so no prefix read returns those keys.
 CHECKSUM_PREFIX = b"\xff"
@@ -52,6 +53,10 @@ class EtcdStore:
             )
             puts.append({"key": name, "value": value})
             puts.append({"key": CHECKSUM_PREFIX + name, "value": _compute_checksum(name, value)})
+        if (expiry_s := write_expiry_s.get()) is not None:
+            # etcd refuses the whole transaction if one of its puts names an expired lease.
+            lease = await self._gateway.call("lease/grant", {"TTL": expiry_s})
+            puts.append({"key": WRITE_LEASE_KEY, "lease": lease["ID"]})
         reply = await self._gateway.call(
             "kv/txn",
             {
