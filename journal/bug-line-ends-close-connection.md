@@ -1,4 +1,4 @@
-# Bodies with many line ends get their connection to a replica closed (open)
+# Bodies with many line ends got their connection to a replica closed
 
 **Found by:** independent test of the fixes to the coordinator's transport (a model).
 
@@ -8,7 +8,9 @@ replica closed it at the eighth request. The project's clients reconnect, so not
 **Cause:** The estimate of a connection's queued requests (bug-anonymous-client-pins-memory.md) adds 256
 bytes for each line end that arrives before the handler starts. Those of a body are never subtracted.
 
-**Why it is open:** No fix was tried. The estimate cannot tell a body's line ends from those of the
-next request's head, and subtracting the most that a body could have would let a client evade the limit.
+**Fix:** Line ends are counted apart from bytes. Each takes two bytes, so their count is limited to half of the
+bytes that are still queued, and an empty queue has none.
 
-**Test:** `tests/known_issues/test_line_ends_close_a_connection.py`.
+**Cost:** None.
+
+**Test:** `tests/coordinator/transport/test_queue_estimate.py`.

@@ -80,6 +80,7 @@ class Connection(asyncio.Protocol):
         self._transport: asyncio.Transport | None = None
         self._body: StreamReader | None = None  # of the latest request that a handler got
         self._buffer_bytes = self._queued_bytes = self._request_bytes = 0
+        self._queued_line_count = 0
         self.accepted_at = time.monotonic()
         self.task: asyncio.Task[object] | None = None  # the handshake, and then each handler
         self.abandoned_timeout_s = ABANDONED_REQUEST_TIMEOUT_S
@@ -107,9 +108,14 @@ class Connection(asyncio.Protocol):
             return refusal
         # The constant covers the method, the version and the line ends.
         head_bytes = HEAD_EXPANSION_FACTOR * (size + 32 * len(lines))
-        head_bytes += HEADER_BYTES * (len(lines) + 1)
         dequeued_bytes = head_bytes + HEAD_EXPANSION_FACTOR * body_bytes
         self._queued_bytes = max(0, self._queued_bytes - dequeued_bytes)
+        # The body's line ends are unknown, but each that remains takes two of the queued bytes.
+        self._queued_line_count = min(
+            max(0, self._queued_line_count - len(lines) - 1),
+            self._queued_bytes // (2 * HEAD_EXPANSION_FACTOR),
+        )
+        head_bytes += HEADER_BYTES * (len(lines) + 1)
         self._request_bytes = HEAD_COPY_COUNT * head_bytes + body_bytes
         self._record_size()
         self.task, self.abandoned_timeout_s = asyncio.current_task(), ABANDONED_REQUEST_TIMEOUT_S
@@ -140,9 +146,9 @@ class Connection(asyncio.Protocol):
         if body is None or body.is_eof():
             data = data[body.total_bytes - previous_bytes :] if body else data
             self._queued_bytes += HEAD_EXPANSION_FACTOR * len(data)
-            self._queued_bytes += HEADER_BYTES * min(data.count(b"\r\n"), QUEUED_HEADER_COUNT_MAX)
+            self._queued_line_count += min(data.count(b"\r\n"), QUEUED_HEADER_COUNT_MAX)
             self._record_size()
-            if self._queued_bytes > QUEUED_BYTES_MAX:
+            if self._estimate_queue_bytes() > QUEUED_BYTES_MAX:
                 self.abort()
 
     def eof_received(self) -> bool | None:
@@ -166,8 +172,11 @@ class Connection(asyncio.Protocol):
             timer = loop.call_later(self.abandoned_timeout_s, self.task.cancel)
             self.task.add_done_callback(lambda _: timer.cancel())
 
+    def _estimate_queue_bytes(self) -> int:
+        return self._queued_bytes + HEADER_BYTES * self._queued_line_count
+
     def _record_size(self) -> None:
-        byte_count = self._buffer_bytes + self._queued_bytes + self._request_bytes
+        byte_count = self._buffer_bytes + self._estimate_queue_bytes() + self._request_bytes
         if self._transport is not None and not self._transport.is_closing():
             byte_count += self._transport.get_write_buffer_size()
         self._owner.record_size(self, byte_count)

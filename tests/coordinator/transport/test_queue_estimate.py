@@ -2,17 +2,11 @@ import asyncio
 import contextlib
 import socket
 
-import pytest
 from aiohttp import web
 
 from mirabel.coordinator.transport.listener import serve_sockets
 
 
-@pytest.mark.xfail(
-    reason="line ends in a body count as queued headers, also after the request is answered",
-    strict=True,
-    raises=AssertionError,
-)
 async def test_answered_requests_do_not_count_towards_a_connections_queue():
     async def read_body(request):
         await request.read()
