@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from mirabel.coordinator.failovers import FailoverTracker
+from mirabel.coordinator.health import is_close_overdue
 from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.protocol.head import HeadView
 from mirabel.coordinator.protocol.messages import UnavailableError
@@ -196,3 +197,28 @@ def test_a_stall_of_the_replicas_does_not_use_up_the_grace():
 def test_the_round_waits_for_a_replica_that_only_another_peer_reaches():
     uploads = ScheduledUploads(np.linspace(-4, 5, 100), silence_s=(-math.inf, math.inf))
     assert measure_close_delay_s(b=uploads) == pytest.approx(5, abs=0.1)
+
+
+@pytest.mark.parametrize(
+    ("times_s", "expected_s"),
+    [
+        pytest.param(np.linspace(-4, 25, 6000), 25, id="it drains in 25 s"),
+        pytest.param(np.linspace(-4, 55, 6000), 55, id="it drains in 55 s"),
+        pytest.param(np.linspace(-4, 100, 6000), 60, id="it outlasts the limit"),
+        pytest.param([-1, math.inf], 20, id="it is stuck"),
+    ],
+)
+def test_the_round_waits_longer_for_the_replicas_own_backlog(times_s, expected_s):
+    uploads = ScheduledUploads(times_s, backlog_s=(-4, times_s[-1]))
+    assert measure_close_delay_s(b=uploads) == pytest.approx(expected_s, abs=0.1)
+
+
+@pytest.mark.parametrize(
+    ("times_s", "delay_s", "expected"), [((), 31, True), ([99], 59, False), ([99], 71, True)]
+)
+def test_a_round_that_may_wait_for_a_backlog_is_not_overdue(times_s, delay_s, expected):
+    async def collect_heartbeats():
+        return ScheduledNode(a=ScheduledUploads(times_s)).collect_heartbeats()
+
+    with asyncio.Runner(loop_factory=lambda: VirtualTimeLoop(lambda: 0.0)) as runner:
+        assert is_close_overdue(runner.run(collect_heartbeats()), -delay_s) == expected

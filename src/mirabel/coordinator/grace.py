@@ -5,15 +5,18 @@ import contextlib
 from collections.abc import Callable
 
 from mirabel.coordinator.failovers import PAUSE_DURATION_MAX_S, accepts_uploads
+from mirabel.coordinator.health import Heartbeats
 from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.scheduling.report_timing import get_report_interval_s
-from mirabel.scheduling.upload_timing import get_grace_limit_s, get_grace_s
+from mirabel.scheduling.upload_timing import get_backlog_limit_s, get_grace_limit_s, get_grace_s
 
 GRACE_POLL_INTERVAL_S = 0.02
 # A grace period that brought more than this fraction of the round's updates is repeated.
 GRACE_GAIN_FRACTION_MIN = 0.01
+# Past the grace's limit, a backlog that yields no receipt for this long is given up.
+BACKLOG_STALL_TIMEOUT_S = 6.0
 # A box asks for the next round within 4.6 s of a round's end. That report times out after 2 s on a
 # silent replica, and the box then connects to another.
 BOX_FAILOVER_S = 8.0
@@ -30,21 +33,33 @@ class Grace:
     async def wait_for_uploads(self, round_number: int, is_fenced: Callable[[], bool]) -> None:
         """Wait for a backlog or a failover, but only one grace period for boxes' slow links."""
         remaining_s = self._view.get_remaining_s() + get_grace_limit_s(self._period_s)
+        if _has_backlog(self._node.collect_heartbeats()):  # another closer may have been waiting
+            remaining_s = max(remaining_s, self._get_backlog_timeout_s())
         if remaining_s <= 0 or is_fenced():
             return
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + remaining_s
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(remaining_s):
+            async with asyncio.timeout_at(deadline) as timeout:
                 count = await self._count_receipts(round_number)
                 while not is_fenced():
                     is_idle, had_backlog = await self._wait_until_idle(is_fenced)
                     if is_idle:
                         return
                     previous_count, count = count, await self._count_receipts(round_number)
+                    if had_backlog and count > previous_count and not timeout.expired():
+                        timeout.reschedule(
+                            max(deadline, loop.time() + self._get_backlog_timeout_s())
+                        )
                     has_gain = count - previous_count > GRACE_GAIN_FRACTION_MIN * count
                     # After a failure, an upload in flight may be a box's second transfer.
                     had_failure = self._get_failure_time_s() > -self._period_s
                     if not (has_gain or had_backlog or had_failure):
                         return
+
+    def _get_backlog_timeout_s(self) -> float:
+        remaining_s = self._view.get_remaining_s() + get_backlog_limit_s(self._period_s)
+        return min(BACKLOG_STALL_TIMEOUT_S, remaining_s)
 
     async def _count_receipts(self, round_number: int) -> int:
         """Wait for the metadata store. No upload can finish without it either."""
@@ -74,9 +89,7 @@ class Grace:
                 return False, had_backlog
             heartbeats = await self._refresh_heartbeats()
             is_prompt = loop.time() - started_at <= PROMPT_REPLY_DURATION_MAX_S
-            had_backlog |= any(
-                item.has_upload_backlog and accepts_uploads(item) for item in heartbeats.values()
-            )
+            had_backlog |= _has_backlog(heartbeats)
             is_idle = not (_has_uploads_in_flight(heartbeats) or self._is_failover_running())
             if is_idle and (is_prompt or was_idle):
                 break
@@ -105,6 +118,12 @@ class Grace:
             failure_time_s + get_report_interval_s(self._period_s), max(failure_time_s, 0.0)
         )
         return -self._view.get_remaining_s() < report_time_s + BOX_FAILOVER_S
+
+
+def _has_backlog(heartbeats: Heartbeats) -> bool:
+    return any(
+        item and item.has_upload_backlog and accepts_uploads(item) for item in heartbeats.values()
+    )
 
 
 def _has_uploads_in_flight(heartbeats: dict[str, Heartbeat]) -> bool:

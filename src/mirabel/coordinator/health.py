@@ -6,11 +6,14 @@
 from collections.abc import Mapping
 
 from mirabel.coordinator.heartbeat import Heartbeat
+from mirabel.scheduling.upload_timing import BACKLOG_LIMIT_MAX_S
 
 # A round that no replica is closing this long after its end is stuck, and so is a close that lasts
 # the second time. Every replica then tries to close it.
 UNCLOSED_DURATION_MAX_S = 30.0
 CLOSE_DURATION_MAX_S = 600.0
+# This replaces the first while uploads are in flight, since the closer may be waiting for them.
+UPLOADING_DURATION_MAX_S = BACKLOG_LIMIT_MAX_S + 10.0
 
 Heartbeats = Mapping[str, Heartbeat | None]
 
@@ -42,8 +45,10 @@ def find_blocked_reason(heartbeats: Heartbeats, own_id: str) -> str | None:
 
 
 def is_close_overdue(heartbeats: Heartbeats, remaining_s: float) -> bool:
-    is_running = _is_close_running(heartbeats)
-    return -remaining_s > (CLOSE_DURATION_MAX_S if is_running else UNCLOSED_DURATION_MAX_S)
+    if _is_close_running(heartbeats):
+        return -remaining_s > CLOSE_DURATION_MAX_S
+    is_uploading = any(item and item.has_uploads_in_flight for item in heartbeats.values())
+    return -remaining_s > (UPLOADING_DURATION_MAX_S if is_uploading else UNCLOSED_DURATION_MAX_S)
 
 
 def select_closer(heartbeats: Heartbeats, leader_id: str | None) -> str:

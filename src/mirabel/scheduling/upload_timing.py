@@ -8,6 +8,7 @@ from collections import deque
 from typing import NamedTuple
 
 GRACE_MAX_S = 2.0
+BACKLOG_LIMIT_MAX_S = 60.0
 UNMEASURED_UPLINK_BYTES_PER_S = 125_000
 # Covers a link that is slower than it was in the last rounds, and one resumed transfer.
 TRANSFER_SAFETY_FACTOR = 1.5
@@ -41,6 +42,11 @@ def get_grace_s(round_period_s: float) -> float:
 def get_grace_limit_s(round_period_s: float) -> float:
     """Return how long after a round's end its grace may last while receipts keep being issued."""
     return scale_to_period(round_period_s, 0.25, get_grace_s(round_period_s), 20.0)
+
+
+def get_backlog_limit_s(round_period_s: float) -> float:
+    """Like `get_grace_limit_s`, while uploads queue at the replicas and that queue is draining."""
+    return min(round_period_s / 2, BACKLOG_LIMIT_MAX_S)
 
 
 class UploadPlanner:

@@ -101,8 +101,8 @@ def test_upload_is_suspended_in_an_outage_and_resumes_if_the_round_is_still_open
 
 def test_upload_continues_for_as_long_as_the_coordinators_may_extend_the_grace(machine):
     start_upload(machine)
-    assert machine.accept_directive(create_directive(-20.0), 140.0) == []
-    assert machine.handle_timer(143.0) == [CancelUpload(UPLOAD)]
+    assert machine.accept_directive(create_directive(-60.0), 180.0) == []
+    assert machine.handle_timer(183.0) == [CancelUpload(UPLOAD)]
 
 
 def test_next_round_cancels_the_upload_and_a_slow_link_moves_the_stop_time(machine):
@@ -181,3 +181,11 @@ def test_a_box_with_an_alarm_has_shorter_margins_in_a_shortened_round(
     assert polls.poll_time_s == pytest.approx(1.5 if is_urgent else 4.6)
     machine.accept_directive(create_directive(120.0, 6), 125.0)
     assert not machine.is_urgent
+
+
+@pytest.mark.parametrize(("heard_s", "expected_s"), [(110, 142), (139, 161), (175, 182)])
+def test_upload_continues_while_directives_show_its_round_still_open(machine, heard_s, expected_s):
+    start_upload(machine)
+    assert machine.accept_directive(create_directive(120.0 - heard_s), heard_s) == []
+    assert machine.handle_timer(expected_s - 1) == []
+    assert machine.handle_timer(expected_s) == [CancelUpload(UPLOAD)]

@@ -111,7 +111,7 @@ async def test_byte_budget_skips_an_upload_and_keeps_downloads(box, fleet):
 async def test_box_leaves_a_replica_only_when_its_round_outlasts_every_grace(
     box, fleet, monkeypatch, remaining_s, replica_count
 ):
-    monkeypatch.setattr("mirabel.box.agent.reporter.get_grace_limit_s", lambda _: 60.0)
+    monkeypatch.setattr("mirabel.box.agent.reporter.get_backlog_limit_s", lambda _: 60.0)
     fleet.set_remaining_s(remaining_s)
     await box.boot()
     await box.wait_for_requests("/v1/reports", 3)

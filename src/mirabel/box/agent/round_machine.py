@@ -23,6 +23,7 @@ from mirabel.scheduling.upload_timing import (
     GRACE_MAX_S,
     UploadPlanner,
     UploadSchedule,
+    get_backlog_limit_s,
     get_grace_limit_s,
 )
 from mirabel.wire.boxes import Directive, UploadStatus
@@ -92,7 +93,6 @@ class RoundMachine:
     def __init__(self, round_period_s: float, models: ModelPlanner, stored: Upload | None) -> None:
         """`stored` is the update on disk, which an earlier agent may or may not have sent."""
         self._round_period_s = round_period_s
-        self._upload_timeout_s = get_grace_limit_s(round_period_s) + RECEIPT_TIMEOUT_S
         self._models = models
         self._planner = UploadPlanner(round_period_s)
         self._pending_upload = stored  # until the box knows whether it was accepted
@@ -178,10 +178,10 @@ class RoundMachine:
         self.wake_time_s = math.inf
         upload, directive = self._pending_upload, self._directive
         if upload is not None and self._phase is _Phase.SENDING:
-            if now_s >= self._end_time_s + self._upload_timeout_s:
+            if now_s >= self._get_upload_deadline_s():
                 self._phase = _Phase.SUSPENDED
                 return [CancelUpload(upload)]
-            self.wake_time_s = self._end_time_s + self._upload_timeout_s
+            self.wake_time_s = self._get_upload_deadline_s()
         # A resume, or a new leader, may still give a frozen or overdue round a later end.
         elif directive is not None and not directive.frozen and now_s <= self._end_time_s:
             if self._phase is _Phase.TRAINING:
@@ -263,8 +263,14 @@ class RoundMachine:
             self._planner.record_checkpoint(now_s - stop_time_s, completed=completed)
 
     def _start_sending(self, upload: Upload) -> list[Effect]:
-        self._phase, self.wake_time_s = _Phase.SENDING, self._end_time_s + self._upload_timeout_s
+        self._phase, self.wake_time_s = _Phase.SENDING, self._get_upload_deadline_s()
         return [SendUpload(upload, self._planner.estimate_transfer_s(len(upload.payload)))]
+
+    def _get_upload_deadline_s(self) -> float:
+        """A round that is still open after its end may be waiting for a backlog."""
+        period_s, end_time_s = self._round_period_s, self._end_time_s
+        grace_end_s = max(end_time_s, self._heard_time_s) + get_grace_limit_s(period_s)
+        return min(grace_end_s, end_time_s + get_backlog_limit_s(period_s)) + RECEIPT_TIMEOUT_S
 
     def _record_result(
         self, round_number: int, code: str, digest: str | None = None
