@@ -6,7 +6,7 @@
 
 **Cause.** Both waited for silence, and only a later report corrected a reason.
 
-**Fix.** Rates end once the next report is 5 s overdue. The reason stays `no_attempt`, whose text says that the box
+**Fix.** Rates end once the next report is 5 s overdue, in the fleet's figures and in `boxes`. The reason stays `no_attempt`, whose text says that the box
 may have stopped. Correcting it to `offline` made `explain` change its answer, and change it back when the box returned.
 
 **Cost.** Rates still count for up to 15 s after the last report, since a box reports only every 10 s.

@@ -4,7 +4,6 @@ import time
 
 import pytest
 
-from mirabel.coordinator.explanation import explain_decided_round, find_corrections
 from mirabel.coordinator.monitoring.snapshot import build_snapshot
 from tests.box.serving.test_late_requests import (
     DEADLINE_MS,
@@ -15,38 +14,12 @@ from tests.box.serving.test_late_requests import (
 )
 from tests.coordinator.monitoring.conftest import MonitoredFleet
 from tests.coordinator.monitoring.test_outages import run_replica
-from tests.support.histories import create_manifest
 from tests.support.serving import create_images, encode_inference, run_server_process
 from tests.support.waiting import wait_until
 
 
 def expect_failure(reason):
     return pytest.mark.xfail(reason=reason, strict=True, raises=AssertionError)
-
-
-@expect_failure("a later report corrects the reason until the next round is decided")
-def test_explanation_of_a_decided_round_never_changes():
-    fleet, manifest = MonitoredFleet(), create_manifest(2, absent={"no_attempt": ("absent",)})
-
-    def explain_box():
-        corrections = find_corrections(fleet.monitor.telemetry, manifest)
-        return explain_decided_round("absent", manifest, corrections)
-
-    fleet.send_report("absent", 10)
-    expected = explain_box()
-    run_replica(fleet, 30)
-    fleet.send_report("absent", 40, fields={"upload_round": 2, "upload_result": "unreachable"})
-    assert explain_box() == expected
-
-
-@expect_failure("if no replica took reports, silence is counted from the outage's end")
-def test_box_that_died_in_an_outage_of_all_replicas_is_not_serving():
-    fleet = MonitoredFleet()
-    fleet.send_report("box-0", 10, refused=(0, 0))
-    run_replica(fleet, 1)
-    run_replica(fleet, 60, ready=False)
-    run_replica(fleet, 20)
-    assert fleet.monitor.classify_boxes() != {"box-0": "serving"}
 
 
 @expect_failure("a box reports every 10 s, and its rates count until a report is 5 s overdue")

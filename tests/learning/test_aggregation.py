@@ -154,6 +154,11 @@ def test_busy_boxes_with_no_step_keep_their_weight_and_get_a_note():
     assert notes == ("no_compute",) * 2 + (None,) * 4
 
 
+def test_a_capped_weight_does_not_hide_that_a_box_had_no_compute():
+    busy = create_summary((2000, 0, 0), norm=0.0, step_count=0)
+    assert plan_weights(busy, *[create_summary((25, 0, 0))] * 4)[2][0] == "no_compute"
+
+
 def test_the_plan_ignores_arrival_order():
     summaries = {
         str(seed): inspect_update(MODEL, create_random_update(MODEL, seed, [None, 3][seed % 2]))

@@ -179,6 +179,8 @@ def _describe_round(manifest: Manifest) -> str:
 
 def print_explanation(explanation: BoxExplanation) -> None:
     print(f"{explanation.box_id}, round {explanation.round}: {explanation.explanation}")
+    if explanation.later_report:
+        print(explanation.later_report)
     if explanation.last_report_age_s is not None:
         print(
             f"Its last report, {explanation.last_report_age_s:.0f} s ago, "

@@ -2,6 +2,7 @@
 
 The reason for an absence is worked out when the round is decided, and kept in its manifest. A box
 that learns its result only afterwards, as when its upload is cut off, is in the next manifest.
+That result is shown beside the reason, and never replaces it.
 """
 
 from collections import defaultdict
@@ -16,8 +17,8 @@ Absences = dict[str, tuple[str, ...]]  # box ids by reason
 _COMMANDS = ("rollback", "publish", "promote")  # each skips the open round, and is its reason
 
 _UNFINISHED = (
-    "its link or the replicas were too slow to finish the upload. Boxes with that result in this "
-    "round: {box_count}; many suggest the replicas"
+    "its link or the replicas were too slow to finish the upload. Boxes known to have that result "
+    "in this round: {box_count}; many suggest the replicas"
 )
 _REASONS = {
     # The coordinator's own findings.
@@ -42,7 +43,10 @@ _REASONS = {
 }
 # By the note of a counted update, or the reason of a rejected one; see docs/variants.md.
 _REMARKS = {
-    "isolated": " It trains a private variant; check its labels and its camera.",
+    "isolated": (
+        " Its variant is private, since fewer than three boxes shared the drift when it was "
+        "created. Wrong labels or a faulty camera are one cause; a rare or ending drift is another."
+    ),
     "weight_capped": " It claimed far more weight than the other boxes, and was capped.",
     "norm_clipped": " It was far longer than the other updates, and was shortened.",
     "no_compute": " Serving left it no compute for a step, so the update is zero.",
@@ -91,14 +95,28 @@ def find_corrections(telemetry: FleetTelemetry, manifest: Manifest) -> Absences:
     return group_by_reason(reasons)
 
 
-def apply_corrections(absent: Absences, corrections: Absences) -> Absences:
+def _apply_corrections(absent: Absences, corrections: Absences) -> Absences:
     groups = (*absent.items(), *corrections.items())
     return group_by_reason({box_id: reason for reason, box_ids in groups for box_id in box_ids})
 
 
-def explain_decided_round(
-    box_id: str, manifest: Manifest, corrections: Absences
-) -> tuple[bool, str]:
+def _describe_absence(box_id: str, absent: Absences) -> str | None:
+    for reason, box_ids in absent.items():
+        if box_id in box_ids:
+            text = _REASONS.get(reason, "the box reported the result {reason!r}")
+            return text.format(reason=reason, box_count=len(box_ids))
+    return None
+
+
+def describe_later_report(box_id: str, manifest: Manifest, corrections: Absences) -> str | None:
+    """Return a sentence with the box's result in `corrections`, if it has one."""
+    if not any(box_id in box_ids for box_ids in corrections.values()):
+        return None
+    text = _describe_absence(box_id, _apply_corrections(manifest.absent, corrections))
+    return f"Reported after the round was decided: {text}."
+
+
+def explain_decided_round(box_id: str, manifest: Manifest) -> tuple[bool, str]:
     """Return whether the box was counted, and a sentence that says why."""
     for update in manifest.updates:
         if update.box_id == box_id:
@@ -113,16 +131,14 @@ def explain_decided_round(
             cause = f"was rejected: {rejected.reason}"
             if manifest.status == "skipped":
                 cause = f"the round was skipped: {manifest.reason}"
-            return False, f"Its update arrived, but {cause}.{_REMARKS.get(rejected.reason, '')}"
+            remarks = _REMARKS.get(rejected.reason, "") + _REMARKS.get(rejected.note or "", "")
+            return False, f"Its update arrived, but {cause}.{remarks}"
     if manifest.status == "committed" and manifest.reason:
         return False, f"The round took no updates: {manifest.reason}."
     if is_ended_by_command(manifest):
         return False, f"No update was due: `mirabel {manifest.reason}` ended the round early."
-    for reason, box_ids in apply_corrections(manifest.absent, corrections).items():
-        if box_id in box_ids:
-            text = _REASONS.get(reason, "the box reported the result {reason!r}")
-            box_count = len(box_ids)
-            return False, f"No update arrived: {text.format(reason=reason, box_count=box_count)}."
+    if text := _describe_absence(box_id, manifest.absent):
+        return False, f"No update arrived: {text}."
     if manifest.decided_at is None:
         return False, "No update arrived. The release that decided this round kept no reasons."
     return False, (

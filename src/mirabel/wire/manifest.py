@@ -17,6 +17,7 @@ class RejectedUpdate(Message, frozen=True):
     box_id: str
     reason: str
     digest: str | None = None  # unknown if no replica had the update, or before release 0.4.0
+    note: str | None = None  # "no_compute" if the update had no step
 
 
 class VariantRecord(Message, frozen=True, kw_only=True):

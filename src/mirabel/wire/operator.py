@@ -7,7 +7,7 @@ GET  /v1/manifests?after=R&limit=N   list[Manifest]; one page, empty after the l
 GET  /v1/versions/{version}          ModelPointer; the bytes are at /v1/models/{digest}
 GET  /v1/boxes                       BoxPage; takes `tag`, `state`, `variant`, `search`, `limit`
 GET  /v1/boxes/{box_id}?round=ROUND  BoxExplanation
-GET  /v1/absences/{round}            box ids by reason, as `BoxExplanation` gives the reasons
+GET  /v1/absences/{round}            box ids by the result that they reported after the decision
 POST /v1/admin/freeze                FleetState; no round closes until the fleet is resumed
 POST /v1/admin/resume                FleetState; the open round gets a full period
 POST /v1/admin/rollback/{version}    FleetState
@@ -102,6 +102,7 @@ BoxState = Literal[
     "not_serving",
     "late",
     "silent",
+    "unknown",
     "behind",
     "not_learning",
     "drifting",
@@ -142,7 +143,8 @@ class BoxExplanation(Message, frozen=True, kw_only=True):
     box_id: str
     round: int
     counted: bool
-    explanation: str
+    explanation: str  # from the round's manifest alone
+    later_report: str | None = None  # what the box reported after the round was decided
     serving_version: int | None = None
     last_report_age_s: float | None = None
     decided_at: str | None = None

@@ -62,9 +62,10 @@ async def test_participants_have_the_reason_that_a_box_gave_after_the_close(repl
     await client.send_report(Report("box-a", demand, 1, 0, 0))
     await replica.decide_round(1)
     await client.send_report(Report("box-a", demand, 1, 0, 0, 1, "unreachable"))
-    assert "box-a absent: unreachable" in await asyncio.to_thread(read_participants)
+    expected = "box-a absent: no attempt; reported later: unreachable"
+    assert expected in await asyncio.to_thread(read_participants)
     await replica.decide_round(2)
-    assert "box-a absent: unreachable" in await asyncio.to_thread(read_participants)
+    assert expected in await asyncio.to_thread(read_participants)
 
 
 async def test_operator_finds_a_box_rolls_back_and_resumes(tmp_path, monkeypatch):

@@ -3,6 +3,7 @@
 import asyncio
 import json
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -11,6 +12,7 @@ from mirabel.coordinator import node
 from mirabel.coordinator.explanation import explain_decided_round
 from mirabel.coordinator.monitoring import last_reports
 from mirabel.learning.aggregation.closing import RoundCloser
+from mirabel.learning.exchange.updates import TrainingRecord, encode_update
 from mirabel.scheduling.demand import DemandReport
 from mirabel.wire.boxes import DriftStatus, Report
 from mirabel.wire.manifest import CountedUpdate
@@ -74,9 +76,24 @@ async def test_the_reason_for_a_missed_round_stays_with_that_round(replica):
     await replica.decide_round(2)
     for box_id in ("box-a", "box-b"):
         await send_report(replica, box_id, 2, upload_round=3, upload_result="no_compute")
-    for box_id, expected in (("box-a", "budget"), ("box-b", "too slow"), ("box-c", "revoked")):
+    for box_id, expected in (("box-a", "budget"), ("box-b", "no attempt"), ("box-c", "revoked")):
         result = await asyncio.to_thread(replica.operator.explain_box, box_id, 1)
         assert expected in result.explanation
+        assert ("too slow" in (result.later_report or "")) == (box_id == "box-b")
+
+
+async def test_explanation_of_a_decided_round_never_changes(replica):
+    arguments = ("explain", "box-a", "--round", 1, "--data-dir", replica.layout.directory)
+    await send_report(replica, "box-a")
+    await replica.decide_round(1)
+    expected = (await asyncio.to_thread(invoke_command, *arguments)).splitlines()[0]
+    await send_report(replica, "box-a", upload_round=1, upload_result="unreachable")
+    for number in (2, 3):
+        assert (await asyncio.to_thread(invoke_command, *arguments)).splitlines()[:2] == [
+            expected,
+            "Reported after the round was decided: it could reach no replica.",
+        ]
+        await replica.decide_round(number)
 
 
 async def test_unfinished_uploads_are_not_blamed_on_the_link_alone(replica):
@@ -84,9 +101,30 @@ async def test_unfinished_uploads_are_not_blamed_on_the_link_alone(replica):
     await send_report(replica, "box-b")
     await replica.decide_round(1)
     await send_report(replica, "box-b", upload_round=1, upload_result="unfinished")
-    text = (await asyncio.to_thread(replica.operator.explain_box, "box-b", 1)).explanation
+    text = (await asyncio.to_thread(replica.operator.explain_box, "box-b", 1)).later_report
     assert "its link or the replicas" in text
     assert "in this round: 2;" in text
+
+
+async def test_a_rejected_update_keeps_the_note_that_its_box_had_no_compute(replica):
+    model, box_ids = replica.model, ("busy", "quiet", "idle")
+    record = TrainingRecord((10, 0), (1, 0), (0.5, 0.5), step_count=0)
+    zeros = encode_update(model, record, np.zeros(model.parameter_count, np.float32))
+    for number in (1, 2):
+        for box_id in box_ids:
+            await send_report(replica, box_id)
+        await replica.send_upload(replica.create_upload("busy", number, payload=zeros))
+        await replica.send_upload(replica.create_upload("quiet", number))
+        assert (await replica.decide_round(number)).reason == "too_few_contributors"
+    result = await asyncio.to_thread(replica.operator.explain_box, "busy", 2)
+    assert "no compute" in result.explanation
+
+    async def list_warnings():
+        status = await asyncio.to_thread(replica.operator.get_replica_status, replica.urls[0])
+        return status.warnings
+
+    (warning,) = await wait_until_async(list_warnings)
+    assert warning.endswith("(no_compute): busy")
 
 
 async def test_a_round_that_a_rollback_ended_blames_no_box(replica):
@@ -118,10 +156,13 @@ async def test_status_warns_of_a_box_whose_updates_are_refused(replica):
     assert warning.endswith("(refused): box-a")
 
 
-@pytest.mark.parametrize(("note", "expected"), [("weight_capped", "capped"), ("moved", "joined")])
+@pytest.mark.parametrize(
+    ("note", "expected"),
+    [("weight_capped", "capped"), ("moved", "joined"), ("isolated", "fewer than three boxes")],
+)
 def test_explanation_describes_the_note_of_an_update(note, expected):
     update = CountedUpdate("box-a", create_digest(1), 0.5, note=note)
-    _, text = explain_decided_round("box-a", create_manifest(1, updates=(update,)), {})
+    _, text = explain_decided_round("box-a", create_manifest(1, updates=(update,)))
     assert expected in text
 
 

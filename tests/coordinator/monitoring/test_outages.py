@@ -6,6 +6,7 @@ from datetime import UTC, datetime, timedelta
 import pytest
 
 from mirabel.coordinator.guidance import GuidanceService
+from mirabel.coordinator.monitoring.box_states import summarize_box
 from mirabel.coordinator.monitoring.last_reports import follow_peer_silences
 from mirabel.coordinator.monitoring.snapshot import build_snapshot
 from mirabel.coordinator.registry import BoxEntry
@@ -57,6 +58,35 @@ def test_rates_of_a_box_end_once_its_report_is_overdue(fleet):
     assert read_demand_and_silent_count(fleet) == (30, 0)
     run_replica(fleet, 2)
     assert read_demand_and_silent_count(fleet) == (0, 0)
+
+
+def test_list_of_boxes_omits_rates_that_are_overdue_or_restored(fleet):
+    def read_rate(fleet):
+        telemetry, now = fleet.monitor.telemetry, datetime.now(UTC)
+        summary = summarize_box("box-0", "serving", telemetry, None, (), fleet.now_s, now)
+        return summary.offered_per_s
+
+    for uptime_s in (10, 20):
+        fleet.send_report("box-0", uptime_s)
+    restarted = type(fleet)()
+    restarted.monitor.restore_reports(fleet.monitor.list_reports())
+    assert (read_rate(fleet), read_rate(restarted)) == (30, None)
+    run_replica(fleet, 16)
+    assert read_rate(fleet) is None
+
+
+def test_box_that_died_in_an_outage_of_all_replicas_is_not_serving(fleet):
+    for box_id in ("alive", "dead"):
+        fleet.send_report(box_id, 10, refused=(0, 0))
+    run_replica(fleet, 1)
+    run_replica(fleet, 60, ready=False)
+    run_replica(fleet, 1)
+    assert fleet.monitor.classify_boxes() == {"alive": "unknown", "dead": "unknown"}
+    run_replica(fleet, 19)
+    fleet.send_report("alive", 91, refused=(0, 0))
+    assert fleet.monitor.classify_boxes() == {"alive": "serving", "dead": "unknown"}
+    run_replica(fleet, 7)
+    assert fleet.monitor.classify_boxes() == {"alive": "serving", "dead": "silent"}
 
 
 def test_silence_after_the_close_does_not_change_a_reason(fleet):
@@ -127,7 +157,7 @@ async def test_small_fleet_commits_early_without_its_inactive_boxes(fleet, state
     assert (guidance.limit_remaining_s(100) < 50) == is_early
 
 
-@pytest.mark.parametrize(("is_peer_ready", "expected"), [(True, "silent"), (False, "serving")])
+@pytest.mark.parametrize(("is_peer_ready", "expected"), [(True, "silent"), (False, "unknown")])
 def test_restarted_replica_adopts_the_silence_that_a_ready_peer_saw(fleet, is_peer_ready, expected):
     fleet.send_report("box-0", 10, refused=(0, 0))
     restarted = type(fleet)()

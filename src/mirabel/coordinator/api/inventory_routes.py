@@ -17,7 +17,7 @@ from mirabel.coordinator.api.replies import (
 from mirabel.coordinator.box_commands import BoxCommands
 from mirabel.coordinator.explanation import (
     Absences,
-    apply_corrections,
+    describe_later_report,
     explain_decided_round,
     find_corrections,
 )
@@ -93,7 +93,7 @@ class InventoryRoutes:
             summarize_box(
                 box_id,
                 BOX_STATES[state_index],
-                records.get(box_id),
+                monitor.telemetry,
                 registry.entries.get(box_id),
                 monitor.task_names,
                 now_s,
@@ -112,10 +112,11 @@ class InventoryRoutes:
         round_number = parse_parameter(
             "round", request.query.get("round", default_round), PositiveInt
         )
-        counted, text, decided_at = False, "The round is still open.", None
+        counted, text, later_report, decided_at = False, "The round is still open.", None, None
         if round_number != head.round:
             manifest, corrections = await self._read_round(head, round_number)
-            counted, text = explain_decided_round(box_id, manifest, corrections)
+            counted, text = explain_decided_round(box_id, manifest)
+            later_report = describe_later_report(box_id, manifest, corrections)
             decided_at = manifest.decided_at
         last_report = self._monitor.get_last_report(box_id)
         explanation = BoxExplanation(
@@ -123,6 +124,7 @@ class InventoryRoutes:
             round=round_number,
             counted=counted,
             explanation=text,
+            later_report=later_report,
             serving_version=last_report[0].serving_version if last_report else None,
             last_report_age_s=last_report[1] if last_report else None,
             decided_at=decided_at,
@@ -133,8 +135,8 @@ class InventoryRoutes:
         await self._node.admit_request(request, "operator")
         round_number = parse_parameter("round", request.match_info["round"], PositiveInt)
         head, _ = await self._node.replica.head_store.read_existing_head()
-        manifest, corrections = await self._read_round(head, round_number)
-        return create_json_reply(apply_corrections(manifest.absent, corrections))
+        _, corrections = await self._read_round(head, round_number)
+        return create_json_reply(corrections)
 
     async def _read_round(self, head: Head, round_number: int) -> tuple[Manifest, Absences]:
         """Return a decided round's manifest, and the later corrections of its `absent`."""

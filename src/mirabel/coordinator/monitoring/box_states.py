@@ -36,7 +36,11 @@ def classify_boxes(
             return "never_reported"
         if not telemetry.is_reporting(record, now_s):
             return "silent"
-        return _classify_reporting_box(record, box_id in not_learning_ids, version, now_s)
+        state = _classify_reporting_box(record, box_id in not_learning_ids, version, now_s)
+        is_overridden = BOX_STATES.index(state) > BOX_STATES.index("unknown")
+        if is_overridden and not telemetry.has_recent_report(record, now_s):
+            return "unknown"
+        return state
 
     return {box_id: classify_box(box_id) for box_id in telemetry.boxes.keys() | entries.keys()}
 
@@ -87,19 +91,19 @@ def _classify_reporting_box(
 def summarize_box(
     box_id: str,
     state: BoxState,
-    record: BoxRecord | None,
+    telemetry: FleetTelemetry,
     entry: BoxEntry | None,
     task_names: Sequence[str],
     now_s: float,
     wall_time: datetime,
 ) -> BoxSummary:
-    tags = (entry or _UNREGISTERED).tags
+    record, tags = telemetry.boxes.get(box_id), (entry or _UNREGISTERED).tags
     if record is None:
         return BoxSummary(id=box_id, state=state, tags=tags)
     report, age_s = record.report, now_s - record.received_s
     rates = split_usage(record.rates)
     offered_per_s, labelled = sum(rates.offered.tolist()), sum(report.model_labelled)
-    is_reporting = state not in ("silent", "revoked")
+    has_rates = state != "revoked" and telemetry.has_current_rates(record, now_s)
     return BoxSummary(
         id=box_id,
         state=state,
@@ -108,10 +112,10 @@ def summarize_box(
         variant=report.serving_variant,
         last_contact=(wall_time - timedelta(seconds=age_s)).isoformat(timespec="seconds"),
         last_contact_age_s=round(age_s, 1),
-        offered_per_s=round(offered_per_s, 1) if is_reporting else None,
+        offered_per_s=round(offered_per_s, 1) if has_rates else None,
         refusal_rate=(
             round(sum(rates.refused.tolist()) / offered_per_s, 4)
-            if is_reporting and offered_per_s
+            if has_rates and offered_per_s
             else None
         ),
         error_rate=round(sum(report.model_wrong) / labelled, 4) if labelled else None,

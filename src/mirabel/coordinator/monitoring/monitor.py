@@ -121,12 +121,14 @@ class FleetMonitor:
             self._stopped_s = listed_s
         for report in reports:
             self.telemetry.restore_report(report, listed_s)
-        self.adopt_silences(reports)
+        self.adopt_silences(reports, elapsed_s)
 
-    def adopt_silences(self, reports: Iterable[AgedReport]) -> None:
+    def adopt_silences(self, reports: Iterable[AgedReport], elapsed_s: float = 0.0) -> None:
+        listed_s = self.clock() - elapsed_s
         for aged in reports:
-            if aged.is_silent and (record := self.telemetry.boxes.get(aged.report.box_id)):
-                record.is_silent_on_peer = True
+            if record := self.telemetry.boxes.get(aged.report.box_id):
+                record.is_silent_on_peer |= aged.is_silent
+                record.peer_received_s = max(record.peer_received_s, listed_s - aged.age_s)
 
     def observe_manifest(self, manifest: Manifest) -> None:
         """Record a decided round. Pass rounds in ascending order; a repeat is ignored."""
@@ -143,6 +145,7 @@ class FleetMonitor:
                     if item.reason not in _ROUTINE_REJECTIONS
                 }
                 | {item.box_id: item.note for item in manifest.updates if item.note == "no_compute"}
+                | {item.box_id: item.note for item in manifest.rejected if item.note}
             )
         self.rounds.append(
             RoundSummary(

@@ -49,6 +49,7 @@ class BoxRecord:
     upload_results: dict[int, str] = field(default_factory=dict)  # of the last two rounds
     is_restored: bool = False  # from a file or a peer, so `rates` is unknown
     is_silent_on_peer: bool = False  # so this replica's outage does not explain its silence
+    peer_received_s: float = -math.inf  # of the newest report that a peer is known to have
 
 
 class AgedReport(Message, frozen=True, array_like=True):
@@ -150,6 +151,13 @@ class FleetTelemetry:
             and not record.is_silent_on_peer
             and self._outage_start_s - record.received_s <= self._silence_s
         )
+
+    def has_recent_report(self, record: BoxRecord, now_s: float) -> bool:
+        """Return whether this replica or a peer has heard from the box, whatever outage it had."""
+        return now_s - max(record.received_s, record.peer_received_s) <= self._silence_s
+
+    def has_current_rates(self, record: BoxRecord, now_s: float) -> bool:
+        return not record.is_restored and now_s - record.received_s <= self._overdue_s
 
     def has_undecided_boxes(self, now_s: float) -> bool:
         """Return whether only this replica's outage keeps a box from being silent."""

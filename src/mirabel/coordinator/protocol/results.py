@@ -42,7 +42,11 @@ def record_result(
             for box_id, item in sorted(result.counted.items())
         ),
         rejected=tuple(
-            replace(item, reason=result.rejected.get(item.box_id, default_reason))
+            replace(
+                item,
+                reason=result.rejected.get(item.box_id, default_reason),
+                note="no_compute" if item.box_id in result.stepless_box_ids else None,
+            )
             for item in skipped.rejected
             if item.box_id not in result.counted
         ),

@@ -68,6 +68,7 @@ class RoundPlan(Message, frozen=True):
     counted: dict[str, Contribution]  # unless the gate refuses the variant's step
     rejected: dict[str, str]
     has_variants: bool = False  # drifted boxes train variants, so the stable model is protected
+    stepless_box_ids: frozenset[str] = frozenset()  # serving left them no compute
 
 
 class NewModel(NamedTuple):
@@ -86,6 +87,7 @@ class RoundResult:
     counted: dict[str, Contribution] = field(default_factory=dict)
     rejected: dict[str, str] = field(default_factory=dict)
     gate_accuracies: dict[str, float] | None = None  # of the stable model's last candidate
+    stepless_box_ids: frozenset[str] = frozenset()  # as in `RoundPlan`
 
 
 class RoundCloser:
@@ -119,7 +121,8 @@ class RoundCloser:
     ) -> RoundPlan:
         """Without `variants_enabled`, nothing is forked: drifted boxes train their own base."""
         has_variants = variants_enabled and self._policy.variants.enabled
-        plan = RoundPlan({}, {}, {}, has_variants)
+        stepless = frozenset(key for key, item in summaries.items() if not item.record.step_count)
+        plan = RoundPlan({}, {}, {}, has_variants, stepless)
         contributor_ids = {
             key for key, item in summaries.items() if item.norm and self.compute_score(item.record)
         }
@@ -166,10 +169,20 @@ class RoundCloser:
         counted, rejected = _divide_updates(plan, refusals, is_skipped=not models)
         if not models:
             reason = refusals[min(refusals)] if refusals else min(rejected.values(), default=None)
-            return RoundResult(base.table, reason or "no_updates", {}, {}, rejected, accuracies)
+            return RoundResult(
+                base.table,
+                reason or "no_updates",
+                {},
+                {},
+                rejected,
+                accuracies,
+                plan.stepless_box_ids,
+            )
         parents = [item.parent for item in models.values()]
         table = VariantTable(advance_variants(base.table.variants, entries, parents), reference)
-        return RoundResult(table, None, models, counted, rejected, accuracies)
+        return RoundResult(
+            table, None, models, counted, rejected, accuracies, plan.stepless_box_ids
+        )
 
     def _add_target(
         self,

@@ -91,7 +91,8 @@ def weight_updates(
     notes = [None if record.step_count else "no_compute" for record in records]
     for note, factors in (("weight_capped", score_factors), ("norm_clipped", norm_factors)):
         for index in np.flatnonzero(factors < _NOTED_FACTOR_MAX):
-            notes[index] = note
+            if records[index].step_count:
+                notes[index] = note
     shares = _normalize_sum(coefficients * norms)
     effective_count = 1 / float(shares @ shares) if shares.any() else 1.0
     return Weighting(weights, coefficients, notes, effective_count)

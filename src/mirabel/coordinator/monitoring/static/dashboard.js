@@ -77,8 +77,9 @@ function drawTiles({ state, is_live, current, recently_late, reporting_count, bo
   const formatBoxCount = (count) => `${formatLiveCount(count)} ${count === 1 ? "box" : "boxes"}`;
   const [lateCount, lateBoxCount] = [is_live ? recently_late.request_count : null, recently_late.box_count];
   const lateNote = `in 5 minutes, on ${formatBoxCount(lateBoxCount)}${box_states.hung ? `; unknown on ${formatBoxCount(box_states.hung)} that hung` : ""}`;
+  const unknownNote = box_states.unknown ? `; ${formatLiveCount(box_states.unknown)} unknown` : "";
   const tiles = [
-    ["Boxes reporting", formatLiveCount(reporting_count), `${formatLiveCount(troubleCount)} in trouble, ${formatLiveCount(box_states.silent)} of them silent`, isFleetSilent(snapshot) || (is_live && box_states.hung)],
+    ["Boxes reporting", formatLiveCount(reporting_count - box_states.unknown), `${formatLiveCount(troubleCount)} in trouble, ${formatLiveCount(box_states.silent)} of them silent${unknownNote}`, isFleetSilent(snapshot) || (is_live && box_states.hung)],
     ["Requests a second", formatOptional(current.offered_per_s, formatCount), "all tasks"],
     ["Refused", formatOptional(current.refusal_rate), "at admission"],
     ["Late requests", formatOptional(lateCount, formatCount), lateNote, is_live && (lateBoxCount || box_states.hung)],

@@ -106,7 +106,7 @@ async function lookUpRound(lastRound) {
     if (boxId && !BOX_ID_PATTERN.test(boxId)) throw new Error("a box id has 1 to 64 letters, digits, '_' or '-'");
     if (boxId) {
       const reply = await fetchJson(`v1/boxes/${boxId}?round=${round}`);
-      showMessage("lookup-message", `Round ${round}, ${reply.box_id}: ${reply.explanation} (As of ${new Date().toLocaleTimeString()}.)`);
+      showMessage("lookup-message", `Round ${round}, ${reply.box_id}: ${reply.explanation} ${reply.later_report ?? ""} (As of ${new Date().toLocaleTimeString()}.)`);
     } else {
       const [manifest] = await fetchJson(`v1/manifests?after=${round - 1}&limit=1`);
       if (manifest?.round !== Number(round)) throw new Error(`round ${round} is not decided or no longer stored`);
@@ -117,8 +117,10 @@ async function lookUpRound(lastRound) {
   }
 }
 
-function drawParticipants({ round, updates, rejected }, absent) {
-  const absences = Object.entries(absent).flatMap(([reason, ids]) => ids.map((id) => [id, `absent: ${formatCode(reason)}`]));
+function drawParticipants({ round, updates, rejected, absent }, corrections) {
+  const listReasons = (groups) => Object.entries(groups).flatMap(([reason, ids]) => ids.map((id) => [id, formatCode(reason)]));
+  const laterResults = new Map(listReasons(corrections));
+  const absences = listReasons(absent).map(([id, reason]) => [id, `absent: ${reason}${laterResults.has(id) ? `; reported later: ${laterResults.get(id)}` : ""}`]);
   const describeUpdate = ({ weight, variant }) => `weight ${weight.toPrecision(3)}${variant ? ` in variant ${variant}` : ""}`;
   const rows = [
     ...rejected.map(({ box_id, reason }) => [box_id, `rejected: ${formatCode(reason)}`]),

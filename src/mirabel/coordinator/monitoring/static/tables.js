@@ -6,6 +6,7 @@ const BOX_STATE_COLORS = {
   not_serving: "bad",
   late: "series-4",
   silent: "series-3",
+  unknown: "series-2",
   behind: "warning",
   not_learning: "series-1",
   drifting: "series-5",
