@@ -4,7 +4,6 @@ Usage: python -m tests.support.replica_process CONFIG_FILE [CRASH_STEP]
 """
 
 import asyncio
-import contextlib
 import os
 import signal
 import sys
@@ -23,6 +22,8 @@ from mirabel.coordinator.consensus.peers import PeerClient
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.harness.faults.disks import hang_disk_while
 
+WRITE_TIMEOUT_COUNT_MAX = 3  # for each of the 20 writers of `write_entries`
+
 
 def install_crash(step):
     """Kill this process after the member API call `step`, or after `switch`."""
@@ -40,6 +41,12 @@ def install_crash(step):
     MemberStorage.switch_to_empty = lambda self, is_learner: crash_after(
         "switch", switch(self, is_learner)
     )
+
+
+def is_timeout(error):
+    """Return whether every cause in `error` is a timeout, as on a busy machine."""
+    causes = str(error).split("; ")
+    return all("no reply within" in cause or "timed out" in cause for cause in causes)
 
 
 async def run_replica(config):
@@ -61,11 +68,15 @@ async def run_replica(config):
         """Lengthen the log. etcd compacts it every 1,000 entries."""
 
         async def write_share():
-            written_count = 0
+            written_count = timeout_count = 0
             while written_count < count // 20:
-                with contextlib.suppress(MetadataUnavailableError):  # a timeout on a busy machine
+                try:
                     await store.compare_and_swap("absent", 1, b"")
                     written_count += 1
+                except MetadataUnavailableError as error:
+                    timeout_count += 1
+                    if timeout_count > WRITE_TIMEOUT_COUNT_MAX or not is_timeout(error):
+                        raise
 
         await asyncio.gather(*(write_share() for _ in range(20)))
 
