@@ -55,3 +55,13 @@ def test_provisioning_keeps_a_fleet_whose_operator_directory_was_moved(tmp_path,
     with pytest.raises(InputError, match="already exists"):
         provisioning.provision_fleet(tmp_path, plan)
     assert set(tmp_path.rglob("*")) == expected_paths
+
+
+@pytest.mark.parametrize("name", ["data", "records"])
+def test_provisioning_keeps_files_that_were_added_after_a_killed_attempt(tmp_path, plan, name):
+    for directory_name in (".incomplete", name):
+        (tmp_path / directory_name).mkdir()
+    (tmp_path / name / "frames.npz").touch()
+    with pytest.raises(InputError, match="already exists"):
+        provisioning.provision_fleet(tmp_path, plan)
+    assert (tmp_path / name / "frames.npz").exists()

@@ -6,6 +6,7 @@ so it can be copied to that node's machine. `operator` holds the operator's file
 
 import contextlib
 import functools
+import itertools
 import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -38,6 +39,7 @@ from mirabel.common.files import create_directory, lock_directory, sync_director
 from mirabel.common.toml_files import encode_toml, read_toml
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings, ReplicaAddress, TlsSettings
 from mirabel.coordinator.consensus.membership import bootstrap_replica
+from mirabel.coordinator.consensus.rejoin import BOOTSTRAP_FILE_NAME
 from mirabel.security.certificates import create_authority, issue_certificate
 from mirabel.security.credentials import OPERATOR_NAME, Identity, generate_secret, issue_credential
 from mirabel.security.tls import is_loopback
@@ -64,7 +66,9 @@ def check_unprovisioned(directory: Path) -> None:
     """Accept the files of a `provision_fleet` that was killed, which the next call replaces."""
     is_complete = FleetLayout(directory).operator_config_file.exists()
     if (directory / _INCOMPLETE_MARKER_NAME).exists() and not is_complete:
-        return
+        paths = itertools.chain(directory.glob("data/**/*"), directory.glob("records/**/*"))
+        if all(path.is_dir() or BOOTSTRAP_FILE_NAME in path.name for path in paths):
+            return  # neither a node nor the user has stored anything since
     for name in _DIRECTORY_NAMES:
         if (directory / name).exists():
             raise InputError(f"{directory / name} already exists; choose another directory")
