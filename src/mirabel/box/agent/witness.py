@@ -25,17 +25,19 @@ class WitnessStore:
             _, self._witness = msgspec.json.decode(content, type=tuple[Literal[1], Witness])
 
     def attach_witness(self, report: Report) -> Report:
-        return msgspec.structs.replace(
-            report,
-            witness=self._witness if self._is_contradicted else None,
-            witness_version=self._witness.version if self._witness else 0,
-        )
+        if self._witness and not self._is_contradicted:
+            return msgspec.structs.replace(
+                report, witness=None, witness_version=self._witness.version
+            )
+        # Version 0 requests a signature. A replica that finds `witness` valid halts instead.
+        return msgspec.structs.replace(report, witness=self._witness, witness_version=0)
 
     async def observe_directive(self, directive: Directive) -> bool:
         """Return whether the box should report again at once, with its witness."""
         model, was_contradicted = directive.model, self._is_contradicted
         self._is_contradicted = self._witness is not None and self._witness.contradicts(model)
-        if directive.signature and not self._is_contradicted:
+        if directive.signature and (was_contradicted or not self._is_contradicted):
+            self._is_contradicted = False
             self._witness = Witness(model.version, model.digest, directive.signature)
             content = msgspec.json.encode((1, self._witness))
             try:
