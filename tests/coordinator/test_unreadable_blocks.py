@@ -9,9 +9,10 @@ from random import Random
 import pytest
 
 from mirabel.common.files import compute_digest
+from mirabel.coordinator.consensus.membership import Membership
 from mirabel.coordinator.storage.buffers import BLOCK_BYTES
 from mirabel.coordinator.storage.segments import UploadEntry, encode_header, scan_segment
-from tests.support.coordinators import run_embedded_replicas
+from tests.support.coordinators import run_embedded_replica, run_embedded_replicas
 from tests.support.protocol_simulation.disk import SimulatedDisk
 from tests.support.waiting import wait_until_async
 
@@ -81,3 +82,28 @@ async def test_logs_that_are_readable_again_start_as_they_are(tmp_path, monkeypa
             )
             await wait_until_async(has_failed_everywhere)
         assert await starts == [None, None]
+
+
+@pytest.mark.cluster
+async def test_single_replica_starts_after_one_failed_read_of_its_record(tmp_path, monkeypatch):
+    open_path, errors = Path.open, [OSError(errno.EIO, "Input/output error")]
+
+    def open_after_error(path, *arguments, **options):
+        if path.name == "progress" and errors:
+            raise errors.pop()
+        return open_path(path, *arguments, **options)
+
+    async with run_embedded_replica(tmp_path, record_root=tmp_path / "records") as replica:
+        await replica.stop()
+        monkeypatch.setattr(Path, "open", open_after_error)
+        assert await asyncio.gather(replica.start(), return_exceptions=True) == [None]
+
+
+async def test_single_replica_waits_if_neither_record_is_readable(tmp_path):
+    async with run_embedded_replica(tmp_path, record_root=tmp_path / "records") as replica:
+        config = replica.config
+    for directory in (config.data_dir, config.progress_dir):
+        (directory / "progress").write_bytes(b"")  # what `read_if_intact` returns after EIO
+    membership = Membership(config)
+    await membership.stop()
+    assert "trust-disk" in (membership.waiting_reason or "")

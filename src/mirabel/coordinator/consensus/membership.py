@@ -32,6 +32,8 @@ from mirabel.security.credentials import (
 
 logger = logging.getLogger(__name__)
 
+RECORD_POLL_INTERVAL_S = 0.25
+
 Handler = Callable[[web.Request, str], Awaitable[web.Response]]  # also takes the sender's id
 
 
@@ -68,19 +70,29 @@ class _SqliteMembership:
                 f"{config.data_dir} has no data; restore a backup or bootstrap a fleet"
             )
         self._bootstrap_path = config.data_dir / BOOTSTRAP_FILE_NAME
-        self._is_trusted = asyncio.Event()
+        self._is_trusted = False
         self.store = SqliteStore(path, progress.advance)
         self.handlers: dict[str, Handler] = {}
-        self.waiting_reason: str | None = None
+        self._progress = progress
+        self.waiting_reason = self._find_waiting_reason()
+
+    def _find_waiting_reason(self) -> str | None:
+        progress = self._progress
         if progress.is_old:
-            self.waiting_reason = "data_dir is older than progress_dir; restore a backup"
-        elif progress.has_counted and not progress.is_current:
-            self.waiting_reason = "progress_dir is missing or old; mount it, or run trust-disk"
+            return "data_dir is older than progress_dir; restore a backup"
+        if progress.has_counted and not (progress.is_current or self._is_trusted):
+            return "progress_dir is missing or old; mount it, or run trust-disk"
+        return None
 
     async def start(self) -> None:
         if self.waiting_reason:
             logger.error("replica_waiting", extra={"reason": self.waiting_reason})
-            await self._is_trusted.wait()
+        while self.waiting_reason:
+            await asyncio.sleep(RECORD_POLL_INTERVAL_S)
+            await asyncio.to_thread(self._progress.read_records)  # a read error may have ended
+            if (reason := self._find_waiting_reason()) is None:
+                break
+            self.waiting_reason = reason
         try:
             await self.store.read_key("")  # creates or verifies the database
         except DamagedStoreError as error:
@@ -100,7 +112,7 @@ class _SqliteMembership:
         await self.store.close()
 
     async def trust_disk(self) -> None:
-        self._is_trusted.set()
+        self._is_trusted = True
 
 
 class Membership:

@@ -38,9 +38,13 @@ class ProgressCounter:
         if not progress_dir:
             # This run's acknowledgements go uncounted, so an earlier count must prove nothing.
             (data_dir / name).unlink(missing_ok=True)
-        local, separate = map(_read_record, self._paths) if progress_dir else (None, None)
+        self.read_records()
+
+    def read_records(self) -> None:
+        """Compare the two records. Call this only before the replica acknowledges anything."""
+        local, separate = map(_read_record, self._paths) if self._paths else (None, None)
         self._lineage, self._count = local or (b"", 0)
-        self.has_counted = bool(local or separate)
+        self.has_counted = any(path.exists() for path in self._paths)
         self.is_rolled_back = bool(
             separate and (self._lineage != separate[0] or self._count < separate[1])
         )
