@@ -34,10 +34,10 @@ async def test_old_copy_without_a_witness_reuses_no_version_number(tmp_path):
     strict=True,
     raises=AssertionError,
 )
-async def test_slightly_raised_revision_is_detected_without_a_third_replica():
+async def test_raised_revision_in_a_key_of_0_2_0_is_detected_without_a_third_replica():
     records = [
-        KeyValue(b"key", b"20", 7),
-        KeyValue(b"\xffkey", _compute_checksum(b"key", b"20"), 6),
+        KeyValue(b"key", b"20", 7, create_revision=2, version=2),
+        KeyValue(b"\xffkey", _compute_checksum(b"key", b"20"), 6, create_revision=6, version=1),
     ]
     result = RangeResult(
         msgspec.structs.replace(ALL_KEYS, revision=9), msgspec.to_builtins(records)

@@ -16,6 +16,7 @@ from mirabel.coordinator.consensus.etcd_client import (
     EtcdGateway,
     FutureRevisionError,
     KeyRange,
+    KeyValue,
     RangeResult,
 )
 from mirabel.coordinator.consensus.etcd_store import (
@@ -260,3 +261,19 @@ async def test_requests_to_a_paused_peer_do_not_delay_another_peers_confirmation
         finally:
             is_resumed.set()
             await votes
+
+
+@pytest.mark.parametrize(
+    ("create_revision", "version", "is_valid"),
+    [(2, 3, False), (2, 4, True), (1, 3, True)],
+    ids=["raised revision", "rewritten by 0.2.0", "created by 0.2.0"],
+)
+async def test_slightly_raised_revision_is_detected_without_a_third_replica(
+    create_revision, version, is_valid
+):
+    records = [
+        KeyValue(b"key", b"20", 7, create_revision, version),
+        KeyValue(b"\xffkey", _compute_checksum(b"key", b"20"), 6, 2, 3),
+    ]
+    result = RangeResult(ALL_KEYS, msgspec.to_builtins(records))
+    assert await has_valid_checksums(None, result) == is_valid

@@ -51,6 +51,8 @@ class KeyValue(Message, frozen=True):
     key: bytes
     value: bytes = b""
     mod_revision: int = 0
+    create_revision: int = 0
+    version: int = 0  # the number of writes since `create_revision`
 
 
 class RangeResult(NamedTuple):

@@ -148,8 +148,12 @@ async def has_valid_checksums(gateway: EtcdGateway, result: RangeResult) -> bool
         record = records_by_key.get(checksum.key.removeprefix(CHECKSUM_PREFIX))
         if record is None or record.mod_revision < checksum.mod_revision:
             return False
-        is_rewritten = record.mod_revision > checksum.mod_revision
-        return is_rewritten or checksum.value == _compute_checksum(record.key, record.value)
+        has_same_value = checksum.value == _compute_checksum(record.key, record.value)
+        if record.mod_revision == checksum.mod_revision:
+            return has_same_value
+        # A later write would have changed more than `mod_revision`.
+        counters = (record.create_revision, record.version)
+        return not has_same_value or counters != (checksum.create_revision, checksum.version)
 
     return all(is_valid(item) for item in records if item.key.startswith(CHECKSUM_PREFIX))
 
