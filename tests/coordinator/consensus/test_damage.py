@@ -12,6 +12,7 @@ import pytest
 from mirabel.cluster.ports import PortReservation
 from tests.support.replicas import (
     UnavailableError,
+    copy_directory,
     create_replicas,
     move_leadership,
     start_replicas,
@@ -60,6 +61,7 @@ def test_log_that_lost_an_acknowledged_write_waits_despite_the_second_record(tmp
         intact_directory = holder.get_storage().data_directory
         for replica in (damaged, lagging):
             replica.start()
+        wait_until(lambda: damaged.get_waiting_reason() not in ("unreachable", "starting"))
         assert_no_other_value_is_read([damaged, lagging], "value-20", duration_s=1.5)
         assert f"without a reply from {holder.config.id}" in damaged.get_waiting_reason()
         holder.start()
@@ -215,3 +217,66 @@ def test_member_that_applies_no_entries_gives_no_stale_read_and_is_replaced(tmp_
         damaged.start()
         assert damaged.read_value() == "value-20"
         assert damaged.count_events("etcd_learner_added")
+
+
+@pytest.mark.parametrize("shared_entry_count", [0, 1100])
+def test_damaged_databases_are_rebuilt_if_the_intact_log_ends_before_their_snapshots(
+    tmp_path, shared_entry_count
+):
+    with create_replicas(tmp_path) as replicas:
+        *damaged, intact = replicas
+        start_replicas(replicas)
+        intact.write_value("value-20")
+        intact.call("write_entries", shared_entry_count, timeout_s=60)
+        intact.write_value("0", key="last")
+        intact.kill()
+        damaged[0].write_value("1", key="last")
+        damaged[0].call("write_entries", 1100, timeout_s=60)
+        position = intact.get_storage().read_position()
+        wait_until(
+            lambda: all(item.get_storage().read_snapshot_position() > position for item in damaged)
+        )
+        for replica in damaged:
+            replica.kill()
+            replace_in_database(replica, b"value-20", b"value-19")
+        for replica in replicas:
+            replica.start()
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: intact.get_waiting_reason() is None, 90)
+        assert intact.get_waiting_reason() is None
+        assert [replica.read_value() for replica in replicas] == ["value-20"] * 3
+        assert intact.read_value("last") == "1"
+        assert not intact.count_events("etcd_learner_added")
+
+
+def test_member_that_applied_a_lost_entry_changes_no_confirmed_value(tmp_path):
+    with create_replicas(tmp_path, has_progress_dir=True) as replicas:
+        diverged, damaged, lagging = replicas
+        start_replicas(replicas)
+        diverged.write_value("20")
+        assert [replica.read_value() for replica in replicas] == ["20"] * 3
+        wait_until(lambda: all(item.call("get_disk_state") == "current" for item in replicas))
+        lagging.kill()
+        for replica in (diverged, damaged):
+            replica.process.send_signal(
+                signal.SIGSTOP
+            )  # its member runs on, and nothing is recorded
+        log_directory = damaged.get_storage().wal_directory
+        copy_directory(log_directory, tmp_path / "replica-log")
+        damaged.wait_for_database(b"\xffversion")
+        damaged.save_disk()
+        wait_until(
+            lambda: diverged.call_member("kv/put", {"key": b"version", "value": b"unconfirmed"})
+        )
+        diverged.wait_for_database(b"unconfirmed")
+        for replica in (diverged, damaged):
+            replica.kill()
+        copy_directory(tmp_path / "replica-log", log_directory)
+        damaged.restore_disk()  # its member had not applied the entry
+        start_replicas([damaged, lagging])
+        lagging.write_value("1", key="last")
+        diverged.start()
+        wait_until_joined(replicas, 90)
+        assert [(item.read_value(), item.read_value("last")) for item in replicas] == [
+            ("20", "1")
+        ] * 3

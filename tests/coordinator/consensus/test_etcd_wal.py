@@ -6,7 +6,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from mirabel.coordinator.consensus.etcd_storage import MemberStorage
-from mirabel.coordinator.consensus.etcd_wal import read_position
+from mirabel.coordinator.consensus.etcd_wal import LogPosition, read_position
 
 
 def create_entry(term, index):
@@ -81,3 +81,28 @@ def test_replaced_files_are_kept_until_the_new_member_has_joined(tmp_path):
     storage.complete_join()
     assert MemberStorage(tmp_path, None).read_position() == (2, 9)
     assert len(list(tmp_path.glob("etcd*/*"))) == 2
+
+
+@pytest.mark.parametrize(
+    ("indices", "snapshot", "segment_index", "is_rewound"),
+    [
+        (range(1, 10), (2, 8), 0, True),
+        ([1, 2, 3, 4, 5, 9], (2, 8), 0, False),
+        (range(1, 6), (2, 8), 0, False),
+        (range(1, 9), (3, 8), 0, False),
+        (range(5, 10), (2, 8), 5, False),
+    ],
+    ids=["complete", "gap", "received snapshot", "overwritten entries", "purged segment"],
+)
+def test_snapshot_is_rewound_only_over_a_complete_log(
+    tmp_path, indices, snapshot, segment_index, is_rewound
+):
+    storage = MemberStorage(tmp_path, None)
+    storage.create_directories()
+    storage.wal_directory.mkdir()
+    records = [*(create_entry(2, index) for index in indices), create_snapshot(*snapshot)]
+    (storage.wal_directory / f"0-{segment_index}.wal").write_bytes(encode_segment(records))
+    for term, index in [(2, 4), snapshot]:
+        (storage.data_directory / f"member/snap/{term}-{index}.snap").touch()
+    assert storage.rewind_snapshot(LogPosition(2, 5)) == is_rewound
+    assert storage.read_snapshot_position() == ((2, 4) if is_rewound else snapshot)

@@ -148,3 +148,40 @@ def test_empty_disk_cannot_displace_the_replica_that_runs_at_the_configured_addr
         assert not second.count_events("etcd_learner_added")
         running.kill()
         assert second.read_value() == "20"
+
+
+def test_pause_during_the_run_of_a_copy_is_no_hang(tmp_path, monkeypatch):
+    """The wrapper pauses the replica for 32 s when it first runs a copy of its files."""
+    script = (
+        f'case "$*" in *force-new-cluster=true*) if mkdir {tmp_path}/paused; then\n'
+        "sleep 1; kill -STOP $PPID; sleep 32; kill -CONT $PPID; fi; esac"
+    )
+    with (
+        create_replicas(tmp_path, has_progress_dir=True) as replicas,
+        ReplicaNetwork(replicas) as network,
+    ):
+        excluded, *others = replicas
+        wrap_etcd(excluded, tmp_path / "etcd", script)
+        start_replicas(replicas)
+        excluded.kill()
+        for replica in others:
+            network.cut_both_ways(excluded, replica, ["etcd"])
+        monkeypatch.setenv("CATCH_UP_TIMEOUT_COUNT", "1")
+        assert not wait_for_starts_or_replacement(excluded, 2, timeout_s=120)
+        assert (tmp_path / "paused").exists()
+
+
+def test_replaced_machine_with_an_empty_disk_leaves_a_stopped_successor_its_member(tmp_path):
+    with create_replicas(tmp_path) as replicas, PortReservation() as ports:
+        replaced = replicas[0]
+        start_replicas(replicas)
+        replaced.kill()
+        replicas.append(successor := create_successor(replaced, ports))
+        start_replicas([successor])
+        successor.kill()
+        replaced.wipe_disk()
+        replaced.start()
+        wait_until(lambda: "was replaced" in (replaced.get_waiting_reason() or "was replaced"), 60)
+        assert not replaced.count_events("etcd_learner_added")
+        start_replicas([successor])
+        assert successor.count_events("etcd_learner_added") == 1

@@ -12,12 +12,13 @@ from aiohttp import web
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings, ReplicaAddress
 from mirabel.coordinator.consensus import rejoin
 from mirabel.coordinator.consensus.agreement import CHECKSUM_DEFECT, Agreement, DamagedDatabaseError
-from mirabel.coordinator.consensus.etcd_client import ALL_KEYS, Json, RangeResult
+from mirabel.coordinator.consensus.etcd_client import ALL_KEYS, Json, KeyRange, RangeResult
 from mirabel.coordinator.consensus.etcd_process import (
     EtcdProcess,
     InitialCluster,
     MemberExit,
     create_gateway,
+    parse_address,
     parse_replica_id,
 )
 from mirabel.coordinator.consensus.etcd_storage import MemberStorage
@@ -44,6 +45,7 @@ FAILURE_COUNT_MAX = 2
 STABLE_UPTIME_S = 5.0
 # A member restarts if it stays outside the others' quorum for this many request timeouts.
 CATCH_UP_TIMEOUT_COUNT = 10
+FORMER_ADDRESS_KEY = "former-addresses/{}/{}"  # a replica's id, and an address that it has left
 
 
 class EtcdMembership:
@@ -352,6 +354,8 @@ class EtcdMembership:
         action = request.match_info["action"]
         if action in ("add", "remove"):
             await self._check_member_stopped(peer_id)
+        if action == "add":
+            await self._register_address(peer_id, parse_address(message["peerURLs"][0]))
         return web.json_response(await self._gateway.call(f"cluster/member/{action}", message))
 
     async def _check_member_stopped(self, peer_id: str) -> None:
@@ -362,6 +366,21 @@ class EtcdMembership:
                     raise web.HTTPConflict(
                         text=f"{peer_id} already runs at {peer.url}; stop one of the two machines"
                     )
+
+    async def _register_address(self, peer_id: str, address: str) -> None:
+        """Refuse a move back to a former address, where a replaced machine may have returned."""
+        for member in (await self._gateway.call("cluster/member/list", {}))["members"]:
+            voter_address = parse_address(url := member["peerURLs"][0])
+            is_voter = parse_replica_id(url) == peer_id and not member.get("isLearner")
+            if is_voter and voter_address != address:
+                key = FORMER_ADDRESS_KEY.format(peer_id, address).encode()
+                if (await self._gateway.read_range(KeyRange(key))).raw_records:
+                    raise web.HTTPConflict(
+                        text=f"{peer_id} was replaced by the machine at {voter_address}; "
+                        "stop this one, or give it a new etcd_peer_url"
+                    )
+                key = FORMER_ADDRESS_KEY.format(peer_id, voter_address).encode()
+                await self._gateway.call("kv/put", {"key": key})
 
     def _set_waiting_reason(self, reason: str | None) -> None:
         if reason != self.waiting_reason:

@@ -70,6 +70,10 @@ def parse_replica_id(peer_url: str) -> str:
     return (urlsplit(peer_url).username or "").partition(".")[0]
 
 
+def parse_address(peer_url: str) -> str:
+    return peer_url.rpartition("@")[2]
+
+
 class EtcdProcess:
     """Both ports require a certificate derived from the fleet's secret, on loopback too."""
 

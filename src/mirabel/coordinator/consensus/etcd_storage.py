@@ -57,12 +57,30 @@ class MemberStorage:
         return etcd_wal.read_member_id(self._list_segments())
 
     def read_snapshot_position(self) -> etcd_wal.LogPosition:
-        """Return the entry up to which the log is compacted. Its file is `TERM-INDEX.snap`."""
-        paths = self.data_directory.glob("member/snap/*-*.snap")
-        return max(
-            (etcd_wal.LogPosition(*(int(n, 16) for n in path.stem.split("-"))) for path in paths),
-            default=etcd_wal.EMPTY_LOG,
+        """Return the entry up to which the log is compacted."""
+        return max(self._list_snapshots(), default=etcd_wal.EMPTY_LOG)
+
+    def rewind_snapshot(self, position: etcd_wal.LogPosition) -> bool:
+        """Return whether the stopped member will load every entry after `position`.
+
+        etcd loads its log from its newest snapshot file, which holds only the membership. So delete
+        the later files if the log has every entry since an earlier one.
+        """
+        snapshots = self._list_snapshots()
+        start = max(
+            item
+            for item in (etcd_wal.EMPTY_LOG, *snapshots)
+            if item <= position and item.last_index <= position.last_index
         )
+        if later_paths := [path for item, path in snapshots.items() if item > start]:
+            first_index = etcd_wal.read_first_index(self._list_segments())
+            # A segment is `SEQUENCE-INDEX.wal`, and etcd requires one that begins by the snapshot.
+            segment_index = int(self._list_segments()[0].stem.partition("-")[2], 16)
+            if first_index is None or max(first_index - 1, segment_index) > start.last_index:
+                return False
+            for path in later_paths:
+                path.unlink()
+        return True
 
     def find_unreadable_file(self) -> Path | None:
         for path in [*self.data_directory.glob("member/snap/*"), *self._list_segments()]:
@@ -108,6 +126,13 @@ class MemberStorage:
         self._learner_path.unlink(missing_ok=True)
         sync_directory(self.data_directory)
         self._delete_members(set(range(self._get_unused_number())) - {self._number})
+
+    def _list_snapshots(self) -> dict[etcd_wal.LogPosition, Path]:
+        """Each file is named `TERM-INDEX.snap`."""
+        return {
+            etcd_wal.LogPosition(*(int(number, 16) for number in path.stem.split("-"))): path
+            for path in self.data_directory.glob("member/snap/*-*.snap")
+        }
 
     def _list_segments(self) -> list[Path]:
         return sorted(self.wal_directory.glob("*.wal"))

@@ -17,9 +17,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from mirabel.common.files import copy_sparse_file
+from mirabel.common.files import copy_sparse_file, write_atomically
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings
-from mirabel.coordinator.consensus.etcd_client import ALL_KEYS, RangeResult
+from mirabel.coordinator.consensus.etcd_client import ALL_KEYS, EtcdGateway, RangeResult
 from mirabel.coordinator.consensus.etcd_process import (
     EtcdProcess,
     InitialCluster,
@@ -35,6 +35,7 @@ from mirabel.security.credentials import generate_secret
 logger = logging.getLogger(__name__)
 
 ELECTION_TIMEOUT_MS = 100  # the member's only peer is itself
+HANG_TIMEOUT_S = 30
 
 
 class _Database(NamedTuple):
@@ -81,7 +82,7 @@ class MemberTrial:
     async def _run_alone(self, *sources: Path) -> _Database | MemberExit | None:
         """`sources` are a data directory and its log's. Without them, run a new, empty member.
 
-        Return `None` if the member neither exits nor answers within `BULK_TIMEOUT_S`.
+        Return `None` if the member neither exits nor answers within `HANG_TIMEOUT_S`.
         """
         config, directory = self._config, self._directory
         async with self._directory_lock, contextlib.AsyncExitStack() as stack:
@@ -104,19 +105,36 @@ class MemberTrial:
             await process.start(copy, InitialCluster("alone" if sources else "new", peer_urls))
             gateway = create_gateway(config, settings, secret)
             stack.push_async_callback(gateway.close)
-            reading = asyncio.create_task(gateway.read_range(ALL_KEYS))
+            reading = asyncio.create_task(_read_all_keys(gateway))
+            timer = asyncio.create_task(_wait_for_hang_timeout(directory / "probe"))
             exiting = asyncio.create_task(process.wait_for_exit())
             try:
-                await asyncio.wait([reading, exiting], return_when=asyncio.FIRST_COMPLETED)
+                await asyncio.wait([reading, exiting, timer], return_when=asyncio.FIRST_COMPLETED)
             finally:
                 reading.cancel()
+                timer.cancel()
                 await process.kill()
-                result, _ = await asyncio.gather(reading, exiting, return_exceptions=True)
+                result, timer_error, _ = await asyncio.gather(
+                    reading, timer, exiting, return_exceptions=True
+                )
             if isinstance(result, BaseException):
                 reason = f"{result!r}; {exiting.result().reason}"
                 logger.warning("etcd_copy_not_checked", extra={"reason": reason})
-                return None if isinstance(result, MetadataUnavailableError) else exiting.result()
+                return exiting.result() if timer_error else None
             return _Database(result, await has_valid_checksums(gateway, result))
+
+
+async def _read_all_keys(gateway: EtcdGateway) -> RangeResult:
+    while True:
+        with contextlib.suppress(MetadataUnavailableError):
+            return await gateway.read_range(ALL_KEYS)
+
+
+async def _wait_for_hang_timeout(probe_path: Path) -> None:
+    """Count only seconds in which this process runs and its disk completes a write."""
+    for _ in range(HANG_TIMEOUT_S):
+        await asyncio.sleep(1)
+        await asyncio.to_thread(write_atomically, probe_path, b"1\n")
 
 
 def _find_free_ports() -> tuple[int, int]:

@@ -54,6 +54,26 @@ def read_position(segment_paths: Sequence[Path]) -> LogPosition:
     return EMPTY_LOG
 
 
+def read_first_index(segment_paths: Sequence[Path]) -> int | None:
+    """Return the index from which the log has every entry, or `None` if it ends in a gap.
+
+    A snapshot that a leader has sent leaves a gap.
+    """
+    first_index, last = None, EMPTY_LOG
+    terms: dict[int, int] = {}
+    for record_type, data in _read_records(segment_paths):
+        if record_type == _ENTRY:
+            _, term, index = _decode_numbers(data)
+            if first_index is None or index > last.last_index + 1:
+                first_index = index
+            last, terms[index] = LogPosition(term, index), term
+        elif record_type == _SNAPSHOT:
+            index, term, _ = _decode_numbers(data)
+            if index > last.last_index or terms.get(index, term) != term:
+                first_index = None
+    return first_index
+
+
 def read_member_id(segment_paths: Sequence[Path]) -> int | None:
     """Return the id of the member that wrote the log. Each segment's metadata begins with it."""
     for record_type, data in _read_records(segment_paths[:1]):

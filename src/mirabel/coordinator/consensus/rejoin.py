@@ -29,6 +29,7 @@ from mirabel.coordinator.consensus.etcd_client import Json
 from mirabel.coordinator.consensus.etcd_process import (
     InitialCluster,
     format_peer_url,
+    parse_address,
     parse_replica_id,
 )
 from mirabel.coordinator.consensus.etcd_storage import MemberStorage
@@ -44,6 +45,8 @@ BOOTSTRAP_FILE_NAME = "bootstrap"
 BOOTSTRAP_TERM = 1  # etcd writes the initial membership in this term; no leader ever has it
 # Running members that could elect a leader get this many request timeouts before a restart.
 ELECTION_TIMEOUT_COUNT = 3
+# etcd keeps 5,000 entries before a new snapshot. The margin covers a peer's uncommitted entries.
+CATCH_UP_ENTRY_COUNT_MAX = 4000
 
 Statuses = dict[ReplicaAddress, PeerStatus]
 
@@ -132,7 +135,7 @@ class JoinProcedure:
             position, self.is_log_current = EMPTY_LOG, False
         quorum_peers = find_quorum_peers(self._config, statuses)
         if self.database_defect and position != EMPTY_LOG:
-            self._is_vote_required = not quorum_peers and await self._check_vote_required()
+            self._is_vote_required = not quorum_peers and await self._check_vote_required(position)
             position = await self.read_voting_position()
         if self.is_log_current and position != EMPTY_LOG:
             cluster = get_restart_cluster(self._config)
@@ -155,7 +158,7 @@ class JoinProcedure:
         is_next = all(self._config.id < key for key in damaged_ids)
         return is_next and len(voters) > max(self._minority_count, len(damaged_ids))
 
-    async def _check_vote_required(self) -> bool:
+    async def _check_vote_required(self, position: LogPosition) -> bool:
         """Return whether damaged databases can be replaced only if this member votes."""
         statuses = await self._peers.poll_statuses(read_position=True)
         intact_positions = [
@@ -163,11 +166,14 @@ class JoinProcedure:
             for status in statuses.values()
             if status.position and status.position != EMPTY_LOG and not status.is_database_damaged
         ]
-        # As the leader, this member would overwrite the database of a peer behind its snapshot.
-        snapshot = await asyncio.to_thread(self._storage.read_snapshot_position)
-        return len(intact_positions) <= self._minority_count < len(statuses) and any(
-            item >= snapshot and item.last_index >= snapshot.last_index for item in intact_positions
-        )
+        if not len(intact_positions) <= self._minority_count < len(statuses):
+            return False
+        # As the leader, this member would overwrite a peer's database unless it can send entries.
+        for item in sorted(intact_positions, reverse=True):
+            is_near = position.last_index - item.last_index <= CATCH_UP_ENTRY_COUNT_MAX
+            if is_near and await asyncio.to_thread(self._storage.rewind_snapshot, item):
+                return True
+        return False
 
     async def _join_quorum(
         self, peer: ReplicaAddress, statuses: Statuses, position: LogPosition
@@ -225,12 +231,13 @@ class JoinProcedure:
             return
         own_address = urlsplit(self._config.address.etcd_peer_url or "").netloc
         for member in members:
-            address = (url := member["peerURLs"][0]).rpartition("@")[2]
+            address = parse_address(url := member["peerURLs"][0])
             is_other = int(member["ID"]) != member_id and address != own_address
             if is_other and parse_replica_id(url) == self._config.id:
                 raise ReplacedError(
                     f"{self._config.id} was replaced by the machine at {address}; keep this one "
-                    "stopped, or stop that one and empty this one's data_dir"
+                    "stopped, or stop that one and give this one an empty data_dir and a new "
+                    "etcd_peer_url"
                 )
 
     async def _join_without_quorum(
