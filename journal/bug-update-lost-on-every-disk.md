@@ -1,4 +1,4 @@
-# An update with a receipt that every disk has lost is not counted (open)
+# An update with a receipt that every disk has lost is not counted (partly open)
 
 **Found by:** reading of the journal (a model).
 
@@ -8,11 +8,15 @@ the others and rejects that one as `every_copy_corrupt`.
 **Cause:** A receipt means a copy on a majority. This needs that whole majority to damage the same
 record within one round, which is beyond the minority of bad disks that replication covers.
 
-**Fix:** None can count it, since the coordinators no longer have its bytes. Asking the box again
-cannot be relied on: a bus may be off or out of reach once it has its receipt, and the grace is
-bounded. Skipping the round would satisfy the letter of P4, but would discard every other box's
-update as well and save none. So the manifest says what happened, and the other updates count.
+**Fix:** A replica verifies every upload as it starts. It then compares the register with what it and its
+peers hold, and its directives ask each affected box to send the same bytes again.
 
-**Cost:** None.
+**What remains:** The update is still rejected if its box is off, reports only to a replica that did not restart,
+or hears too late, as when the damage first shows during the close. Nothing can count bytes that no reachable
+machine has. Reopening a fenced round to wait for boxes was not tried. Skipping the round would discard every other
+box's update and save none.
 
-**Test:** `tests/known_issues/test_update_lost_on_every_disk.py`, expected to fail.
+**Cost:** One byte in each directive, which 0.3.0 ignores. A box keeps its update in memory until the round ends.
+
+**Test:** `tests/coordinator/test_lost_updates.py` and `test_update_that_the_replicas_lost_is_sent_again_once`.
+`tests/known_issues/test_update_lost_on_every_disk.py` shows what remains.

@@ -111,6 +111,7 @@ async def _run_tasks(node: Node) -> None:
         logger.info("replica_ready", extra={"round": replica.view.get_head().round})
         tasks.create_task(replica.follow_head())
         tasks.create_task(replica.watch_incarnation())
+        tasks.create_task(replica.find_lost_uploads())
         tasks.create_task(replica.prepare_gates())
         tasks.create_task(node.registry.refresh_periodically())
         for disk in node.disks.values():

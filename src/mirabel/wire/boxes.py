@@ -93,6 +93,7 @@ class Directive(Message, frozen=True, array_like=True):
     model: ModelPointer  # the open round's base
     guidance: TaskGuidance
     signature: Signature | None = None  # of `model`, if it is above the report's `witness_version`
+    lacks_update: bool = False  # the replicas have lost the box's update for this round
 
 
 class Receipt(Message, frozen=True):

@@ -1,6 +1,7 @@
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from mirabel.box.agent.model_planner import ModelPlanner
 from mirabel.box.agent.round_machine import (
@@ -189,3 +190,13 @@ def test_upload_continues_while_directives_show_its_round_still_open(machine, he
     assert machine.accept_directive(create_directive(120.0 - heard_s), heard_s) == []
     assert machine.handle_timer(expected_s - 1) == []
     assert machine.handle_timer(expected_s) == [CancelUpload(UPLOAD)]
+
+
+def test_update_that_the_replicas_lost_is_sent_again_once(machine):
+    start_upload(machine)
+    machine.finish_upload(UPLOAD, UploadOutcome.RECEIPT, 1.0)
+    assert machine.accept_directive(create_directive(10.0), 110.0) == []
+    directive = replace(create_directive(9.0), lacks_update=True)
+    assert [effect.upload for effect in machine.accept_directive(directive, 111.0)] == [UPLOAD]
+    machine.finish_upload(UPLOAD, UploadOutcome.RECEIPT, 1.0)
+    assert machine.accept_directive(directive, 112.0) == []

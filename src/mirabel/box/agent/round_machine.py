@@ -97,6 +97,8 @@ class RoundMachine:
         self._planner = UploadPlanner(round_period_s)
         self._pending_upload = stored  # until the box knows whether it was accepted
         self._phase = _Phase.FINISHED if stored is None else _Phase.SUSPENDED
+        self._confirmed_upload: Upload | None = None  # of this round; the replicas may lose it
+        self._has_resent = False
         self._directive: Directive | None = None
         self._heard_time_s = -math.inf  # of that directive
         self._start_time_s, self._end_time_s = -math.inf, math.inf
@@ -131,6 +133,9 @@ class RoundMachine:
             self._is_shortened |= end_time_s < self._end_time_s - GRACE_MAX_S
         effects = [] if key == self.key else self._start_round(key)
         self._directive, self._heard_time_s, self._end_time_s = directive, now_s, end_time_s
+        if directive.lacks_update and self._confirmed_upload is not None and not self._has_resent:
+            self._pending_upload, self._phase = self._confirmed_upload, _Phase.SUSPENDED
+            self._has_resent = True
         return effects + self.handle_timer(now_s)
 
     def accept_checkpoint(self, checkpoint: Checkpoint, now_s: float) -> list[Effect]:
@@ -163,7 +168,7 @@ class RoundMachine:
         if _get_key(upload) == self.key and self._phase is _Phase.SENDING:
             self._phase, self.wake_time_s = _Phase.FINISHED, math.inf
             if has_receipt:
-                self._pending_upload = None
+                self._pending_upload, self._confirmed_upload = None, upload
         return self._record_result(upload.round, outcome.value, upload.digest)
 
     def accept_status(self, upload: Upload, status: UploadStatus) -> list[Effect]:
@@ -224,7 +229,8 @@ class RoundMachine:
                 effects.append(CancelUpload(upload))
             effects.append(QueryUpload(upload))
         self.key, self._phase, self._is_shortened = key, _Phase.TRAINING, False
-        self._pending_upload = self._checkpoint = None
+        self._pending_upload = self._confirmed_upload = self._checkpoint = None
+        self._has_resent = False
         return effects
 
     def _choose_update(self, directive: Directive, now_s: float) -> list[Effect]:

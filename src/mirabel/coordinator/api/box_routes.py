@@ -94,6 +94,7 @@ class BoxRoutes:
             model=pointer,
             guidance=node.guidance.guidance,
             signature=node.witnesses.sign_version(state.model) if lacks_witness else None,
+            lacks_update=self._replica.is_upload_lost(state.round, report.box_id),
         )
         return web.Response(body=msgspec.msgpack.encode(directive))
 

@@ -11,7 +11,7 @@ import asyncio
 import contextlib
 import errno
 import logging
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
 
 from mirabel.common.errors import OperationError
@@ -171,6 +171,22 @@ class Recovery:
             for replica_id, error in reader.failures.items():
                 logger.warning("recovery_peer_omitted", extra={"error": str(error)})
                 del inventories[replica_id]
+
+    async def find_lost_uploads(self, incarnation: int, round_number: int) -> set[str]:
+        """After `recover_data`, return the boxes with a receipt whose update it could not copy."""
+        registered = dict(await self._receipts.read_digests(round_number))
+        if not registered:
+            return set()
+        lacking_counts: Counter[str] = Counter()
+        for reply in (await self._collect_inventories(incarnation)).values():
+            held_ids = {entry.box_id for entry in reply.entries if entry.round == round_number}
+            lacking_counts.update(registered.keys() - held_ids)
+        return {
+            box_id
+            for box_id in registered
+            if len(self._replicas.peer_ids) - lacking_counts[box_id] < self._replicas.majority
+            and not self._uploads.get_uploads(round_number, box_id)
+        }
 
     async def _copy_missing(
         self, inventories: Mapping[str, Reply], reader: _PeerReader, disk_is_current: bool

@@ -96,6 +96,10 @@ class Replica:
         )
         self.archive = Archive(self.blobs, self.replicas)
         self._receipts = ReceiptRegister(environment.metadata, settings.own_id)
+        self._recovery = Recovery(
+            self.replicas, self.uploads, self.blobs, self.view, self._receipts
+        )
+        self._lost_uploads: set[tuple[int, str]] = set()  # each is a round and a box
         self._formats = FormatRegister(environment.metadata, settings.replica_ids)
         self.versions = VersionReader(self.archive, aggregator)
         self.history = ManifestHistory(
@@ -134,7 +138,6 @@ class Replica:
     ) -> None:
         """Recover, and commit version 1 if nobody has. `waiting_reason` explains any delay."""
         settings, own_id = self._settings, self._settings.own_id
-        recovery = Recovery(self.replicas, self.uploads, self.blobs, self.view, self._receipts)
         incarnation = None
         while self.waiting_reason is not None:
             try:
@@ -145,7 +148,7 @@ class Replica:
                 if not self.acceptor.ready:
                     await self._formats.announce_support(own_id, incarnation)
                     await self._read_head()
-                    await recovery.recover_data(incarnation, disk_is_current())
+                    await self._recovery.recover_data(incarnation, disk_is_current())
                     await asyncio.to_thread(on_recovered)
                     self.acceptor.ready = True
                 if await self._read_head() is None:
@@ -189,6 +192,20 @@ class Replica:
 
     async def watch_incarnation(self) -> None:
         await watch_incarnation(self._metadata, self._settings.own_id, self._incarnation)
+
+    async def find_lost_uploads(self) -> None:
+        """Call this once after `join_fleet`, since the boot has verified every stored upload."""
+        round_number = self.view.get_head().round
+        while True:
+            with contextlib.suppress(UnavailableError):
+                box_ids = await self._recovery.find_lost_uploads(self._incarnation, round_number)
+                self._lost_uploads = {(round_number, box_id) for box_id in box_ids}
+                return
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    def is_upload_lost(self, round_number: int, box_id: str) -> bool:
+        was_lost = (round_number, box_id) in self._lost_uploads
+        return was_lost and not self.uploads.get_uploads(round_number, box_id)
 
     async def prepare_gates(self) -> None:
         """Forever. The gate can take a minute, so neither the start nor catch-up waits for it."""
