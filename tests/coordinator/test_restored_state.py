@@ -286,3 +286,15 @@ async def test_update_may_name_a_version_from_a_restore_by_an_earlier_release(re
     payload = encode_update(replica.model, record, np.zeros(replica.model.parameter_count, "f4"))
     upload = replica.create_upload("box-a", payload=payload)
     assert (await replica.send_upload(upload)).digest == upload.digest
+
+
+async def test_boxes_that_had_not_reported_before_the_backup_count(replica, tmp_path):
+    for box_id in ("box-a", "box-b", "box-c"):
+        (directory := replica.layout.get_config_file(box_id).parent).mkdir()
+        (directory / "credential").write_text(replica.issue_credential(box_id))
+    await restore_replica(replica, tmp_path / "backup.zip")
+    await asyncio.to_thread(replica.operator.resume_fleet)
+    round_number, version = await replica.get_open_round()
+    await replica.send_upload(replica.create_upload("box-a", round_number, version))
+    manifest = await replica.decide_round(round_number)
+    assert [item.reason for item in manifest.rejected] == ["too_few_contributors"]

@@ -8,8 +8,6 @@ import pytest
 from mirabel.cluster.backups import write_backup
 from mirabel.cluster.change_records import ChangeRecords
 from mirabel.coordinator.consensus.sqlite_store import SqliteStore
-from mirabel.scheduling.demand import DemandReport
-from mirabel.wire.boxes import Report
 from tests.support.coordinators import restore_replica, run_embedded_replica
 
 
@@ -50,18 +48,6 @@ async def test_write_in_flight_ends_with_its_command(replica, monkeypatch):
         await request
     await asyncio.wait_for(is_applied.wait(), 30)
     assert await replica.send_request("GET", "/v1/admin/generation/box-a") == (200, b"0")
-
-
-@pytest.mark.xfail(
-    reason="only the lost disks knew a box that first reported after the backup",
-    strict=True,
-    raises=AssertionError,
-)
-async def test_box_that_first_reported_after_the_backup_still_counts(replica, tmp_path):
-    report = Report("box-a", DemandReport(1, 1, 1.0, *[(0, 0)] * 5), 1, 0.0, 0.0)
-    await replica.create_client("box-a").send_report(report)
-    await restore_replica(replica, tmp_path / "backup.zip")
-    assert "box-a" in await read_box_states(replica)
 
 
 @pytest.mark.xfail(

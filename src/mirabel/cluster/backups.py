@@ -208,6 +208,8 @@ def _merge_identities(
             identity = verify_credential(secret, read_credential(path))
             key = get_generation_key(identity.role, identity.name)
             known = generations.get(key, 0)
+            if identity.role == "box":  # it may have reported since, so the rule of three counts it
+                boxes.setdefault(identity.name, BoxEntry())
             if max(known, identity.generation) > UNORDERED_GENERATION_MAX or not known:
                 advance_generation(identity.role, identity.name, identity.generation)
             elif identity.role == "operator" and identity.generation:
