@@ -1,6 +1,5 @@
 """Boxes, signatures and programs of other releases."""
 
-import asyncio
 import contextlib
 import hmac
 import json
@@ -11,14 +10,12 @@ import safetensors.numpy
 from mirabel.common.errors import OperationError
 from mirabel.coordinator.consensus.etcd_process import _find_executable
 from mirabel.learning.model.model_files import _METADATA_KEY, NEWEST_FORMAT
-from mirabel.learning.model.spec import TaskSpec
 from mirabel.security.credentials import read_secret
 from mirabel.wire.boxes import Witness
 from mirabel.wire.client import UnavailableError
 from tests.box.agent.conftest import box as box
 from tests.box.agent.conftest import fleet as fleet
 from tests.coordinator.api.conftest import replica as replica
-from tests.coordinator.test_restored_state import publish_tasks
 from tests.coordinator.test_witness import create_report, get_status
 from tests.support.known_issues import mark_known_issue
 
@@ -36,14 +33,6 @@ async def test_box_that_cannot_load_the_current_version_serves_after_a_reboot(bo
     await box.boot()
     await box.wait_for_requests("/v1/reports", 12)
     assert box.get_version() == 1
-
-
-@mark_known_issue("the coordinators learn a box's release only from its reports")
-async def test_new_task_needs_force_while_the_release_of_an_enrolled_box_is_unknown(replica):
-    await asyncio.to_thread(replica.operator.enroll_box, "parked")
-    with contextlib.suppress(OperationError):
-        await publish_tasks(replica, TaskSpec("weather", 3), force=False)
-    assert (await replica.get_open_round())[1] == 1
 
 
 @mark_known_issue("a signature of release 0.2.0 does not name its restore")

@@ -148,6 +148,12 @@ class PublishingRoutes:
                 "their version, and after a reboot refuse every request unless they have a "
                 "version_floor_file"
             )
+        unknown_ids = self._list_unreported_boxes()
+        if unknown_ids and new_format > old_format and change.canary_tag is None:
+            causes.append(
+                "the model needs a newer release than the stable model, and some boxes have not "
+                f"reported theirs: {format_ids(unknown_ids)}"
+            )
         if causes and not is_forced:
             raise CommandRefusedError(f"{'; '.join(causes)}; pass --force to go ahead")
 
@@ -167,6 +173,10 @@ class PublishingRoutes:
             for box_id, record in node.monitor.telemetry.boxes.items()
             if (record.report.model_format if record.report.software_version else 1) < model_format
         } - revoked_ids
+
+    def _list_unreported_boxes(self) -> list[str]:
+        entries, records = self._node.registry.entries, self._node.monitor.telemetry.boxes
+        return sorted(key for key in entries.keys() - records.keys() if not entries[key].revoked)
 
     async def _read_known_spec(self) -> ModelSpec:
         head, _ = await self._replica.head_store.read_existing_head()

@@ -1,0 +1,17 @@
+"""A box that has not reported may run any release."""
+
+import asyncio
+
+import pytest
+
+from mirabel.common.errors import OperationError
+from mirabel.learning.model.spec import TaskSpec
+from tests.coordinator.test_restored_state import publish_tasks
+
+
+async def test_new_task_needs_force_while_the_release_of_an_enrolled_box_is_unknown(replica):
+    await asyncio.to_thread(replica.operator.enroll_box, "parked")
+    with pytest.raises(OperationError, match=r"have not reported.*: parked"):
+        await publish_tasks(replica, TaskSpec("weather", 3), force=False)
+    await asyncio.to_thread(replica.operator.revoke_box, "parked")
+    assert (await publish_tasks(replica, TaskSpec("weather", 3), force=False)).version == 2
