@@ -10,11 +10,11 @@ from tests.coordinator.test_access import store as store
 from tests.support.known_issues import mark_known_issue
 
 
-@mark_known_issue("the rule of three contributors is off in a fleet of one or two")
+@mark_known_issue("a new box must serve the current model, which is version 1 plus every step")
 async def test_new_box_cannot_download_the_step_of_a_single_box(replica):
     await replica.send_upload(replica.create_upload("first"))
     manifest = await replica.decide_round(1)
-    path = f"/v1/deltas/{manifest.model_digest}"
+    path = f"/v1/models/{manifest.model_digest}"
     status, _ = await replica.send_request("GET", path, "second", "box")
     assert status != 200
 

@@ -155,9 +155,30 @@ class BoxRoutes:
                     offered = (await self._create_pointer(version, identity)).variants
                     if all(item.variant != variant for item in offered):
                         continue
+                elif identity.role == "box" and await self._is_withheld(
+                    version, key, identity.name
+                ):
+                    continue
                 content = await self._replica.archive.open_blob(key)
                 return await self._transfers.send_content(request, key.digest, content)
         raise UnknownVersionError(f"{request.path} is not stored, or is not for {identity.name}")
+
+    async def _is_withheld(self, version: StoredVersion, key: BlobKey, box_id: str) -> bool:
+        """Return whether `key` would reveal a step of a fleet of one or two without that box.
+
+        Its delta does, and so do the models before and after it. Every box needs the current model.
+        """
+        head, versions = self._replica.view.get_head(), [version]
+        if key != version.delta:
+            if version.version >= head.current.version:
+                return False
+            stored = (await self._replica.archive.read_catalog(head)).versions
+            versions += [item for item in stored if item.version > version.version][:1]
+        for item in versions:
+            box_ids = (await self._replica.versions.read_details(item)).small_fleet_box_ids
+            if box_ids and box_id not in box_ids:
+                return True
+        return False
 
     async def _iterate_versions(self) -> AsyncIterator[StoredVersion]:
         """Yield the newest first, from this replica's view and then from a linearizable read."""

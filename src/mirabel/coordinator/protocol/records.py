@@ -100,6 +100,8 @@ class VersionDetails(Message, frozen=True):
     tasks: Tasks = None  # of every model but a canary
     format: Literal[1] = 1
     anchoring: Anchoring | None = None  # as for `tasks`
+    # The fleet's boxes, if it had fewer than three at or since the stable model's last step.
+    small_fleet_box_ids: tuple[str, ...] = ()
 
     @property
     def architecture(self) -> Architecture:

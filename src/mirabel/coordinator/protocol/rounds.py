@@ -35,6 +35,8 @@ from mirabel.coordinator.protocol.summation import (
 )
 from mirabel.coordinator.protocol.versions import VersionReader
 from mirabel.learning.aggregation.closing import RoundPlan, RoundResult
+from mirabel.learning.exchange.variants import PUBLIC_CONTRIBUTOR_COUNT_MIN, STABLE
+from mirabel.wire.manifest import Manifest
 
 
 @dataclass(frozen=True)
@@ -163,8 +165,19 @@ class Rounds:
             head, task_names, inventory.digests, result.skip_reason or ""
         )
         digests = {box_id: upload.entry.digest for box_id, upload in inventory.uploads.items()}
-        version, manifest = record_result(head, blobs, base.details, skipped, digests, result)
+        details = _record_small_fleet(base, skipped, result)
+        version, manifest = record_result(head, blobs, details, skipped, digests, result)
         if version is not None:
             catalog = catalog.add_version(version)
         remaining_s = compute_next_duration_s(committer.round_period_s, manifest.commit_delay_s)
         await committer.commit_rounds(head, revision, catalog, [manifest], blobs, remaining_s)
+
+
+def _record_small_fleet(base: RoundBase, skipped: Manifest, result: RoundResult) -> VersionDetails:
+    """`skipped` lists every box of the fleet, as rejected or as absent."""
+    if base.box_count >= PUBLIC_CONTRIBUTOR_COUNT_MIN:
+        has_step = STABLE in result.models
+        return replace(base.details, small_fleet_box_ids=()) if has_step else base.details
+    box_ids = [item.box_id for item in skipped.rejected]
+    box_ids += [key for reason, ids in skipped.absent.items() if reason != "revoked" for key in ids]
+    return replace(base.details, small_fleet_box_ids=tuple(sorted(box_ids)))
