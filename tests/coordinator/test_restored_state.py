@@ -292,6 +292,7 @@ async def test_boxes_that_had_not_reported_before_the_backup_count(replica, tmp_
     for box_id in ("box-a", "box-b", "box-c"):
         (directory := replica.layout.get_config_file(box_id).parent).mkdir()
         (directory / "credential").write_text(replica.issue_credential(box_id))
+    await asyncio.to_thread(write_backup, replica.operator, tmp_path / "backup.zip")
     await restore_replica(replica, tmp_path / "backup.zip")
     await asyncio.to_thread(replica.operator.resume_fleet)
     round_number, version = await replica.get_open_round()
