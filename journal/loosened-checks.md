@@ -7,6 +7,7 @@ A model that had made none of these changes reviewed them. Each existing test ke
 | Loosened | Now |
 | --- | --- |
 | The black-box check excused a late reply, and omitted throughput windows, for a stall of any core | Only the core of that server's main thread counts (`test_only_a_stall_of_the_servers_own_core_explains_a_late_reply`). The published runs were not repeated |
+| `collapse` omitted shared cores and 15 s after a crash; P5 omitted a nearly full device | [All three are judged](bug-check-misses-collapses.md) |
 | The chaos test passed on commits of private variants | `test_stable_commits.py` requires steps of the stable model under four fixed faults. It passed 3 of 4 runs; in the fourth the load generator lagged on a shared host |
 | The main job halves the mean error, allows the quiet box 20%, and forces float32 | A second test requires each task, 15% and the default precision (3 of 3 runs) |
 | `reserve_training` may refuse 10 points | A second test requires 7.5 |
@@ -19,7 +20,6 @@ A model that had made none of these changes reviewed them. Each existing test ke
 | --- | --- |
 | A moving class mix may alarm, if not with certainty | `test_drift_alarms.py`: 2.7% against 0.1% |
 | P1 exempts a slowdown's first second, and stops were tested without a latency target | `test_late_replies.py` |
-| `collapse` omits shared cores and 15 s after a crash; P5 omits a nearly full device | `test_checker_gaps.py` |
 | `no_model` is allowed at a change of precision | `test_unanswered_requests.py` |
 | The default codec's error bound | `test_original_bounds.py`: 0.77 of a Gaussian vector against 0.5 |
 | 50 idle units a second, on one seed | The same file: 39 on the worst of ten |

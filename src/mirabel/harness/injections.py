@@ -29,6 +29,7 @@ def describe_scenario(
         deadline_ms=scenario.deadline_ms,
         round_period_s=scenario.round_period_s,
         shard_count=shard_count,
+        has_custom_model=spec.factory != ModelSpec(spec.tasks).factory,
     )
 
 

@@ -83,6 +83,24 @@ def test_idle_trainer_is_a_reference_only_if_serving_left_it_compute(
     assert finding.exercised == bool(violation_count)
 
 
+@pytest.mark.parametrize(
+    ("idle_serving_share", "expected"),
+    [(0.92, {"latency_changed_with_trainer_busy_near_capacity": 1}), (0.99, {})],
+)
+def test_nearly_full_device_is_compared_at_equal_serving_shares(
+    history, idle_serving_share, expected
+):
+    serving_s = 20 * np.cumsum([0, idle_serving_share, 0.92, idle_serving_share])
+    history.events += [
+        ComputeSample(
+            time_s=20 * index, box_index=0, serving_s=float(serving_s[index]), training_s=training_s
+        )
+        for index, training_s in enumerate((0, 0, 1.5, 1.5))
+    ]
+    history.add_requests(TIMES_S, latency_ms=LATENCIES_MS + 30 * INSIDE)
+    assert history.count_violations("P5") == expected
+
+
 def test_one_of_several_changes_of_batching_mode_is_not_attributed_to_a_fault(history):
     add_trainer_state(history, "faulted")
     lazy = (TIMES_S < 8) | ((TIMES_S >= 18) & (TIMES_S < 37)) | (TIMES_S >= 54)

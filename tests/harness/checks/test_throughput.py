@@ -4,9 +4,9 @@ import pytest
 from tests.support.histories import HistoryBuilder
 
 
-def count_violations(directory, phases, fault=None, task_indices=(0,), has_dedicated_devices=True):
+def count_violations(directory, phases, fault=None, task_indices=(0,), **run_fields):
     """Each of `phases` lasts 5 s, and has the rates of answers and of refusals."""
-    history = HistoryBuilder(directory, has_dedicated_devices=has_dedicated_devices)
+    history = HistoryBuilder(directory, **{"has_dedicated_devices": True} | run_fields)
     for index, rates in enumerate(phases):
         for rate, status in zip(rates, (200, 503), strict=True):
             times_s = 5 * index + np.linspace(0, 5, 5 * rate, endpoint=False)
@@ -56,5 +56,18 @@ def test_requests_for_all_tasks_do_not_raise_the_peak_of_one_task(tmp_path):
     assert count_violations(tmp_path, [(170, 0), (170, 200)], task_indices=(0, 1)) == {}
 
 
-def test_boxes_that_compete_for_cores_are_not_judged(tmp_path):
-    assert count_violations(tmp_path, [(20, 0), (0, 400)], has_dedicated_devices=False) == {}
+@pytest.mark.parametrize(
+    ("rates", "expected"),
+    [((0, 20), {"collapse": 1}), ((1, 400), {"collapse": 1}), ((3, 400), {})],
+)
+def test_boxes_that_compete_for_cores_keep_a_part_of_their_peak(tmp_path, rates, expected):
+    assert (
+        count_violations(tmp_path, [(20, 0), rates, rates], has_dedicated_devices=False) == expected
+    )
+
+
+@pytest.mark.parametrize("has_custom_model", [False, True])
+def test_restarted_box_may_refuse_for_10_s_only_to_load_a_custom_model(tmp_path, has_custom_model):
+    phases = [(100, 0), (0, 100), (0, 100), (100, 0)]
+    counts = count_violations(tmp_path, phases, ("crash", 4, 5), has_custom_model=has_custom_model)
+    assert ("collapse" in counts) != has_custom_model

@@ -25,6 +25,7 @@ from mirabel.harness.history.timeline import (
 )
 
 Mask = NDArray[np.bool_]  # indexed by second and box
+Shares = NDArray[np.float32]  # of device time, indexed like `Mask`
 
 # A shift is a violation if it is both large and statistically significant.
 LATENCY_SHIFT_DEADLINE_FRACTION = 0.05
@@ -35,8 +36,10 @@ EQUIVALENCE_ERROR_COUNT = 2.0
 PAIRED_SECONDS_MIN = 3.0
 BUSY_SHARE_MIN = 0.02  # of device time
 # Above this share the scheduler batches greedily, which both starves the trainer and lowers
-# latency. Such seconds would attribute the higher latency of lazy batching to training.
+# latency. Such seconds would attribute the higher latency of lazy batching to training, so they are
+# compared separately, and only with seconds that have nearly the same share.
 SERVING_SHARE_MAX = 0.9
+_SHARE_BUCKET_COUNT = 100
 RECOVERY_S = 10.0  # a restarted box refuses until it has its model
 _RATE_BUCKETS_PER_OCTAVE = 4
 _RATE_BUCKET_COUNT = 128
@@ -55,9 +58,9 @@ class Comparison(msgspec.Struct, frozen=True):
 
 
 def compare_trainer_states(events: EventLog, timeline: Timeline) -> dict[str, Comparison]:
-    """Return the comparisons for which the run has data, keyed by "busy" and "faulted"."""
+    """Return the comparisons for which the run has data, keyed by the trainer's state."""
     injections = events.get_events(Injection)
-    busy, idle = _find_training_seconds(events.get_events(ComputeSample), timeline)
+    busy, idle, serving_shares = _find_training_seconds(events.get_events(ComputeSample), timeline)
     faulted, disturbed = np.zeros_like(busy), np.zeros_like(busy)
     for injection in injections:
         boxes = list(injection.box_indices)
@@ -67,8 +70,12 @@ def compare_trainer_states(events: EventLog, timeline: Timeline) -> dict[str, Co
             seconds = select_seconds_touching(injection.time_s - 1, injection.end_s + RECOVERY_S)
             disturbed[seconds, boxes] = True
     healthy = ~faulted & ~disturbed
+    busy, idle, is_full = busy & healthy, idle & ~disturbed, serving_shares > SERVING_SHARE_MAX
     comparisons = {
-        "busy": _compare_seconds(timeline, busy & healthy, idle & ~disturbed),
+        "busy": _compare_seconds(timeline, busy & ~is_full, idle & ~is_full),
+        "busy_near_capacity": _compare_seconds(
+            timeline, busy & is_full, idle & is_full, serving_shares
+        ),
         "faulted": _compare_seconds(timeline, faulted & ~disturbed, healthy),
     }
     return {state: value for state, value in comparisons.items() if value is not None}
@@ -88,7 +95,7 @@ def check_isolation(run: RunInfo, comparisons: dict[str, Comparison]) -> Finding
             ("unserved", result.unserved_shift, UNSERVED_SHIFT_MAX, result.unserved_error),
         ):
             # Training cannot improve service: a saturated host slowed both down together.
-            is_confounded = state == "busy" and shift < 0
+            is_confounded = state != "faulted" and shift < 0
             if abs(shift) > max(limit, STANDARD_ERROR_COUNT * error) and not is_confounded:
                 cases.append((f"{metric}_changed_with_trainer_{state}", description))
             elif abs(shift) + EQUIVALENCE_ERROR_COUNT * error > limit:
@@ -98,9 +105,12 @@ def check_isolation(run: RunInfo, comparisons: dict[str, Comparison]) -> Finding
     return Finding("P5", summary, collect_violations("P5", cases), bool(conclusive_states))
 
 
-def _find_training_seconds(samples: list[ComputeSample], timeline: Timeline) -> tuple[Mask, Mask]:
-    """Return the seconds in which the trainer was busy, and those in which it did nothing."""
+def _find_training_seconds(
+    samples: list[ComputeSample], timeline: Timeline
+) -> tuple[Mask, Mask, Shares]:
+    """Return the trainer's busy seconds, its idle ones, and serving's share of each second."""
     busy, idle = np.zeros((2, timeline.second_count, timeline.box_count), np.bool_)
+    serving_shares = np.zeros(busy.shape, np.float32)
     by_box: dict[int, list[ComputeSample]] = defaultdict(list)
     for sample in samples:
         by_box[sample.box_index].append(sample)
@@ -109,16 +119,19 @@ def _find_training_seconds(samples: list[ComputeSample], timeline: Timeline) -> 
             training_s = second.training_s - first.training_s
             seconds = select_seconds_within(first.time_s, second.time_s)
             duration_s = second.time_s - first.time_s
-            if second.serving_s - first.serving_s > SERVING_SHARE_MAX * duration_s:
+            if duration_s <= 0:
                 continue
+            serving_shares[seconds, box_index] = (second.serving_s - first.serving_s) / duration_s
             if training_s == 0:
                 idle[seconds, box_index] = True
             elif training_s >= BUSY_SHARE_MIN * duration_s:
                 busy[seconds, box_index] = True
-    return busy, idle
+    return busy, idle, serving_shares.clip(0, 1)
 
 
-def _compare_seconds(timeline: Timeline, exposed: Mask, reference: Mask) -> Comparison | None:
+def _compare_seconds(
+    timeline: Timeline, exposed: Mask, reference: Mask, serving_shares: Shares | None = None
+) -> Comparison | None:
     compared_boxes = exposed.any(axis=0) & reference.any(axis=0)
     # The cells are ordered by box and then by time, which `_estimate_shift` relies on.
     cells = np.nonzero(((exposed | reference) & compared_boxes).T)[::-1]
@@ -127,6 +140,11 @@ def _compare_seconds(timeline: Timeline, exposed: Mask, reference: Mask) -> Comp
     answered = counts[:, : Outcome.REFUSED].sum(axis=1, dtype=np.float64)
     buckets = (np.log2(np.maximum(offered, 1)) * _RATE_BUCKETS_PER_OCTAVE).astype(np.intp)
     strata = cells[1] * _RATE_BUCKET_COUNT + buckets
+    if serving_shares is not None:
+        share_buckets = np.rint(serving_shares[cells] * _SHARE_BUCKET_COUNT).astype(np.intp)
+        _, strata = np.unique(
+            strata * (_SHARE_BUCKET_COUNT + 1) + share_buckets, return_inverse=True
+        )
     exposure = exposed[cells].astype(np.float64)
 
     lags = np.unique(np.linspace(1, timeline.second_count - 1, _PLACEBO_COUNT, dtype=np.intp))

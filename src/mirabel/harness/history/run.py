@@ -26,6 +26,7 @@ class RunInfo(Message, frozen=True, kw_only=True):
     shard_count: PositiveInt  # the number of request files that a complete history has
     device: Literal["metered", "native"] | None = None  # if the runner started the boxes
     has_dedicated_devices: bool = False  # no box competes with others for its device
+    has_custom_model: bool = False  # so the time that a box needs to load it is unknown
     format_version: int = FORMAT_VERSION
 
     @property
