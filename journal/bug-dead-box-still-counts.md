@@ -9,7 +9,9 @@
 **Fix.** Rates end once the next report is 5 s overdue, in the fleet's figures and in `boxes`. The reason stays `no_attempt`, whose text says that the box
 may have stopped. Correcting it to `offline` made `explain` change its answer, and change it back when the box returned.
 
-**Cost.** Rates still count for up to 15 s after the last report, since a box reports only every 10 s.
+**Cost.** Rates still count for up to 15 s after the last report, since a box reports only every 10 s. Live boxes' reports
+reached an age of 10.2 s on loopback, and one failover adds a 2 s timeout and a backoff. A replica cannot tell that from a death, so
+the 12 s that `test_rates_of_a_dead_box_end_with_its_report_interval` asks for would omit live boxes. It was not shortened.
 
 **Test.**
 `tests/coordinator/monitoring/test_outages.py::test_rates_of_a_box_end_once_its_report_is_overdue`

@@ -25,7 +25,7 @@ _REASONS = {
     "revoked": "its credential was revoked",
     "offline": "the box was offline when the round closed",
     "model_behind": "the box had not fetched the round's base version",
-    "no_attempt": "its last report showed no attempt; it may have stopped as the round ended",
+    "no_attempt": "its last report showed no attempt; it stopped, or had yet to report its result",
     # The results that boxes report.
     "no_compute": "serving left it too little compute to finish a training step",
     "model_not_downloaded": "it did not have the round's base version in time",

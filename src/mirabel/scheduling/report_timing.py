@@ -72,8 +72,8 @@ class ReportPlanner:
         self._alarm_uptime_s = math.inf  # when the present alarm began
         self._token_count = float(CHANGE_REPORT_COUNT_MAX)
 
-    def is_report_due(self, demand: DemandReport) -> bool:
-        """Call once per tick with the current counters."""
+    def is_report_due(self, demand: DemandReport, has_new_result: bool = False) -> bool:
+        """Call once per tick with the current counters. A new result counts as a change."""
         if self._last is None or self._rates is None:
             return True
         elapsed_s = demand.uptime_s - self._last.uptime_s
@@ -87,6 +87,8 @@ class ReportPlanner:
         ) + self._interval_s > demand.uptime_s:
             self._alarm_uptime_s = alarm_s
             return True
+        if has_new_result:
+            return self._token_count >= 1
         counts = _count_events(self._last, demand)
         return self._token_count >= 1 and any(
             _has_changed(count, rate * elapsed_s)

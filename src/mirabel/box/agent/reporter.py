@@ -27,6 +27,8 @@ from mirabel.wire.client import RefusedError, UnavailableError
 REPORT_BYTES = 1000
 # A refused credential stays refused until an operator acts.
 REFUSAL_INTERVAL_COUNT = 6
+# These need no report of their own. Nearly the whole fleet gets `early_round` at the same time.
+_DEFERRED_RESULTS = (None, "uploaded", "early_round")
 
 
 class Reporter:
@@ -50,13 +52,20 @@ class Reporter:
         self._witnesses = WitnessStore(context.config.data_dir, context.disk)
         self._signal = Signal()
         self._failures = FailureLog("report")
+        self._reported_round = 0  # `upload_round` of the last report
         self._demand = self._read_demand()  # the counters that the next report carries
         self._planner.record_report(self._demand)
 
     def sample_demand(self) -> None:
         """Call once per tick."""
         demand = self._read_demand()
-        if self._planner.is_report_due(demand):
+        report = self._create_report(demand)
+        # The round's manifest keeps only a result that arrives before the decision.
+        has_new_result = (
+            report.upload_round != self._reported_round
+            and report.upload_result not in _DEFERRED_RESULTS
+        )
+        if self._planner.is_report_due(demand, has_new_result):
             self._submit_demand(demand)
 
     async def run(self) -> None:
@@ -70,6 +79,7 @@ class Reporter:
     async def _send_report(self) -> None:
         client = self._context.client
         report = self._witnesses.attach_witness(self._create_report(self._demand))
+        self._reported_round = report.upload_round
         try:
             directive = await client.send_report(report)
         except UnavailableError as error:
