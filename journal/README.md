@@ -122,6 +122,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An in-place write through a view was missing from the served graph](bug-aliased-write-exported-away.md)
 - [A client with no credential pinned a coordinator's memory](bug-anonymous-client-pins-memory.md)
 - [A replica that refused a credential was shown as unreachable](bug-answering-replica-is-unreachable.md)
+- [Timely updates missed their round when the replicas' backlog outlasted 20 s](bug-backlog-outlasts-grace.md)
 - [A commit during a backup made it fail](bug-backup-during-commits.md)
 - [Backup and restore crashed with an unset clock](bug-backup-unset-clock.md)
 - [One lost old file prevented every backup](bug-backup-with-lost-file.md)
@@ -130,6 +131,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A canary's requests were answered with the stable weights](bug-canary-with-stable-weights.md)
 - [A cancelled call to a peer kept its upload in memory](bug-cancelled-call-keeps-payload.md)
 - [The second chaos test committed nothing in half of its runs](bug-chaos-test-commits-nothing.md)
+- [`mirabel check` missed some collapses, and a wait on a nearly full device](bug-check-misses-collapses.md)
 - [Activation checkpointing crashed the trainer of scales](bug-checkpointing-crashes-trainer.md)
 - [Class directories overwrote a model's only task](bug-class-directories-get-wrong-task.md)
 - [An outage left clean cameras on a variant](bug-clean-cameras-on-variant-in-outage.md)
@@ -144,6 +146,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One flipped bit in a stored frame's index refused a whole body of labels](bug-damaged-index-refuses-labels.md)
 - [A JPEG without most of its pixel data got an answer](bug-damaged-jpeg-answered.md)
 - [One damaged etcd database and one lagging replica stopped the fleet](bug-damaged-snapshot-stops-fleet.md)
+- [A box kept a witness with a damaged version](bug-damaged-witness-stays.md)
 - [One dark FP32 camera discarded the other cameras' examples](bug-dark-camera-discards-labels.md)
 - [A data row became the header of a CSV file](bug-data-row-becomes-header.md)
 - [After a replica's restart or pause, it listed dead boxes as serving](bug-dead-box-serves-after-an-outage.md)
@@ -152,9 +155,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Decoding was not limited to 30% of the server's time](bug-decoding-time-share.md)
 - [Bursts on several pipelined connections were refused late](bug-deferred-pipelines-late.md)
 - [A delayed attempt of `tag` overwrote a later one](bug-delayed-tag.md)
+- [A command's write could take effect at any time after the command had ended](bug-delayed-write-of-a-command.md)
 - [A slow download started again at each version](bug-download-restarts.md)
 - [A quiet box reported `nothing_new` in an early round](bug-early-round-is-nothing-new.md)
 - [An election in etcd used up the grace](bug-election-ended-the-grace.md)
+- [A replaced machine with an emptied disk displaced its stopped successor](bug-emptied-machine-takes-over.md)
 - [A connection with unread replies was evicted as idle](bug-eviction-discards-replies.md)
 - [A box with a read-only disk downloaded a model in every round](bug-failed-disk-downloads.md)
 - [A failed fork stopped a serving box](bug-failed-fork.md)
@@ -181,8 +186,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A peer with a hung disk kept a restarted replica from recovering](bug-hung-peer-blocks-recovery.md)
 - [A hung server left no trace for the operator](bug-hung-server-leaves-no-trace.md)
 - [A revoked or dead box prevented a small fleet's early commit](bug-inactive-box-prevents-early-commit.md)
+- [Two damaged databases were not rebuilt from a lagging intact one](bug-intact-log-behind-snapshots.md)
 - [An intermittently full disk evicted accepted labels](bug-intermittently-full-disk-evicts-labels.md)
 - [Ctrl-C during `publish` did not stop it](bug-interrupted-publish.md)
+- [`explain` told operators to check the labels and cameras of healthy boxes](bug-isolated-box-is-blamed.md)
 - [An isolated replica said that rounds had stopped](bug-isolated-replica-says-rounds-stopped.md)
 - [A tiny JPEG blocked the device for 300 ms](bug-jpeg-cost-at-full-size.md)
 - [Two valid forms of JPEG were refused or misread](bug-jpeg-fill-and-xmp-quotes.md)
@@ -197,17 +204,21 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Late labels of an ended drift moved clean cameras to its variant](bug-late-labels-move-clean-cameras.md)
 - [Late labels raised no alarm beside prompt ones](bug-late-labels-never-alarm.md)
 - [Most late requests were counted as refused](bug-late-refusals-are-not-counted.md)
+- [A box's late report changed what `explain` said about a decided round](bug-late-report-changes-explanation.md)
 - [A branch on `len(tensor)` was missing from the served graph](bug-length-branch-traced-away.md)
 - [Refusals at a limit reached no metric](bug-limit-refusals-not-counted.md)
 - [Four limits of what replicas can know](bug-limits-of-a-minority.md)
-- [Bodies with many line ends get their connection to a replica closed (open)](bug-line-ends-close-connection.md)
+- [Bodies with many line ends got their connection to a replica closed](bug-line-ends-close-connection.md)
 - [The project's load clients did not post labels again](bug-load-clients-do-not-repeat-labels.md)
 - [A lossless JPEG killed a box that had Pillow before 13](bug-lossless-jpeg-kills-box.md)
 - [Old copies with a bootstrap mark started a second cluster](bug-marked-copies-bootstrap-again.md)
 - [A publish or a rollback made valid multi-label masks invalid](bug-masks-refused-after-rollback.md)
 - [`publish` committed a model that no box could download](bug-model-too-large-to-download.md)
 - [A module that wrote to a weight crashed the boxes](bug-module-writes-to-weights.md)
+- [A box that joined a fleet of one or two could derive each of their steps (partly open)](bug-new-box-derives-small-steps.md)
+- [A camera whose first frame came during an outage got the variant](bug-new-camera-in-outage.md)
 - [An overloaded box left new connections unread for seconds](bug-new-connections-starve.md)
+- [A new variant raised no alarm](bug-no-alarm-on-new-variant.md)
 - [With no quorum, a valid credential got no dashboard](bug-no-figures-without-quorum.md)
 - [An old, read-only floor lowered the version](bug-old-read-only-floor.md)
 - [A single replica never became ready with SQLite before 3.35](bug-old-sqlite-never-ready.md)
@@ -217,22 +228,28 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One box's odd counter outweighed a surge of 300 boxes](bug-one-report-sets-task-weights.md)
 - [A replica's outage made running boxes silent](bug-outage-makes-boxes-silent.md)
 - [Admission ignored the cost of heads and replies](bug-output-cost-not-admitted.md)
+- [A box with no compute was no longer listed as `not_learning`](bug-overloaded-box-looks-healthy.md)
 - [A burst above a box's capacity gave the whole round to the quiet boxes](bug-overloaded-boxes-have-no-weight.md)
 - [The gate file that `fit` wrote was refused](bug-own-gate-file-refused.md)
 - [Intact webcam frames got 400](bug-padded-jpeg-rejected.md)
+- [A pause made an intact member look hung](bug-pause-counts-as-hang.md)
 - [A request that pinned the current version got 404](bug-pinned-current-version.md)
 - [A periodically stopped box answered pipelined requests late, with 200](bug-pipeline-dated-after-stop.md)
 - [A pipelined connection got version n after version n + 1](bug-pipelined-version-order.md)
 - [A power cut made a box forget its variant](bug-power-cut-forgets-variant.md)
 - [A mislabelling box stayed on a private variant with a healthy one](bug-private-variant-never-split.md)
 - [The probe altered the user's normalisation constants](bug-probe-alters-shared-tensors.md)
+- [`init` deleted files that were added after a killed attempt](bug-provisioning-deletes-later-files.md)
 - [`publish` silently changed the fleet's precision](bug-publish-changes-precision.md)
+- [`publish` did not check boxes that had not reported](bug-publish-ignores-unreported-boxes.md)
 - [`publish` removed tasks and classes, and reported a gain](bug-publish-removes-tasks.md)
 - [Queued label requests timed out on a healthy disk](bug-queued-labels-time-out.md)
 - [A box's kernel cut an upload that waited for its turn](bug-queued-upload-timed-out.md)
 - [One read error made a replica forget an intact file](bug-read-error-forgets-blob.md)
 - [After a read-only interval, labels reached other frames](bug-read-only-disk-mismatches-labels.md)
 - [A temporary file on a read-only disk stopped every boot](bug-read-only-disk-stops-boot.md)
+- [A reboot moved a clean camera to its box's variant](bug-reboot-moves-clean-camera.md)
+- [A single replica read its progress records only once](bug-record-read-once.md)
 - [A memory refusal took the position of a job's reply, and with TLS killed the box](bug-refusal-overtakes-job.md)
 - [A refused `enroll` changed tags](bug-refused-enroll-tags.md)
 - [An update that got `conflicting_update` was counted](bug-refused-update-counted.md)
@@ -250,6 +267,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After a restart of the replicas, equal boxes got weights 25 times apart](bug-restart-skews-update-weights.md)
 - [A server's restart waited for the idle-priority trainer to exit](bug-restart-waits-for-trainer.md)
 - [One restarted replica's wrong clock ended the round early](bug-restarted-clock-shortens-round.md)
+- [After a restore, the rule of three ignored boxes that first reported after the backup](bug-restore-forgets-later-boxes.md)
 - [A restore discarded later tags](bug-restore-later-tags.md)
 - [A restore forgot parked boxes](bug-restore-parked-boxes.md)
 - [A restore replaced a tag of its backup with an older one](bug-restore-prefers-older-tag.md)
@@ -266,12 +284,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After a rollback, the bad model's late labels moved every box to a variant](bug-rollback-raises-false-drift.md)
 - [Requests that routing rejected leaked their bodies](bug-routing-errors-leak-bodies.md)
 - [A backbone that depends on the row's index was accepted](bug-row-index-dependence.md)
+- [A run with faults could end before any round had followed them](bug-run-ends-before-rounds-resume.md)
 - [One update erased the others' running statistics](bug-running-statistics-cancelled.md)
 - [A box on a variant was not isolated when another of its cameras failed](bug-second-camera-never-isolated.md)
 - [etcd's log outgrew the documented 256 MB](bug-second-record-fills.md)
 - [`mirabel served` named a version for all times since 1970](bug-served-spans-decades.md)
 - [A fleet with no running box looked healthy](bug-silent-fleet-looks-healthy.md)
 - [A replica that died silently lost its boxes' updates](bug-silent-replica-drops-uploads.md)
+- [Two databases that differed in one revision waited for a third](bug-slightly-raised-revision.md)
 - [A slow command erased the record of a later revocation](bug-slow-command-erases-record.md)
 - [A replica with a slow disk kept uploads in memory without a bound](bug-slow-disk-queues-uploads.md)
 - [With stored frames, a slow disk made the box refuse every request](bug-slow-disk-refuses-inference.md)
@@ -307,11 +327,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An unreadable model header killed the agent](bug-unreadable-model-header.md)
 - [A command was not recorded if the fleet failed just after it](bug-unrecorded-command.md)
 - [One flipped bit in the stored update pinned a box's version](bug-update-header-pins-version.md)
-- [An update with a receipt that every disk has lost is not counted (open)](bug-update-lost-on-every-disk.md)
+- [An update with a receipt that every disk has lost is not counted (partly open)](bug-update-lost-on-every-disk.md)
 - [A cut upload resumed only if the link was back within 20 ms](bug-upload-restarts-after-outage.md)
 - [Two valid spellings of a label were refused](bug-valid-label-spellings-refused.md)
 - [The dashboard named a box to a viewer](bug-viewer-reads-witness-id.md)
 - [One of a variant's last two boxes fell back to the stable model](bug-withdrawal-erases-signatures.md)
 - [A replica exited if it could not restart a worker](bug-worker-restart-exits-replica.md)
 - [Any local user could exhaust a replica's descriptors](bug-worker-socket-open-to-local-users.md)
+- [After every replica restarted, one wrong clock shortened the round](bug-wrong-clock-after-full-restart.md)
 - [An unset or far advanced clock expired stored frames](bug-wrong-clock-expires-frames.md)
