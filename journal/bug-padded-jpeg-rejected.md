@@ -20,3 +20,9 @@ Other files with non-zero unused bytes are still rejected, because a flipped bit
 
 **Test.** `tests/learning/test_jpeg.py`: `test_unused_bytes_after_complete_pixel_data_are_accepted` and
 `test_unused_bytes_hide_no_missing_pixel_data`.
+
+**A stricter check failed.** The real frame's only padding is one more byte of 1 bits, so a later attempt had libjpeg
+count the unused bytes of every restart interval, and allowed only such fill bytes. It took 14.8 ms against 5.8, and
+still accepted 133 of 300 deletions of 16 bytes, against 149. Huffman codes resynchronise, and those files have exactly
+the right number of blocks. So do all four that the known issue's test finds, for which libjpeg gives no warning. Each
+is a valid encoding of a slightly different picture, so no decoder can reject it. The attempt was dropped.

@@ -43,7 +43,7 @@ def initialize_fleet(tmp_path, *options, address="127.0.0.1"):
 def model_file(tmp_path):
     model = load_small_model()
     weights = train_initial_model(model, create_data(600, seed=2), seed=5, step_count_max=0)
-    (tmp_path / "model.safetensors").write_bytes(model.serialize(weights))
+    (tmp_path / "model.safetensors").write_bytes(model.serialize_version(weights))
     return tmp_path / "model.safetensors"
 
 

@@ -33,7 +33,7 @@ def test_id_whose_repeat_a_power_cut_lost_is_not_accepted(tmp_path):
 
 
 @pytest.mark.xfail(
-    reason="a clock that is a week ahead looks like a bus that was parked for a week",
+    reason="a clock that stays a week ahead looks like a bus that was parked for a week",
     strict=True,
     raises=AssertionError,
 )
@@ -41,5 +41,7 @@ def test_clock_that_is_a_week_ahead_expires_no_frame(tmp_path):
     clock = Clock()
     open_store(tmp_path, clock).add_requests([create_request(0)])
     clock.wall_s += 7 * 86_400
-    open_store(tmp_path, clock)
+    store = open_store(tmp_path, clock)
+    clock.advance(2 * 3600)
+    store.delete_segments()
     assert list_kept_numbers(open_store(tmp_path, Clock()), 1) == [0]

@@ -9,7 +9,7 @@ from tests.box.serving.test_encoded_images import JPEG, SHAPE
 from tests.support.known_issues import mark_known_issue
 
 
-@mark_known_issue("the unused bytes that a deletion leaves look like a webcam's padding")
+@mark_known_issue("JPEG has no checksum, and these deletions leave a valid file")
 def test_motion_jpeg_frame_that_lacks_16_bytes_is_rejected():
     frame, accepted_offsets = JPEG[:2] + MOTION_JPEG_SEGMENT + JPEG[2:], []
     for offset in range(1000, len(frame) - 100, 10):

@@ -70,7 +70,7 @@ def test_a_small_model_keeps_its_precision_at_the_fewest_bits():
 
 def test_a_zero_delta_rebuilds_the_same_bytes():
     model = load_small_model()
-    base = model.serialize(model.initialize_weights(0))
+    base = model.serialize_version(model.initialize_weights(0))
     delta = encode_delta(model, np.zeros(model.parameter_count, np.float32), 4)
     assert apply_delta(model, base, delta) == base
     with pytest.raises(InvalidModelError, match="invalid model delta"):

@@ -308,6 +308,13 @@ def test_10_bit_values_in_a_16_bit_image_are_an_error(shape):
     assert (decode_image(encode_16_bit_png(np.full(shape, 1023 << 6)), (2, 2)) == 255).all()
 
 
+@pytest.mark.parametrize("shape", [(4, 4), (4, 4, 3)])
+def test_14_bit_values_in_a_single_16_bit_image_are_an_error(shape):
+    with pytest.raises(InputError, match="no value above 16383"):
+        decode_image(encode_16_bit_png(np.full(shape, 16_383)), (2, 2))
+    assert (decode_image(encode_16_bit_png(np.full(shape, 16_384)), (2, 2)) == 64).all()
+
+
 def test_10_bit_values_in_a_16_bit_colour_tiff_are_an_error():
     """Pillow cannot write one. The bit depths are at offset 8, and the one pixel at 14."""
     tags = {256: 1, 257: 1, 258: 8, 262: 2, 273: 14, 277: 3, 279: 6}

@@ -317,3 +317,13 @@ def test_scales_are_quantised_although_their_tensors_are_small():
     delta = np.random.default_rng(0).standard_normal(model.parameter_count, np.float32)
     tensors = model.view_parameters(decode_update(model, encode_update(model, RECORD, delta, 5))[1])
     assert all(len(np.unique(tensor)) <= 32 for tensor in tensors.values())
+
+
+@pytest.mark.parametrize("has_drifted", [False, True])
+def test_sparse_labels_are_trained_with_older_frames_unless_a_drift_came_between(has_drifted):
+    model, weights = anchor_version_1()
+    learner = create_learner(model, weights, create_frames(5, 2))
+    learner.add_examples(list_examples(create_frames(5, 3)), 300.0)
+    if has_drifted:
+        learner.discard_examples(0, 200.0)
+    assert (learner.plan_step(300.0) is None) == has_drifted

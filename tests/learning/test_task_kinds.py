@@ -134,7 +134,7 @@ def test_one_model_learns_all_three_kinds():
 
 def test_a_model_of_unnamed_classes_keeps_format_1():
     model = load_small_model()
-    content = model.serialize(model.initialize_weights(0))
+    content = model.serialize_version(model.initialize_weights(0))
     assert rb"{\"format\":1,\"tasks\":{\"first\":4,\"second\":2,\"third\":3}}" in content
     assert decode_description(content).tasks == SMALL_SPEC.tasks
 

@@ -215,3 +215,21 @@ def test_weights_with_a_broken_buffer_are_refused(model, tmp_path):
     sources = ModelSources(weights_file=tmp_path / "model.safetensors", factory=model.spec.factory)
     with pytest.raises(InputError, match="gives NaN or infinity"):
         create_weights(sources, read_model_inputs(sources))
+
+
+UNEXPORTABLE_PROGRAM = """
+import mirabel
+from torch import nn
+
+def create_module():
+    return nn.Sequential(nn.AdaptiveAvgPool2d(3), nn.Flatten(), nn.Linear(9, 4))
+
+spec = mirabel.ModelSpec((mirabel.TaskSpec("task", 2),), input_shape=(1, 8, 8))
+backbone = mirabel.TorchBackbone(create_module, spec)
+assert backbone.prepare(backbone.initialize_weights(0), 1).runtime == "pytorch"
+print("later")
+"""
+
+
+def test_a_failed_export_prints_nothing():
+    assert subprocess.check_output([sys.executable, "-c", UNEXPORTABLE_PROGRAM]) == b"later\n"

@@ -31,7 +31,7 @@ def create_plan(
     """Plan a fleet whose version 1 is untrained, so that it starts quickly."""
     model = load_model(spec)
     model_file = directory / "untrained.safetensors"
-    model_file.write_bytes(model.serialize(model.initialize_weights(1)))
+    model_file.write_bytes(model.serialize_version(model.initialize_weights(1)))
     return FleetPlan(
         fleet=FleetSettings(fleet_id="test", model=spec, round_period_s=round_period_s),
         initial_model_file=model_file,

@@ -51,7 +51,7 @@ def plan_fleet(
         print_line(note)
         if model.anchoring is not None:
             model_file = Path(directory) / "anchored.safetensors"
-            model_file.write_bytes(model.serialize(weights))
+            model_file.write_bytes(model.serialize_version(weights))
         yield FleetPlan(
             fleet=FleetSettings(
                 fleet_id=f"fleet-{secrets.token_hex(4)}",
@@ -80,7 +80,7 @@ def _create_files(
         return _prepare_demonstration(sources, print_line)
     model, weights, validation, *_ = create_model(sources, print_line)
     model_file, validation_file = directory / "model.safetensors", directory / "validation.npz"
-    model_file.write_bytes(model.serialize(weights))
+    model_file.write_bytes(model.serialize_version(weights))
     if not validation:
         return model.spec, model_file, None
     validation_file.write_bytes(encode_dataset(model.spec, validation))

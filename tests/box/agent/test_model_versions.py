@@ -148,10 +148,10 @@ async def test_model_then_floor_are_fsynced_before_the_announcement(
     assert events == [
         (".2-", 1),
         (box.data_dir / "models", 1),
-        (".fl", 1),
-        (tmp_path, 1),
         (".se", 1),
         (box.data_dir, 1),
+        (".fl", 1),
+        (tmp_path, 1),
     ]
 
 
@@ -296,6 +296,34 @@ async def test_old_unwritable_floor_does_not_lower_the_version(
         await box.boot(version_floor_file=floor_file)
         await wait_until_async(lambda: "model_install_failed" in caplog.messages)
         assert box.get_version() == 0
+    await box.wait_for_version(2)
+
+
+async def test_old_read_only_floor_with_an_unwritable_selection_lowers_no_version(
+    box, fleet, tmp_path, monkeypatch, caplog
+):
+    floor_file = tmp_path / "floor"
+    await box.boot(version_floor_file=floor_file)
+    await box.wait_for_version(1)
+    old_floor, mkstemp = floor_file.read_bytes(), tempfile.mkstemp
+
+    def create_temporary_file(**options):
+        return raise_read_only_error() if "selection" in options["prefix"] else mkstemp(**options)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(tempfile, "mkstemp", create_temporary_file)
+        patch.setattr(os, "unlink", raise_read_only_error)
+        fleet.commit_version()
+        await wait_until_async(
+            lambda: box.get_version() == 2 or "model_install_failed" in caplog.messages
+        )
+        await box.stop()
+        served_version = box.get_version()
+        floor_file.write_bytes(old_floor)
+        patch.setattr(tempfile, "mkstemp", raise_read_only_error)
+        await box.boot(version_floor_file=floor_file)
+        await wait_until_async(box.get_version)
+        assert box.get_version() == served_version
     await box.wait_for_version(2)
 
 

@@ -312,3 +312,23 @@ def test_damaged_row_count_loses_only_its_label(tmp_path):
     index.write_bytes(content)
     with run_server_process(tmp_path, stored_frames={}) as server:
         assert post_labels(server, ("a", None, 1), ("b", None, 1)) == {"accepted": 1, "unknown": 1}
+
+
+@pytest.mark.parametrize(
+    ("is_corrected", "is_rebooted"), [(True, False), (True, True), (False, False), (False, True)]
+)
+def test_clock_that_is_a_week_ahead_has_time_to_be_corrected(tmp_path, is_corrected, is_rebooted):
+    clock = Clock()
+    for number in range(2):
+        open_store(tmp_path, clock).add_requests([create_request(number)])
+    clock.wall_s += 7 * 86_400
+    store = open_store(tmp_path, clock)
+    clock.advance(3600)
+    store.delete_segments()
+    clock.wall_s -= is_corrected * 7 * 86_400
+    if is_rebooted:
+        store = open_store(tmp_path, clock)
+    else:
+        clock.advance(1800)
+        store.delete_segments()
+    assert list_kept_numbers(store, 2) == ([0, 1] if is_corrected else [])

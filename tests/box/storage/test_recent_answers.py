@@ -1,3 +1,5 @@
+import pytest
+
 from mirabel.box.storage.recent_answers import AnsweredRequest, RecentAnswers, compute_default_bytes
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import ModelSpec, TaskSpec
@@ -26,3 +28,14 @@ def test_requests_with_one_id_are_found_newest_first():
     requests = [AnsweredRequest("id", (0,), b"row", [answer], 1, 0) for answer in range(3)]
     answers.add_requests(requests, 0.0)
     assert answers.find_requests("id") == requests[::-1]
+
+
+@pytest.mark.parametrize(("rate_per_s", "delay_s"), [(900, 10), (250, 115)])
+def test_the_default_size_keeps_a_surge_of_small_frames_for_late_labels(rate_per_s, delay_s):
+    model = Model(ModelSpec((TaskSpec("task", 2),), input_shape=(32, 32, 3)))
+    answers, frame = RecentAnswers(compute_default_bytes(model), 120), bytes(32 * 32 * 3)
+    for index in range(60_000):
+        request = AnsweredRequest(str(index), (0,), frame, [0], 1, 0)
+        answers.add_requests([request], index / rate_per_s)
+        if index >= rate_per_s * delay_s:
+            assert answers.find_requests(str(index - rate_per_s * delay_s))

@@ -116,6 +116,13 @@ async def test_a_model_that_was_fitted_at_another_size_is_refused(torch_replica,
     assert (await run_command(torch_replica, "publish", tmp_path / "next"))["version"] == 2
 
 
+async def test_a_model_that_was_serialized_at_another_size_is_refused(torch_replica, tmp_path):
+    model = Model(replace(SPEC, input_shape=(16, 16, 3)))
+    (tmp_path / "next").write_bytes(model.serialize(model.initialize_weights(7)))
+    with pytest.raises(OperationError, match=r"\[16, 16, 3\], expected UINT8 \[8, 8, 3\]"):
+        await run_command(torch_replica, "publish", tmp_path / "next", "--force")
+
+
 async def test_a_version_omits_the_metadata_that_fit_adds(torch_replica, tmp_path):
     fit_model(tmp_path, "--image-size", 8, "--precision", "fp32")
     await run_command(torch_replica, "publish", tmp_path / "next")
@@ -125,7 +132,7 @@ async def test_a_version_omits_the_metadata_that_fit_adds(torch_replica, tmp_pat
 
 def test_fit_does_not_guess_the_image_size_of_a_model_file(tmp_path):
     weights, options = MODEL.initialize_weights(1), ("--dataset", write_images(tmp_path))
-    (tmp_path / "current").write_bytes(MODEL.serialize(weights))
+    (tmp_path / "current").write_bytes(MODEL.serialize_version(weights))
     with pytest.raises(InputError, match="--image-size"):
         fit_model(tmp_path, *options)
     model, weights, _ = anchor_model(MODEL, weights, FRAMES, TrainingSettings(parameters="scales"))

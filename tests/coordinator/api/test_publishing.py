@@ -38,7 +38,7 @@ from tests.support.waiting import wait_until_async
 def write_model(replica, name, *added_tasks):
     model = replica.model.replace_tasks((*replica.model.spec.tasks, *added_tasks))
     path = replica.layout.directory / name
-    path.write_bytes(model.serialize(model.initialize_weights(7)))
+    path.write_bytes(model.serialize_version(model.initialize_weights(7)))
     return model, path
 
 

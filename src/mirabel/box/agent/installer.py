@@ -3,7 +3,7 @@
 A box cannot tell a current disk from an old copy. After a boot, nothing is announced until the box
 holds a version that is at least as new as every version that it has ever served. The proof is a
 linearizable read, since only committed versions are served, or else the version floor. The order is
-always: verify, fsync the model, fsync the floor, fsync the selection, announce.
+always: verify, fsync the model, fsync the selection, fsync the floor, announce.
 """
 
 import asyncio
@@ -297,19 +297,30 @@ class ModelInstaller:
             return
         with contextlib.suppress(OSError):
             self._context.budget.model_bytes = self._store.get_path(file).stat().st_size
+        stable, tasks = self.planner.get_stable_cameras()
+        selection = Selection(1, file, stable, tasks)
         if self._floor and file.version > self._get_announced_version():
             try:
-                await self._context.disk.run(self._floor.write_version, file.version)
+                await self._context.disk.run(self._raise_floor, self._floor, selection)
             except OSError:
                 if not self._get_announced_version():
                     self._announce_floor_version(self._floor.read_version())
                 raise
-        stable, tasks = self.planner.get_stable_cameras()
-        selection = Selection(1, file, stable, tasks)
-        if selection != self._selected:
+        elif selection != self._selected:
             await self._context.disk.run(self._store.write_selection, selection)
-            self._selected = selection
+        self._selected = selection
         self._announce_selection(selection)
+
+    def _raise_floor(self, floor: VersionFloor, selection: Selection) -> None:
+        """Write both records, so that `_announce_floor_version` can trust the selection."""
+        if selection != self._selected and not self._store.write_selection(selection):
+            raise OSError(f"selection.json cannot record version {selection.file.version}")
+        try:
+            floor.write_version(selection.file.version)
+        except OSError:
+            if self._selected is not None and self._selected != selection:
+                self._store.write_selection(self._selected)
+            raise
 
     def _announce_floor_version(self, version: int | None) -> None:
         """Serve the version of a floor that cannot be raised, if no newer one was ever announced.

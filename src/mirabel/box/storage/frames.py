@@ -138,6 +138,7 @@ class FrameStore:
         self._unsynced_paths: set[Path] = set()
         self._incomplete_path = self._directory / "incomplete"
         self._is_incomplete = False
+        self._overdue_at_s: float | None = None  # monotonic; see `_is_oldest_expired`
         self.stored_count = self.skipped_count = 0  # requests
         try:
             paths = sorted(self._directory.glob("[0-9]" * 12 + ".index"))
@@ -225,7 +226,7 @@ class FrameStore:
             with contextlib.suppress(OSError):
                 self._get_open_segment()  # its time bounds the age of the earlier segments
         while segments and (
-            self._get_oldest_age_s() >= settings.expiry_s
+            self._is_oldest_expired()
             or self.count_bytes() + extra_bytes > settings.bytes_max
             or len(segments) > _SEGMENT_COUNT_MAX
         ):
@@ -274,6 +275,32 @@ class FrameStore:
                 segment.started_at_s = started_at_s
                 with segment.index_path.open("r+b") as file:
                     file.write(_HEADER.pack(FORMAT_VERSION, started_at_s))
+
+    def _is_oldest_expired(self) -> bool:
+        """A segment is overdue if the box was off, or if its clock is ahead.
+
+        Such a clock gets one segment's duration to be corrected, or until the next boot.
+        """
+        expiry_s, now_s = self._settings.expiry_s, self._read_monotonic_clock()
+        oldest, overdue_s = self._segments[0], self._get_oldest_age_s() - expiry_s
+        if overdue_s < 0:
+            self._overdue_at_s = None
+            return False
+        if overdue_s < _CLOCK_STEP_MIN_S or now_s - oldest.opened_at_s >= expiry_s:
+            return True
+        if self._overdue_at_s is None:
+            expired_at_s, wall_s = oldest.started_at_s + expiry_s, self._read_wall_clock()
+            if any(
+                segment.is_from_earlier_boot and expired_at_s <= segment.started_at_s <= wall_s
+                for segment in self._segments
+            ):
+                return True
+            try:
+                self._get_open_segment()  # its time shows the next boot that this one has waited
+            except OSError:
+                return True
+            self._overdue_at_s = now_s
+        return (now_s - self._overdue_at_s) * _SEGMENT_COUNT >= expiry_s
 
     def _get_oldest_age_s(self) -> float:
         """Segments are in order of age, so a wrong time in a later one cannot expire the oldest.

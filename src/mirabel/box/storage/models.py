@@ -44,7 +44,7 @@ class ModelFile(NamedTuple):
 
 
 class Selection(msgspec.Struct, frozen=True):
-    """What the box announced last. It is fsynced after the floor, and before the announcement."""
+    """What the box announced last. It is fsynced before the floor and the announcement."""
 
     format_version: Literal[1]
     file: ModelFile
@@ -174,7 +174,8 @@ class ModelStore:
             logger.error("selection_file_corrupt", extra={"error": str(error)})
             return None
 
-    def write_selection(self, selection: Selection) -> None:
+    def write_selection(self, selection: Selection) -> bool:
+        """Return False if the file still names an older version."""
         try:
             write_atomically(self._selection_path, msgspec.json.encode(selection))
         except OSError as error:
@@ -182,9 +183,12 @@ class ModelStore:
             # An older version in the file would claim that this one has never been announced.
             stored = self.read_selection()
             if stored is not None and stored.file.version < selection.file.version:
-                with contextlib.suppress(OSError):
+                try:
                     self._selection_path.unlink()
                     sync_directory(self._data_dir)
+                except OSError:
+                    return False
+        return True
 
 
 def _read_verified(path: Path, digest: str) -> bytes | None:

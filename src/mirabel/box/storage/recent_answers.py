@@ -18,8 +18,10 @@ _REQUEST_OVERHEAD_BYTES = 320
 # One id in this many waits in a separate store, of this share of the bytes, and so for longer.
 _SAMPLED_ID_INTERVAL = 24
 _SAMPLE_BYTES_FRACTION = 1 / 8
-# By default the store holds 30 s of a surge of 250 frames a second, within these bounds.
-_DEFAULT_ROW_COUNT = 7500
+# By default the store holds the default `label_timeout_s` of a surge of 250 frames a second, within
+# these bounds. The sample and the generation that is evicted take a quarter of the rows.
+_DEFAULT_ROW_COUNT = 40_000
+_DEFAULT_ID_AND_ANSWER_BYTES = 64
 _DEFAULT_BYTES_MIN = 16 << 20
 _DEFAULT_BYTES_MAX = 256 << 20
 
@@ -43,7 +45,7 @@ class AnsweredRequest(msgspec.Struct, gc=False):
 
 
 def compute_default_bytes(model: Model) -> int:
-    row_bytes = model.spec.input_bytes
+    row_bytes = model.spec.input_bytes + _REQUEST_OVERHEAD_BYTES + _DEFAULT_ID_AND_ANSWER_BYTES
     return min(max(_DEFAULT_ROW_COUNT * row_bytes, _DEFAULT_BYTES_MIN), _DEFAULT_BYTES_MAX)
 
 

@@ -72,7 +72,7 @@ def anchor_assets(assets: Assets, settings: TrainingSettings) -> Assets:
     )
     if model.anchoring is None:
         return assets
-    return replace(assets, initial_model_file=_cache_model(model.serialize(weights)))
+    return replace(assets, initial_model_file=_cache_model(model.serialize_version(weights)))
 
 
 def _import_weights(
@@ -105,7 +105,7 @@ def _import_weights(
             f"{settings.weights}: with its tasks the model has {', '.join(task_names)}, "
             f"expected {', '.join(source.spec.task_names)}"
         )
-    content = inputs.model.serialize(create_weights(sources, inputs))
+    content = inputs.model.serialize_version(create_weights(sources, inputs))
     return Assets(inputs.model.spec, _cache_model(content), validation_file)
 
 
@@ -123,7 +123,10 @@ def _compute_architecture_digests(model: Model) -> list[str]:
     module = sys.modules[pkgutil.resolve_name(model.spec.factory).__module__]
     module_file = getattr(module, "__file__", None)
     code = Path(module_file).read_bytes() if module_file else b""
-    return [compute_digest(code), compute_digest(model.serialize(model.initialize_weights(0)))]
+    return [
+        compute_digest(code),
+        compute_digest(model.serialize_version(model.initialize_weights(0))),
+    ]
 
 
 def draw_initial_data(source: Source) -> LabelledData:
@@ -137,4 +140,4 @@ def _create_assets(
     validation = draw_part(source, Part.VALIDATION, _VALIDATION_ROWS_PER_TASK)
     write_dataset(directory / "validation.npz", model.spec, validation)
     weights = train_initial_model(model, draw_initial_data(source), seed, step_count)
-    (directory / "model.safetensors").write_bytes(model.serialize(weights))
+    (directory / "model.safetensors").write_bytes(model.serialize_version(weights))

@@ -67,7 +67,9 @@ class Oracle:
         distributions = self._row_distributions[self._labels[:, 0]]
         for index in sorted(set(distributions[-len(recent) :].tolist()) - {UNDRIFTED}):
             models[index] = self._train_model(self._labels[distributions == index], settings)
-        self._contents |= {index: self._model.serialize(item) for index, item in models.items()}
+        self._contents |= {
+            index: self._model.serialize_version(item) for index, item in models.items()
+        }
         return dict(self._contents)
 
     def _train_model(self, target_labels: Array, settings: CentralSettings) -> Weights:

@@ -248,7 +248,7 @@ class RoundCloser:
         if target.entry and not model.trains_scales:
             limits = (target.entry.task_indices, policy.variants.stable_gate_tolerance)
             verdict = Verdict(is_harmless=self.gate.is_harmless(candidate, reference, *limits))
-        return NewModel(model.serialize(candidate), delta_bytes, target.parent), verdict
+        return NewModel(model.serialize_version(candidate), delta_bytes, target.parent), verdict
 
 
 def _divide_updates(

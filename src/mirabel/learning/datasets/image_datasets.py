@@ -132,7 +132,7 @@ def _decode_files(files: list[Path], input_shape: tuple[int, ...]) -> Array:
                 raise InputError(f"the file exceeds the limit of {IMAGE_FILE_BYTES_MAX} bytes")
             image = open_image(files[row].read_bytes(), formats=DATASET_FORMATS)
             is_deep = has_deep_pixels(image)
-            inputs[row] = decode_image(image, input_shape)
+            inputs[row] = decode_image(image, input_shape, allows_14_bits=True)
             if is_deep:
                 deep_peaks.append(int(np.atleast_3d(inputs[row])[..., :3].max()))
         except (InputError, OSError) as error:

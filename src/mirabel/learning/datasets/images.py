@@ -18,7 +18,6 @@ IMAGE_PIXEL_COUNT_MAX = 64_000_000
 REQUEST_FORMATS = ("JPEG", "PNG")
 DATASET_FORMATS = (*REQUEST_FORMATS, "WEBP", "BMP", "TIFF", "GIF")
 
-_16_BIT_PEAK_MIN = 1 << 12  # lower values would use 16 of the model's 256 levels at most
 _16_BIT_PATTERN = re.compile(";16[BLN]")  # Pillow's raw modes, by byte order
 _XMP_ORIENTATION = re.compile(rb"""tiff:Orientation\s*(?:=\s*["']|>)\s*([0-9])""")
 _MODES_BY_CHANNELS = {(): "L", (1,): "L", (3,): "RGB", (4,): "RGBA"}
@@ -64,11 +63,17 @@ def read_xmp_orientation(xmp: bytes) -> int:
     return int(match[1]) if match else 1
 
 
-def decode_image(content: bytes | memoryview | Image.Image, input_shape: tuple[int, ...]) -> Array:
+def decode_image(
+    content: bytes | memoryview | Image.Image,
+    input_shape: tuple[int, ...],
+    *,
+    allows_14_bits: bool = False,
+) -> Array:
     """Return UINT8 pixels of `input_shape`, or raise `InputError`.
 
     The whole image is turned upright by its EXIF tag and resized, whatever its aspect ratio.
-    `content` may be the result of `open_image`.
+    `content` may be the result of `open_image`. `allows_14_bits` is for a caller that has other
+    images, from which it can tell a dark 16-bit image from a 14-bit one.
     """
     image = content if isinstance(content, Image.Image) else open_image(content)
     height, width = input_shape[:2]
@@ -86,7 +91,7 @@ def decode_image(content: bytes | memoryview | Image.Image, input_shape: tuple[i
             image.info.pop("exif", None)  # `exif_transpose` would take 10 ms to write it anew
             ImageOps.exif_transpose(image, in_place=True)
         if is_deep:
-            image = _reduce_bit_depth(image)
+            image = _reduce_bit_depth(image, 1 << (12 if allows_14_bits else 14))
         if image.mode != mode:
             image = image.convert(mode)
         image = image.resize((width, height), Image.Resampling.BILINEAR, reducing_gap=2.0)
@@ -97,16 +102,16 @@ def decode_image(content: bytes | memoryview | Image.Image, input_shape: tuple[i
     return np.asarray(image).reshape(input_shape)
 
 
-def _reduce_bit_depth(image: Image.Image) -> Image.Image:
+def _reduce_bit_depth(image: Image.Image, peak_min: int) -> Image.Image:
     """Keep the high byte. Scaling by the peak would give each frame another brightness."""
     if image.mode in ("I", "F"):
         raise InputError("the image has 32 bits per pixel, expected 8 or 16")
     pixels = np.asarray(image)
     is_grey = pixels.ndim == 2
     peak = int(pixels.max()) if is_grey else int(pixels[..., :3].max()) << 8 | 0xFF
-    if 0 < peak < _16_BIT_PEAK_MIN:
+    if 0 < peak < peak_min:
         raise InputError(
-            f"the 16-bit image has no value above {peak}, as from a 10-bit or 12-bit camera, so it "
-            "would be black; scale its values to 0-65535, or save it with 8 bits"
+            f"the 16-bit image has no value above {peak}, as from a 10-bit to 14-bit camera, so it "
+            "would be too dark; scale its values to 0-65535, or save it with 8 bits"
         )
     return Image.fromarray((pixels >> 8).astype(np.uint8)) if is_grey else image

@@ -44,4 +44,4 @@ def apply_delta(model: Model, base_bytes: Bytes | mmap, delta_bytes: Bytes) -> b
     weights = decode_tensors(base_bytes)
     if BASE_DIGEST not in weights:
         weights = dict(model.deserialize(base_bytes))
-    return model.serialize(add_delta(model, weights, delta_bytes))
+    return model.serialize_version(add_delta(model, weights, delta_bytes))

@@ -29,13 +29,15 @@ class ModelFiles(NamedTuple):
 def split_model(model: Model, weights: Weights) -> ModelFiles:
     """`weights` must not name a base file. Equal weights give equal bytes."""
     if not model.trains_scales:
-        return ModelFiles(model.serialize(weights))
+        return ModelFiles(model.serialize_version(weights))
     base_names = weights.keys() - model.parameter_shapes.keys()
     base_content = safetensors.numpy.save(
         {name: np.asarray(weights[name], order="C") for name in base_names}
     )
     digest = np.frombuffer(bytes.fromhex(compute_digest(base_content)), np.uint8)
-    return ModelFiles(model.serialize({**weights, model_files.BASE_DIGEST: digest}), base_content)
+    return ModelFiles(
+        model.serialize_version({**weights, model_files.BASE_DIGEST: digest}), base_content
+    )
 
 
 def export_model(content: bytes, read_base: Callable[[str], bytes]) -> bytes:

@@ -147,7 +147,7 @@ class Model(TaskHeads):
         weights = {name: np.zeros(shape, dtype) for name, (dtype, shape) in types}
         if self.trains_scales:
             weights[model_files.BASE_DIGEST] = np.zeros(32, np.uint8)
-        return len(self.serialize(weights))
+        return len(self.serialize_version(weights))
 
     def initialize_weights(self, seed: int) -> Weights:
         column_count = sum(self.class_counts)
@@ -199,10 +199,19 @@ class Model(TaskHeads):
 
     def serialize(self, weights: Weights) -> bytes:
         """Encode `weights` as a model file. Equal weights give equal bytes."""
+        return self._encode_file(weights, states_input=True)
+
+    def serialize_version(self, weights: Weights) -> bytes:
+        """As `serialize`, but format 1 omits the input, so every release gets the same digest."""
+        return self._encode_file(weights, states_input=False)
+
+    def _encode_file(self, weights: Weights, *, states_input: bool) -> bytes:
         if model_files.BASE_DIGEST in weights:
             names = (*self.parameter_shapes, model_files.BASE_DIGEST)
             weights = {name: weights[name] for name in names}
-        return model_files.encode_model(self.spec, weights, self.anchoring)
+        return model_files.encode_model(
+            self.spec, weights, self.anchoring, states_input=states_input
+        )
 
     def deserialize(
         self, buffer: Bytes | mmap, read_base: Callable[[str], Bytes | mmap] | None = None

@@ -2,8 +2,8 @@
 
 Format 1 lists each task's class count. Format 2 adds kinds, class names and the input. Format 3
 adds the scaled layers of an anchored model. A model is written in the lowest format that can hold
-it, so that every release rebuilds the same bytes from a delta. A format 1 file that `fit` or
-`export` encodes may also state its input, in a field that older releases ignore.
+it, so that every release rebuilds the same bytes from a delta. A format 1 file that is not a
+version may also state its input, in a field that older releases ignore.
 """
 
 import math

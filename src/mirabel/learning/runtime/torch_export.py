@@ -1,7 +1,13 @@
 """Export a PyTorch module to ONNX."""
 
+import contextlib
 import io
+import os
+import sys
+import threading
 import warnings
+from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -12,6 +18,23 @@ from mirabel.learning.runtime.torch_aliases import has_aliased_write
 from mirabel.learning.runtime.torch_modules import SCRIPT_MODULE_TYPE, flatten_values, get_tensors
 
 _ONNX_OPSET = 17
+_STDOUT_LOCK = threading.Lock()
+
+
+@contextlib.contextmanager
+def _discard_stdout() -> Iterator[None]:
+    """PyTorch's C++ code prints the graph of a failed export, and no public setting stops that."""
+    if (stdout := sys.__stdout__) is None:
+        yield
+        return
+    with _STDOUT_LOCK, Path(os.devnull).open("wb") as null:
+        saved_descriptor = os.dup(stdout.fileno())
+        try:
+            os.dup2(null.fileno(), stdout.fileno())
+            yield
+        finally:
+            os.dup2(saved_descriptor, stdout.fileno())
+            os.close(saved_descriptor)
 
 
 def export_module(module: Any, inputs: FloatArray, row_count_max: int = 1024) -> OnnxGraph:
@@ -22,7 +45,7 @@ def export_module(module: Any, inputs: FloatArray, row_count_max: int = 1024) ->
             for name, buffer in list(child.named_buffers(recurse=False)):
                 child.register_buffer(name, buffer, persistent=True)
     output = io.BytesIO()
-    with warnings.catch_warnings(record=True) as conversions:
+    with _discard_stdout(), warnings.catch_warnings(record=True) as conversions:
         warnings.simplefilter("ignore")
         warnings.filterwarnings(
             "always", "Converting a tensor to|Using len|Iterating over a tensor"

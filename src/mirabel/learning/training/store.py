@@ -164,6 +164,8 @@ class ExampleStore:
 
         Return `None` if there are too few frames for batch statistics.
         """
+        if len(np.unique(self._frame_keys[recent_slots])) < batch_size // 2:
+            recent_slots = np.concatenate([recent_slots, self._find_history_slots(now_s)])
         replay_slots = self._draw_replay_slots(batch_size, now_s)
         slots = np.concatenate([recent_slots, replay_slots])
         _, first_indices, frames = np.unique(
@@ -199,6 +201,14 @@ class ExampleStore:
         if newest.any():
             magnitude_max = _OUTLIER_RATIO * np.median(newest[newest > 0])
             self._drop_rows(is_task & (self._magnitudes >= magnitude_max))
+
+    def _find_history_slots(self, now_s: float) -> Array:
+        """Return the history's rows since the last drift. A batch must not mix conditions."""
+        start = self._ring_capacity
+        start_s = self._onsets_s[self._onsets_s <= now_s].max(
+            initial=now_s - self._settings.replay_window_s
+        )
+        return start + np.flatnonzero(((self._times_s > start_s) & ~self._is_outdated)[start:])
 
     def _find_outdated_slots(self, now_s: float) -> Array:
         slots = np.flatnonzero(self._is_outdated)
