@@ -299,3 +299,57 @@ async def test_boxes_that_had_not_reported_before_the_backup_count(replica, tmp_
     await replica.send_upload(replica.create_upload("box-a", round_number, version))
     manifest = await replica.decide_round(round_number)
     assert [item.reason for item in manifest.rejected] == ["too_few_contributors"]
+
+
+@contextlib.contextmanager
+def use_spare_directory(replica, monkeypatch):
+    """Commands neither read nor write this directory's records, and leave its configuration."""
+    config_file = replica.layout.get_config_file("coordinator-0")
+    content, spare = config_file.read_bytes(), replica.layout.directory / "spare" / "config.toml"
+    spare.parent.mkdir(exist_ok=True)
+    with monkeypatch.context() as patch:
+        patch.setattr("mirabel.cluster.backups.ChangeRecords", lambda _: ChangeRecords(spare))
+        patch.setattr(replica.operator, "_records", ChangeRecords(spare))
+        yield
+    config_file.write_bytes(content)
+
+
+@pytest.mark.parametrize("changes_from_spare", [False, True])
+async def test_records_from_before_another_directorys_restore_revive_no_credential(
+    replica, monkeypatch, changes_from_spare
+):
+    async def issue_credentials():
+        box = await asyncio.to_thread(replica.operator.enroll_box, "box-b")
+        return box.credential, await asyncio.to_thread(replica.operator.issue_viewer_credential)
+
+    async def get_status(credential):
+        path = "/v1/model" if ".box." in credential else "/v1/credential"
+        headers = {"Authorization": f"Bearer {credential}"}
+        return (await replica.send_request("GET", path, headers=headers))[0]
+
+    backup_file = replica.layout.directory / "backup.zip"
+    await save_backup(replica)
+    for _ in range(2):  # more changes than follow the restore
+        replaced = await issue_credentials()
+    with use_spare_directory(replica, monkeypatch):
+        await restore_replica(replica, backup_file, 1000)
+        if changes_from_spare:
+            current = await issue_credentials()
+    credential_file = replica.layout.directory / "enrolled" / "box-b" / "credential"
+    credential_file.parent.mkdir(parents=True)
+    credential_file.write_text(replaced[0])
+    if not changes_from_spare:
+        current = await issue_credentials()
+    await save_backup(replica)
+    for first_version in (2000, 3000):
+        await restore_replica(replica, backup_file, first_version)
+        statuses = [await get_status(item) for item in (*replaced, current[0])]
+        assert statuses == [401, 401, 200]
+
+
+async def test_commit_of_a_restore_has_the_time_of_the_command(replica):
+    await save_backup(replica)
+    since_s = time.time() - 0.001  # a manifest's time has whole milliseconds
+    version = await restore_backup(replica)
+    manifests = await asyncio.to_thread(lambda: [*replica.operator.list_manifests(since_s=since_s)])
+    assert [item.version for item in manifests] == [version]

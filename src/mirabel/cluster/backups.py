@@ -5,6 +5,7 @@ import re
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 from pathlib import Path
 
 import msgspec
@@ -31,6 +32,7 @@ from mirabel.coordinator.backup import (
 from mirabel.coordinator.commands import CommandRefusedError
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.consensus.membership import bootstrap_replica
+from mirabel.coordinator.protocol.commits import format_time
 from mirabel.coordinator.protocol.publishing import merge_tasks
 from mirabel.coordinator.registry import BoxEntry, BoxSnapshot
 from mirabel.security.credentials import (
@@ -142,7 +144,7 @@ def prepare_restore(layout: FleetLayout, backup_file: Path, first_version: int |
         index = _merge_known_tasks(records, backup.index)
         index = _merge_identities(layout, first_config, records, index)
         with open_replacement(first_file, mode=0o600) as file:
-            backup.write_copy(file, index)
+            backup.write_copy(file, replace(index, restored_at=format_time(datetime.now(UTC))))
     for path in other_files:
         with first_file.open("rb") as source, open_replacement(path, mode=0o600) as file:
             shutil.copyfileobj(source, file)
@@ -191,13 +193,24 @@ def _merge_identities(
                 # Nothing shows that this was a revocation, so the rule of three must count the box.
                 boxes[name] = boxes.get(name, BoxEntry()).mark_enrolled()
 
+    saved = generations.get(get_generation_key("viewer", VIEWER_NAME), 0)
+    if index.fleet_revision[0] > config.restored_version and (
+        0 < saved < (recorded := records.read_viewer_generation())
+    ):
+        # Another directory has restored the fleet, so either credential may be the replaced one.
+        records.write_viewer_generation(recorded + 1)
     advance_generation("viewer", VIEWER_NAME, records.read_viewer_generation())
-    for box_id, record in records.read_boxes().items():
-        key = get_generation_key("box", box_id)
-        if record.is_after(BoxSnapshot(generations.get(key, 0), BoxEntry(), index.fleet_revision)):
+    for box_id, record in (snapshots := records.read_boxes()).items():
+        key, entry = get_generation_key("box", box_id), boxes.get(box_id, BoxEntry())
+        # A backup of release 0.3.0 has no revision, but its numbers show the restores before it.
+        revision = max(
+            index.fleet_revision, (min(record.fleet_revision[0], index.highest_number), 0)
+        )
+        if record.is_after(BoxSnapshot(generations.get(key, 0), entry, revision)):
             generations[key], boxes[box_id] = record.generation, record.entry
     for box_id, generation in records.read_box_generations().items():
-        advance_generation("box", box_id, generation)
+        if box_id not in snapshots or generation != snapshots[box_id].generation:
+            advance_generation("box", box_id, generation)
     credential_files = [
         read_toml(layout.operator_config_file, OperatorConfig).credential_file,
         *layout.directory.glob("*/*/credential"),
@@ -209,7 +222,9 @@ def _merge_identities(
             key = get_generation_key(identity.role, identity.name)
             known = generations.get(key, 0)
             if identity.role == "box":  # it may have reported since, so the rule of three counts it
-                boxes.setdefault(identity.name, BoxEntry())
+                entry = boxes.setdefault(identity.name, BoxEntry())
+                if entry.restored_version:  # the file may precede that restore
+                    continue
             if max(known, identity.generation) > UNORDERED_GENERATION_MAX or not known:
                 advance_generation(identity.role, identity.name, identity.generation)
             elif identity.role == "operator" and identity.generation:

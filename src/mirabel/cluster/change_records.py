@@ -35,6 +35,8 @@ class ChangeRecords:
             if isinstance(record, BoxSnapshot):
                 stored = _read_replaced_json(self._box_directory / box_id, BoxSnapshot)
                 if stored is None or record.is_after(stored):
+                    if record.entry.restored_version > (stored.fleet_revision[0] if stored else 0):
+                        _write_json(self._generation_directory / box_id, generation)
                     _write_json(self._box_directory / box_id, record)
 
     def read_boxes(self) -> dict[str, BoxSnapshot]:

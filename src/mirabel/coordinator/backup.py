@@ -54,6 +54,9 @@ class BackupIndex(Message, frozen=True, kw_only=True):
     fleet_revision: FleetRevision = (0, 0)  # of `generations` and `boxes`
     last_reports: bytes = b""  # the content of a replica's file of that name
     lost_files: tuple[str, ...] = ()  # no replica had them, so `catalog` omits them
+    restored_at: str | None = (
+        None  # as `Manifest.decided_at`; only in the copy that `restore` makes
+    )
 
     @property
     def highest_number(self) -> int:
@@ -183,6 +186,7 @@ def _plan_restore(
         model_digest=old.model.digest,
         task_weights=index.head.task_weights or dict.fromkeys(task_names, 1 / len(task_names)),
         commit_delay_s=0.0,
+        decided_at=index.restored_at,
         variants=version.list_records(),
     )
     manifest_key = blobs.add_blob("manifest", msgspec.json.encode(manifest))

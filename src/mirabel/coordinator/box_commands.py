@@ -71,6 +71,9 @@ class BoxCommands:
             entries = await self._read_entries(box_id)
             old = self._decode_snapshot(*entries.values())
             new = plan_change(old, _select_revision(tags, *entries.values()))
+            if new.generation != old.generation:
+                entry = replace(new.entry, restored_version=self._restored_version)
+                new = replace(new, entry=entry)
             values = (b"%d" % new.generation, msgspec.json.encode(new.entry))
             changes = {
                 key: Entry(value, entry.revision)

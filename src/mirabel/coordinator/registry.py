@@ -28,6 +28,7 @@ class BoxEntry(Message, frozen=True):
     revoked: bool = False
     is_only_revoked: bool = False  # no other command has named the id, so it may be mistyped
     last_command_id: int | None = None  # set if the last change was that of `tag`
+    restored_version: int = 0  # of the last restore before the generation changed
 
     def update_tags(self, box_id: str, tags: Mapping[str, str | None]) -> Self:
         """Set `tags`, remove those whose value is `None`, and keep the box's others."""
@@ -48,6 +49,11 @@ class BoxSnapshot(Message, frozen=True):
     fleet_revision: FleetRevision
 
     def is_after(self, other: Self) -> bool:
+        # A restore from another directory lowers a generation, so its successor can be lower too.
+        if self.entry.restored_version > other.fleet_revision[0]:
+            return True
+        if other.entry.restored_version > self.fleet_revision[0]:
+            return False
         return (self.generation, self.fleet_revision) > (other.generation, other.fleet_revision)
 
 
