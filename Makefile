@@ -6,6 +6,8 @@ unexport PYTHONDONTWRITEBYTECODE
 
 TORCH_VERSION := 2.13.0
 PARALLEL := --numprocesses auto --maxprocesses 8
+# These measure milliseconds, which load on other cores and on the disk also changes.
+DEADLINE_TESTS := tests/box/serving tests/harness
 LOWEST_TESTS := tests/cli/test_operate.py tests/security/test_tls.py \
 	'tests/harness/test_runs.py::test_promises_hold_under_chaos[1]'
 
@@ -20,7 +22,8 @@ test: setup .venv/.torch
 	$(BIN)/pytest -q -m "not cluster" $(PARALLEL) --dist worksteal
 	$(BIN)/pytest -q -m untimed $(PARALLEL) --dist loadfile
 	$(BIN)/pytest -q -m "cluster and not untimed" -p tests.support.worker_cores \
-		--numprocesses auto --dist loadfile
+		--numprocesses auto --dist loadfile $(addprefix --ignore=,$(DEADLINE_TESTS))
+	$(BIN)/pytest -q -m "cluster and not untimed" $(DEADLINE_TESTS)
 
 # The oldest release of each dependency that pyproject.toml allows, under a wheel of this checkout.
 test-lowest: setup
