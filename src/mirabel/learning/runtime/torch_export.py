@@ -18,6 +18,8 @@ from mirabel.learning.runtime.torch_aliases import has_aliased_write
 from mirabel.learning.runtime.torch_modules import SCRIPT_MODULE_TYPE, flatten_values, get_tensors
 
 _ONNX_OPSET = 17
+# The tracer does not warn of the first three, and a module may suppress its warning of the others.
+_CONVERSION_NAMES = {"__index__", "equal", "allclose", "__bool__", "__int__", "__float__", "item"}
 _STDOUT_LOCK = threading.Lock()
 
 
@@ -45,7 +47,8 @@ def export_module(module: Any, inputs: FloatArray, row_count_max: int = 1024) ->
             for name, buffer in list(child.named_buffers(recurse=False)):
                 child.register_buffer(name, buffer, persistent=True)
     output = io.BytesIO()
-    with _discard_stdout(), warnings.catch_warnings(record=True) as conversions:
+    detector = _ConversionDetector()
+    with _discard_stdout(), warnings.catch_warnings(record=True) as conversions, detector:
         warnings.simplefilter("ignore")
         warnings.filterwarnings(
             "always", "Converting a tensor to|Using len|Iterating over a tensor"
@@ -67,13 +70,24 @@ def export_module(module: Any, inputs: FloatArray, row_count_max: int = 1024) ->
         raise ValueError("the module writes to a tensor in place through a view")
     # A trace keeps one branch of each condition, and one count of each loop's iterations. That is
     # right for a check of a row's shape.
-    if conversions:
+    if conversions or detector.has_conversion:
         calls = _list_calls(module, inputs.shape)
         if calls is None:
             raise ValueError("the module's control flow depends on the values of a tensor")
         if calls != _list_calls(module, (row_count_max, *inputs.shape[1:])):
             raise ValueError("the module's control flow depends on the number of rows")
     return graph
+
+
+class _ConversionDetector(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
+    has_conversion = False
+
+    def __torch_function__(
+        self, function: Any, types: Any, arguments: Any = (), keywords: Any = None
+    ) -> Any:
+        if getattr(function, "__name__", "") in _CONVERSION_NAMES and torch.jit.is_tracing():
+            self.has_conversion = True
+        return function(*arguments, **(keywords or {}))
 
 
 class _CallRecorder(torch.overrides.TorchFunctionMode):  # type: ignore[misc]

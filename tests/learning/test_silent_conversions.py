@@ -1,0 +1,57 @@
+"""Control flow of which PyTorch's tracer gives no warning."""
+
+import warnings
+
+import numpy as np
+import pytest
+import torch
+
+from mirabel.learning.runtime.torch_export import export_module
+
+
+def brighten_by_index(images):
+    images, indices = images.clone(), torch.nonzero(images.mean(1) < 0.1).flatten()
+    for index in range(indices.shape[0]):
+        images[indices[index]] *= 8
+    return images
+
+
+def brighten_without_warning(images):
+    with warnings.catch_warnings(action="ignore"):
+        return images * 8 if images.mean() < 0.1 else images
+
+
+def brighten_by_mask(images):
+    images = images.clone()
+    images[images.mean(1) < 0.1] *= 8
+    return images
+
+
+def export_function(function):
+    class Module(torch.nn.Linear):
+        def forward(self, images):
+            return super().forward(function(images))
+
+    return export_module(Module(4, 2).eval(), np.ones((2, 4), np.float32))
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        brighten_by_index,
+        brighten_without_warning,
+        lambda x: x + 1 if torch.equal(x, 0 * x) else x,
+        lambda x: x + 1 if x.allclose(0 * x) else x,
+        lambda x: torch.cat([x[i : i + 8] for i in range(0, x.size(0), 8)]),
+    ],
+)
+def test_module_that_branches_on_values_or_rows_is_not_exported(function):
+    with pytest.raises(ValueError, match="control flow"):
+        export_function(function)
+
+
+@pytest.mark.parametrize(
+    "function", [brighten_by_mask, lambda x: torch.stack([x[:, i] for i in range(x.size(1))], 1)]
+)
+def test_mask_and_loop_over_a_rows_shape_are_exported(function):
+    assert export_function(function) is not None
