@@ -90,10 +90,10 @@ class BoxProcess:
         async with self.session.post(INFER_PATH, json=body) as response:
             return response.status, await response.json(content_type=None)
 
-    async def send_labels(self, count):
-        status, _ = await self.infer(create_images(count), id="labelled")
+    async def send_labels(self, count, request_id="labelled"):
+        status, _ = await self.infer(create_images(count), id=request_id)
         assert status == 200
-        body = {"labels": [{"id": "labelled", "label": [index % 5 for index in range(count)]}]}
+        body = {"labels": [{"id": request_id, "label": [index % 5 for index in range(count)]}]}
         async with self.session.post("/v1/labels", json=body) as response:
             assert (await response.json(content_type=None))["unknown"] == 0
 
@@ -263,7 +263,7 @@ async def test_labels_survive_restarts_of_the_box_the_agent_and_the_trainer(box,
     for name in ("agent", "trainer"):
         os.kill(box.pids[name], signal.SIGKILL)
         await box.read_pids()
-    await box.send_labels(20)
+    await box.send_labels(20, "later")
     record = await collect_update(fleet)
     assert record.example_counts == (40, 0, 0)
     assert record.step_count > 0

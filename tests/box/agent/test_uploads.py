@@ -6,6 +6,8 @@ from importlib import metadata
 import pytest
 
 from mirabel.box.storage.outbox import Outbox
+from mirabel.learning.exchange.updates import inspect_update
+from mirabel.scheduling.meter import IdleAccount
 from tests.support.waiting import wait_until_async
 
 
@@ -143,3 +145,23 @@ async def test_restarted_agent_continues_the_report_sequence(box, fleet):
     await box.wait_for_requests("/v1/reports", 1)
     sequences = [report.demand.sequence for report in fleet.reports]
     assert sequences == sorted(set(sequences))
+
+
+@pytest.mark.parametrize(("serving_s", "result"), [(1000.0, "uploaded"), (0.0, "trainer_late")])
+async def test_box_keeps_its_weight_if_serving_starves_the_trainer(box, fleet, serving_s, result):
+    await box.boot()
+    await box.receive_job()
+    box.state.publish_device(serving_s, IdleAccount(0.0, 0.0, 0.0))
+    for task_index in (0, 0, 2):
+        box.state.record_label(bytes(fleet.model.spec.input_bytes), task_index, 1, False, 1, 0)
+    await box.wait_for_requests("/v1/reports", 2)  # the agent reads labels after each directive
+
+    def has_result():
+        fleet.set_remaining_s(0.5)  # the upload stays due, however slow the host is
+        return any(report.upload_result == result for report in fleet.reports)
+
+    await wait_until_async(has_result)
+    await box.wait_for_requests("/v1/reports", 2)
+    summaries = {inspect_update(fleet.model, payload) for _, payload in fleet.uploads}
+    expected = [((2, 0, 1), 0)] if serving_s else []
+    assert [(item.record.example_counts, item.norm) for item in summaries] == expected

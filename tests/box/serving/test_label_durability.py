@@ -269,3 +269,11 @@ def test_timed_out_labels_are_applied_after_those_that_await_a_reply(
         assert client.read_reply().document == ACCEPTED
         wait_until(lambda: len(read_logged_labels(tmp_path)) == 3)
     assert read_logged_labels(tmp_path) == [0, 2, 1]
+
+
+def test_frame_and_label_that_are_sent_again_after_a_restart_are_logged_once(tmp_path):
+    for expected in (ACCEPTED, UNKNOWN):
+        with run_server_process(tmp_path) as server:
+            answer_frames(server, "a")
+            assert repeat_label(server, "a") == expected
+    assert read_logged_labels(tmp_path) == [1]

@@ -311,3 +311,16 @@ def test_nothing_is_trained_from_a_corrupt_file_until_it_is_repaired(
     path.write_bytes(content)
     trainer.accept_job(job, 0.0)
     assert collect_checkpoints(trainer, channel, range(101))[-1][1].payload
+
+
+@pytest.mark.parametrize("is_read_in_their_round", [False, True])
+def test_labels_that_the_agent_counted_add_no_weight_to_the_next_round(
+    tmp_path, trainer, channel, job, is_read_in_their_round
+):
+    trainer.accept_job(job, 0.0)
+    append_labels(tmp_path, 2)
+    if is_read_in_their_round:
+        trainer.accept_job(msgspec.structs.replace(job, key=RoundKey(2, 1)), 0.0)
+    append_labels(tmp_path, 3, 20)
+    trainer.accept_job(msgspec.structs.replace(job, key=RoundKey(3, 1), counted_round=2), 0.0)
+    assert collect_record(trainer, channel, [0, 100]).example_counts == (0, 20, 0)

@@ -112,10 +112,12 @@ class Agent:
         state.label_round[0] = self._machine.get_label_round(now_s)
         self._observed_label_count = sum(state.labelled)
         state.record_label_flush(now_s)
+        round_labels = self._uploader.get_round_labels(state.label_round[0], now_s)
         while examples := state.read_examples(_EXAMPLE_BYTES_MAX):
+            round_labels.add_labels(examples)
             self._selector.observe_labels(examples, now_s)
         self._review_choice(now_s)
-        self._channel.send_job(self._machine.get_job())
+        self._channel.send_job(self._uploader.get_job())
         self._count_traffic()
 
     def _observe_frames(self) -> None:

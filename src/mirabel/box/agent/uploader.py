@@ -7,6 +7,8 @@ import math
 import time
 from collections.abc import Callable
 
+import msgspec
+
 from mirabel.box.agent.byte_budget import Priority
 from mirabel.box.agent.context import AgentContext
 from mirabel.box.agent.model_planner import ModelPlanner
@@ -20,9 +22,11 @@ from mirabel.box.agent.round_machine import (
     UploadOutcome,
     UploadResult,
 )
+from mirabel.box.agent.zero_update import RoundLabels
 from mirabel.box.storage.outbox import Outbox
-from mirabel.box.training.messages import RoundKey
+from mirabel.box.training.messages import Checkpoint, CheckpointHeader, RoundKey, TrainingJob
 from mirabel.common.files import Bytes, compute_digest
+from mirabel.learning.model.model import InvalidModelError
 from mirabel.wire.client import RefusedError, UnavailableError, Upload
 
 logger = logging.getLogger(__name__)
@@ -47,6 +51,22 @@ class Uploader:
         self._send_task: asyncio.Task[None] | None = None
         period_s = context.config.fleet.round_period_s
         self.machine = RoundMachine(period_s, models, self._outbox.read_upload())
+        self._labels_by_round: dict[int, RoundLabels] = {}
+        self._counted_round = 0
+
+    def get_job(self) -> TrainingJob | None:
+        job = self.machine.get_job()
+        return job and msgspec.structs.replace(job, counted_round=self._counted_round)
+
+    def get_round_labels(self, round_number: int, now_s: float) -> RoundLabels:
+        """`round_number` is from `get_label_round`. The labels of closed rounds are dropped."""
+        self._labels_by_round = {
+            number: labels
+            for number, labels in self._labels_by_round.items()
+            if number >= max(self.machine.key.round, 1)
+        }
+        serving_s = self._context.shared_state.get_serving_s()
+        return self._labels_by_round.setdefault(round_number, RoundLabels(now_s, serving_s))
 
     def perform_effects(self, effects: list[Effect]) -> None:
         """Call this with the result of every event that `machine` is given."""
@@ -63,6 +83,8 @@ class Uploader:
                 case UploadResult(round_number, code, digest):
                     details = {"round": round_number, "result": code, "digest": digest}
                     logger.info("upload_result", extra=details)
+                    if code == "trainer_late":
+                        self._tasks.create_task(self._offer_zero_update(round_number))
         self.cancel_timer()
         if math.isfinite(delay_s := self.machine.wake_time_s - time.monotonic()):
             self._timer = asyncio.get_running_loop().call_later(delay_s, self._handle_timer)
@@ -74,6 +96,27 @@ class Uploader:
     def _handle_timer(self) -> None:
         self.perform_effects(self.machine.handle_timer(time.monotonic()))
         self._on_timer()
+
+    async def _offer_zero_update(self, round_number: int) -> None:
+        context, job = self._context, self.machine.get_job()
+        labels = self._labels_by_round.get(round_number)
+        if job is None or labels is None or job.key.round != round_number:
+            return
+        if not labels.is_starved(time.monotonic(), context.shared_state.get_serving_s()):
+            return
+        try:
+            payload = await context.disk.run(
+                labels.build_zero_update, context.config, context.model, job
+            )
+        except (OSError, InvalidModelError) as error:
+            logger.error("model_file_unreadable", extra={"error": str(error)})
+            return
+        if payload is not None:
+            header = CheckpointHeader(job.key, is_final=True, is_step_pending=True)
+            effects = self.machine.accept_checkpoint(Checkpoint(header, payload), time.monotonic())
+            if any(isinstance(effect, StoreUpdate) for effect in effects):
+                self._counted_round = round_number
+            self.perform_effects(effects)
 
     async def _store_update(self, key: RoundKey, payload: Bytes) -> None:
         context = self._context

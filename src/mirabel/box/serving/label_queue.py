@@ -87,8 +87,7 @@ class LabelQueue:
         self._failures = FailureLog("label_log_write")
         self._earlier_keys: set[int] = set()
         self._worker = BackgroundWorker(shared_state.announcement_descriptor)
-        if config.server.stored_frames is not None:
-            self._worker.submit(functools.partial(self._read_keys, LabelLogReader(config.data_dir)))
+        self._worker.submit(functools.partial(self._read_keys, LabelLogReader(config.data_dir)))
 
     @property
     def is_busy(self) -> bool:
@@ -126,7 +125,7 @@ class LabelQueue:
         return ended
 
     def _read_keys(self, reader: LabelLogReader) -> None:
-        """After a crash, a stored frame may lack the mark of a label that the log has."""
+        """A frame that is sent again, or was stored before a crash, lacks the mark of its label."""
         for record in reader.read_records():
             self._earlier_keys.update(record.keys)
             time.sleep(0)  # releases the GIL to the event loop

@@ -58,6 +58,7 @@ class TrainerCore:
         self._started: tuple[int, ModelFile] | None = None  # the learner's round and base
         self._first_round, self._creation_time_s = 0, 0.0  # of the learner
         self._start_time_s = 0.0
+        self._counted_round = 0  # of the job that started the round
         self._step: AnyStep | None = None
         self._checkpoint_count = 0  # how many of the fractions have passed
         self._is_final_sent = False
@@ -78,7 +79,7 @@ class TrainerCore:
             except OSError:
                 return False  # a newer job follows
         if self._learner is not None and self._model is not None:
-            self._learner.set_guidance(_resize_guidance(job.guidance, self._model.task_count))
+            self._learner.set_guidance(resize_guidance(job.guidance, self._model.task_count))
             self._learner.set_focus(job.focus)
         self.job = job
         return self._learner is not previous_learner
@@ -88,9 +89,9 @@ class TrainerCore:
         if self._learner is None or self.job is None:
             raise RuntimeError("add_labels was called without a job")
         # A label adds weight to one round only, however often the log is read: its own, or the
-        # next unless an earlier learner may have uploaded it.
+        # next unless an earlier learner or the agent may have uploaded it.
         is_new = round_number > self._first_round or time_s > self._creation_time_s
-        last_round = round_number + is_new
+        last_round = round_number + (is_new and round_number != self.job.counted_round)
         is_counted = round_number > 0 and round_number - 1 <= self.job.key.round <= last_round
         self._learner.add_examples(examples, time_s, is_counted=is_counted, last_round=last_round)
         self._learner.set_focus(self.job.focus)  # a log that is read again has outdated labels
@@ -156,7 +157,10 @@ class TrainerCore:
             self._model, self._learner = model, self._create_learner(model)
             self._first_round, self._creation_time_s = job.key.round, now_s
         self._stop_training()
-        self._learner.expire_counts(job.key.round)
+        # The labels of `counted_round` may be waiting to count in the round after it.
+        has_agent_counted = job.counted_round > self._counted_round
+        self._learner.expire_counts(max(job.key.round, has_agent_counted * (job.counted_round + 2)))
+        self._counted_round = job.counted_round
         self._learner.start_round(weights, job.base.version, job.base.variant)
         self._started, self._start_time_s = (job.key.round, job.base), now_s
         self._checkpoint_count, self._is_final_sent = 0, False
@@ -170,7 +174,7 @@ class TrainerCore:
         return Checkpoint(header, learner.build_update())
 
 
-def _resize_guidance(guidance: TaskGuidance, task_count: int) -> TaskGuidance:
+def resize_guidance(guidance: TaskGuidance, task_count: int) -> TaskGuidance:
     """Around a publish or a rollback, the coordinators' tasks may differ from the model's."""
     padding = (0.0,) * task_count
     return msgspec.structs.replace(

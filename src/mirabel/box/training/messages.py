@@ -24,6 +24,7 @@ class TrainingJob(msgspec.Struct, frozen=True, array_like=True):
     candidates: tuple[ModelFile, ...]  # the files of `trial.variants`
     guidance: TaskGuidance
     stop_time_s: float | None  # on the monotonic clock; `None` if the round takes no more updates
+    counted_round: int = 0  # the last round whose labels the agent has counted in a zero update
 
 
 class CheckpointHeader(msgspec.Struct, frozen=True, array_like=True, tag=0):
