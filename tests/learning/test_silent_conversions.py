@@ -55,3 +55,22 @@ def test_module_that_branches_on_values_or_rows_is_not_exported(function):
 )
 def test_mask_and_loop_over_a_rows_shape_are_exported(function):
     assert export_function(function) is not None
+
+
+def mask_through_a_view(images):
+    mask = torch.zeros_like(images, dtype=torch.bool)
+    view = mask[:, :2]
+    view |= images[:, :2] > 0.9
+    return images.masked_fill(mask, 0)
+
+
+def clamp_through_data(images):
+    images = images * 2
+    images.data = images.data.clamp(max=3)
+    return images
+
+
+@pytest.mark.parametrize("function", [mask_through_a_view, clamp_through_data])
+def test_module_whose_write_the_tracer_loses_is_not_exported(function):
+    with pytest.raises(ValueError, match="in place"):
+        export_function(function)

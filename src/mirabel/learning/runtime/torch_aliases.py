@@ -13,6 +13,8 @@ from mirabel.learning.runtime.torch_modules import flatten_values, get_tensors, 
 
 # The exporter carries an assignment to a slice over to the tensor that was sliced.
 _ASSIGNMENTS = ("__setitem__", "copy_")
+# The arithmetic operators arrive under names such as `add_`.
+_IN_PLACE_OPERATORS = ("__ior__", "__iand__", "__ixor__", "__ilshift__", "__irshift__")
 _METADATA_WRITES = ("requires_grad_", "detach_", "squeeze_", "unsqueeze_", "t_", "transpose_")
 
 
@@ -33,7 +35,9 @@ class _WriteTracker(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         results = list(filter(torch.is_tensor, flatten_values([output])))
         if results:
             self.has_stale_read |= not self.stale_ids.isdisjoint(map(id, operands))
-        is_in_place = name.endswith("_") and not name.endswith("__")
+        if function == torch.Tensor.data.__set__:  # the tracer keeps the tensor's old value
+            self.stale_ids.add(id(arguments[0]))
+        is_in_place = name in _IN_PLACE_OPERATORS or (name.endswith("_") and name[-2:] != "__")
         is_write = is_in_place or name in _ASSIGNMENTS or keywords.get("inplace")
         if operands and is_write and name not in _METADATA_WRITES:
             self._record_write(operands[0], name in _ASSIGNMENTS)
