@@ -8,13 +8,14 @@ reset its connection: it had answered 18 requests, and the client received 2 of 
 **Cause.** A swap waited 1 s for the kernel to take all queued output, and then closed the connections that
 still had some. The manual and a test both required that.
 
-**Fix.** A swap ignores queued output. Those bytes are in their final order, like the bytes in the kernel's
-send buffer, for which a swap never waited.
+**A fix that failed.** At first a swap ignored queued output. An old version's reply could then leave after
+another connection's new one, which the manual had promised never happens.
 
-**Cost.** A slow client can read an old version's reply after another connection has received the new version,
-as it could from the kernel's buffers. It sent that request before the swap, so no request that follows an
-answer gets a lower version.
+**Fix.** A swap waits until the kernel has every reply that names the old version. The old version keeps serving,
+pinned requests too. After 2 s the box refuses the requests whose replies could prolong the wait: pipelined ones,
+and those that may not fit in their socket's send buffer.
+
+**Cost.** A client that stops reading delays a swap by up to `transfer_timeout_s` plus 2 s.
 
 **Test.** `tests/box/serving/test_connections.py`:
-`test_client_that_does_not_read_neither_delays_a_swap_nor_loses_a_reply`. It replaces the test that required the
-disconnection.
+`test_swap_waits_for_a_slow_reader_and_serves_other_clients_meanwhile`.

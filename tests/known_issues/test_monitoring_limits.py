@@ -14,8 +14,7 @@ from tests.box.serving.test_late_requests import (
 )
 from tests.coordinator.monitoring.conftest import MonitoredFleet
 from tests.coordinator.monitoring.test_outages import run_replica
-from tests.support.serving import create_images, encode_inference, run_server_process
-from tests.support.waiting import wait_until
+from tests.support.serving import run_server_process
 
 
 def expect_failure(reason):
@@ -46,26 +45,3 @@ def test_timely_request_behind_a_late_one_is_not_counted_as_late(tmp_path):
             time.sleep(2.1)
             requests += [send_inference(client) for _ in range(3)]
         assert read_outcomes(requests)["late"] == read_counters(server)["late"]
-
-
-@pytest.mark.cluster
-@expect_failure("the rows are counted as refused before the reply is delayed")
-def test_refusal_that_a_pipeline_delays_is_counted_once(tmp_path):
-    with run_server_process(tmp_path, deadline_ms=DEADLINE_MS, device="metered") as server:
-        infeasible = encode_inference(create_images(1), parameters={"timeout": 1})
-        content = encode_inference(create_images(200)) + infeasible
-        request = send_inference(server.connect(), content)
-        wait_until(lambda: server.shared_state.offered[0] > 200)
-        with server.pause(2.1):
-            pass
-        assert read_outcomes([request] * 2) == read_counters(server)
-
-
-@pytest.mark.cluster
-@expect_failure("a refusal at a limit is not timed")
-def test_late_refusal_at_the_connection_limit_is_counted_as_late(tmp_path):
-    with run_server_process(tmp_path, deadline_ms=DEADLINE_MS, connection_count_max=2) as server:
-        with server.pause(0):
-            requests = [send_inference(server.connect()) for _ in range(3)]
-            time.sleep(2.1)
-        assert read_outcomes(requests)["late"] == server.shared_state.late_count[0]

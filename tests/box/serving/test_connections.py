@@ -169,19 +169,32 @@ def test_client_that_does_not_read_is_not_read_either_and_loses_nothing(server):
     assert {client.read_reply().status for _ in range(count)} == {200}
 
 
-def test_client_that_does_not_read_neither_delays_a_swap_nor_loses_a_reply(tmp_path):
+def test_swap_waits_for_a_slow_reader_and_serves_other_clients_meanwhile(tmp_path):
     with run_server_process(tmp_path, deadline_ms=60_000, transfer_timeout_s=600) as server:
-        client = server.connect()
+        client, other = server.connect(), server.connect()
         request_count = send_until_blocked(server, client, LARGE_REPLY_REQUEST)
-        server.serve_model(2)
-        assert server.send_request(encode_inference(IMAGE)).document["model_version"] == "2"
-        versions = []
-        with suppress(ConnectionError):
-            while len(versions) < request_count:
-                versions.append(client.read_reply().document["model_version"])
-        assert len(versions) == request_count
+        server.announce_model(2)
+
+        def is_pipeline_refused():
+            assert other.send_request(encode_inference(IMAGE) * 2).document["model_version"] == "1"
+            return "no_model" in other.read_reply().document.get("error", "")
+
+        wait_until(is_pipeline_refused)  # so more slow readers cannot prolong the wait
+        pinned = encode_inference(IMAGE, "/v2/models/doors/versions/1/infer")
+        assert other.send_request(pinned).status == 200
+        documents = [client.read_reply().document for _ in range(request_count)]
+        versions = [item["model_version"] for item in documents if "error" not in item]
+        assert all("refused: no_model" in item["error"] for item in documents if "error" in item)
         assert versions == sorted(versions)
         assert set(versions) == {"1", "2"}
+
+
+def test_client_that_never_reads_delays_a_swap_only_until_its_transfer_timeout(tmp_path):
+    with run_server_process(tmp_path, transfer_timeout_s=3) as server:
+        with suppress(ConnectionError):  # on a slow host, the timeout comes first
+            send_until_blocked(server, server.connect(), LARGE_REPLY_REQUEST)
+        server.serve_model(2)
+        assert server.send_request(encode_inference(IMAGE)).document["model_version"] == "2"
 
 
 def test_slow_and_idle_clients_are_disconnected(tmp_path):

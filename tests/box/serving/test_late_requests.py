@@ -60,7 +60,15 @@ def test_refusal_that_waits_behind_a_stalled_answer_is_late(tmp_path):
         slow = encode_inference(create_images(200))
         infeasible = encode_inference(create_images(1), parameters={"timeout": 1})
         request = send_inference(server.connect(), slow + infeasible)
-        wait_until(lambda: server.shared_state.refused[0])
+        wait_until(lambda: server.shared_state.offered[0] > 200)
         with server.pause(2.1):
             pass
-        assert read_outcomes([request] * 2)["late"] == read_counters(server)["late"] == 2
+        assert read_outcomes([request] * 2) == read_counters(server) == {"late": 2, "refused": 0}
+
+
+def test_late_refusal_at_the_connection_limit_is_counted_as_late(tmp_path):
+    with run_server_process(tmp_path, deadline_ms=DEADLINE_MS, connection_count_max=2) as server:
+        with server.pause(0):
+            requests = [send_inference(server.connect()) for _ in range(3)]
+            time.sleep(2.1)
+        assert read_outcomes(requests)["late"] == server.shared_state.late_count[0]

@@ -1,5 +1,6 @@
 """Accept connections, within the limit and newest first."""
 
+import contextlib
 import errno
 import fcntl
 import functools
@@ -28,14 +29,15 @@ _LAST_DATA_TIMES = struct.Struct("44xI4xI")
 # Connections over the limit stay open until the client has read their refusal, up to this many.
 _REFUSED_CONNECTION_COUNT_MAX = 64
 _RESERVED_DESCRIPTOR_COUNT = 128
+_REQUEST_LINE_BYTES_MAX = 512
 
 
 class Acceptor:
     """After a pause, the listen queue holds thousands of requests that have already expired.
 
     Taking them in order would make new requests late too, so the whole queue is accepted quickly
-    and the newest connections are read first. Those that are late anyway are read slowly, unless
-    a new request arrives on them.
+    and the newest connections are read first. Those that were late before that began are read
+    slowly, unless a new request arrives on them.
     """
 
     def __init__(self, listener: socket.socket, pool: ConnectionPool, deadline_s: float) -> None:
@@ -46,6 +48,7 @@ class Acceptor:
         self._waiting: list[tuple[socket.socket, HttpError | None]] = []
         self._expired: dict[socket.socket, HttpError | None] = {}
         self._expired_read_at_s = -math.inf
+        self._backlog_since_s = math.inf  # when work on the present listen queue began
         descriptor_count_max, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._count_max = min(
             pool.settings.connection_count_max, descriptor_count_max - _RESERVED_DESCRIPTOR_COUNT
@@ -59,10 +62,12 @@ class Acceptor:
 
     def accept_connections(self) -> None:
         """Also call this periodically: no event follows a failure such as ENFILE."""
+        self._backlog_since_s = min(self._backlog_since_s, time.monotonic())
         is_drained, now_s = self._accept_queue(), time.monotonic()
         while self._waiting:
             client, refusal = self._waiting[-1]
-            if _measure_ages(client)[1] <= self._deadline_s:
+            arrival_s = -_measure_ages(client)[1] + time.monotonic()
+            if arrival_s + self._deadline_s >= self._backlog_since_s:
                 self._read_connection(client, refusal)
             elif is_drained:
                 self._expired[client] = refusal
@@ -80,6 +85,7 @@ class Acceptor:
         if self._waiting or not is_drained:
             self.resume_at_s = now_s
         else:
+            self._backlog_since_s = math.inf
             self.resume_at_s = self._expired_read_at_s if self._expired else math.inf
 
     def has_backlog(self) -> bool:
@@ -94,12 +100,14 @@ class Acceptor:
             self._listener = None
 
     def _read_connection(self, client: socket.socket, refusal: HttpError | None) -> None:
-        connected_at_s = time.monotonic() - _measure_ages(client)[0]
+        now_s, (connection_age_s, input_age_s) = time.monotonic(), _measure_ages(client)
         connection = self._pool.add_connection(client)
         if refusal is not None:
+            if input_age_s > self._deadline_s and _has_inference_request(client):
+                self._pool.on_late_refusal(now_s)
             connection.refuse(refusal)
         else:  # the request has usually arrived
-            connection.read_first_input(connected_at_s)
+            connection.read_first_input(now_s - connection_age_s)
 
     def _read_expired_connection(self, client: socket.socket) -> None:
         self._pool.loop.unregister(client.fileno())
@@ -135,6 +143,12 @@ class Acceptor:
             self._waiting.append((client, self._refusal))
         else:
             client.close()
+
+
+def _has_inference_request(client: socket.socket) -> bool:
+    with contextlib.suppress(OSError):
+        return b"/infer HTTP/" in client.recv(_REQUEST_LINE_BYTES_MAX, socket.MSG_PEEK)
+    return False
 
 
 def _measure_ages(client: socket.socket) -> tuple[float, float]:

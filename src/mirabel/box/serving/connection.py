@@ -1,12 +1,15 @@
 """Client connections: timestamped reads, replies in request order, backpressure and limits."""
 
 import contextlib
+import fcntl
 import functools
 import logging
 import math
 import select
 import socket
 import ssl
+import struct
+import termios
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
@@ -75,7 +78,8 @@ class Connection:
         self._replies: list[Reply] = []
         self._versioned_reply_ids: set[int] = set()  # of those that are complete and name a version
         self._flushed_count = 0  # the index of `_replies[0]`
-        self._deadlines_s: dict[int, float] = {}  # of complete replies in `_replies`, by index
+        self._sent_callbacks: dict[int, Callable[[float], None]] = {}  # by index in `_replies`
+        self.has_unsent_version = False  # the kernel lacks part of a reply that names a version
         self._output = bytearray()  # accepted for sending, and not yet taken by the kernel
         self._resumes_after_output = False  # `_resume` runs once the kernel has taken `_output`
         self._buffered_bytes = 0
@@ -153,6 +157,7 @@ class Connection:
 
     def send_reply(self, reply: PendingReply, content: bytes) -> bool:
         """Complete `reply`. Return False if it is part of a pipeline, which then needs `flush`."""
+        self.has_unsent_version = True
         if len(self._replies) != 1 or self._replies[0] is not reply or self._is_closing:
             reply.content = content
             return False
@@ -167,13 +172,24 @@ class Connection:
             return self._flushed_count + len(replies) - 1
         return self._flushed_count + len(replies)
 
-    def set_reply_deadline(self, reply_index: int, deadline_s: float) -> None:
-        """Report a complete reply as late if earlier ones delay it beyond `deadline_s`."""
-        if reply_index > self._flushed_count:
-            self._deadlines_s[reply_index] = deadline_s
+    def watch_reply(self, reply_index: int, on_sent: Callable[[float], None]) -> bool:
+        """Return whether earlier replies delay this one. If so, `on_sent` gets its time."""
+        if is_delayed := reply_index > self._flushed_count and not self._is_closed:
+            self._sent_callbacks[reply_index] = on_sent
+        return is_delayed
+
+    def can_send_at_once(self, byte_count: int) -> bool:
+        """Return whether the kernel will take this request's reply even if nobody reads it."""
+        if self._output or self._is_closed or self.get_reply_index() > self._flushed_count:
+            return False
+        (queued_bytes,) = struct.unpack("i", fcntl.ioctl(self._socket, termios.TIOCOUTQ, bytes(4)))
+        # Up to half of the buffer is the kernel's own overhead.
+        capacity_bytes = self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) // 2
+        return bool(queued_bytes + byte_count <= capacity_bytes)
 
     def delay_swap_for(self, reply: Reply) -> None:
         """Keep the served version, which the complete `reply` names, until `reply` is sent."""
+        self.has_unsent_version = True
         if self._replies and not self._is_closed:
             self._versioned_reply_ids.add(id(reply))
             self._pool.swap_delaying_connections.add(self)
@@ -192,8 +208,8 @@ class Connection:
             self._versioned_reply_ids.difference_update(map(id, replies[: len(contents)]))
             if not self._versioned_reply_ids:
                 self._pool.swap_delaying_connections.discard(self)
-        if self._deadlines_s:
-            self._report_late_replies(len(contents))
+        if self._sent_callbacks:
+            self._report_sent_replies(len(contents))
         self._flushed_count += len(contents)
         del replies[: len(contents)]
         if self._is_closed:
@@ -206,11 +222,11 @@ class Connection:
         if is_finished:
             self._shut_down()
 
-    def _report_late_replies(self, reply_count: int) -> None:
+    def _report_sent_replies(self, reply_count: int) -> None:
         now_s = time.monotonic()
         for index in range(self._flushed_count, self._flushed_count + reply_count):
-            if now_s > self._deadlines_s.pop(index, math.inf):
-                self._pool.on_late_reply(now_s)
+            if on_sent := self._sent_callbacks.pop(index, None):
+                on_sent(now_s)
 
     def refuse(self, error: HttpError) -> None:
         """Answer with `error` after the pending replies, and end the connection."""
@@ -255,6 +271,7 @@ class Connection:
             self._is_closed = self._is_closing = self._is_paused = True
             self._pool.unsent_bytes -= len(self._output)
             self._output.clear()
+            self._report_sent_replies(len(self._replies))
             self._replies.clear()
             self._discard_input()
             self._pool.remove_connection(self, self._socket.fileno())
@@ -382,6 +399,8 @@ class Connection:
             self._pool.unsent_bytes += len(data) - sent_bytes
             self._pool.blocked_connections.setdefault(self, time.monotonic())
             self._pool.limit_unsent_bytes()
+        elif not self._output:
+            self.has_unsent_version = bool(self._versioned_reply_ids)
 
     def _write_socket(self, data: Body) -> int:
         """Return how many bytes the kernel took. An error closes the connection."""
@@ -401,6 +420,7 @@ class Connection:
         if self._output or self._is_closed:
             return False
         del self._pool.blocked_connections[self]
+        self.has_unsent_version = bool(self._versioned_reply_ids)
         if self._transfer_started_at_s < math.inf:  # the rest of the request was not being read
             self._transfer_started_at_s = time.monotonic()
         self._pool.loop.rearm(self._socket.fileno())
@@ -458,9 +478,13 @@ class ConnectionPool:
         self._sorted_at_s = -math.inf
         self.buffered_bytes = self.unsent_bytes = 0
         self.refusal_counts: dict[str, int] = Counter()  # by reason
-        self.on_late_reply: Callable[[float], object] = lambda now_s: None
+        self.on_late_refusal: Callable[[float], object] = lambda now_s: None
         # The last time at which a client could not continue until the server read or wrote.
         self.waited_on_at_s = -math.inf
+
+    def has_blocked_version(self) -> bool:
+        """Return whether a reply that names the served version waits for its client to read."""
+        return any(connection.has_unsent_version for connection in self.blocked_connections)
 
     def limit_buffered_bytes(self) -> None:
         """Refuse the oldest incomplete requests, so that unfinished ones cannot keep others out."""

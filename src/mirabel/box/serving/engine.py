@@ -37,6 +37,7 @@ class InferenceEngine:
         self.next_loaded: LoadedModel | None = None  # replaces `loaded` at `swap_model`
         self.closed_reason: str | None = "no_model"  # why every request is refused
         self.is_swap_overdue = False  # nothing is admitted until `swap_model`
+        self.is_swap_blocked = False  # by unread replies, so no more of those are admitted
         self.pending_count = 0
         self._device = device
         self._shared_state = shared_state
@@ -88,7 +89,7 @@ class InferenceEngine:
         if not self.core:
             return None
         reason = self.core.check_arrival(arrival_s, now_s) or self.core.check_overload(task_indices)
-        return self.count_refusal(reason, task_indices, 1, now_s - arrival_s) if reason else None
+        return self.count_refusal(reason, task_indices, 1) if reason else None
 
     def check_decoding(
         self, task_indices: tuple[int, ...], arrival_s: float, now_s: float
@@ -96,19 +97,18 @@ class InferenceEngine:
         """Refuse a request whose decoding has taken too long."""
         age_s = now_s - arrival_s
         if self.core and (reason := self.core.check_decoding(arrival_s, now_s)):
-            return self.count_refusal(reason, task_indices, 1, age_s)
+            return self.count_refusal(reason, task_indices, 1)
         if not self.core and age_s > self._saturated_s:
-            return self.count_refusal(self.closed_reason or "no_model", task_indices, 1, age_s)
+            return self.count_refusal(self.closed_reason or "no_model", task_indices, 1)
         return None
 
     def submit(self, request: Inference, now_s: float, output_s: float = 0.0) -> str | None:
         """Admit `request`, or return why not. `output_s` is that of its `Layout`."""
         core, task_indices, row_count = self.core, request.task_indices, request.row_count
         is_swapping = self.next_loaded and (self.is_swap_overdue or self._needs_empty_queue())
-        age_s = now_s - request.arrival_s
         if self.closed_reason or not core or is_swapping:
             closed_reason = self.closed_reason or "no_model"
-            return self.count_refusal(closed_reason, task_indices, row_count, age_s)
+            return self.count_refusal(closed_reason, task_indices, row_count)
         decode_s = request.images.decode_s * get_cpu_slowdown() if request.images else 0.0
         if decode_s and self._device.is_metered:  # the CPU decodes while that device works
             decode_s = max(0.0, decode_s - row_count * core.latency.row_s)
@@ -116,7 +116,7 @@ class InferenceEngine:
         if reason := core.submit(
             request, task_indices, row_count, request.arrival_s, request.deadline_s, now_s, decode_s
         ):
-            return self.count_refusal(reason, task_indices, row_count, age_s)
+            return self.count_refusal(reason, task_indices, row_count)
         self._pinned_count += request.is_pinned
         self.pending_count += 1
         for task_index in task_indices:
@@ -124,19 +124,27 @@ class InferenceEngine:
             self._shared_state.backlog[task_index] += row_count
         return None
 
-    def count_refusal(
-        self, reason: str, task_indices: tuple[int, ...], row_count: int, age_s: float
-    ) -> str:
-        """A request whose `age_s` exceeds the deadline counts as late, not as refused rows."""
-        is_late = age_s > self._deadline_s
+    def count_refusal(self, reason: str, task_indices: tuple[int, ...], row_count: int) -> str:
+        """Count the demand. Call `record_sent_refusal` when the reply leaves."""
         for task_index in task_indices:
             self._shared_state.offered[task_index] += row_count
-            if not is_late:
-                self._shared_state.refused[task_index] += row_count
-        if is_late:
-            self.record_late_request(time.monotonic(), "refusal")
         self.counters.refusals[reason] += 1
         return reason
+
+    def record_sent_refusal(
+        self,
+        task_indices: tuple[int, ...],
+        row_count: int,
+        arrival_s: float,
+        late_cause: str,
+        now_s: float,
+    ) -> None:
+        """A refusal after the deadline counts as a late request, and not as refused rows."""
+        if now_s - arrival_s > self._deadline_s:
+            self.record_late_request(now_s, late_cause)
+            return
+        for task_index in task_indices:
+            self._shared_state.refused[task_index] += row_count
 
     def get_slack_s(self, now_s: float) -> float:
         """Return for how long the caller may block without making an admitted request late."""

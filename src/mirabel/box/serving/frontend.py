@@ -62,7 +62,7 @@ class HttpFrontend:
         heads = HeadCache(router.route_request, settings.header_bytes_max)
         self.pool = ConnectionPool(loop, clock, heads, self.jobs, settings, tls_context)
         self.pool.refusal_counts = self.jobs.refusal_counts = engine.counters.refusals
-        self.pool.on_late_reply = functools.partial(engine.record_late_request, cause="pipeline")
+        self.pool.on_late_refusal = functools.partial(engine.record_late_request, cause="refusal")
         self.acceptor = Acceptor(listener, self.pool, deadline_s)
 
     def run_jobs(self) -> float:

@@ -110,11 +110,11 @@ class InferenceEndpoint:
             names = (*self._model.spec.task_names, ALL_TASKS)
             if not engine.loaded and route.model_name not in names:
                 # The version that it waits for may add the task.
-                engine.count_refusal("no_model", (), 1, now_s - arrival_s)
-                return self._create_refusal("no_model", connection, arrival_s, now_s)
+                engine.count_refusal("no_model", (), 1)
+                return self._create_refusal("no_model", connection, arrival_s, ())
             decoder = self._get_decoder(route.model_name)
         if reason := engine.check_arrival(decoder.task_indices, arrival_s, now_s):
-            return self._create_refusal(reason, connection, arrival_s, now_s)
+            return self._create_refusal(reason, connection, arrival_s, decoder.task_indices)
         template = route.template
         request = template.match_body(body) if template and template.decoder is decoder else None
         if request is not None:
@@ -156,8 +156,8 @@ class InferenceEndpoint:
                 exchange.connection.delay_swap_for(exchange)
                 pipelines.add(exchange.connection)
                 if now_s <= exchange.deadline_s:
-                    deadline_s = exchange.arrival_s + self._deadline_s
-                    exchange.connection.set_reply_deadline(exchange.reply_index, deadline_s)
+                    on_sent = functools.partial(self._record_sent_answer, exchange.arrival_s)
+                    exchange.connection.watch_reply(exchange.reply_index, on_sent)
             first_pair += len(labels)
         for connection in pipelines:
             connection.flush()
@@ -179,24 +179,36 @@ class InferenceEndpoint:
         return decoder
 
     def _create_refusal(
-        self, reason: str, connection: Connection, arrival_s: float, now_s: float
+        self,
+        reason: str,
+        connection: Connection,
+        arrival_s: float,
+        task_indices: tuple[int, ...],
+        row_count: int = 1,
     ) -> bytes:
-        if now_s - arrival_s <= self._deadline_s:  # otherwise the engine has counted it as late
-            deadline_s = arrival_s + self._deadline_s
-            connection.set_reply_deadline(connection.get_reply_index(), deadline_s)
+        record, request = self._engine.record_sent_refusal, (task_indices, row_count, arrival_s)
+        on_sent = functools.partial(record, *request, "pipeline")
+        if not connection.watch_reply(connection.get_reply_index(), on_sent):
+            record(*request, "refusal", time.monotonic())
         return REFUSAL_REPLIES[reason]
+
+    def _record_sent_answer(self, arrival_s: float, now_s: float) -> None:
+        if now_s - arrival_s > self._deadline_s:
+            self._engine.record_late_request(now_s, "pipeline")
 
     def _check_arrival(
         self, connection: Connection, decoder: RequestDecoder, arrival_s: float, now_s: float
     ) -> bytes | None:
-        reason = self._engine.check_arrival(decoder.task_indices, arrival_s, now_s)
-        return self._create_refusal(reason, connection, arrival_s, now_s) if reason else None
+        if reason := self._engine.check_arrival(decoder.task_indices, arrival_s, now_s):
+            return self._create_refusal(reason, connection, arrival_s, decoder.task_indices)
+        return None
 
     def _check_decoding(
         self, connection: Connection, decoder: RequestDecoder, arrival_s: float, now_s: float
     ) -> bytes | None:
-        reason = self._engine.check_decoding(decoder.task_indices, arrival_s, now_s)
-        return self._create_refusal(reason, connection, arrival_s, now_s) if reason else None
+        if reason := self._engine.check_decoding(decoder.task_indices, arrival_s, now_s):
+            return self._create_refusal(reason, connection, arrival_s, decoder.task_indices)
+        return None
 
     def _decode_request(
         self,
@@ -267,8 +279,12 @@ class InferenceEndpoint:
             request_id,
             layout,
         )
-        reason = self._engine.submit(exchange, now_s, layout.output_s)
-        return self._create_refusal(reason, connection, arrival_s, now_s) if reason else exchange
+        engine, demand = self._engine, (layout.task_indices, layout.row_count)
+        if engine.is_swap_blocked and not connection.can_send_at_once(layout.reply_bytes_max):
+            reason: str | None = engine.count_refusal("no_model", *demand)
+        else:
+            reason = engine.submit(exchange, now_s, layout.output_s)
+        return self._create_refusal(reason, connection, arrival_s, *demand) if reason else exchange
 
 
 def _create_image_error(message: str) -> HttpError:

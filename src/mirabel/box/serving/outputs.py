@@ -20,6 +20,8 @@ _ELEMENT_BYTES = {"BOOL": 1, "INT64": 8, "FP32": 4}
 # Upper fits, on the reference CPU, of a (row, task) pair; of each of its logits, padded to
 # the largest task; of each weight of the heads; and of each number in a JSON reply.
 _PAIR_S, _LOGIT_S, _HEAD_WEIGHT_S, _JSON_ELEMENT_S = 1e-6, 4e-8, 6e-11, 1.6e-7
+# A JSON number with its comma; a reply's head, provenance and escaped id.
+_JSON_ELEMENT_BYTES_MAX, _ENVELOPE_BYTES_MAX = 26, 8192
 _encode_json = msgspec.json.Encoder().encode
 
 
@@ -98,6 +100,9 @@ class Layout:
         document = {"model_name": model_name, "model_version": _FIELD, "id": _FIELD}
         # Every second part is a field: the provenance, the id, and each output that is JSON.
         self._parts = re.split(b"(\0)", _encode_json(document | {"outputs": tensors}))
+        element_count = row_count * sum(column_count for _, _, column_count, _ in self._outputs)
+        self.reply_bytes_max = _ENVELOPE_BYTES_MAX + sum(map(len, self._parts))
+        self.reply_bytes_max += _JSON_ELEMENT_BYTES_MAX * element_count
 
     def encode_reply(
         self, request_id: str, provenance: bytes, result: BatchResult, first_pair: int

@@ -51,7 +51,7 @@ _LISTEN_BACKLOG = 4096
 _RECEIVE_BUFFER_BYTES = 4 << 20
 # After a transfer that takes several reads, input is read at once for this long.
 _PROMPT_READ_S = 0.5
-# Admission stops if pipelines have delayed a swap for this long.
+# Admission is restricted once pipelines or slow readers have delayed a swap for this long.
 _SWAP_TIMEOUT_S = 2.0
 # A draining server refuses requests for at least the first time, and exits by the second.
 _DRAIN_MIN_S = 0.2
@@ -165,6 +165,7 @@ class _Server:
         self._previous_core: ServingCore[Inference] | None = None  # during a calibration
         self._check_interval_s = min(settings.transfer_timeout_s, settings.idle_timeout_s) / 2
         self._check_at_s = 0.0
+        self._next_loaded: LoadedModel | None = None  # the engine sees it once a swap is near
         self._swap_by_s = math.inf
         self._is_terminating = False
         self._drain_started_at_s = math.inf
@@ -187,12 +188,12 @@ class _Server:
             wake_at_s = min(wake_at_s, jobs_at_s, acceptor.resume_at_s, self._check_at_s)
             loop.wait(wake_at_s, defers_input)
             engine.run_batches(time.monotonic(), -math.inf)  # none starts before the input is read
-            if engine.next_loaded is not None:  # a replay may start the next batch with the input
+            if self._next_loaded is not None:  # a replay may start the next batch with the input
                 self._try_swap(time.monotonic())
             loop.handle_events()
             if time.monotonic() >= acceptor.resume_at_s:
                 acceptor.accept_connections()
-            if engine.next_loaded is not None:
+            if self._next_loaded is not None:
                 self._try_swap(time.monotonic())
             now_s = time.monotonic()
             is_postponed = engine.core is not None and engine.core.can_postpone_batch(now_s)
@@ -219,7 +220,7 @@ class _Server:
             self._finish_calibration(self._calibration.result())
         utilization = self._engine.core.utilization if self._engine.core else 0.0
         if loaded := self._loader.poll_model(utilization):
-            self._engine.next_loaded = loaded
+            self._next_loaded = loaded
             self._swap_by_s = min(self._swap_by_s, now_s + _SWAP_TIMEOUT_S)
             self._check_at_s = min(self._check_at_s, self._swap_by_s)
             if self._calibration is None:
@@ -227,7 +228,7 @@ class _Server:
 
     def _finish_calibration(self, latency: LatencyModel | str) -> None:
         engine, core, self._previous_core = self._engine, self._previous_core, None
-        self._swap_by_s = math.inf
+        self._swap_by_s, self._next_loaded = math.inf, None
         gc.freeze()  # the backbone's objects, which a collection would take long to visit
         if isinstance(latency, str):
             if core is None or engine.next_loaded is None:
@@ -244,6 +245,7 @@ class _Server:
 
     def _start_calibration(self, loaded: LoadedModel) -> None:
         self._previous_core, self._device.duration_min_s = self._engine.core, math.inf
+        self._engine.next_loaded = loaded
         self._engine.stop_serving()
         self._calibration = self._worker.submit(functools.partial(self._calibrate_device, loaded))
 
@@ -272,19 +274,22 @@ class _Server:
         return latency
 
     def _try_swap(self, now_s: float) -> None:
-        """Swap between batches, once every reply of the old version is in its connection's output.
-
-        That output keeps its order, so a client that has not read it does not delay the swap.
-        """
-        if self._engine.core is None or not self._engine.can_swap_model():
+        """Swap between batches, once every reply of the old version is in the kernel."""
+        if self._engine.core is None:
+            return
+        # A slow reader has `transfer_timeout_s`. Meanwhile the old version serves other clients.
+        is_blocked = self._pool.has_blocked_version()
+        self._engine.is_swap_blocked |= is_blocked and now_s > self._swap_by_s
+        self._engine.next_loaded = None if is_blocked else self._next_loaded
+        if is_blocked or not self._engine.can_swap_model():
             return
         self._frontend.label_requests.poll_requests(is_swapping=True)
-        if self._pool.swap_delaying_connections:
+        if self._pool.swap_delaying_connections or self._pool.has_blocked_version():
             # The requests ahead of those replies run next. If new ones keep replacing them,
             # admission stops, so that the pipelines drain within one deadline.
             self._engine.is_swap_overdue = now_s > self._swap_by_s
             return
-        self._swap_by_s = math.inf
+        self._swap_by_s, self._next_loaded, self._engine.is_swap_blocked = math.inf, None, False
         if self._engine.next_loaded and self._engine.is_changing_runtime():
             self._start_calibration(self._engine.next_loaded)
         else:
