@@ -36,6 +36,8 @@ _COLOUR_SEGMENT_BYTES_MAX = 16  # a longer APP0 or APP14 holds a thumbnail
 _PNG_CHUNK_COUNT_MAX = 4096
 _PNG_START = b"\x89PNG\r\n\x1a\n\0\0\0\rIHDR"
 _PNG_HEADER = struct.Struct(">16xII9x")
+_PNG_PIXEL_FORMAT = struct.Struct("24xBB")
+_PNG_CHANNEL_COUNTS = {2: 3, 4: 2, 6: 4}  # by colour type
 _PNG_CHUNK_HEADER = struct.Struct(">I4s")
 _PNG_CHECKSUM_BYTES = 4
 _EXIF_KEYWORD, _XMP_KEYWORD = b"Raw profile type exif", b"XML:com.adobe.xmp"  # of text chunks
@@ -134,7 +136,10 @@ def _strip_jpeg(content: memoryview, input_shape: tuple[int, ...]) -> _StrippedF
 
 def _strip_png(content: memoryview) -> _StrippedFile:
     (width, height), start = _PNG_HEADER.unpack_from(content), _PNG_HEADER.size
-    file = _StrippedFile([content[:start]], width, height, 29 * width * height + 2 * len(content))
+    file = _StrippedFile([content[:start]], width, height, 2 * len(content))
+    bit_depth, colour_type = _PNG_PIXEL_FORMAT.unpack_from(content)
+    pixel_bytes = bit_depth * _PNG_CHANNEL_COUNTS.get(colour_type, 1) / 8
+    file.decode_ns += 29 * width * height * max(1.0, pixel_bytes / 3)  # fitted to 8-bit RGB
     for _ in range(_PNG_CHUNK_COUNT_MAX):
         if (data_start := start + _PNG_CHUNK_HEADER.size) > len(content):
             return file

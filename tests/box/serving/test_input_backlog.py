@@ -102,11 +102,12 @@ def test_connection_from_a_pause_is_read_as_soon_as_a_request_arrives_on_it(cloc
 
 def test_connections_that_expire_while_the_queue_is_accepted_are_not_postponed(clock, monkeypatch):
     monkeypatch.setattr("mirabel.box.serving.acceptor._measure_ages", lambda _: (clock.now_s,) * 2)
-    with queue_connections(300, deadline_s=0.15) as (acceptor, _, _, addresses):
+    monkeypatch.setattr("mirabel.box.serving.acceptor._ACCEPT_COUNT_MAX", 60)
+    with queue_connections(100, deadline_s=0.15) as (acceptor, _, _, addresses):
         acceptor.accept_connections()
         clock.advance_time(0.2)
         acceptor.accept_connections()
-        assert len(addresses) == 300
+        assert len(addresses) == 100
 
 
 def test_deferred_pipelines_share_a_time_slice(clock):
