@@ -1,6 +1,7 @@
 """Boxes expose coordinators that were rolled back."""
 
 import asyncio
+import contextlib
 import hmac
 import shutil
 
@@ -116,3 +117,28 @@ async def test_unsigned_claim_only_names_the_box(tmp_path):
         assert "without proof: bus-7" in (await wait_until_async(get_warnings))[0]
         status = msgspec.structs.asdict(await get_status(replica))
         assert status["ready"] and status["box_ids_without_record"] == ("bus-7",)
+
+
+async def test_witness_with_a_damaged_version_is_replaced(tmp_path):
+    path = tmp_path / "witness.json"
+    async with run_embedded_replica(tmp_path) as replica:
+        await send_report(replica, WitnessStore(tmp_path, DiskThread()), 1)
+        expected = path.read_bytes()
+        path.write_bytes(expected.replace(b"[1,[1,", b"[1,[9,"))
+        store = WitnessStore(tmp_path, DiskThread())
+        assert await send_report(replica, store, 1)
+        assert not await send_report(replica, store, 1)
+    assert path.read_bytes() == expected
+
+
+async def test_signature_from_a_restore_drill_of_release_0_2_0_halts_nothing(tmp_path):
+    async with run_embedded_replica(tmp_path) as replica:
+        version, digest = 10**9, "0" * 64
+        claims = f"witness1.{replica.config.fleet.fleet_id}.{version}.{digest}".encode()
+        key = read_secret(replica.config.secret_file).split()[0]
+        witness = Witness(version, digest, hmac.digest(key, claims, "sha256")[:16].hex())
+        with contextlib.suppress(UnavailableError):
+            await replica.create_client("bus-7").send_report(
+                create_report(replica, 0, witness=witness)
+            )
+        assert (await get_status(replica)).waiting_reason is None

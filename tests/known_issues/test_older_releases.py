@@ -36,8 +36,8 @@ async def test_box_that_cannot_load_the_current_version_serves_after_a_reboot(bo
 
 
 @mark_known_issue("a signature of release 0.2.0 does not name its restore")
-async def test_signature_from_a_restore_drill_of_release_0_2_0_halts_nothing(replica):
-    version, digest = 10**9, "0" * 64
+async def test_signature_from_a_drill_of_0_2_0_with_a_low_first_version_halts_nothing(replica):
+    version, digest = 1000, "0" * 64
     claims = f"witness1.{replica.config.fleet.fleet_id}.{version}.{digest}".encode()
     key = read_secret(replica.config.secret_file).split()[0]
     witness = Witness(version, digest, hmac.digest(key, claims, "sha256")[:16].hex())
