@@ -7,8 +7,8 @@ again.
 
 **Cause:** A call to a peer had 60 s whatever its size.
 
-**Fix:** Each chunk that is sent or received restarts the timeout. A transfer that is cut still
-starts again from its first byte.
+**Fix:** Each chunk that is sent or received restarts the timeout. A transfer that is cut
+[continues](bug-cut-peer-transfer.md).
 
 **Cost:** None.
 

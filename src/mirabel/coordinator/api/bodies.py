@@ -34,10 +34,12 @@ async def read_small_body(request: web.Request, bytes_max: int) -> bytes:
         return await request.read()
 
 
-async def read_large_body(request: web.Request, bytes_max: int) -> bytes:
+async def read_large_body(
+    request: web.Request, bytes_max: int, content: io.BytesIO | None = None
+) -> bytes:
     """Read the rest of a body. Nothing limits how many run, so do not call it for a box."""
     get_content_length(request, bytes_max)
-    content = io.BytesIO()
+    content = content or io.BytesIO()
     request.content.set_read_chunk_size(READ_CHUNK_BYTES)
     async for chunk in iterate_body(request):
         content.write(chunk)

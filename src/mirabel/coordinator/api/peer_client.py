@@ -21,15 +21,18 @@ import msgspec
 
 from mirabel.common.files import Bytes
 from mirabel.common.structs import Message
+from mirabel.coordinator.api.partial_blobs import PartialBlobs
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.consensus.peers import create_peer_headers
 from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.monitoring.last_reports import LAST_REPORTS_PATH, AgedReports
 from mirabel.coordinator.protocol.messages import (
     Append,
+    ReadBlob,
     RefusalError,
     Reply,
     Request,
+    StoreBlob,
     UnavailableError,
 )
 from mirabel.coordinator.transport.frontend import Frontend
@@ -39,7 +42,9 @@ from mirabel.wire.boxes import ErrorReply
 CALL_PATH = "/v1/replica/calls"
 APPEND_PATH = "/v1/replica/appends"  # a list of `Append`, and their payloads in that order
 HEARTBEAT_PATH = "/v1/replica/heartbeats"
+BLOB_OFFSET_PATH = "/v1/replica/blob-offsets"  # a digest -> how many of its bytes have arrived
 FRAME_BYTES_MAX = 1 << 30
+RESUMED_STORE_BYTES_MIN = 4 << 20  # asking for the offset costs a round trip
 
 # Calls to a peer that misses a heartbeat are aborted, so this bounds a call to a hung peer.
 HEARTBEAT_TIMEOUT_S = 1.5
@@ -110,6 +115,7 @@ class PeerClient:
         self._get_disk_fault = get_disk_fault
         self.states = {peer.id: PeerState(peer.url.rstrip("/")) for peer in config.peers}
         self._frontend = frontend
+        self.partial_blobs = PartialBlobs(decode_frame)
         self._headers = create_peer_headers(config, secret)
 
     def is_responsive(self, replica_id: str) -> bool:
@@ -124,6 +130,10 @@ class PeerClient:
         async with self._bound_call(replica_id) as restart_timeout:
             if isinstance(request, Append):
                 return await self._send_append(replica_id, request, payload), b""
+            if isinstance(request, ReadBlob):
+                return await self._read_blob(replica_id, request, restart_timeout)
+            if isinstance(request, StoreBlob) and len(payload) >= RESUMED_STORE_BYTES_MIN:
+                return await self._store_blob(replica_id, request, payload, restart_timeout)
             return await self._post_frame(
                 replica_id, CALL_PATH, request, payload, Reply, restart_timeout
             )
@@ -158,6 +168,27 @@ class PeerClient:
                 if not timeout.expired():
                     timeout.reschedule(loop.time())
         return state.heartbeat
+
+    async def _read_blob(
+        self, replica_id: str, request: ReadBlob, on_progress: Callable[[], None]
+    ) -> tuple[Reply, Bytes]:
+        with self.partial_blobs.track_transfer(request.key.digest) as transfer:
+            request = ReadBlob(request.key, len(transfer.prefix))
+            reply, payload = await self._post_frame(
+                replica_id, CALL_PATH, request, b"", Reply, on_progress, transfer.frame
+            )
+        return reply, transfer.prefix[: reply.offset] + payload
+
+    async def _store_blob(
+        self, replica_id: str, request: StoreBlob, payload: Bytes, on_progress: Callable[[], None]
+    ) -> tuple[Reply, Bytes]:
+        key, offset = request.key, 0
+        with contextlib.suppress(UnavailableError):  # release 0.3.0 lacks this route
+            offset, _ = await self._post_frame(replica_id, BLOB_OFFSET_PATH, key.digest, b"", int)
+        path, remainder = f"{CALL_PATH}?digest={key.digest}", memoryview(payload)[offset:]
+        return await self._post_frame(
+            replica_id, path, StoreBlob(key, offset), remainder, Reply, on_progress
+        )
 
     async def _send_append(self, replica_id: str, request: Append, payload: Bytes) -> Reply:
         url, prefix = self.states[replica_id].url + APPEND_PATH, encode_frame_header([request])
@@ -201,11 +232,12 @@ class PeerClient:
         payload: Bytes,
         reply_type: Any,
         on_progress: Callable[[], None] = lambda: None,
+        reply_frame: io.BytesIO | None = None,
     ) -> tuple[Any, Bytes]:
         url, prefix = self.states[replica_id].url + path, encode_frame_header(message)
         with _convert_errors(replica_id):
             response = await self._frontend.transfers.post_content(
-                url, self._headers, prefix, payload, on_progress
+                url, self._headers, prefix, payload, on_progress, reply_frame
             )
             return _decode_response(*response, reply_type)
 

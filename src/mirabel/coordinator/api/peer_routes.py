@@ -6,11 +6,13 @@ from pathlib import Path
 from typing import Any
 
 from aiohttp import hdrs, web
+from msgspec.structs import replace
 
 from mirabel.common.files import Bytes, compute_digest
 from mirabel.coordinator.api.bodies import get_content_length, read_large_body
 from mirabel.coordinator.api.peer_client import (
     APPEND_PATH,
+    BLOB_OFFSET_PATH,
     CALL_PATH,
     FRAME_BYTES_MAX,
     HEARTBEAT_PATH,
@@ -23,7 +25,7 @@ from mirabel.coordinator.api.replies import RequestError
 from mirabel.coordinator.consensus.peers import CLUSTER_HEADER
 from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.node import Node
-from mirabel.coordinator.protocol.messages import Append, RefusalError, Request, StoreBlob
+from mirabel.coordinator.protocol.messages import Append, ReadBlob, RefusalError, Request, StoreBlob
 from mirabel.coordinator.storage.spool import read_spooled
 from mirabel.coordinator.transport.connections import cancel_on_disconnect
 from mirabel.security.credentials import verify_authorization
@@ -40,17 +42,28 @@ class PeerRoutes:
     def list_routes(self) -> list[web.RouteDef]:
         return [
             web.post(CALL_PATH, self._post_call),
+            web.post(BLOB_OFFSET_PATH, self._post_blob_offset),
             web.post(APPEND_PATH, self._post_appends),
             web.post(HEARTBEAT_PATH, self._post_heartbeat),
         ]
 
     async def _post_call(self, request: web.Request) -> web.Response:
-        message, payload = await self._read_frame(request, Request)
+        if digest := request.query.get("digest"):
+            message, payload = await self._read_resumable_frame(request, digest)
+        else:
+            message, payload = await self._read_frame(request, Request)
         if isinstance(message, Append | StoreBlob):
             digest = message.entry.digest if isinstance(message, Append) else message.key.digest
             await asyncio.to_thread(_check_digest, payload, digest)
         reply, content = await self._node.replica.acceptor.handle_request(message, payload)
+        if isinstance(message, ReadBlob):
+            reply, content = replace(reply, offset=message.offset), content[message.offset :]
         return web.Response(body=encode_frame_header(reply) + content)
+
+    async def _post_blob_offset(self, request: web.Request) -> web.Response:
+        digest, _ = await self._read_frame(request, str)
+        offset = len(self._node.peers.partial_blobs.get_prefix(digest))
+        return web.Response(body=encode_frame_header(offset))
 
     async def _post_appends(self, request: web.Request) -> web.Response:
         await self._verify_replica(request)
@@ -78,6 +91,13 @@ class PeerRoutes:
     async def _read_frame(self, request: web.Request, message_type: Any) -> tuple[Any, bytes]:
         await self._verify_replica(request)
         return decode_frame(await read_large_body(request, FRAME_BYTES_MAX), message_type)
+
+    async def _read_resumable_frame(self, request: web.Request, digest: str) -> tuple[Any, bytes]:
+        await self._verify_replica(request)
+        with self._node.peers.partial_blobs.track_transfer(digest) as transfer:
+            frame = await read_large_body(request, FRAME_BYTES_MAX, transfer.frame)
+        message, payload = decode_frame(frame, StoreBlob)
+        return message, transfer.prefix[: message.offset] + payload
 
     async def _verify_replica(self, request: web.Request) -> None:
         """Unlike `Node.authenticate`, this works before the metadata store does."""

@@ -3,7 +3,7 @@
 from typing import Protocol
 
 from mirabel.common.files import Bytes
-from mirabel.common.structs import Message, PositiveInt
+from mirabel.common.structs import Message, NonNegativeInt, PositiveInt
 from mirabel.coordinator.protocol.records import Architecture, Head, Tasks
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.coordinator.storage.segments import UploadEntry
@@ -55,10 +55,12 @@ class Sum(Message, frozen=True, tag=True):
 
 class StoreBlob(Message, frozen=True, tag=True):
     key: BlobKey
+    offset: NonNegativeInt = 0  # of the payload; the receiver has the rest from a cut transfer
 
 
 class ReadBlob(Message, frozen=True, tag=True):
     key: BlobKey
+    offset: NonNegativeInt = 0
 
 
 class ReadUpload(Message, frozen=True, tag=True):
@@ -82,6 +84,7 @@ class Reply(Message, frozen=True, kw_only=True, omit_defaults=True):
     entries: tuple[UploadEntry, ...] = ()  # Fence and Recover
     presummed_box_ids: tuple[str, ...] = ()  # Fence; a hint for assigning the summation
     unreadable_box_ids: tuple[str, ...] = ()  # Sum
+    offset: NonNegativeInt = 0  # ReadBlob; release 0.3.0 always sends the whole blob
     # The rest answers Recover.
     ready: bool = True
     fenced_round: int = 0

@@ -125,8 +125,12 @@ class Transfers:
         prefix: bytes,
         content: Bytes,
         on_progress: Callable[[], None] = lambda: None,
+        body: io.BytesIO | None = None,
     ) -> tuple[int, bytes]:
-        """Send `prefix` and `content` to a peer. Return the status and body, or raise `OSError`."""
+        """Send `prefix` and `content` to a peer. Return the status and body, or raise `OSError`.
+
+        `body` receives the reply as it arrives.
+        """
 
         async def generate_body() -> AsyncIterator[Bytes]:
             yield prefix
@@ -141,7 +145,7 @@ class Transfers:
                 headers={**headers, hdrs.CONTENT_LENGTH: str(len(prefix) + len(content))},
                 allow_redirects=False,
             ) as response:
-                body = io.BytesIO()
+                body = body or io.BytesIO()
                 async for chunk in response.content.iter_any():
                     body.write(chunk)
                     on_progress()
