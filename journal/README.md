@@ -336,3 +336,22 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Any local user could exhaust a replica's descriptors](bug-worker-socket-open-to-local-users.md)
 - [After every replica restarted, one wrong clock shortened the round](bug-wrong-clock-after-full-restart.md)
 - [An unset or far advanced clock expired stored frames](bug-wrong-clock-expires-frames.md)
+- [A 14-bit frame was answered at a quarter of its brightness](bug-14-bit-request-answered.md)
+- [A box whose trainer got no CPU time had no weight](bug-starved-trainer-has-no-weight.md)
+- [A box with sparse labels never trained its scales](bug-sparse-frames-train-no-scales.md)
+- [A branch on `torch.equal` was served as one of its sides](bug-equal-branch-traced-away.md)
+- [A clock that was days ahead at boot deleted the stored frames](bug-clock-ahead-expires-frames.md)
+- [A cut transfer between replicas restarted from its first byte](bug-cut-peer-transfer.md)
+- [A failed ONNX export printed its graph](bug-failed-export-prints-graph.md)
+- [A label was logged twice after a restart](bug-label-logged-twice-after-restart.md)
+- [A loop over `range(x.shape[0])` was served with a fixed count](bug-range-loop-traced-away.md)
+- [A restore revived credentials that its backup showed as replaced](bug-second-restore-revives-credentials.md)
+- [A signature from a restore drill of 0.2.0 halted the original fleet](bug-old-drill-signature.md)
+- [A stale selection let an old floor lower the version](bug-stale-selection-lowers-version.md)
+- [A surge evicted frames before their labels came](bug-surge-evicts-unlabelled-frames.md)
+- [PNG files with many bytes per pixel took far longer than admission predicted](bug-deep-png-underpredicted.md)
+- [Requests that followed a pause got no reply for over a second](bug-backlog-after-pause-is-paced.md)
+- [Some late refusals were counted twice, and others not at all](bug-late-refusals-miscounted.md)
+- [The served graph lost `|=` on a view, and an assignment to `.data`](bug-write-lost-by-the-tracer.md)
+- [`Model.serialize` stated no input for numbered classes](bug-serialized-model-states-no-input.md)
+- [`versions --since` omitted a restore's commit](bug-restore-has-no-time.md)
