@@ -11,6 +11,7 @@ import random
 import socket
 import ssl
 import struct
+import time
 from collections import Counter
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -72,10 +73,11 @@ async def main():
         outcome = await run_connection(url, tls_context, request, ending)
         outcomes[kind, outcome] += 1
 
+    start_time = time.monotonic()
     async with asyncio.TaskGroup() as tasks:
-        for _ in range(int(arguments.seconds * arguments.rate_per_s)):
+        for index in range(int(arguments.seconds * arguments.rate_per_s)):
+            await asyncio.sleep(start_time + index / arguments.rate_per_s - time.monotonic())
             tasks.create_task(record_outcome())
-            await asyncio.sleep(1 / arguments.rate_per_s)
     for (kind, outcome), count in sorted(outcomes.items()):
         print(f"{count:7,} {kind}: {outcome}")
 
