@@ -31,6 +31,7 @@ from mirabel.coordinator.monitoring.last_reports import follow_peer_silences, ke
 from mirabel.coordinator.monitoring.routes import create_monitoring_routes
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.records import Architecture
+from mirabel.coordinator.restarts import restart_on_error
 from mirabel.coordinator.round_timer import RoundTimer
 from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.coordinator.transport.listener import create_event_loop
@@ -82,18 +83,19 @@ async def serve_replica(config: CoordinatorConfig) -> None:
 
 
 async def _run_tasks(node: Node) -> None:
-    """An unexpected error in any task stops the process, because its state is then unknown."""
+    """An unexpected error in a task of the protocol stops the process: its state is unknown."""
     replica, membership = node.replica, node.membership
     started_at = asyncio.get_running_loop().time()
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(replica.uploads.write_groups())
         tasks.create_task(node.update_soft_state())
+        tasks.create_task(restart_on_error(node.update_status_periodically))
         for peer_id in node.peers.states:
             tasks.create_task(node.send_heartbeats(peer_id))
-            tasks.create_task(node.copy_last_reports(peer_id))
+            tasks.create_task(restart_on_error(node.copy_last_reports, peer_id))
             fetch_reports = functools.partial(node.peers.fetch_last_reports, peer_id)
-            tasks.create_task(follow_peer_silences(node.monitor, fetch_reports))
-        tasks.create_task(keep_last_reports(node.monitor, node.config))
+            tasks.create_task(restart_on_error(follow_peer_silences, node.monitor, fetch_reports))
+        tasks.create_task(restart_on_error(keep_last_reports, node.monitor, node.config))
         loading = tasks.create_task(replica.load_files())
         await membership.start()
         tasks.create_task(membership.watch_member())
@@ -122,7 +124,8 @@ async def _run_tasks(node: Node) -> None:
         tasks.create_task(RoundTimer(node).close_rounds())
         period_s = node.config.fleet.round_period_s
         tasks.create_task(
-            release_memory_after_rounds(
+            restart_on_error(
+                release_memory_after_rounds,
                 replica.view,
                 period_s,
                 lambda: node.ingest.has_uploads_in_flight,

@@ -278,7 +278,7 @@ class Node:
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     async def update_soft_state(self) -> None:
-        """Step the controller and feed the monitor forever."""
+        """Step the controller forever."""
         while True:
             is_leader = self.leader_id == self.config.id
             self.guidance.advance_controller(is_leader)
@@ -287,6 +287,10 @@ class Node:
                 view = self.replica.view
                 remaining_s = self.guidance.limit_remaining_s(view.get_remaining_s())
                 view.observe_head(view.get_head(), remaining_s)
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+    async def update_status_periodically(self) -> None:
+        while True:
             self._update_health()
             self.monitor.observe_replica(self.config.id, self.get_status())
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)

@@ -3,11 +3,9 @@ from unittest.mock import Mock
 
 from mirabel.coordinator.monitoring.monitor import FleetMonitor
 from tests.support.coordinators import run_embedded_replica
-from tests.support.known_issues import mark_known_issue
 from tests.support.waiting import wait_until_async
 
 
-@mark_known_issue("an exception in any task cancels the replica's other tasks")
 async def test_replica_survives_an_exception_in_its_monitor(tmp_path, monkeypatch):
     list_warnings = Mock(side_effect=ValueError("injected"))
     with contextlib.suppress(ExceptionGroup):
