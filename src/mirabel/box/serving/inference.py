@@ -28,7 +28,7 @@ from mirabel.box.storage.frame_queue import FrameQueue
 from mirabel.box.storage.recent_answers import AnsweredRequest, RecentAnswers
 from mirabel.common.errors import InputError
 from mirabel.learning.model.model import Model
-from mirabel.learning.model.spec import TaskSpec
+from mirabel.learning.model.spec import TaskSpec, find_task_conflict
 
 _FAILURE_REPLY = HttpError(500, "the model raised an exception; see the box's log").encode_reply()
 _NOT_FINITE_REPLY = HttpError(400, "the model's output for this input is not finite").encode_reply()
@@ -77,10 +77,17 @@ class InferenceEndpoint:
 
     def get_tasks(self) -> dict[int, TaskSpec]:
         """Return every task that was served since the start, with the most classes that it had."""
-        for index, task in enumerate(self.get_model().spec.tasks):
-            if task.class_count >= self._tasks.get(index, task).class_count:
-                self._tasks[index] = task
-            if task.class_count <= self.class_counts_min.get(index, task.class_count):
+        served = self.get_model().spec.tasks
+        names, later_indices = {task.name for task in served}, range(len(served), len(self._tasks))
+        if any(self._tasks[index].name in names for index in later_indices):
+            for index in later_indices:  # a restore has let that task move to a lower index
+                del self._tasks[index], self.class_counts_min[index]
+        for index, task in enumerate(served):
+            known = self._tasks.get(index, task)
+            smaller, larger = sorted((known, task), key=lambda item: item.class_count)
+            is_reused = find_task_conflict((smaller,), (larger,))  # as it may be after a restore
+            self._tasks[index] = task if is_reused else larger
+            if is_reused or task.class_count <= self.class_counts_min.get(index, task.class_count):
                 self.class_counts_min[index] = task.class_count
         return self._tasks
 
