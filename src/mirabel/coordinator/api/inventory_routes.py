@@ -14,6 +14,7 @@ from mirabel.coordinator.api.replies import (
     parse_parameter,
     parse_precondition,
 )
+from mirabel.coordinator.api.revocation_sync import RevocationSync
 from mirabel.coordinator.box_commands import BoxCommands
 from mirabel.coordinator.explanation import (
     Absences,
@@ -40,6 +41,7 @@ class InventoryRoutes:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._monitor = node.monitor
+        self._revocations = RevocationSync(node)
         self._commands = BoxCommands(
             node.membership.store, node.access, node.registry, node.config.restored_version
         )
@@ -58,6 +60,7 @@ class InventoryRoutes:
             web.get("/v1/admin/viewer-credential", self._get_viewer_revision),
             web.post("/v1/admin/viewer-credential", self._post_viewer_credential),
             web.post(LAST_REPORTS_PATH, self._post_last_reports),
+            *self._revocations.list_routes(),
         ]
 
     async def _check_credential(self, request: web.Request) -> web.Response:
@@ -167,6 +170,7 @@ class InventoryRoutes:
         await self._node.authorize_change(request)
         box_id, tags = _parse_box_id(request), _parse_tags(request)
         snapshot = await self._commands.enroll_box(box_id, tags, parse_precondition(request))
+        await self._revocations.wait_for_peers()
         identity = Identity("box", box_id, snapshot.generation)
         enrollment = Enrollment(box_id, issue_credential(self._node.secret, identity))
         return create_command_reply(request, enrollment, snapshot)
@@ -175,6 +179,7 @@ class InventoryRoutes:
         await self._node.authorize_change(request)
         box_id = _parse_box_id(request)
         snapshot = await self._commands.revoke_box(box_id, parse_precondition(request))
+        await self._revocations.wait_for_peers()
         return create_command_reply(request, None, snapshot)
 
     async def _post_tags(self, request: web.Request) -> web.Response:
@@ -192,6 +197,7 @@ class InventoryRoutes:
         credential = await self._node.access.enroll(
             VIEWER_NAME, "viewer", parse_precondition(request)
         )
+        await self._revocations.wait_for_peers()
         return create_json_reply(credential)
 
     async def _post_last_reports(self, request: web.Request) -> web.Response:

@@ -19,6 +19,7 @@ from aiohttp import hdrs, web
 from mirabel.common.files import compute_digest
 from mirabel.coordinator.access import GENERATIONS_PREFIX
 from mirabel.coordinator.api.replies import create_json_reply, parse_precondition
+from mirabel.coordinator.api.revocation_sync import RevocationSync
 from mirabel.coordinator.backup import (
     SAVED_KEYS_PREFIX,
     UNCONFIRMED_BACKUP_PATH,
@@ -128,4 +129,5 @@ class MaintenanceRoutes:
         precondition = parse_precondition(request)
         credential = await self._node.access.enroll(OPERATOR_NAME, "operator", precondition)
         logger.warning("operator_credential_replaced")
+        await RevocationSync(self._node).wait_for_peers()
         return web.Response(text=credential)
