@@ -6,7 +6,6 @@ from mirabel.learning.exchange.sketches import SKETCH_BYTES
 from mirabel.learning.exchange.updates import decode_update, encode_update
 from mirabel.learning.variants.clustering import cluster_sketches
 from tests.learning.test_closing import CLOSER, MODEL, create_base, create_updates, draw_vectors
-from tests.learning.test_selection import DAY, NIGHT, Box, create_offer
 from tests.support.known_issues import mark_known_issue
 from tests.support.learning import advance_version, close_round
 from tests.support.scheduling import DEADLINE_S, create_server, draw_arrivals
@@ -20,13 +19,6 @@ def test_busy_box_answers_clean_cameras_with_the_stable_model():
     arrivals = zip(arrivals_s, task_indices, strict=True)
     server.run_until(11, [(time_s, (index,), 1, DEADLINE_S) for time_s, index in arrivals])
     assert np.count_nonzero(task_indices[server.mixed]) == 0
-
-
-@mark_known_issue("a box that joins a variant at its boot has no labels, and selects every task")
-def test_rebooted_box_keeps_its_clean_camera_on_the_stable_model():
-    box = Box(create_offer(1, task_indices=(0, 1)), start_variant=1, tasks=(0, 1))
-    box.run(20, {0: [0.7, 0.2], 1: [0.1, 0.3]}, {0: NIGHT, 1: DAY})
-    assert box.selector.task_indices == {0}
 
 
 @mark_known_issue("a variant's step need only be finite")

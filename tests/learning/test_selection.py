@@ -157,6 +157,38 @@ def test_inputs_halfway_to_a_variant_s_conditions_change_nothing():
     assert box.run(30, [], (DAY + NIGHT) / 2 - 3) == 0
 
 
+def test_rebooted_box_keeps_its_clean_camera_on_the_stable_model():
+    box = Box(create_offer(1, task_indices=(0, 1)), start_variant=1, tasks=(0, 1))
+    box.run(20, {0: [0.7, 0.2], 1: [0.1, 0.3]}, {0: NIGHT, 1: DAY})
+    assert box.selector.task_indices == {0}
+
+
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize(("stable_error", "expected"), [(0.1, {0}), (0.7, {0, 1})])
+def test_camera_that_moved_without_labels_is_tried_when_they_arrive(stable_error, expected, seed):
+    box = Box(create_offer(1, task_indices=(0, 1)), seed=seed)
+    box.cameras = (0, 1)
+    box.run(60, [0.1, 0.3])
+    error_rates = {0: [0.7, 0.2], 1: [stable_error, 0.3]}
+    box.run(60, error_rates, {0: NIGHT, 1: DAY})
+    assert box.selector.task_indices == {0, 1}
+    box.tasks = (0, 1)
+    box.run(200, error_rates, {0: NIGHT, 1: DAY})
+    assert box.selector.task_indices == expected
+    box.trials.clear()
+    box.run(200, error_rates, {0: NIGHT, 1: DAY})
+    assert (1,) not in {trial.task_indices for trial in box.trials}
+
+
+@pytest.mark.parametrize(("cameras", "expected_count"), [((0, 1), 4), ((ALL_TASKS_CAMERA,), 0)])
+def test_undecided_trials_of_one_camera_are_30_s_apart_and_need_its_route(cameras, expected_count):
+    offer = replace(create_offer(1, task_indices=(0, 1)), error_rates=(0.6, 0.6))
+    box = Box(offer, start_variant=1, tasks=(0, 1) * 8)
+    box.cameras = cameras
+    assert box.run(100, [0.6, 0.6]) == 1
+    assert sum(len(trial.task_indices) == 1 for trial in box.trials) == expected_count
+
+
 def test_a_false_alarm_does_not_move_a_clean_camera_to_the_variant():
     box = Box(create_offer(1), start_variant=1, tasks=(0, 1))
     box.run(20, {0: [0.7, 0.1], 1: [0.0, 0.0]})

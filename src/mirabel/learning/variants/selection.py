@@ -32,6 +32,7 @@ _TRIAL_INTERVAL_S = 30.0
 # A variant's signature follows a slow end of its drift, so it cannot rule out a trial for good.
 _STABLE_TRIAL_INTERVAL_MAX_S = 900.0
 _STABLE_EXCESS_MAX = 0.03  # over its error before the drift, in a trial
+_TASK_TRIAL_LABEL_COUNT = 16  # for each trial of a task that moved with no evidence of its own
 
 Reason = Literal["assigned", "inputs", "labels", "untested", "withdrawn"]
 SWITCH_REASONS: tuple[Reason, ...] = get_args(Reason)
@@ -70,6 +71,8 @@ class VariantSelector:
         self._requested: Switch | None = None
         self._cameras = defaultdict[int, SignatureMemory](SignatureMemory)
         self._onsets_s: dict[int, float] = {}
+        # For each of `task_indices` that has shown no drift: its labels since its last trial.
+        self._assumed_label_counts: dict[int, int] = {}
         self._reset_trials(-math.inf)
 
     def _reset_trials(self, now_s: float) -> None:
@@ -78,6 +81,8 @@ class VariantSelector:
         self._stable_lost_at_s = now_s  # at a switch, or in a trial
         self._tried_tasks: tuple[int, ...] = ()  # whose present alarm has had a trial
         self._tried_at_s, self._untried_label_count = now_s, 0  # of drifted tasks, since then
+        self._switched_at_s = now_s
+        self._task_trial: Trial | None = None  # of one assumed task, if running or undecided
 
     @property
     def requested_variant(self) -> int | None:
@@ -166,6 +171,9 @@ class VariantSelector:
         self.alarms.observe_labels(examples, self.task_indices, self.stable_task_indices, now_s)
         drifted = self.task_indices.union(self.alarms.list_tasks())
         self._untried_label_count += sum(task in drifted for task in examples.task_indices.tolist())
+        for task in self._assumed_label_counts:
+            is_counted = (examples.task_indices == task) & (examples.variants == self.variant)
+            self._assumed_label_counts[task] += int(is_counted.sum())
         detectors = self.alarms.detectors
         suspected = {task for task, item in enumerate(detectors) if item.score >= SUSPECTED_SCORE}
         for camera, memory in self._cameras.items():
@@ -202,6 +210,15 @@ class VariantSelector:
         error_rate_max = self.alarms.predict_stable_error(trial.task_indices) + _STABLE_EXCESS_MAX
         # Matching a young variant is not enough: the stable model would be trained on the drift.
         scores = [s for s in result.scores if s.variant != STABLE or s.error_rate <= error_rate_max]
+        if trial == self._task_trial:
+            (task,) = trial.task_indices
+            if any(score.z_score >= 0 for score in scores):
+                switch = Switch(self.variant, self.task_indices - {task}, "labels")
+                self._request_switch(switch, now_s)
+            elif any(score.z_score <= -_Z_SCORE_MIN for score in result.scores):
+                del self._assumed_label_counts[task]
+                self._task_trial = None
+            return
         self._beaten_variants |= {item.variant for item in scores if item.z_score <= -_Z_SCORE_MIN}
         tied = {item.variant for item in scores if item.z_score >= 0 and not self._tried_tasks}
         tied_twice, self._tied_variants = tied & self._tied_variants, tied
@@ -223,6 +240,8 @@ class VariantSelector:
         if self.trial and is_stable and is_certain and now_s >= self._tried_at_s + _TRIAL_TIMEOUT_S:
             self._request_variant(self.trial.variants[0], self.trial, "untested", now_s)
         if not is_due:
+            if self.trial is None and not tasks:
+                self._plan_task_trial(now_s)
             return
         if tasks:
             since_s = min(detectors[task].onset_s for task in tasks)
@@ -236,6 +255,18 @@ class VariantSelector:
         if variants:
             self.trial = Trial(self.version, tuple(variants), tasks, since_s, now_s)
         self._tried_at_s, self._untried_label_count = now_s, 0
+
+    def _plan_task_trial(self, now_s: float) -> None:
+        """Try the stable model on one assumed task. A drifted task hides it in a joint trial."""
+        if self._task_trial and now_s < self._task_trial.created_at_s + _TRIAL_INTERVAL_S:
+            return
+        counts = self._assumed_label_counts
+        task = max(filter(self._cameras.__contains__, counts), key=counts.__getitem__, default=None)
+        if task is None or counts[task] < _TASK_TRIAL_LABEL_COUNT or len(self.task_indices) < 2:
+            return
+        counts[task] = 0
+        self.trial = Trial(self.version, (STABLE,), (task,), self._switched_at_s, now_s)
+        self._task_trial = self.trial
 
     def _request_variant(self, variant: int, trial: Trial, reason: Reason, now_s: float) -> None:
         tasks = self._select_tasks(variant, trial.since_s)
@@ -259,6 +290,10 @@ class VariantSelector:
             self._apply_switch(switch, switch.task_indices ^ self.task_indices, now_s)
 
     def _apply_switch(self, switch: Switch, moved_tasks: Iterable[int], now_s: float) -> None:
+        added = set() if switch.reason == "inputs" else switch.task_indices - self.task_indices
+        assumed = {task for task in added if self.alarms.detectors[task].score < SUSPECTED_SCORE}
+        assumed |= self._assumed_label_counts.keys() & switch.task_indices
+        self._assumed_label_counts = dict.fromkeys(sorted(assumed), 0)
         self.task_indices, self._requested, self.trial = switch.task_indices, None, None
         for task in moved_tasks:
             if switch.reason == "inputs" or task not in switch.task_indices:
