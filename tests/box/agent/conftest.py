@@ -2,6 +2,7 @@ import asyncio
 
 import pytest
 
+from mirabel.box.agent.concurrency import DiskThread
 from mirabel.box.agent.main import serve_agent
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
@@ -22,6 +23,11 @@ class AgentDriver(BoxHooks):
         self.data_dir = directory / "data"
         self.receipts = []
         self._task = None
+        self._disk = None
+
+    def create_disk_thread(self):
+        self._disk = DiskThread()
+        return self._disk
 
     def create_client(self, *arguments):
         receipts = self.receipts
@@ -49,6 +55,8 @@ class AgentDriver(BoxHooks):
             task.cancel()
             await asyncio.wait([task])
             assert task.cancelled(), task.exception()
+        if self._disk is not None:  # a process that has ended writes nothing more
+            await self._disk.run(lambda: None)
 
     def get_version(self):
         announcement = self.state.get_announcement()
@@ -94,7 +102,8 @@ async def fleet():
 
 
 @pytest.fixture
-async def box(fleet, tmp_path):
+async def box(fleet, tmp_path, monkeypatch):
     driver = AgentDriver(fleet, tmp_path)
+    monkeypatch.setattr("mirabel.box.agent.main.DiskThread", driver.create_disk_thread)
     yield driver
     await driver.stop()
