@@ -1,5 +1,7 @@
 """A box downloads, verifies and stores the base weights of a model that trains scales once."""
 
+import shutil
+
 import pytest
 
 from mirabel.box.agent import downloader
@@ -168,3 +170,15 @@ async def test_a_serving_box_downloads_no_base_beyond_its_budget(box, fleet, mon
         await box.wait_for_requests("/v1/reports", 3)
         assert not fleet.list_paths(f"/v1/models/{digest}")
     await box.wait_for_version(3)
+
+
+@pytest.mark.parametrize("has_new_version", [False, True])
+async def test_deleted_model_directory_is_restored(box, fleet, has_new_version):
+    digest = publish_seed(fleet, 1)
+    await box.boot()
+    await box.wait_for_version(2)
+    shutil.rmtree(box.data_dir / "models")
+    if has_new_version:
+        await box.wait_for_version(fleet.commit_version().version)
+    await wait_until_async(box.state.get_announcement().path.exists)
+    assert list_bases(box) == {digest}

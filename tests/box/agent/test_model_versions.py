@@ -405,3 +405,12 @@ async def test_boot_removes_only_its_own_temporary_files_beside_the_floor(box, t
     other.touch()
     await install_first_version(box, version_floor_file=tmp_path / "floor")
     assert (own.exists(), other.exists()) == (False, True)
+
+
+async def test_deleted_model_file_is_downloaded_again_without_a_new_version(box):
+    await box.boot()
+    await box.wait_for_version(1)
+    path = box.state.get_announcement().path
+    path.unlink()
+    await wait_until_async(path.exists)
+    await box.wait_for_version(1)

@@ -168,7 +168,7 @@ class ModelInstaller:
         """Replace the damaged files of the installed version. No new version may come."""
         planner, disk = self.planner, self._context.disk
         for file in sorted(planner.files & {planner.installed, *planner.candidates.values()}):
-            if self._is_damage_suspected or await disk.run(self._store.lacks_base, file):
+            if self._is_damage_suspected or await disk.run(self._store.is_incomplete, file):
                 self._downloader.select_target(file)
                 if await self._store_contents({file: await self._fetch_unless_intact(file)}):
                     self._context.shared_state.record_repair()

@@ -82,8 +82,10 @@ class LabelQueue:
         self._row_count = 0
         self._append: Future[list[WriteState]] | None = None
         self.log_end = LogPosition(0, 0)  # of the writes that `poll_writes` has returned
+        flushes = shared_state.list_label_flushes()
+        segment_number_min = flushes[-1].end.segment_number if flushes else 1
         # While an append runs, only the thread uses these.
-        self._log = LabelLogWriter(config.data_dir, bytes_max)
+        self._log = LabelLogWriter(config.data_dir, bytes_max, segment_number_min)
         self._failures = FailureLog("label_log_write")
         self._earlier_keys: set[int] = set()
         self._worker = BackgroundWorker(shared_state.announcement_descriptor)

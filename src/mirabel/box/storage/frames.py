@@ -66,7 +66,7 @@ class Record(NamedTuple):
         return zlib.crc32(_RECORD.pack(*self[:-1], 0) + answers, inputs_checksum)
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _Segment:
     index_path: Path
     started_at_s: float  # wall time
@@ -78,6 +78,16 @@ class _Segment:
     @property
     def data_path(self) -> Path:
         return self.index_path.with_suffix(".data")
+
+    def is_intact(self) -> bool:
+        """Return False if a file was deleted or truncated while the store was open."""
+        index_bytes = _HEADER.size + _RECORD.size * len(self.id_hashes) if self.id_hashes else 0
+        try:
+            return self.index_path.stat().st_size >= index_bytes and (
+                self.is_from_earlier_boot or self.data_path.stat().st_size >= self.data_bytes
+            )
+        except FileNotFoundError:
+            return False
 
     def count_bytes(self) -> int:
         return self.data_bytes + _RECORD_CHARGE_BYTES * len(self.id_hashes)
@@ -178,8 +188,11 @@ class FrameStore:
         hashes = np.array([_hash_id(request_id) for request_id in request_ids], np.uint64)
         found: dict[str, list[StoredAnswer]] = {}
         marks = dict.fromkeys(request_ids, 0)  # the tasks whose newest answer is labelled
-        for segment in reversed(self._segments):
-            for index, positions in segment.id_hashes.find_positions(hashes).items():
+        matches = [(item, item.id_hashes.find_positions(hashes)) for item in self._segments]
+        if self._delete_damaged_segments([segment for segment, match in matches if match]):
+            return self.find_answers(request_ids)
+        for segment, positions_by_index in reversed(matches):
+            for index, positions in positions_by_index.items():
                 request_id = request_ids[index]
                 answers = found.setdefault(request_id, [])
                 with segment.index_path.open("rb", buffering=0) as file:
@@ -235,7 +248,8 @@ class FrameStore:
     def delete_all(self) -> None:
         while self._segments:
             self._delete_oldest_segment()
-        sync_directory(self._directory)
+        with contextlib.suppress(FileNotFoundError):
+            sync_directory(self._directory)
 
     def mark_incomplete(self) -> None:
         """Record that answered ids are missing. Until `sync_files`, a restart empties the store."""
@@ -264,6 +278,13 @@ class FrameStore:
         segment.index_path.unlink(missing_ok=True)
         del self._segments[0]  # only now, so that a failed deletion is retried
 
+    def _delete_damaged_segments(self, candidates: Iterable[_Segment]) -> bool:
+        """Older segments go too, since a lost id may repeat theirs. Return whether any went."""
+        damaged = [segment for segment in candidates if not segment.is_intact()]
+        while damaged and damaged[-1] in self._segments:
+            self._delete_oldest_segment()
+        return bool(damaged)
+
     def _follow_wall_clock(self) -> None:
         """When the clock is set, correct the times that this boot wrote before."""
         offset_s = self._read_wall_clock() - self._read_monotonic_clock()
@@ -273,7 +294,7 @@ class FrameStore:
             started_at_s = segment.opened_at_s + offset_s
             if abs(started_at_s - segment.started_at_s) >= _CLOCK_STEP_MIN_S:
                 segment.started_at_s = started_at_s
-                with segment.index_path.open("r+b") as file:
+                with contextlib.suppress(FileNotFoundError), segment.index_path.open("r+b") as file:
                     file.write(_HEADER.pack(FORMAT_VERSION, started_at_s))
 
     def _is_oldest_expired(self) -> bool:
@@ -313,6 +334,7 @@ class FrameStore:
         return max(wall_age_s, self._read_monotonic_clock() - self._segments[0].opened_at_s)
 
     def _get_open_segment(self) -> _Segment:
+        self._delete_damaged_segments(self._segments[-1:])
         segment, settings, now_s = self._open_segment, self._settings, self._read_monotonic_clock()
         if (
             segment is None
@@ -322,6 +344,7 @@ class FrameStore:
             number = int(self._segments[-1].index_path.stem) + 1 if self._segments else 1
             path = self._directory / f"{number:012d}.index"
             started_at_s = self._read_wall_clock()
+            self._directory.mkdir(mode=0o700, exist_ok=True)  # it may have been deleted
             path.write_bytes(_HEADER.pack(FORMAT_VERSION, started_at_s))
             segment = _Segment(path, started_at_s, now_s, HashIndex(), is_from_earlier_boot=False)
             segment.data_path.write_bytes(b"")

@@ -69,9 +69,20 @@ def find_log_end(data_dir: Path) -> LogPosition:
     return LogPosition(1, 0)
 
 
+def _is_intact(segment: BinaryIO, byte_count: int) -> bool:
+    """Return whether `segment` is still the file at its path, and has at least `byte_count`."""
+    try:
+        status = Path(segment.name).stat()
+    except FileNotFoundError:
+        return False
+    return os.path.samestat(status, os.fstat(segment.fileno())) and status.st_size >= byte_count
+
+
 class LabelLogWriter:
-    def __init__(self, data_dir: Path, bytes_max: int) -> None:
+    def __init__(self, data_dir: Path, bytes_max: int, segment_number_min: int = 1) -> None:
+        """Readers skip the segments below `segment_number_min`, even if those were deleted."""
         self._directory = _get_directory(data_dir)
+        self._segment_number_min = segment_number_min
         self._bytes_max = bytes_max
         self.end = LogPosition(0, 0)  # of its last append that succeeded
         self._segment: BinaryIO | None = None
@@ -90,7 +101,11 @@ class LabelLogWriter:
         self._remove_unconfirmed_record()
         is_writing = False
         try:
-            if self._segment is None or len(content) > self._free_bytes:
+            if (
+                self._segment is None
+                or len(content) > self._free_bytes
+                or not _is_intact(self._segment, self._segment_bytes - self._free_bytes)
+            ):
                 self._segment = self._open_segment(len(content))
                 sync_directory(self._directory)
                 sync_directory(self._directory.parent)
@@ -101,6 +116,8 @@ class LabelLogWriter:
                 byte_count += os.pwrite(descriptor, content[byte_count:], offset + byte_count)
             is_writing, self._unconfirmed = False, (path, offset)
             os.fsync(descriptor)
+            if not _is_intact(self._segment, offset + len(content)):
+                raise FileNotFoundError(errno.ENOENT, "deleted during an append", str(path))
         except OSError as error:
             # The next record overwrites one that did not fit. If each such failure opened a
             # segment, `SEGMENT_COUNT_MAX` would evict the log.
@@ -138,7 +155,8 @@ class LabelLogWriter:
         self.close()
         self._directory.mkdir(mode=0o700, exist_ok=True)
         segments = _list_segments(self._directory)
-        number = int(segments[-1].name) + 1 if segments else 1
+        last_number = max(int(segments[-1].name) if segments else 0, self.end.segment_number)
+        number = max(last_number + 1, self._segment_number_min)
         self._segment_bytes = max(self._bytes_max // SEGMENT_COUNT, record_bytes)
         self._free_bytes = total_bytes = self._segment_bytes
         # The newest segment always stays, so that numbers are never reused.

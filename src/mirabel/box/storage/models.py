@@ -92,6 +92,7 @@ class ModelStore:
 
     def list_models(self) -> list[ModelFile]:
         """Return the files by ascending version. Their content is not verified."""
+        create_directory(self._directory)  # it may have been deleted
         return sorted(
             ModelFile(int(match[1]), int(match[3] or 0), match[2])
             for path in self._directory.iterdir()
@@ -108,6 +109,10 @@ class ModelStore:
     def is_intact(self, file: ModelFile) -> bool:
         """Verify `file`, and its base as `has_base` does."""
         return self.read_model(file) is not None and not self.lacks_base(file)
+
+    def is_incomplete(self, file: ModelFile) -> bool:
+        """Return whether `file` or its base is missing, without reading `file` again."""
+        return not os.path.exists(self.get_path(file)) or self.lacks_base(file)  # noqa: PTH110
 
     def lacks_base(self, file: ModelFile) -> bool:
         digest = self.find_base_digest(file)
@@ -140,6 +145,7 @@ class ModelStore:
 
     def check_writable(self, byte_count: int) -> None:
         """Raise `OSError` unless the disk can store `byte_count` more bytes."""
+        create_directory(self._directory)
         with tempfile.TemporaryFile(dir=self._directory) as file:
             file.write(bytes(byte_count))
             file.flush()
