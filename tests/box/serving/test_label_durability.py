@@ -277,3 +277,38 @@ def test_frame_and_label_that_are_sent_again_after_a_restart_are_logged_once(tmp
             answer_frames(server, "a")
             assert repeat_label(server, "a") == expected
     assert read_logged_labels(tmp_path) == [1]
+
+
+def kill_server_before_fsync(directory, disk):
+    with run_server_process(directory) as server:
+        answer_frames(server, "a")
+        disk.state["is_hung"] = True
+        server.connect().socket.sendall(encode_label("a"))
+        wait_until(lambda: read_logged_labels(directory))
+    disk.state["is_hung"] = False
+    assert disk.state["synced_bytes"] == 0
+
+
+@pytest.mark.parametrize("failure_count", [0, 1])
+def test_label_that_a_killed_server_wrote_is_synced_before_its_repeat_ends(
+    tmp_path, disk, failure_count
+):
+    kill_server_before_fsync(tmp_path, disk)
+    with run_server_process(tmp_path) as server:
+        answer_frames(server, "a")
+        disk.state["failure_count"] = failure_count
+        assert repeat_label(server, "a") == UNKNOWN
+    (segment,) = (tmp_path / "labels").iterdir()
+    os.truncate(segment, disk.state["synced_bytes"])  # the power cut
+    assert read_logged_labels(tmp_path) == [1]
+
+
+def test_label_that_left_the_log_after_the_start_is_stored_again(tmp_path, disk):
+    kill_server_before_fsync(tmp_path, disk)
+    (segment,) = (tmp_path / "labels").iterdir()
+    with run_server_process(tmp_path) as server:
+        answer_frames(server, "a", "b")
+        assert repeat_label(server, "b", 0) == ACCEPTED  # the keys have been read
+        os.truncate(segment, 0)  # as if its write had failed, and its pages were then dropped
+        assert repeat_label(server, "a") == ACCEPTED
+    assert read_logged_labels(tmp_path) == [0, 1]

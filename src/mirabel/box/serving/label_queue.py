@@ -36,7 +36,7 @@ RECORD_BYTES_MAX = 1 << 20
 _RECORD_ROW_COUNT_MAX = 256
 
 # `duplicate`: an earlier boot stored the label. `failed`: the log does not have it.
-# `uncertain`: the append failed, and could not be undone.
+# `uncertain`: the log may have it, but an fsync failed.
 WriteState = Literal["waiting", "stored", "duplicate", "failed", "uncertain"]
 
 
@@ -87,9 +87,11 @@ class LabelQueue:
         # While an append runs, only the thread uses these.
         self._log = LabelLogWriter(config.data_dir, bytes_max, segment_number_min)
         self._failures = FailureLog("label_log_write")
-        self._earlier_keys: set[int] = set()
+        self._reader = LabelLogReader(config.data_dir)
+        self._earlier_keys: dict[int, int] = {}  # with their segments' numbers
+        self._durable_keys: dict[int, set[int]] = {}  # of the segments that were needed, by number
         self._worker = BackgroundWorker(shared_state.announcement_descriptor)
-        self._worker.submit(functools.partial(self._read_keys, LabelLogReader(config.data_dir)))
+        self._worker.submit(self._read_keys)
 
     @property
     def is_busy(self) -> bool:
@@ -126,15 +128,28 @@ class LabelQueue:
             self._append = self._worker.submit(functools.partial(self._append_labels, writes))
         return ended
 
-    def _read_keys(self, reader: LabelLogReader) -> None:
+    def _read_keys(self) -> None:
         """A frame that is sent again, or was stored before a crash, lacks the mark of its label."""
-        for record in reader.read_records():
-            self._earlier_keys.update(record.keys)
+        for record in self._reader.read_records():
+            self._earlier_keys |= dict.fromkeys(record.keys, self._reader.position.segment_number)
             time.sleep(0)  # releases the GIL to the event loop
+
+    def _find_earlier_state(self, key: int) -> WriteState | None:
+        """Return `None` for a new label. An earlier server may have died before its fsync."""
+        if (number := self._earlier_keys.get(key)) is None:
+            return None
+        if number not in self._durable_keys:
+            try:
+                self._durable_keys[number] = self._reader.read_durable_keys(number)
+            except OSError as error:
+                self._failures.record_failure(error)
+                return "uncertain"
+        return "duplicate" if key in self._durable_keys[number] else None
 
     def _append_labels(self, writes: Sequence[LabelWrite]) -> list[WriteState]:
         keys = [write.compute_key() for write in writes]
-        new = {k: w for k, w in zip(keys, writes, strict=True) if k not in self._earlier_keys}
+        earlier_states = {key: self._find_earlier_state(key) for key in keys}
+        new = {k: w for k, w in zip(keys, writes, strict=True) if earlier_states[k] is None}
         state: WriteState = "stored"
         if new:
             examples = self._build_examples(list(new.values()))
@@ -146,7 +161,7 @@ class LabelQueue:
                 state = "uncertain" if self._log.has_unconfirmed_record else "failed"
             else:
                 self._failures.record_success()
-        return [state if key in new else "duplicate" for key in keys]
+        return [earlier_states[key] or state for key in keys]
 
     def _build_examples(self, writes: Sequence[LabelWrite]) -> Examples:
         row_counts = [write.row_count for write in writes]

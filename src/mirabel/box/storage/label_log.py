@@ -190,6 +190,23 @@ class LabelLogReader:
                 with contextlib.suppress(OSError):
                     yield from self._read_segment(path, end)
 
+    def read_durable_keys(self, segment_number: int) -> set[int]:
+        """Fsync a segment, and return the keys that the disk then has in it. Raise `OSError`.
+
+        This moves the reader's position.
+        """
+        path = self._directory / f"{segment_number:012d}"
+        self._segment_name, self._offset = path.name, 0
+        try:
+            with path.open("rb") as file:
+                os.fsync(file.fileno())
+                # After a failed write the cache has pages that no later fsync writes or reports.
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            records = self._read_segment(path, LOG_POSITION_MAX)
+            return {key for record in records for key in record.keys}
+        except FileNotFoundError:
+            return set()
+
     def _read_segment(self, path: Path, end: LogPosition) -> Iterator[LabelRecord]:
         with path.open("rb") as file:
             file.seek(self._offset)
