@@ -15,6 +15,7 @@ import torch
 from mirabel.learning.model.backbone import FloatArray
 from mirabel.learning.runtime.onnx_runtime import INPUT_NAME, OnnxGraph
 from mirabel.learning.runtime.torch_aliases import has_aliased_write
+from mirabel.learning.runtime.torch_assignments import AssignmentDetector
 from mirabel.learning.runtime.torch_modules import SCRIPT_MODULE_TYPE, flatten_values, get_tensors
 
 _ONNX_OPSET = 17
@@ -66,8 +67,11 @@ def export_module(module: Any, inputs: FloatArray, row_count_max: int = 1024) ->
             dynamo=False,
         )
     graph = OnnxGraph(output.getvalue())
-    if has_aliased_write(module, lambda: module(torch.tensor(inputs))):
-        raise ValueError("the module writes to a tensor in place through a view")
+    with AssignmentDetector(module) as assignments:
+        if has_aliased_write(module, lambda: module(torch.tensor(inputs))):
+            raise ValueError("the module writes to a tensor in place through a view")
+    if assignments.has_unsupported_assignment:
+        raise ValueError("the module broadcasts or accumulates in an assignment by mask or indices")
     # A trace keeps one branch of each condition, and one count of each loop's iterations. That is
     # right for a check of a row's shape.
     if conversions or detector.has_conversion:
