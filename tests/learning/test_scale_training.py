@@ -15,11 +15,13 @@ from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.heads import TaskHeads
 from mirabel.learning.model.spec import TaskSpec
 from mirabel.learning.policy.policies import get_policy
+from mirabel.learning.training.learner import LocalLearner
 from mirabel.learning.training.operations import OperationCounter
 from mirabel.learning.training.optimizer import create_optimizer
 from mirabel.learning.training.rebalancing import compute_frame_weights
 from mirabel.learning.training.scale_gradients import ScaleGradients
 from mirabel.learning.training.store import ExampleStore
+from mirabel.scheduling.costs import ComputeCosts
 from mirabel.scheduling.demand import TaskGuidance
 from tests.support.scales import (
     SCALES_POLICY,
@@ -327,3 +329,25 @@ def test_sparse_labels_are_trained_with_older_frames_unless_a_drift_came_between
     if has_drifted:
         learner.discard_examples(0, 200.0)
     assert (learner.plan_step(300.0) is None) == has_drifted
+
+
+@pytest.mark.parametrize("has_replay", [True, False])
+def test_frames_that_are_labelled_an_hour_apart_are_all_trained_on(has_replay):
+    overrides = {"training.replay_fraction": 0, "training.restyled_fraction": 0}
+    policy = get_policy(
+        "dpp", {"training.parameters": "scales", **({} if has_replay else overrides)}
+    )
+    (model, weights), data = anchor_version_1(), create_frames(20, 2)
+    learner, trained_indices = LocalLearner(model, policy, ComputeCosts(), 0), set()
+    for index in range(len(data)):
+        now_s = 3600.0 * index
+        learner.add_examples(list_examples(data.select_rows(np.array([index]))), now_s)
+        learner.start_round(weights, 1)
+        if step := learner.plan_step(now_s):
+            learner.run_step(step)
+            assert learner.build_update() is not None
+            indices = {(data.inputs == row).all((1, 2, 3)).argmax() for row in step.batch.inputs}
+            assert min(indices) >= index - 7
+            trained_indices |= indices
+        assert (step is not None) == (index >= 7)
+    assert trained_indices == set(range(len(data)))

@@ -79,7 +79,7 @@ class ExampleStore:
         self._ring_count += len(newest)
         self._write_rows(slots, newest, now_s)
         has_history = self._settings.replay_fraction or self._settings.restyled_fraction
-        if has_history and (rows := self._admit_rows(newest, now_s)):
+        if (has_history or self._groups_frames) and (rows := self._admit_rows(newest, now_s)):
             slots = (self._history_count + np.arange(len(rows))) % self._history_capacity
             self._history_count += len(rows)
             self._write_rows(self._ring_capacity + slots, newest.select_rows(np.array(rows)), now_s)
@@ -165,7 +165,8 @@ class ExampleStore:
         Return `None` if there are too few frames for batch statistics.
         """
         if len(np.unique(self._frame_keys[recent_slots])) < batch_size // 2:
-            recent_slots = np.concatenate([recent_slots, self._find_history_slots(now_s)])
+            history_slots = self._find_history_slots(batch_size // 2, now_s)
+            recent_slots = np.concatenate([recent_slots, history_slots])
         replay_slots = self._draw_replay_slots(batch_size, now_s)
         slots = np.concatenate([recent_slots, replay_slots])
         _, first_indices, frames = np.unique(
@@ -202,13 +203,19 @@ class ExampleStore:
             magnitude_max = _OUTLIER_RATIO * np.median(newest[newest > 0])
             self._drop_rows(is_task & (self._magnitudes >= magnitude_max))
 
-    def _find_history_slots(self, now_s: float) -> Array:
-        """Return the history's rows since the last drift. A batch must not mix conditions."""
-        start = self._ring_capacity
-        start_s = self._onsets_s[self._onsets_s <= now_s].max(
-            initial=now_s - self._settings.replay_window_s
-        )
-        return start + np.flatnonzero(((self._times_s > start_s) & ~self._is_outdated)[start:])
+    def _find_history_slots(self, frame_count_min: int, now_s: float) -> Array:
+        """Return the history's rows since the last drift. A batch must not mix conditions.
+
+        Rows from before the replay window only complete the newest `frame_count_min` frames.
+        """
+        start, times_s = self._ring_capacity, self._times_s
+        onset_s = self._onsets_s[self._onsets_s <= now_s].max(initial=-np.inf)
+        slots: Array = start + np.flatnonzero(((times_s > onset_s) & ~self._is_outdated)[start:])
+        keys = self._frame_keys[slots]
+        newest_keys = list(dict.fromkeys(keys[(-times_s[slots]).argsort()].tolist()))
+        is_used = times_s[slots] > now_s - self._settings.replay_window_s
+        is_used |= np.isin(keys, newest_keys[:frame_count_min])
+        return np.compress(is_used, slots)
 
     def _find_outdated_slots(self, now_s: float) -> Array:
         slots = np.flatnonzero(self._is_outdated)
