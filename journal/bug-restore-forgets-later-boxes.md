@@ -7,8 +7,16 @@
 **Cause.** The coordinators know a box that `init` created only from its reports, and the lost disks had those.
 
 **Fix.** `restore` registers every box whose credential is in the fleet's directory. A box that another directory
-enrolled is known once that command is repeated, which the runbook requires before `resume`.
+enrolled is registered by its first request, since only the fleet can have signed its credential.
+
+**What no fix can do.** Both of these last until `enroll` is repeated, which the runbook requires before `resume`.
+
+- Such a box is unknown while it is silent. The backup, the directory and every request are the same as if it had never
+  been enrolled, and a fleet of one or two must then keep learning.
+- Its credential is refused. They are also the same if the other directory went on to revoke it, and then it must be.
 
 **Cost.** A box that was never deployed counts, and is listed as `never_reported`, until it is revoked.
 
-**Test.** `test_boxes_that_had_not_reported_before_the_backup_count`.
+**Test.** `test_boxes_that_had_not_reported_before_the_backup_count` and
+`test_box_that_another_directory_enrolled_counts_once_it_calls`.
+`test_silent_box_that_another_directory_enrolled_survives_a_restore` is expected to fail.

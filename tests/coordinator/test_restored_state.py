@@ -5,6 +5,7 @@
 
 import asyncio
 import contextlib
+import json
 import shutil
 import sqlite3
 import time
@@ -353,3 +354,20 @@ async def test_commit_of_a_restore_has_the_time_of_the_command(replica):
     version = await restore_backup(replica)
     manifests = await asyncio.to_thread(lambda: [*replica.operator.list_manifests(since_s=since_s)])
     assert [item.version for item in manifests] == [version]
+
+
+async def test_box_that_another_directory_enrolled_counts_once_it_calls(replica):
+    await save_backup(replica)
+    credentials = [
+        json.loads((await replica.send_request("POST", f"/v1/admin/enroll/{box_id}"))[1])
+        for box_id in ("box-b", "box-c")
+    ]
+    await restore_backup(replica)
+    for enrollment in credentials:
+        headers = {"Authorization": f"Bearer {enrollment['credential']}"}
+        assert (await replica.send_request("GET", "/v1/versions/1", headers=headers))[0] == 401
+    await asyncio.to_thread(replica.operator.resume_fleet)
+    round_number, version = await replica.get_open_round()
+    await replica.send_upload(replica.create_upload("box-a", round_number, version))
+    manifest = await replica.decide_round(round_number)
+    assert [item.reason for item in manifest.rejected] == ["too_few_contributors"]

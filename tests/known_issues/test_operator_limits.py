@@ -61,3 +61,14 @@ async def test_box_that_an_earlier_release_revoked_is_listed_as_revoked(replica,
     ChangeRecords(replica.operator.config_file).write_box("box-a", int(generation))
     await restore_replica(replica, tmp_path / "backup.zip")
     assert await read_box_states(replica) == {"box-a": "revoked"}
+
+
+@pytest.mark.xfail(
+    reason="only the lost disks, the other directory and the silent box know of the enrollment",
+    strict=True,
+    raises=AssertionError,
+)
+async def test_silent_box_that_another_directory_enrolled_survives_a_restore(replica, tmp_path):
+    await replica.send_request("POST", "/v1/admin/enroll/box-a")
+    await restore_replica(replica, tmp_path / "backup.zip")
+    assert "box-a" in await read_box_states(replica)

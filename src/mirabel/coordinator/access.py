@@ -33,6 +33,14 @@ UNORDERED_GENERATION_MAX = 2**48
 _NO_QUORUM_MESSAGE = "cannot read credential revocations without a quorum"
 
 
+class InvalidGenerationError(AuthenticationError):
+    """The fleet's secret signed the credential, but its generation is not the valid one."""
+
+    def __init__(self, identity: Identity) -> None:
+        super().__init__(f"the credential of {identity.name} was revoked or replaced")
+        self.identity = identity
+
+
 class AccessControl:
     def __init__(self, secret: bytes, store: MetadataStore, is_restored: bool = False) -> None:
         """With `is_restored`, the generations are incomplete until the store has a head."""
@@ -67,7 +75,7 @@ class AccessControl:
         """Check linearizably that `identity` is not revoked. Concurrent calls share one read."""
         await self.refresh_cache()
         if not self._is_valid(identity):
-            raise AuthenticationError(f"the credential of {identity.name} was revoked or replaced")
+            raise InvalidGenerationError(identity)
 
     async def read_revision(self, name: str, role: Role) -> int:
         """Return a number that changes whenever `name` is enrolled or revoked."""

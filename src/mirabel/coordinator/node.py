@@ -10,7 +10,7 @@ from aiohttp import hdrs, web
 from msgspec.structs import replace
 
 from mirabel import __version__
-from mirabel.coordinator.access import AccessControl
+from mirabel.coordinator.access import AccessControl, InvalidGenerationError
 from mirabel.coordinator.aggregation import ModelAggregator
 from mirabel.coordinator.api.ingest import Ingest
 from mirabel.coordinator.api.peer_client import HEARTBEAT_TIMEOUT_S, PeerClient
@@ -108,6 +108,12 @@ class Node:
     async def authenticate(self, request: web.Request, *roles: Role) -> Identity:
         try:
             return await self.access.authenticate(request.headers.get(hdrs.AUTHORIZATION), *roles)
+        except InvalidGenerationError as error:
+            if error.identity.role == "box" and self.config.restore and not self.waiting_reason:
+                # It may have been enrolled after the backup, so the rule of three must count it.
+                with contextlib.suppress(MetadataUnavailableError):
+                    await self.registry.register_box(error.identity.name)
+            raise
         except MetadataUnavailableError as error:
             if (reason := self.waiting_reason) is None:
                 raise

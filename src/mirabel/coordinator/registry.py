@@ -68,6 +68,13 @@ class BoxRegistry:
         entry = self.entries.get(box_id)
         return entry.tags if entry else {}
 
+    async def register_box(self, box_id: str) -> None:
+        """Create an empty entry unless `box_id` has one."""
+        if box_id not in self.entries:
+            value = msgspec.json.encode(BoxEntry())
+            await self._store.compare_and_swap(REGISTRY_PREFIX + box_id, 0, value)
+            await self.refresh_cache()
+
     async def refresh_cache(self) -> None:
         async with self._read_lock:
             changes = await self._store.read_prefix(REGISTRY_PREFIX, self._revision)
