@@ -4,6 +4,7 @@ import contextlib
 import functools
 import http.client
 import logging
+import math
 import queue
 import secrets
 import sys
@@ -32,6 +33,7 @@ from mirabel.security.tls import check_url, create_client_context
 from mirabel.wire.boxes import ErrorReply, ModelPointer
 from mirabel.wire.manifest import Manifest
 from mirabel.wire.operator import (
+    LEASE_BODY_PATH,
     LEASE_DURATION_S,
     LEASE_HEADER,
     LEASE_PATH,
@@ -54,6 +56,9 @@ _HEDGE_DELAY_S = 0.1  # a read also goes to the next replica if no reply has beg
 _RETRY_INTERVAL_S = 0.2
 _READ_TIMEOUT_S = 3.0
 _RENEWAL_INTERVAL_S = 1.0
+_PART_BYTES_MIN, _PART_BYTES_MAX = 32 << 10, 32 << 20
+_PART_GROWTH_MAX = 4.0
+_PART_DURATION_S = 2.0  # in addition to the round trips
 
 
 class OperatorConfig(Settings, frozen=True, kw_only=True):
@@ -274,10 +279,23 @@ class OperatorClient:
         if lease_id is None:
             return self.send_request(url, "POST", path, body, timeout_s)
         outcome, deadline_s = Future[bytes](), time.monotonic() + LEASE_DURATION_S
+        is_abandoned = threading.Event()
+
+        def send_part(part_path: str, part: bytes | None) -> bytes:
+            if is_abandoned.is_set():
+                raise OperationError(f"{url}: the attempt was abandoned")
+            return self.send_request(url, "POST", part_path, part, timeout_s, lease_id)
 
         def request_reply() -> None:
+            nonlocal deadline_s
             try:
-                outcome.set_result(self.send_request(url, "POST", path, body, timeout_s, lease_id))
+                remainder = body
+                if body and len(body) > _PART_BYTES_MIN:
+                    for part in _generate_parts(body):
+                        send_part(LEASE_BODY_PATH, part)
+                        deadline_s = time.monotonic() + LEASE_DURATION_S
+                    remainder = b""
+                outcome.set_result(send_part(path, remainder))
             except Exception as error:
                 outcome.set_exception(error)
 
@@ -290,8 +308,9 @@ class OperatorClient:
         threading.Thread(target=request_reply, daemon=True).start()
         while wait([outcome], _RENEWAL_INTERVAL_S).not_done:
             if time.monotonic() >= deadline_s:
+                is_abandoned.set()
                 raise ReplicaUnavailableError(f"{url}: the command expired", request_sent=True)
-            # Renewals overlap, because on a slow uplink each queues behind the command's body.
+            # Renewals overlap, because on a slow uplink each queues behind a part of the body.
             threading.Thread(target=renew_lease, daemon=True).start()
         return outcome.result()
 
@@ -386,6 +405,21 @@ class OperatorClient:
             timeout_s = min(timeout_s, _READ_TIMEOUT_S)
         response: http.client.HTTPResponse = self._opener.open(request, timeout=timeout_s)
         return response
+
+
+def _generate_parts(body: bytes) -> Iterator[bytes]:
+    """Size each part by the time that the caller took to send the previous one.
+
+    One part at a time cannot fill the uplink's queue, in which the renewals would wait.
+    """
+    offset, size, duration_min_s = 0, _PART_BYTES_MIN, math.inf
+    while offset < len(body):
+        start_s = time.monotonic()
+        yield body[offset : offset + size]
+        duration_s = time.monotonic() - start_s
+        offset, duration_min_s = offset + size, min(duration_min_s, duration_s)
+        factor = min(_PART_GROWTH_MAX, (duration_min_s + _PART_DURATION_S) / duration_s)
+        size = min(max(int(size * factor), _PART_BYTES_MIN), _PART_BYTES_MAX)
 
 
 @contextlib.contextmanager

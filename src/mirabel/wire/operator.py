@@ -18,6 +18,7 @@ POST /v1/admin/viewer-credential     a credential for the metrics; replaces any 
 GET  /v1/admin/generation/{box_id}   the generation of the box's valid credential; with
                                      `entry=true`, a BoxSnapshot
 POST /v1/lease                       204; renews the lease that `LEASE_HEADER` names
+POST /v1/lease/body                  204; also appends the body to that of the lease's command
 
 A GET on the path of a POST returns a revision. With `?revision=NUMBER`, the POST fails with 409 if
 another command has since changed the fleet, or that box's credential, or the box's tags if it sets
@@ -41,6 +42,7 @@ from mirabel.wire.boxes import ModelPointer
 
 COMMAND_PATH_PREFIXES = ("/v1/admin/", "/v1/replica/operator-credential")
 LEASE_PATH = "/v1/lease"
+LEASE_BODY_PATH = "/v1/lease/body"
 LEASE_HEADER = "Mirabel-Lease"
 LEASE_DURATION_S = 15.0
 TAG_COUNT_MAX = 16  # of one box

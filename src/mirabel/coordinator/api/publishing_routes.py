@@ -7,7 +7,7 @@ from aiohttp import hdrs, web
 
 from mirabel.common.errors import InputError
 from mirabel.common.structs import PositiveInt
-from mirabel.coordinator.api.bodies import read_large_body
+from mirabel.coordinator.api.command_leases import read_command_body
 from mirabel.coordinator.api.replies import (
     create_command_reply,
     create_json_reply,
@@ -29,7 +29,7 @@ from mirabel.learning.model.model_files import (
 )
 from mirabel.learning.model.spec import ModelSpec
 from mirabel.wire.operator import parse_tags
-from mirabel.wire.publishing import BODY_BYTES_MAX, GateData, Publication
+from mirabel.wire.publishing import GateData, Publication
 
 
 class PublishingRoutes:
@@ -52,7 +52,7 @@ class PublishingRoutes:
 
     async def _post_model(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)
-        content = await read_large_body(request, BODY_BYTES_MAX)
+        content = await read_command_body(request)
         tag = _parse_canary_tag(request)
         head, _ = await self._replica.head_store.read_existing_head()
         tasks = (await self._replica.versions.read_details(head.current)).tasks
@@ -85,7 +85,7 @@ class PublishingRoutes:
 
     async def _post_gate_data(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)
-        content = await read_large_body(request, BODY_BYTES_MAX)
+        content = await read_command_body(request)
         operations = self._replica.operations
         is_for_new_tasks = parse_parameter(
             "new_tasks", request.query.get("new_tasks", "false"), bool
