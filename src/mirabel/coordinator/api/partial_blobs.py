@@ -12,10 +12,11 @@ import msgspec
 from mirabel.common.structs import Message
 
 RETENTION_S = 60.0
+RETAINED_BYTES_MAX = 256 << 20  # the latest cut transfer is kept whatever its size
 
 
 class _Header(Message, frozen=True):
-    offset: int = 0  # as in `StoreBlob` and `Reply`
+    offset: int = 0  # as in `Append`, `StoreBlob` and `Reply`
 
 
 @dataclass(slots=True)
@@ -55,6 +56,15 @@ class PartialBlobs:
             if self._transfers.get(digest) is transfer:
                 loop = asyncio.get_running_loop()
                 self._timers[digest] = loop.call_later(RETENTION_S, self._drop_transfer, digest)
+                self._drop_oldest_transfers()
+
+    def _drop_oldest_transfers(self) -> None:
+        byte_count = 0
+        for index, digest in enumerate(reversed(list(self._timers))):
+            transfer = self._transfers[digest]
+            byte_count += len(transfer.prefix) + transfer.frame.tell()
+            if index and byte_count > RETAINED_BYTES_MAX:
+                self._drop_transfer(digest)
 
     def _drop_transfer(self, digest: str) -> None:
         self._transfers.pop(digest, None)

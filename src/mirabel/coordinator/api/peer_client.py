@@ -10,6 +10,7 @@ import io
 import math
 import struct
 import weakref
+from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextvars import ContextVar
 from dataclasses import dataclass, field
@@ -18,8 +19,9 @@ from pathlib import Path
 from typing import Any, BinaryIO
 
 import msgspec
+from msgspec.structs import replace
 
-from mirabel.common.files import Bytes
+from mirabel.common.files import Bytes, compute_digest
 from mirabel.common.structs import Message
 from mirabel.coordinator.api.partial_blobs import PartialBlobs
 from mirabel.coordinator.config import CoordinatorConfig
@@ -29,10 +31,12 @@ from mirabel.coordinator.monitoring.last_reports import LAST_REPORTS_PATH, AgedR
 from mirabel.coordinator.protocol.messages import (
     Append,
     ReadBlob,
+    ReadUpload,
     RefusalError,
     Reply,
     Request,
     StoreBlob,
+    Sum,
     UnavailableError,
 )
 from mirabel.coordinator.transport.frontend import Frontend
@@ -45,6 +49,7 @@ HEARTBEAT_PATH = "/v1/replica/heartbeats"
 BLOB_OFFSET_PATH = "/v1/replica/blob-offsets"  # a digest -> how many of its bytes have arrived
 FRAME_BYTES_MAX = 1 << 30
 RESUMED_STORE_BYTES_MIN = 4 << 20  # asking for the offset costs a round trip
+RESUMED_APPEND_BYTES_MIN = 512 << 10
 
 # Calls to a peer that misses a heartbeat are aborted, so this bounds a call to a hung peer.
 HEARTBEAT_TIMEOUT_S = 1.5
@@ -99,6 +104,7 @@ class PeerState:
     answered_at: float = -math.inf
     is_same_cluster: bool = False  # as of its last reply
     call_timeouts: set[asyncio.Timeout] = field(default_factory=set)
+    large_append_digests: deque[str] = field(default_factory=lambda: deque(maxlen=1024))  # recent
 
 
 class PeerClient:
@@ -129,11 +135,19 @@ class PeerClient:
     ) -> tuple[Reply, Bytes]:
         async with self._bound_call(replica_id) as restart_timeout:
             if isinstance(request, Append):
+                # The first attempt takes the workers' route, which is faster but cannot resume.
+                sent_digests = self.states[replica_id].large_append_digests
+                if len(payload) >= RESUMED_APPEND_BYTES_MIN:
+                    if request.entry.digest in sent_digests:
+                        return await self._store_content(
+                            replica_id, request, payload, restart_timeout
+                        )
+                    sent_digests.append(request.entry.digest)
                 return await self._send_append(replica_id, request, payload), b""
-            if isinstance(request, ReadBlob):
-                return await self._read_blob(replica_id, request, restart_timeout)
+            if isinstance(request, ReadBlob | ReadUpload | Sum):
+                return await self._read_content(replica_id, request, restart_timeout)
             if isinstance(request, StoreBlob) and len(payload) >= RESUMED_STORE_BYTES_MIN:
-                return await self._store_blob(replica_id, request, payload, restart_timeout)
+                return await self._store_content(replica_id, request, payload, restart_timeout)
             return await self._post_frame(
                 replica_id, CALL_PATH, request, payload, Reply, restart_timeout
             )
@@ -169,25 +183,40 @@ class PeerClient:
                     timeout.reschedule(loop.time())
         return state.heartbeat
 
-    async def _read_blob(
-        self, replica_id: str, request: ReadBlob, on_progress: Callable[[], None]
+    async def _read_content(
+        self, replica_id: str, request: ReadBlob | ReadUpload | Sum, on_progress: Callable[[], None]
     ) -> tuple[Reply, Bytes]:
-        with self.partial_blobs.track_transfer(request.key.digest) as transfer:
-            request = ReadBlob(request.key, len(transfer.prefix))
-            reply, payload = await self._post_frame(
-                replica_id, CALL_PATH, request, b"", Reply, on_progress, transfer.frame
-            )
-        return reply, transfer.prefix[: reply.offset] + payload
+        """Repeat a cut transfer at once if it got further than the previous one."""
+        key = compute_digest(msgspec.msgpack.encode(request))
+        while True:
+            try:
+                with self.partial_blobs.track_transfer(key) as transfer:
+                    path = CALL_PATH
+                    if prefix := transfer.prefix:
+                        digest = await asyncio.to_thread(compute_digest, prefix)
+                        path += f"?offset={len(prefix)}&prefix={digest}"
+                    reply, payload = await self._post_frame(
+                        replica_id, path, request, b"", Reply, on_progress, transfer.frame
+                    )
+                return reply, prefix[: reply.offset] + payload
+            except UnavailableError:
+                if len(self.partial_blobs.get_prefix(key)) <= len(prefix):
+                    raise
 
-    async def _store_blob(
-        self, replica_id: str, request: StoreBlob, payload: Bytes, on_progress: Callable[[], None]
+    async def _store_content(
+        self,
+        replica_id: str,
+        request: StoreBlob | Append,
+        payload: Bytes,
+        on_progress: Callable[[], None],
     ) -> tuple[Reply, Bytes]:
-        key, offset = request.key, 0
+        digest = request.entry.digest if isinstance(request, Append) else request.key.digest
+        offset = 0
         with contextlib.suppress(UnavailableError):  # release 0.3.0 lacks this route
-            offset, _ = await self._post_frame(replica_id, BLOB_OFFSET_PATH, key.digest, b"", int)
-        path, remainder = f"{CALL_PATH}?digest={key.digest}", memoryview(payload)[offset:]
+            offset, _ = await self._post_frame(replica_id, BLOB_OFFSET_PATH, digest, b"", int)
+        path, remainder = f"{CALL_PATH}?digest={digest}", memoryview(payload)[offset:]
         return await self._post_frame(
-            replica_id, path, StoreBlob(key, offset), remainder, Reply, on_progress
+            replica_id, path, replace(request, offset=offset), remainder, Reply, on_progress
         )
 
     async def _send_append(self, replica_id: str, request: Append, payload: Bytes) -> Reply:

@@ -9,6 +9,7 @@ from aiohttp import hdrs, web
 from msgspec.structs import replace
 
 from mirabel.common.files import Bytes, compute_digest
+from mirabel.common.structs import NonNegativeInt
 from mirabel.coordinator.api.bodies import get_content_length, read_large_body
 from mirabel.coordinator.api.peer_client import (
     APPEND_PATH,
@@ -21,11 +22,11 @@ from mirabel.coordinator.api.peer_client import (
     decode_frame_header,
     encode_frame_header,
 )
-from mirabel.coordinator.api.replies import RequestError
+from mirabel.coordinator.api.replies import RequestError, parse_parameter
 from mirabel.coordinator.consensus.peers import CLUSTER_HEADER
 from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.node import Node
-from mirabel.coordinator.protocol.messages import Append, ReadBlob, RefusalError, Request, StoreBlob
+from mirabel.coordinator.protocol.messages import Append, RefusalError, Request, StoreBlob
 from mirabel.coordinator.storage.spool import read_spooled
 from mirabel.coordinator.transport.connections import cancel_on_disconnect
 from mirabel.security.credentials import verify_authorization
@@ -56,8 +57,12 @@ class PeerRoutes:
             digest = message.entry.digest if isinstance(message, Append) else message.key.digest
             await asyncio.to_thread(_check_digest, payload, digest)
         reply, content = await self._node.replica.acceptor.handle_request(message, payload)
-        if isinstance(message, ReadBlob):
-            reply, content = replace(reply, offset=message.offset), content[message.offset :]
+        if prefix_digest := request.query.get("prefix"):
+            # The caller has that part from a cut transfer, unless a sum has come out differently.
+            offset = parse_parameter("offset", request.query.get("offset"), NonNegativeInt)
+            view = memoryview(content)
+            if await asyncio.to_thread(compute_digest, view[:offset]) == prefix_digest:
+                reply, content = replace(reply, offset=offset), view[offset:]
         return web.Response(body=encode_frame_header(reply) + content)
 
     async def _post_blob_offset(self, request: web.Request) -> web.Response:
@@ -96,7 +101,7 @@ class PeerRoutes:
         await self._verify_replica(request)
         with self._node.peers.partial_blobs.track_transfer(digest) as transfer:
             frame = await read_large_body(request, FRAME_BYTES_MAX, transfer.frame)
-        message, payload = decode_frame(frame, StoreBlob)
+        message, payload = decode_frame(frame, StoreBlob | Append)
         return message, transfer.prefix[: message.offset] + payload
 
     async def _verify_replica(self, request: web.Request) -> None:

@@ -26,6 +26,7 @@ class Append(Message, frozen=True, tag=True):
     """Store the payload durably, unless the round is fenced."""
 
     entry: UploadEntry
+    offset: NonNegativeInt = 0  # as in `StoreBlob`
 
 
 class Fence(Message, frozen=True, tag=True):
@@ -60,7 +61,6 @@ class StoreBlob(Message, frozen=True, tag=True):
 
 class ReadBlob(Message, frozen=True, tag=True):
     key: BlobKey
-    offset: NonNegativeInt = 0
 
 
 class ReadUpload(Message, frozen=True, tag=True):
@@ -84,7 +84,7 @@ class Reply(Message, frozen=True, kw_only=True, omit_defaults=True):
     entries: tuple[UploadEntry, ...] = ()  # Fence and Recover
     presummed_box_ids: tuple[str, ...] = ()  # Fence; a hint for assigning the summation
     unreadable_box_ids: tuple[str, ...] = ()  # Sum
-    offset: NonNegativeInt = 0  # ReadBlob; release 0.3.0 always sends the whole blob
+    offset: NonNegativeInt = 0  # of the payload; release 0.3.0 always sends all of it
     # The rest answers Recover.
     ready: bool = True
     fenced_round: int = 0
