@@ -13,6 +13,9 @@ A model that had made none of these changes reviewed them. Each existing test ke
 | `reserve_training` may refuse 10 points | A second test requires 7.5 |
 | The test of slow uploads was replaced with the transport | It is back, with and without TLS |
 | A box stays on its variant for 240 s, and trials end by 200 s | `test_long_drifts.py` requires 600 s, 1,500 s and 160 s |
+| A run with faults waits for one more round | `test_stable_commits.py` requires a commit after the faults and before the traffic ends |
+| `write_entries` retried timeouts for every test | Only the new tests of long logs retry |
+| A camera's first frame in an outage only had to be among the stable tasks | The exact tasks are required |
 
 ## Stricter forms that fail
 
@@ -23,6 +26,7 @@ A model that had made none of these changes reviewed them. Each existing test ke
 | `no_model` is allowed at a change of precision | `test_unanswered_requests.py` |
 | The default codec's error bound | `test_original_bounds.py`: 0.77 of a Gaussian vector against 0.5 |
 | 50 idle units a second, on one seed | The same file: 39 on the worst of ten |
+| The trainer's base is resident only while it is read | The same file: it keeps one verified copy, unless it shares the server's |
 
 ## Changes that stand
 

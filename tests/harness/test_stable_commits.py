@@ -38,3 +38,33 @@ def test_the_stable_model_commits_while_a_replica_and_a_box_are_down(tmp_path):
     ]
     assert len(faults) == 4
     assert sum(count >= 3 for count in stable_update_counts) >= 2
+
+
+@pytest.mark.cluster
+def test_the_stable_model_commits_after_the_faults_and_before_the_traffic_ends(tmp_path):
+    """The rounds that the runner waits for after `duration_s` do not count."""
+    scenario = create_scenario(
+        create_event("crash", 2, 3, target="coordinator:leader", disk="empty"),
+        create_event("crash", 2, 3, target="box", boxes=[0, 0.2]),
+        create_event("offline", 1, 5, boxes=[0.2, 0.4]),
+        duration_s=30,
+        box_count=5,
+        round_period_s=4,
+        data={"initial_step_count": 1200},
+        traffic={"label_fraction": 0.5, "label_delay_s": 0.5},
+    )
+    run_command(
+        "run", write_scenario(tmp_path, scenario), "--output-dir", tmp_path, "--model", SMALL_MODEL
+    )
+    events = read_events(tmp_path)
+    faults_end_s = max(item.end_s for item in events.get_events(Injection))
+    observations = sorted(events.get_first_manifests().values(), key=lambda item: item.time_s)
+    # The first of these rounds was open during the faults.
+    later_manifests = [
+        item.manifest for item in observations if faults_end_s < item.time_s < scenario.duration_s
+    ][1:]
+    assert any(
+        manifest.status == "committed"
+        and sum(update.variant == STABLE for update in manifest.updates) >= 3
+        for manifest in later_manifests
+    )

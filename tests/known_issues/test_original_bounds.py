@@ -2,9 +2,17 @@
 
 import numpy as np
 
+from mirabel.box.serving import sealed_files
 from mirabel.learning.exchange.quantization import dequantize_vector, quantize_vector
 from mirabel.learning.model.model import load_model
 from mirabel.learning.policy.policies import get_policy
+from tests.box.training.test_trainer import (  # noqa: F401
+    channel,
+    collect_checkpoints,
+    job,
+    list_model_copies,
+    trainer,
+)
 from tests.learning.test_codec import REFERENCE_SPEC
 from tests.scheduling.test_core import SURGE
 from tests.support.known_issues import mark_known_issue
@@ -25,3 +33,14 @@ def test_default_codec_loses_under_half_of_an_update():
 def test_lazy_batching_leaves_50_units_a_second_with_every_seed():
     outcomes = [simulate_box(*draw_arrivals(SURGE, 120, seed=seed)) for seed in range(10)]
     assert min(item.leftover_units_per_s for item in outcomes) > 50
+
+
+@mark_known_issue("the trainer keeps a verified copy in memory, unless the server shares one")
+def test_trainers_base_is_resident_only_while_it_is_read(tmp_path, monkeypatch, request):
+    monkeypatch.setattr(sealed_files, "_LINK_DIRECTORY", tmp_path)
+    box_trainer, first_job = map(request.getfixturevalue, ("trainer", "job"))
+    unrelated_copies = list_model_copies()
+    box_trainer.accept_job(first_job, 0.0)
+    assert list_model_copies() <= unrelated_copies
+    assert collect_checkpoints(box_trainer, request.getfixturevalue("channel"), [0, 100])
+    assert list_model_copies() <= unrelated_copies

@@ -22,8 +22,6 @@ from mirabel.coordinator.consensus.peers import PeerClient
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.harness.faults.disks import hang_disk_while
 
-WRITE_TIMEOUT_COUNT_MAX = 3  # for each of the 20 writers of `write_entries`
-
 
 def install_crash(step):
     """Kill this process after the member API call `step`, or after `switch`."""
@@ -64,8 +62,11 @@ async def run_replica(config):
         await asyncio.to_thread(membership.progress.advance)
         return revision
 
-    async def write_entries(count):
-        """Lengthen the log. etcd compacts it every 1,000 entries."""
+    async def write_entries(count, timeout_count_max=0):
+        """Lengthen the log. etcd compacts it every 1,000 entries.
+
+        Each of the 20 writers retries up to `timeout_count_max` timeouts.
+        """
 
         async def write_share():
             written_count = timeout_count = 0
@@ -75,7 +76,7 @@ async def run_replica(config):
                     written_count += 1
                 except MetadataUnavailableError as error:
                     timeout_count += 1
-                    if timeout_count > WRITE_TIMEOUT_COUNT_MAX or not is_timeout(error):
+                    if timeout_count > timeout_count_max or not is_timeout(error):
                         raise
 
         await asyncio.gather(*(write_share() for _ in range(20)))

@@ -233,7 +233,7 @@ async def test_camera_that_first_appears_in_an_outage_gets_the_stable_model(box,
     fleet.set_mode("unavailable")
     box.state.frame_samples.add_frame((2,), bytes(48), 0.0)
     await box.wait_for_requests("/v1/reports", 12)
-    assert 2 in box.state.get_announcement().stable_task_indices
+    assert box.state.get_announcement().stable_task_indices == (1, 2)
 
 
 async def test_reboot_keeps_a_clean_camera_although_its_task_has_drifted_on_other_boxes(box, fleet):
@@ -242,7 +242,7 @@ async def test_reboot_keeps_a_clean_camera_although_its_task_has_drifted_on_othe
     fleet.add_version(fleet.pointers[-1].digest, variants=variants)
     await box.wait_for_version(3, variant=1)
     expected = box.state.get_announcement().stable_task_indices
-    assert 2 in expected
+    assert expected == (1, 2)
     await box.boot(version_floor_file=box.config.version_floor_file)
     fleet.add_version(fleet.pointers[-1].digest, variants=variants)
     await box.wait_for_version(4, variant=1)

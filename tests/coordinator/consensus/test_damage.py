@@ -227,11 +227,11 @@ def test_damaged_databases_are_rebuilt_if_the_intact_log_ends_before_their_snaps
         *damaged, intact = replicas
         start_replicas(replicas)
         intact.write_value("value-20")
-        intact.call("write_entries", shared_entry_count, timeout_s=60)
+        intact.call("write_entries", shared_entry_count, 3, timeout_s=60)
         intact.write_value("0", key="last")
         intact.kill()
         damaged[0].write_value("1", key="last")
-        damaged[0].call("write_entries", 1100, timeout_s=60)
+        damaged[0].call("write_entries", 1100, 3, timeout_s=60)
         position = intact.get_storage().read_position()
         wait_until(
             lambda: all(item.get_storage().read_snapshot_position() > position for item in damaged)

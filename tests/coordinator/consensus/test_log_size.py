@@ -45,7 +45,7 @@ def test_log_keeps_one_segment_after_a_rotation_and_restarts_from_it(tmp_path):
         start_replicas(replicas)
         replicas[0].write_value("20")
         wait_until(pad_until_rotated, 90)
-        replicas[0].call("write_entries", 1100, timeout_s=60)  # a snapshot releases segment 0
+        replicas[0].call("write_entries", 1100, 3, timeout_s=60)  # a snapshot releases segment 0
         with contextlib.suppress(TimeoutError):
             wait_until(lambda: 0 not in list_segment_numbers(), 45)  # etcd purges every 30 s
         assert list_segment_numbers() == [1, 1, 1]
