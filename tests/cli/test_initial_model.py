@@ -223,3 +223,21 @@ def test_redirected_progress_is_whole_lines(capsys, monkeypatch):
     assert list(progress.track_progress("Reading", "ab")) == ["a", "b"]
     lines = capsys.readouterr().err.splitlines()
     assert [line[:15] for line in lines] == ["Reading: 1 of 2", *["Reading: 2 of 2"] * 2]
+
+
+def test_refitting_classes_that_are_numbered_from_1_needs_no_force(tmp_path):
+    labels = 1 + np.arange(300) % 2
+    inputs, dataset, model_file = np.eye(3)[labels], tmp_path / "data.npz", tmp_path / "model"
+
+    def fit_columns(*options, **columns):
+        np.savez(dataset, inputs=inputs, **columns)
+        invoke_command("fit", "--dataset", dataset, "-o", model_file, *options)
+
+    fit_columns("--training-steps", 50, labels_level=labels)
+    options = ("--weights", model_file, "--refit-heads")
+    fit_columns(*options, labels_level=labels)
+    fit_columns(*options, labels_other=labels - 1)  # keeps the head of `level`
+    fit_columns(*options, "--seed", 2, labels_level=labels)
+    fit_columns(*options, "--force", labels_level=2 * (labels - 1))  # class 0 now has rows
+    with pytest.raises(InputError, match=r"no training row for 0\b"):
+        fit_columns(*options, labels_level=labels)

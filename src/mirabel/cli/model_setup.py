@@ -41,6 +41,7 @@ class CreatedModel(NamedTuple):
     validation: LabelledData | None
     is_unchanged: bool  # from the model in the weights file
     has_stated_input: bool  # in the weights file
+    untrained_classes: dict[str, list[int]]  # by task
 
 
 def parse_dataset_options(
@@ -85,7 +86,12 @@ def create_model(sources: ModelSources, print_line: Callable[[str], None]) -> Cr
         print_line(line)
     acceptance.require_force(assessment.defects, sources.force)
     return CreatedModel(
-        inputs.model, weights, inputs.validation, is_unchanged, inputs.has_stated_input
+        inputs.model,
+        weights,
+        inputs.validation,
+        is_unchanged,
+        inputs.has_stated_input,
+        acceptance.find_untrained_classes(inputs),
     )
 
 

@@ -1,5 +1,6 @@
 """Commands that make model files and dataset files."""
 
+import json
 from pathlib import Path
 from typing import Annotated
 
@@ -44,7 +45,12 @@ def fit_model(
     from mirabel.learning.datasets.datasets import write_dataset
     from mirabel.learning.fitting.initial_model import ModelSources
     from mirabel.learning.model.backbone import INT8_RANGES
-    from mirabel.learning.model.model_files import FP32_METADATA, INT8_METADATA, encode_model
+    from mirabel.learning.model.model_files import (
+        FP32_METADATA,
+        INT8_METADATA,
+        UNTRAINED_CLASSES_KEY,
+        encode_model,
+    )
 
     if dataset is None and weights is None:
         raise InputError("pass --dataset, --weights or both")
@@ -71,9 +77,11 @@ def fit_model(
             f"{dataset} adds no task or class, so the output would be the model in {weights}; pass "
             "--refit-heads to learn from it, or --force to write the same model"
         )
-    metadata = FP32_METADATA if precision == "fp32" else None
+    metadata = FP32_METADATA if precision == "fp32" else {}
     if precision and INT8_RANGES in created.weights:
         metadata = INT8_METADATA
+    if created.untrained_classes:
+        metadata = metadata | {UNTRAINED_CLASSES_KEY: json.dumps(created.untrained_classes)}
     is_input_known = any((dataset, validation, image_size, created.has_stated_input))
     content = encode_model(
         created.model.spec, created.weights, None, metadata, states_input=is_input_known

@@ -62,9 +62,26 @@ def find_training_defects(model: Model, weights: Weights) -> Iterator[str]:
         yield f"boxes cannot train {model.spec.factory}: {str(error)[:400]}"
 
 
+def find_untrained_classes(inputs: ModelInputs) -> dict[str, list[int]]:
+    """Return the classes for which the new model's heads have had no training row, by task."""
+    untrained = {}
+    for index, task in enumerate(inputs.model.spec.tasks):
+        classes = inputs.untrained_classes.get(task.name, [])
+        if task.name not in inputs.heads_by_task and inputs.training and task.kind != "count":
+            labels = inputs.training.labels[index]
+            values, all_classes = np.unique(labels[labels >= 0]), np.arange(task.class_count)
+            if task.kind == "multi_label":
+                values = all_classes[np.bitwise_or.reduce(values) >> all_classes & 1 == 1]
+            classes = np.setdiff1d(all_classes, values).tolist()
+        if classes:
+            untrained[task.name] = classes
+    return untrained
+
+
 def find_data_defects(inputs: ModelInputs) -> Iterator[str]:
     """Find what the gate's rows cannot show, since they come from the same file."""
     previous_tasks = inputs.previous[0].spec.tasks if inputs.previous else ()
+    untrained_classes = find_untrained_classes(inputs)
     for index, task in enumerate(inputs.model.spec.tasks):
         if task.name in inputs.heads_by_task or inputs.training is None:
             continue
@@ -74,10 +91,10 @@ def find_data_defects(inputs: ModelInputs) -> Iterator[str]:
             yield f"every label of {task.name} is the same (-1 means that a row has no label)"
         if index >= len(previous_tasks) or task.kind == "count":
             continue
-        classes = np.arange(previous_tasks[index].class_count)
-        if task.kind == "multi_label":
-            values = classes[np.bitwise_or.reduce(values) >> classes & 1 == 1]
-        if missing := np.setdiff1d(classes, values)[:_LISTED_COUNT_MAX].tolist():
+        learned = set(range(previous_tasks[index].class_count))
+        learned -= set(inputs.untrained_classes.get(task.name, ()))
+        if missing := sorted(learned.intersection(untrained_classes.get(task.name, ()))):
+            del missing[_LISTED_COUNT_MAX:]
             names = [task.class_names[item] if task.class_names else item for item in missing]
             yield (
                 f"the head of {task.name} is fitted again, and would forget classes: there is no "

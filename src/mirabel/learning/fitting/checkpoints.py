@@ -4,6 +4,7 @@ from collections.abc import Container, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from mirabel.common.errors import InputError
@@ -12,6 +13,7 @@ from mirabel.learning.model.heads import HEAD_BIAS, HEAD_WEIGHT
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.model_files import (
     FP32_METADATA,
+    UNTRAINED_CLASSES_KEY,
     InvalidModelError,
     ModelDescription,
     TensorType,
@@ -29,6 +31,7 @@ class Checkpoint:
     description: ModelDescription | None  # None if another program wrote the file
     tensors: Weights
     is_fp32: bool  # `fit --precision fp32` wrote it
+    untrained_classes: dict[str, list[int]]  # by task, if `fit` wrote it
 
 
 def read_checkpoint(path: Path) -> Checkpoint:
@@ -43,8 +46,14 @@ def read_checkpoint(path: Path) -> Checkpoint:
         description = decode_description(content)
         if description is not None and description.anchoring is not None:
             raise InvalidModelError("its scales are not folded; write it with `mirabel export`")
-        is_fp32 = FP32_METADATA.items() <= decode_metadata(content).items()
-        return Checkpoint(path, description, decode_tensors(content), is_fp32)
+        metadata = decode_metadata(content)
+        is_fp32 = FP32_METADATA.items() <= metadata.items()
+        untrained_classes = msgspec.json.decode(
+            metadata.get(UNTRAINED_CLASSES_KEY, "{}"), type=dict[str, list[int]]
+        )
+        return Checkpoint(path, description, decode_tensors(content), is_fp32, untrained_classes)
+    except msgspec.DecodeError as error:
+        raise InputError(f"{path}: metadata key {UNTRAINED_CLASSES_KEY}: {error}") from None
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from None
     except InvalidModelError as error:

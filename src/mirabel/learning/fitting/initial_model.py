@@ -77,6 +77,7 @@ class ModelInputs:
     backbone_weights: Weights | None
     heads_by_task: dict[str, Head]  # those that are kept
     previous: tuple[Model, Weights] | None  # the weights file's, if it is a model file
+    untrained_classes: dict[str, list[int]]  # of `previous`, by task, as far as its file states
     unused_tensor_names: list[str]
     has_stated_input: bool
     int8_ranges: Array | None
@@ -130,6 +131,7 @@ def read_model_inputs(sources: ModelSources) -> ModelInputs:
         backbone_weights=backbone_weights,
         heads_by_task=heads,
         previous=previous if checkpoint and checkpoint.description else None,
+        untrained_classes=checkpoint.untrained_classes if checkpoint else {},
         unused_tensor_names=unused_names,
         has_stated_input=bool(
             checkpoint and checkpoint.description and checkpoint.description.input

@@ -28,6 +28,8 @@ HEADER_BYTES_MAX = 64 << 20
 FP32_METADATA = {"mirabel.precision": "fp32"}
 # `fit` adds this if `--precision` led to INT8, so that `publish` may change a fleet's precision.
 INT8_METADATA = {"mirabel.precision": "int8"}
+# `fit` lists the classes that had no training row here, as JSON by task. No version has the key.
+UNTRAINED_CLASSES_KEY = "mirabel.untrained_classes"
 # In format 3, a file with this tensor holds only the parameters. The tensor is the digest of the
 # base file, which has the others, and it passes unchanged from each version to the next.
 BASE_DIGEST = "base.digest"
