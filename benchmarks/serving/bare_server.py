@@ -24,6 +24,7 @@ def start_server(model, directory, core):
         fleet=FleetSettings(fleet_id="benchmark", model=model.spec),
     )
     shared_state, listener = SharedState(model), create_listener(config)
+    listener.listen()
 
     def serve_requests():
         os.sched_setaffinity(0, {core})

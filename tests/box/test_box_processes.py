@@ -76,7 +76,10 @@ class BoxProcess:
     async def wait_for_service(self):
         await self.read_pids()
         async with asyncio.timeout(20):
-            while (await self.infer(create_images(1)))[0] != 200:
+            while True:
+                with contextlib.suppress(aiohttp.ClientConnectorError):  # it does not listen yet
+                    if (await self.infer(create_images(1)))[0] == 200:
+                        return
                 await asyncio.sleep(0.02)
 
     async def read_pids(self):

@@ -157,7 +157,7 @@ def create_config(
 
 
 class ServerProcess:
-    def __init__(self, config):
+    def __init__(self, config, listens_at_once=True):
         self.directory = config.data_dir
         self.model = load_model(config.fleet.model)
         self.shared_state = SharedState(self.model)
@@ -166,6 +166,8 @@ class ServerProcess:
         self.exit_status = None
         with create_listener(config) as listener:
             self.port = listener.getsockname()[1]
+            if listens_at_once:  # so that a test need not wait for the server
+                listener.listen()
             self.pid = fork_process(lambda: self._run_server(config, listener))
 
     def _run_server(self, config, listener):

@@ -228,7 +228,7 @@ class Cluster:
         await replace_directory(None if disk == "empty" else source, target)
 
     async def end_fault_when_listening(self, fault: Fault) -> None:
-        """A box's socket listens before its server runs, so this waits for any reply."""
+        """Wait for any reply, since a socket can listen before its server runs."""
         address = urlsplit(self.get_node(fault.node_id)["url"])
         context = self.tls_context if address.scheme == "https" else None
         while True:

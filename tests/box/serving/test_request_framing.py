@@ -61,6 +61,6 @@ def test_gzip_body_may_have_several_members(tmp_path):
 @pytest.mark.parametrize(("host", "is_dual_stack"), [("::", True), ("::1", False)])
 def test_unspecified_ipv6_address_accepts_ipv4_too(tmp_path, monkeypatch, host, is_dual_stack):
     monkeypatch.setattr(socket, "has_dualstack_ipv6", lambda: True)
-    monkeypatch.setattr(socket, "create_server", Mock())
-    create_listener(create_config(tmp_path, host=host, allow_plaintext=True))
-    assert socket.create_server.call_args.kwargs.get("dualstack_ipv6", False) == is_dual_stack
+    monkeypatch.setattr(socket, "socket", Mock())
+    listener = create_listener(create_config(tmp_path, host=host, allow_plaintext=True))
+    listener.setsockopt.assert_any_call(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, not is_dual_stack)

@@ -15,9 +15,11 @@ import time
 
 from mirabel.box.serving.connection import ConnectionPool
 from mirabel.box.serving.http import HttpError
+from mirabel.common.errors import OperationError
 
 logger = logging.getLogger(__name__)
 
+_LISTEN_BACKLOG = 4096
 # Per iteration of the event loop. Accepting costs about a tenth of answering a first request.
 _ACCEPT_COUNT_MAX = 256
 _TIME_SLICE_S = 0.0025
@@ -43,7 +45,8 @@ class Acceptor:
     def __init__(self, listener: socket.socket, pool: ConnectionPool, deadline_s: float) -> None:
         self.resume_at_s = math.inf  # when to call `accept_connections` again
         self._deadline_s = deadline_s
-        self._listener: socket.socket | None = listener
+        self._bound_socket: socket.socket | None = listener  # until it listens
+        self._listener: socket.socket | None = None
         self._pool = pool
         self._waiting: list[tuple[socket.socket, HttpError | None]] = []
         self._expired: dict[socket.socket, HttpError | None] = {}
@@ -58,7 +61,20 @@ class Acceptor:
         # grace period, which takes tens of milliseconds.
         os.close(fcntl.fcntl(listener, fcntl.F_DUPFD, self._count_max))
         listener.setblocking(False)
-        pool.loop.register(listener.fileno(), lambda _: self.accept_connections())
+        if listener.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN):
+            self.start_listening()
+
+    def start_listening(self) -> None:
+        """Until the first call the kernel refuses connections, so no request waits for a boot."""
+        listener, self._bound_socket = self._bound_socket, None
+        if listener is None:
+            return
+        try:
+            listener.listen(_LISTEN_BACKLOG)
+        except OSError as error:  # another process has begun to listen since the bind
+            raise OperationError(f"cannot listen on {listener.getsockname()}: {error}") from None
+        self._listener = listener
+        self._pool.loop.register(listener.fileno(), lambda _: self.accept_connections())
 
     def accept_connections(self) -> None:
         """Also call this periodically: no event follows a failure such as ENFILE."""
@@ -92,6 +108,7 @@ class Acceptor:
         return len(self._waiting) > _BACKLOG_CONNECTION_COUNT
 
     def stop_listening(self) -> None:
+        self._bound_socket = None
         self.accept_connections()
         if self._listener is not None:
             self._pool.loop.unregister(self._listener.fileno())

@@ -39,6 +39,7 @@ class ModelLoader:
             model, shared_state.server_read_failure_count, locks_memory=True
         )
         self._backbone: Future[Backbone] | None = None
+        self.has_backbone = False  # set by the first `poll_model` after it is built
         self._attempt: tuple[Announcement, int] | None = None  # the latest, with the repair count
         self._backoffs = generate_backoffs(_RETRY_DELAY_MIN_S, _RETRY_DELAY_MAX_S)
         self._retry_time_s = 0.0
@@ -56,6 +57,7 @@ class ModelLoader:
             if not self._backbone.done():
                 return None
             backbone, self._backbone = self._backbone.result(), None
+            self.has_backbone = True
             if isinstance(backbone, PreparableBackbone) and count_runtime_threads() > 1:
                 # Every batch waits for the runtime's thread pool, which keeps the priority of the
                 # thread that has loaded the model.

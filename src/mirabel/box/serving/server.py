@@ -8,6 +8,7 @@ import os
 import signal
 import socket
 import ssl
+import sys
 import time
 from concurrent.futures import Future
 
@@ -45,7 +46,6 @@ from mirabel.security.tls import create_server_context, is_loopback
 
 logger = logging.getLogger(__name__)
 
-_LISTEN_BACKLOG = 4096
 # A pipeline's backlog must wait in this kernel, which timestamps it. Behind a full buffer it would
 # wait in the client's, and look young when it is already late. net.core.rmem_max caps the size.
 _RECEIVE_BUFFER_BYTES = 4 << 20
@@ -61,13 +61,16 @@ _RETRY_INTERVAL_S = 0.02
 # Young ones stay small and full ones never run, so nothing long-lived may be in a cycle.
 _GC_THRESHOLDS = (500, 2, 2**31 - 1)
 _NICENESS = -5
+# After each system call the loop may wait this long for a thread that runs Python code, such as a
+# model's export. At Python's default of 5 ms, it would fall behind 200 requests a second.
+_GIL_SWITCH_INTERVAL_S = 0.0002
 # A change of the CPU's speed during a calibration looks like overhead per batch, which would make
 # the box batch lazily until it restarts.
 _NATIVE_CALIBRATION_COUNT = 3
 
 
 def create_listener(config: BoxConfig) -> socket.socket:
-    """Bind and listen. Accepted sockets inherit the options that are set here."""
+    """Bind a socket, on which the server listens later. Accepted sockets inherit its options."""
     family, _, _, _, address = socket.getaddrinfo(
         config.host, config.port, type=socket.SOCK_STREAM
     )[0]
@@ -79,10 +82,16 @@ def create_listener(config: BoxConfig) -> socket.socket:
         )
     if config.server.label_credential_file and not is_loopback(str(address[0])):
         read_label_credential(config.server.label_credential_file)  # fails before the box starts
-    is_dual_stack = address[0] == "::" and socket.has_dualstack_ipv6()
-    listener = socket.create_server(
-        address, family=family, backlog=_LISTEN_BACKLOG, dualstack_ipv6=is_dual_stack
-    )
+    listener = socket.socket(family, socket.SOCK_STREAM)
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    if family == socket.AF_INET6:
+        is_dual_stack = address[0] == "::" and socket.has_dualstack_ipv6()
+        listener.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, not is_dual_stack)
+    try:
+        listener.bind(address)
+    except OSError as error:
+        listener.close()
+        raise OSError(error.errno, f"{error.strerror} (while binding {address!r})") from None
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     listener.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
     listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _RECEIVE_BUFFER_BYTES)
@@ -109,6 +118,7 @@ def run_server(
     gc.freeze()
     gc.set_threshold(*_GC_THRESHOLDS)
     gc.enable()
+    sys.setswitchinterval(_GIL_SWITCH_INTERVAL_S)
     lock_mapped_memory()
     with BackgroundLogging():
         server.run()
@@ -219,7 +229,10 @@ class _Server:
                 return  # a newer model must not get the result of this one's calibration
             self._finish_calibration(self._calibration.result())
         utilization = self._engine.core.utilization if self._engine.core else 0.0
-        if loaded := self._loader.poll_model(utilization):
+        loaded = self._loader.poll_model(utilization)
+        if self._loader.has_backbone:  # the model's factory can hold the GIL for any time
+            self._frontend.acceptor.start_listening()
+        if loaded:
             self._next_loaded = loaded
             self._swap_by_s = min(self._swap_by_s, now_s + _SWAP_TIMEOUT_S)
             self._check_at_s = min(self._check_at_s, self._swap_by_s)

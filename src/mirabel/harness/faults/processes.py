@@ -157,7 +157,6 @@ class ProcessController:
                 with contextlib.closing(writer):
                     if not isinstance(node, BoxNode):
                         return
-                    # A box's socket listens before its server runs.
                     writer.write(b"GET /v2/health/live HTTP/1.1\r\nHost: box\r\n\r\n")
                     if await asyncio.wait_for(reader.read(1), _TIMEOUT_S):
                         return
