@@ -2,14 +2,20 @@
 
 **Found by.** The project's own documents, which both admitted and denied it.
 
-**Symptom.** After a moment with a full disk, every stored frame was gone.
+**Symptom.** After a moment with a full disk, every stored frame was gone. After a first fix they still were after a
+restart on a full disk, 10 minutes of failures, 100,000 requests, or any request on a read-only disk.
 
 **Cause.** An id that could not be written was forgotten. It might repeat a stored one, so the store was emptied.
 
-**Fix.** Requests and marks stay in the queue and are written later. An empty file, which needs no free block, records
-that ids are missing, so a restart meanwhile still empties the store. So do 10 minutes of failures, because the frames
-may be what fills the disk. The files are also fsynced every second.
+**Fix.** Requests and marks stay in the queue and are written later. Meanwhile their ids are looked up, since only one
+that does repeat endangers a stored frame. That frame's record is overwritten in place, which needs no free block, and
+its label is then `ambiguous`. After that the request may be dropped or lost to a restart. After 10 minutes of a full
+disk the oldest sixteenth is deleted, since the frames may be what fills it, and no more until a write has succeeded.
 
-**Cost.** Labels are `dropped` while the store fails. Two fsyncs a second with stored frames.
+The store is still emptied if a repeat cannot be recorded, as on a read-only disk, if an fsync or a search fails, or if
+the disk hangs for 100,000 requests. The box then cannot tell or record which frames are safe, and a wrong label is worse.
 
-**Test.** `test_frames_survive_a_full_disk_unless_ids_are_lost` in tests/box/storage/test_frames.py.
+**Cost.** Labels are `dropped` while the store fails. A retry that a full disk separates from its first attempt makes
+its label `ambiguous`. Two fsyncs a second with stored frames.
+
+**Test.** `test_frames_survive_a_full_disk` and the next four in tests/box/storage/test_frames.py.

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from mirabel.box.storage.evicted_ids import EvictedIds
 from tests.box.storage.test_frames import (
     Clock,
     create_request,
@@ -12,6 +13,7 @@ from tests.box.storage.test_frames import (
     post_labels,
     stop_server,
 )
+from tests.support.known_issues import mark_known_issue
 from tests.support.serving import create_images, encode_inference, run_server_process
 
 
@@ -45,3 +47,11 @@ def test_clock_that_is_a_week_ahead_expires_no_frame(tmp_path):
     clock.advance(2 * 3600)
     store.delete_segments()
     assert list_kept_numbers(open_store(tmp_path, Clock()), 1) == [0]
+
+
+@mark_known_issue("the memory for ids is bounded")
+def test_id_is_remembered_after_more_than_a_million_answers():
+    ids = EvictedIds()
+    for number in range(300_000):
+        ids.add_id(str(number), (0, 1, 2, 3))
+    assert ids.find_task_indices(["0"], count_max=256)

@@ -244,7 +244,7 @@ def test_boot_whose_clock_is_years_ahead_expires_no_frame(tmp_path):
         assert list_kept_numbers(open_store(tmp_path, clock, expiry_s=7200), 1) == expected
 
 
-def fail_appends(patch, error_number):
+def fail_appends(patch, error_number, can_overwrite=False):
     """Make appends fail, and on a read-only disk also creations and deletions."""
     open_path = Path.open
 
@@ -252,7 +252,10 @@ def fail_appends(patch, error_number):
         raise OSError(error_number, os.strerror(error_number))
 
     def open_for_reading(path, mode="r", **options):
-        return open_path(path, mode, **options) if mode in ("r", "rb") else raise_error()
+        is_overwrite = mode == "r+b" and can_overwrite
+        if mode in ("r", "rb") or is_overwrite:
+            return open_path(path, mode, **options)
+        return raise_error()
 
     patch.setattr(Path, "open", open_for_reading)
     if error_number == errno.EROFS:
@@ -276,9 +279,7 @@ def test_frames_whose_ids_repeated_on_a_read_only_disk_are_deleted_later(tmp_pat
 
 
 @pytest.mark.parametrize("is_restarted_while_full", [False, True])
-def test_frames_survive_a_full_disk_unless_ids_are_lost(
-    tmp_path, monkeypatch, is_restarted_while_full
-):
+def test_frames_survive_a_full_disk(tmp_path, monkeypatch, is_restarted_while_full):
     queue = frame_queue.FrameQueue(lambda: open_store(tmp_path), lambda: None)
     queue.add_requests([create_request(0)])
     assert queue.submit(lambda store: True).result()
@@ -288,7 +289,71 @@ def test_frames_survive_a_full_disk_unless_ids_are_lost(
         assert queue.submit(lambda store: True).result() is None
     if not is_restarted_while_full:
         assert queue.submit(lambda store: True).result()
-    assert list_kept_numbers(open_store(tmp_path), 2) == ([] if is_restarted_while_full else [0, 1])
+    assert list_kept_numbers(open_store(tmp_path), 2) == (
+        [0] if is_restarted_while_full else [0, 1]
+    )
+
+
+def open_queue(directory, frame_count):
+    """Each of the stored frames has a segment of its own."""
+    for number in range(frame_count):
+        open_store(directory).add_requests([create_request(number)])
+    queue = frame_queue.FrameQueue(lambda: open_store(directory), lambda: None)
+    assert queue.submit(lambda store: True).result()
+    return queue
+
+
+def add_failing_requests(queue, numbers):
+    for number in numbers:
+        queue.add_requests([create_request(number)])
+        assert queue.submit(lambda store: True).result() is None
+
+
+@pytest.mark.parametrize(("can_overwrite", "expected"), [(True, [0]), (False, [])])
+def test_frame_whose_id_repeated_on_a_full_disk_gets_no_label_after_a_restart(
+    tmp_path, monkeypatch, can_overwrite, expected
+):
+    queue = open_queue(tmp_path, 2)
+    with monkeypatch.context() as patch:
+        fail_appends(patch, errno.ENOSPC, can_overwrite)
+        add_failing_requests(queue, [5, 1, 6])
+    store = open_store(tmp_path)
+    assert not any(map(store.read_rows, store.find_answers(["1"]).get("1", [])))
+    assert list_kept_numbers(store, 1) == expected
+
+
+@pytest.mark.parametrize("error_number", [errno.ENOSPC, errno.EROFS])
+def test_frames_survive_more_new_ids_than_can_wait(tmp_path, monkeypatch, error_number):
+    monkeypatch.setattr(frame_queue, "_QUEUED_COUNT_MAX", 8)
+    queue = open_queue(tmp_path, 2)
+    with monkeypatch.context() as patch:
+        fail_appends(patch, error_number)
+        add_failing_requests(queue, range(2, 30))
+    queue.add_requests([create_request(30)])
+    assert queue.submit(lambda store: list_kept_numbers(store, 31)).result() == [0, 1, 30]
+
+
+def test_id_whose_repeat_was_never_written_is_ambiguous(tmp_path):
+    frames = create_images(2)[:, None]
+    with run_server_process(tmp_path, stored_frames={}) as server:
+        server.send_request(encode_inference(frames[0], id="a"))
+        stop_server(server)
+    FrameStore(tmp_path, FrameSettings(), frames[0].nbytes).mark_repeated(["a"])
+    with run_server_process(tmp_path, stored_frames={}) as server:
+        assert post_labels(server, ("a", None, 1))["ambiguous"] == 1
+
+
+@pytest.mark.parametrize(("error_number", "first_number"), [(errno.ENOSPC, 1), (errno.EROFS, 0)])
+def test_lasting_write_failure_evicts_at_most_the_oldest_frames(
+    tmp_path, monkeypatch, error_number, first_number
+):
+    monkeypatch.setattr(frame_queue, "_FAILURE_TIMEOUT_S", 0)
+    queue = open_queue(tmp_path, 4)
+    with monkeypatch.context() as patch:
+        fail_appends(patch, error_number)
+        add_failing_requests(queue, range(4, 10))
+    numbers = queue.submit(lambda store: list_kept_numbers(store, 10)).result()
+    assert numbers == list(range(first_number, 10))
 
 
 def test_label_that_the_awaited_version_may_allow_is_refused_until_then(tmp_path):

@@ -1,5 +1,6 @@
 """Run a `FrameStore` in a thread, so that no request waits for the disk."""
 
+import errno
 import logging
 import math
 import time
@@ -23,7 +24,7 @@ _QUEUED_BYTES_MAX = 32 << 20
 _QUEUED_COUNT_MAX = 100_000
 _SYNC_INTERVAL_S = 1.0
 _DELETION_INTERVAL_MIN_S = 0.1  # a draining server asks more often, and must find the queue idle
-# After writes have failed for this long the store is emptied, since it may be what fills the disk.
+# After the disk has been full for this long the oldest frames go, since they may be what fills it.
 _FAILURE_TIMEOUT_S = 600.0
 
 _Marks = list[tuple[str, int]]  # as for `FrameStore.mark_labelled`
@@ -32,8 +33,8 @@ _Marks = list[tuple[str, int]]  # as for `FrameStore.mark_labelled`
 class FrameQueue:
     """Only the event loop may call these methods.
 
-    Ids wait in memory while the disk is full. An id that is lost might repeat a stored one, so the
-    store is then emptied.
+    Ids wait in memory while the disk is full. They may be lost, so the stored frames with the same
+    ids are marked as repeated. If that fails too, a lost id empties the store.
     """
 
     def __init__(self, create_store: Callable[[], FrameStore], wake: Callable[[], None]) -> None:
@@ -54,6 +55,8 @@ class FrameQueue:
         self._synced_at_s = -math.inf
         self._must_delete_all = False
         self._frameless_count = 0  # of the next requests, only the ids are written
+        self._checked_count = 0  # of the next requests, which `mark_repeated` has covered
+        self._eviction_at_s: float | None = None  # `None` until a write has found the disk full
         self.submit(lambda store: None)
 
     @property
@@ -111,9 +114,9 @@ class FrameQueue:
                 self._write_requests(store, request_count)
             except OSError as error:
                 self._record_failure(error, now_s)
-                self._must_delete_all = now_s - self._failed_at_s > _FAILURE_TIMEOUT_S
-                if self._requests:
-                    store.mark_incomplete()
+                self._protect_stored_frames(store)
+                if error.errno in (errno.ENOSPC, errno.EDQUOT):
+                    self._evict_after_timeout(store, now_s)
                 return None
             if now_s - self._synced_at_s >= _SYNC_INTERVAL_S or self._failed_at_s < math.inf:
                 store.sync_files()
@@ -132,15 +135,46 @@ class FrameQueue:
         store.delete_segments()
         for _ in range(request_count):
             if isinstance(request := self._requests[0], AnsweredRequest):
-                byte_count = len(request.inputs)
                 if self._frameless_count:
                     request = msgspec.structs.replace(request, inputs=b"")
                 store.add_requests([request])
-                self._removed_bytes += byte_count
             else:
                 store.mark_labelled(request)
-            self._requests.popleft()
+            self._pop_request()
             self._frameless_count = max(self._frameless_count - 1, 0)
+            self._checked_count, self._eviction_at_s = 0, None
+
+    def _pop_request(self) -> AnsweredRequest | _Marks:
+        if isinstance(request := self._requests.popleft(), AnsweredRequest):
+            self._removed_bytes += len(request.inputs)
+        return request
+
+    def _protect_stored_frames(self, store: FrameStore) -> None:
+        """Make it safe to lose the waiting requests, and drop the oldest before the queue fills."""
+        if store.is_incomplete:
+            return
+        request_count = len(self._requests)
+        unchecked = (self._requests[index] for index in range(self._checked_count, request_count))
+        try:
+            store.mark_repeated(list({r.id for r in unchecked if isinstance(r, AnsweredRequest)}))
+        except OSError:
+            store.mark_incomplete()
+            return
+        dropped_count = max(request_count - _QUEUED_COUNT_MAX // 2, 0)
+        for _ in range(dropped_count):
+            if not isinstance(request := self._pop_request(), AnsweredRequest):
+                self._requests.append(request)
+        self._checked_count = request_count - dropped_count
+        if dropped_count:
+            self._frameless_count = self._checked_count  # a dropped id may repeat one of these
+
+    def _evict_after_timeout(self, store: FrameStore, now_s: float) -> None:
+        """Evict again only after a write has succeeded, since another program may fill the disk."""
+        if self._eviction_at_s is None:
+            self._eviction_at_s = now_s + _FAILURE_TIMEOUT_S
+        elif now_s >= self._eviction_at_s:
+            self._eviction_at_s = math.inf
+            store.evict_oldest_frames()
 
     def _record_failure(self, error: Exception, now_s: float) -> None:
         if self._failed_at_s == math.inf:

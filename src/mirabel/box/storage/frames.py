@@ -1,13 +1,14 @@
 """Answered frames on disk, for labels that come after the memory has dropped them.
 
 The store is a directory of numbered segments, each an index of fixed-size records and a data file.
-Both are only appended to, and a segment is deleted whole, so nothing is written twice. Every
+Both are appended to, and a segment is deleted whole, so no frame is written twice. Every
 answered id gets a record, even if its frame is not kept: otherwise a label could reach another
 frame with the same id. No answer waits for an fsync, and checksums expose a torn write.
 """
 
 import contextlib
 import hashlib
+import itertools
 import logging
 import os
 import shutil
@@ -17,7 +18,7 @@ import zlib
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated, NamedTuple
+from typing import Annotated, BinaryIO, NamedTuple
 
 import msgspec
 import numpy as np
@@ -37,6 +38,7 @@ _HEADER = struct.Struct("<Qd")  # the format's version, and the wall time of the
 _RECORD = struct.Struct("<QBbHqqqI")
 # Against `bytes_max` a record counts as this much, which bounds the memory of the ids' hashes.
 _RECORD_CHARGE_BYTES = 256
+_REPEATED_OFFSET = -2  # as `inputs_offset`: the id was answered again, which may have no record
 _BURST_S = 60.0  # of `write_bytes_per_s_max`
 _CLOCK_STEP_MIN_S = 60.0  # a smaller change of the wall clock is not worth a write
 # An age so far beyond `expiry_s` more likely means a clock that was unset then, or is wrong now.
@@ -58,7 +60,7 @@ class Record(NamedTuple):
     variant: int = 0
     row_count: int = 0  # 0 marks the id's answer for this task as labelled
     version: int = 0
-    inputs_offset: int = -1  # -1 if the frame was not kept
+    inputs_offset: int = -1  # negative if the frame was not kept
     answers_offset: int = -1
     checksum: int = 0  # of the fields above, the inputs and the answers
 
@@ -147,7 +149,7 @@ class FrameStore:
         self._open_segment: _Segment | None = None
         self._unsynced_paths: set[Path] = set()
         self._incomplete_path = self._directory / "incomplete"
-        self._is_incomplete = False
+        self.is_incomplete = False
         self._overdue_at_s: float | None = None  # monotonic; see `_is_oldest_expired`
         self.stored_count = self.skipped_count = 0  # requests
         try:
@@ -184,14 +186,13 @@ class FrameStore:
             self.skipped_count += not is_kept
 
     def find_answers(self, request_ids: Sequence[str]) -> dict[str, list[StoredAnswer]]:
-        """Return the answers of each id that has any, newest first."""
-        hashes = np.array([_hash_id(request_id) for request_id in request_ids], np.uint64)
+        """Return the answers of each id that has any, newest first.
+
+        An id from `mark_repeated` has `ANSWER_COUNT_MAX_PER_ID` answers, and so is ambiguous.
+        """
         found: dict[str, list[StoredAnswer]] = {}
         marks = dict.fromkeys(request_ids, 0)  # the tasks whose newest answer is labelled
-        matches = [(item, item.id_hashes.find_positions(hashes)) for item in self._segments]
-        if self._delete_damaged_segments([segment for segment, match in matches if match]):
-            return self.find_answers(request_ids)
-        for segment, positions_by_index in reversed(matches):
+        for segment, positions_by_index in reversed(self._find_positions(request_ids)):
             for index, positions in positions_by_index.items():
                 request_id = request_ids[index]
                 answers = found.setdefault(request_id, [])
@@ -199,11 +200,11 @@ class FrameStore:
                     for position in reversed(positions):
                         if len(answers) == ANSWER_COUNT_MAX_PER_ID:
                             break
-                        offset = _HEADER.size + int(position) * _RECORD.size
-                        content = os.pread(file.fileno(), _RECORD.size, offset)
-                        if (record := Record(*_RECORD.unpack(content))).row_count:
+                        if (record := _read_record(file, position)).row_count:
                             answer = StoredAnswer(record, segment.data_path, marks[request_id])
                             answers.append(answer)
+                            if record.inputs_offset == _REPEATED_OFFSET:
+                                answers += [answer] * (ANSWER_COUNT_MAX_PER_ID - len(answers))
                         else:
                             marks[request_id] |= 1 << record.task_index
         return found
@@ -212,6 +213,18 @@ class FrameStore:
         """Each key is a request's id and a task's index."""
         marks = [Record(_hash_id(request_id), task_index) for request_id, task_index in keys]
         self._append_records(self._get_open_segment(), marks, b"")
+
+    def mark_repeated(self, request_ids: Sequence[str]) -> None:
+        """Keep labels from the stored frames of `request_ids`, whose new answers have no record.
+
+        This overwrites records, so it needs no free space, and writes nothing if the ids are new.
+        """
+        for segment, positions_by_index in self._find_positions(request_ids):
+            with segment.index_path.open("r+b", buffering=0) as file:
+                for position in itertools.chain(*positions_by_index.values()):
+                    record = _read_record(file, position)._replace(inputs_offset=_REPEATED_OFFSET)
+                    os.pwrite(file.fileno(), _RECORD.pack(*record), _get_record_offset(position))
+                os.fsync(file.fileno())
 
     def read_rows(self, answer: StoredAnswer) -> tuple[bytes, list[int]] | None:
         """Return the inputs and the box's answers, or None if they have expired or are damaged."""
@@ -245,6 +258,12 @@ class FrameStore:
         ):
             self._delete_oldest_segment()
 
+    def evict_oldest_frames(self) -> None:
+        """Free at least a sixteenth of the store's bytes."""
+        bytes_max = self.count_bytes() * (1 - 1 / _SEGMENT_COUNT)
+        while self.count_bytes() > bytes_max:
+            self._delete_oldest_segment()
+
     def delete_all(self) -> None:
         while self._segments:
             self._delete_oldest_segment()
@@ -253,10 +272,10 @@ class FrameStore:
 
     def mark_incomplete(self) -> None:
         """Record that answered ids are missing. Until `sync_files`, a restart empties the store."""
-        if not self._is_incomplete:
+        if not self.is_incomplete:
             self._incomplete_path.touch()  # an empty file needs no free block
             sync_directory(self._directory)
-            self._is_incomplete = True
+            self.is_incomplete = True
 
     def sync_files(self) -> None:
         """Make what was added durable. Every answered id must have been added."""
@@ -268,7 +287,16 @@ class FrameStore:
                 os.fsync(file.fileno())
         if self._incomplete_path.exists():  # `unlink` fails on a read-only disk in either case
             self._incomplete_path.unlink()
-        self._is_incomplete = False
+        self.is_incomplete = False
+
+    def _find_positions(
+        self, request_ids: Sequence[str]
+    ) -> list[tuple[_Segment, dict[int, list[int]]]]:
+        """Return each segment that has any of `request_ids`, with their records by index."""
+        hashes = np.array([_hash_id(request_id) for request_id in request_ids], np.uint64)
+        found = {segment: segment.id_hashes.find_positions(hashes) for segment in self._segments}
+        self._delete_damaged_segments([segment for segment in found if found[segment]])
+        return [(segment, found[segment]) for segment in self._segments if found[segment]]
 
     def _delete_oldest_segment(self) -> None:
         segment = self._segments[0]
@@ -278,12 +306,11 @@ class FrameStore:
         segment.index_path.unlink(missing_ok=True)
         del self._segments[0]  # only now, so that a failed deletion is retried
 
-    def _delete_damaged_segments(self, candidates: Iterable[_Segment]) -> bool:
-        """Older segments go too, since a lost id may repeat theirs. Return whether any went."""
+    def _delete_damaged_segments(self, candidates: Iterable[_Segment]) -> None:
+        """Older segments go too, since a lost id may repeat theirs."""
         damaged = [segment for segment in candidates if not segment.is_intact()]
         while damaged and damaged[-1] in self._segments:
             self._delete_oldest_segment()
-        return bool(damaged)
 
     def _follow_wall_clock(self) -> None:
         """When the clock is set, correct the times that this boot wrote before."""
@@ -384,6 +411,15 @@ class FrameStore:
         for record in records:
             segment.id_hashes.append_hash(record.id_hash)
         self._allowed_bytes -= len(data) + len(index)
+
+
+def _get_record_offset(position: int) -> int:
+    return _HEADER.size + position * _RECORD.size
+
+
+def _read_record(index_file: BinaryIO, position: int) -> Record:
+    content = os.pread(index_file.fileno(), _RECORD.size, _get_record_offset(position))
+    return Record(*_RECORD.unpack(content))
 
 
 def _load_segment(index_path: Path, now_s: float) -> _Segment:
