@@ -1,10 +1,13 @@
 """Figures and reasons that are not yet what the manual promises."""
 
+import socket
 import time
+from unittest.mock import Mock
 
 import pytest
 
 from mirabel.coordinator.monitoring.snapshot import build_snapshot
+from mirabel.coordinator.storage.monitored_disk import MonitoredDisk
 from tests.box.serving.test_late_requests import (
     DEADLINE_MS,
     INFERENCE,
@@ -45,3 +48,36 @@ def test_timely_request_behind_a_late_one_is_not_counted_as_late(tmp_path):
             time.sleep(2.1)
             requests += [send_inference(client) for _ in range(3)]
         assert read_outcomes(requests)["late"] == read_counters(server)["late"]
+
+
+@pytest.mark.cluster
+@pytest.mark.xfail(
+    reason="the request is dated by the FIN that follows it",
+    strict=False,  # a stall of the host makes the FIN late too
+    raises=AssertionError,
+)
+def test_request_whose_client_gave_up_in_a_stop_is_counted_as_late(tmp_path):
+    with run_server_process(tmp_path, deadline_ms=DEADLINE_MS) as server:
+        client = server.connect()
+        client.send_request(INFERENCE)
+        with server.pause(0):
+            send_inference(client)
+            time.sleep(2.1)
+            client.socket.shutdown(socket.SHUT_WR)
+        client.read_reply()
+        assert read_counters(server)["late"] == 1
+
+
+@expect_failure("only one operation of over 3 s is a fault")
+def test_disk_whose_every_write_takes_2_s_reports_a_fault(monkeypatch):
+    clock, faults = Mock(**{"monotonic.return_value": 0.0}), []
+
+    def write_slowly(*_):
+        clock.monotonic.return_value += 2.0
+        faults.append(disk.get_fault())
+
+    monkeypatch.setattr("mirabel.coordinator.storage.monitored_disk.time", clock)
+    disk = MonitoredDisk(Mock(write_blocks=write_slowly))
+    for _ in range(60):
+        disk.write_blocks("probe", 0, [b"\0"])
+    assert any(faults)
