@@ -116,17 +116,20 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 Each entry says who found the bug, how it showed, its cause, its fix and its test.
 
 - [14-bit images were read at a quarter of their brightness](bug-14-bit-images-are-dark.md)
+- [A 14-bit frame was answered at a quarter of its brightness](bug-14-bit-request-answered.md)
 - [An accepted label was lost by a crash or a power cut](bug-accepted-label-not-on-disk.md)
 - [An agent with no free descriptor discarded its updates](bug-agent-out-of-descriptors.md)
 - [The alarm of a task that a rollback removed stopped training](bug-alarm-of-a-removed-task.md)
 - [An in-place write through a view was missing from the served graph](bug-aliased-write-exported-away.md)
 - [A client with no credential pinned a coordinator's memory](bug-anonymous-client-pins-memory.md)
 - [A replica that refused a credential was shown as unreachable](bug-answering-replica-is-unreachable.md)
+- [Requests that followed a pause got no reply for over a second](bug-backlog-after-pause-is-paced.md)
 - [Timely updates missed their round when the replicas' backlog outlasted 20 s](bug-backlog-outlasts-grace.md)
 - [A commit during a backup made it fail](bug-backup-during-commits.md)
 - [Backup and restore crashed with an unset clock](bug-backup-unset-clock.md)
 - [One lost old file prevented every backup](bug-backup-with-lost-file.md)
 - [A published model's base file ignored the byte budget](bug-base-exceeds-budget.md)
+- [A booting box replied late](bug-booting-box-replies-late.md)
 - [A canary moved untagged boxes back to a variant that they had left](bug-canary-returns-founders.md)
 - [A canary's requests were answered with the stable weights](bug-canary-with-stable-weights.md)
 - [A cancelled call to a peer kept its upload in memory](bug-cancelled-call-keeps-payload.md)
@@ -135,6 +138,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Activation checkpointing crashed the trainer of scales](bug-checkpointing-crashes-trainer.md)
 - [Class directories overwrote a model's only task](bug-class-directories-get-wrong-task.md)
 - [An outage left clean cameras on a variant](bug-clean-cameras-on-variant-in-outage.md)
+- [A clock that was days ahead at boot deleted the stored frames](bug-clock-ahead-expires-frames.md)
 - [An interrupted `rollback` took effect rounds later](bug-command-expiry.md)
 - [Earlier commits were drawn at a replica's restart](bug-commits-are-drawn-at-the-restart.md)
 - [A connection that was opened during a pause stayed unread after it](bug-connection-from-pause-unread.md)
@@ -143,6 +147,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The server answered from a damaged model file](bug-corrupt-model-served.md)
 - [A cut link made a replica discard its intact etcd log](bug-cut-link-discards-log.md)
 - [A cut link between two replicas hid boxes from the controller](bug-cut-link-hides-demand.md)
+- [A cut transfer between replicas restarted from its first byte](bug-cut-peer-transfer.md)
 - [One flipped bit in a stored frame's index refused a whole body of labels](bug-damaged-index-refuses-labels.md)
 - [A JPEG without most of its pixel data got an answer](bug-damaged-jpeg-answered.md)
 - [One damaged etcd database and one lagging replica stopped the fleet](bug-damaged-snapshot-stops-fleet.md)
@@ -153,15 +158,19 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A dead box kept its rates, and was explained as making no attempt](bug-dead-box-still-counts.md)
 - [An upload waited on a dead connection or a hung replica](bug-dead-upload-connection.md)
 - [Decoding was not limited to 30% of the server's time](bug-decoding-time-share.md)
+- [PNG files with many bytes per pixel took far longer than admission predicted](bug-deep-png-underpredicted.md)
 - [Bursts on several pipelined connections were refused late](bug-deferred-pipelines-late.md)
 - [A delayed attempt of `tag` overwrote a later one](bug-delayed-tag.md)
 - [A command's write could take effect at any time after the command had ended](bug-delayed-write-of-a-command.md)
+- [A running box lost later labels after its files were deleted](bug-deleted-files-of-a-running-box.md)
 - [A slow download started again at each version](bug-download-restarts.md)
 - [A quiet box reported `nothing_new` in an early round](bug-early-round-is-nothing-new.md)
 - [An election in etcd used up the grace](bug-election-ended-the-grace.md)
 - [A replaced machine with an emptied disk displaced its stopped successor](bug-emptied-machine-takes-over.md)
+- [A branch on `torch.equal` was served as one of its sides](bug-equal-branch-traced-away.md)
 - [A connection with unread replies was evicted as idle](bug-eviction-discards-replies.md)
 - [A box with a read-only disk downloaded a model in every round](bug-failed-disk-downloads.md)
+- [A failed ONNX export printed its graph](bug-failed-export-prints-graph.md)
 - [A failed fork stopped a serving box](bug-failed-fork.md)
 - [A failed model load exhausted the server's descriptors](bug-failed-load-loop.md)
 - [A model factory that raised did not stop the box](bug-failing-factory.md)
@@ -195,8 +204,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Two valid forms of JPEG were refused or misread](bug-jpeg-fill-and-xmp-quotes.md)
 - [JSON frames were refused after their deadline during a surge](bug-json-refused-late.md)
 - [A killed `init` or `up` left files that it then refused](bug-killed-provisioning.md)
+- [A label was logged twice after a restart](bug-label-logged-twice-after-restart.md)
 - [Labels lost their weight after a round with no step](bug-labels-after-the-stop.md)
 - [Labels that waited for a full disk were lost](bug-labels-queued-for-full-disk-lost.md)
+- [Labels were read with the classes of a task that a restore had removed](bug-labels-read-for-replaced-task.md)
 - [4 MiB of tags stopped every replica on etcd 3.4.16](bug-large-database-stops-fleet.md)
 - [A large first version ended training](bug-large-first-version.md)
 - [One or two boxes on a public variant never learned again](bug-last-boxes-of-a-variant.md)
@@ -204,22 +215,27 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Late labels of an ended drift moved clean cameras to its variant](bug-late-labels-move-clean-cameras.md)
 - [Late labels raised no alarm beside prompt ones](bug-late-labels-never-alarm.md)
 - [Most late requests were counted as refused](bug-late-refusals-are-not-counted.md)
+- [Some late refusals were counted twice, and others not at all](bug-late-refusals-miscounted.md)
 - [A box's late report changed what `explain` said about a decided round](bug-late-report-changes-explanation.md)
 - [A branch on `len(tensor)` was missing from the served graph](bug-length-branch-traced-away.md)
 - [Refusals at a limit reached no metric](bug-limit-refusals-not-counted.md)
 - [Four limits of what replicas can know](bug-limits-of-a-minority.md)
 - [Bodies with many line ends got their connection to a replica closed](bug-line-ends-close-connection.md)
 - [The project's load clients did not post labels again](bug-load-clients-do-not-repeat-labels.md)
+- [On several cores, a model's load starved the event loop](bug-load-starves-event-loop.md)
 - [A lossless JPEG killed a box that had Pillow before 13](bug-lossless-jpeg-kills-box.md)
 - [Old copies with a bootstrap mark started a second cluster](bug-marked-copies-bootstrap-again.md)
+- [An assignment by a mask was exported to a graph that failed or answered wrongly](bug-masked-assignment-exported-wrongly.md)
 - [A publish or a rollback made valid multi-label masks invalid](bug-masks-refused-after-rollback.md)
 - [`publish` committed a model that no box could download](bug-model-too-large-to-download.md)
 - [A module that wrote to a weight crashed the boxes](bug-module-writes-to-weights.md)
+- [An exception in a replica's monitoring ended its process](bug-monitor-error-ends-replica.md)
 - [A box that joined a fleet of one or two could derive each of their steps (partly open)](bug-new-box-derives-small-steps.md)
 - [A camera whose first frame came during an outage got the variant](bug-new-camera-in-outage.md)
 - [An overloaded box left new connections unread for seconds](bug-new-connections-starve.md)
 - [A new variant raised no alarm](bug-no-alarm-on-new-variant.md)
 - [With no quorum, a valid credential got no dashboard](bug-no-figures-without-quorum.md)
+- [A signature from a restore drill of 0.2.0 halted the original fleet](bug-old-drill-signature.md)
 - [An old, read-only floor lowered the version](bug-old-read-only-floor.md)
 - [A single replica never became ready with SQLite before 3.35](bug-old-sqlite-never-ready.md)
 - [A step of three boxes could be one box's update](bug-one-box-dominates-a-shared-step.md)
@@ -245,19 +261,23 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`publish` removed tasks and classes, and reported a gain](bug-publish-removes-tasks.md)
 - [Queued label requests timed out on a healthy disk](bug-queued-labels-time-out.md)
 - [A box's kernel cut an upload that waited for its turn](bug-queued-upload-timed-out.md)
+- [A loop over `range(x.shape[0])` was served with a fixed count](bug-range-loop-traced-away.md)
 - [One read error made a replica forget an intact file](bug-read-error-forgets-blob.md)
 - [After a read-only interval, labels reached other frames](bug-read-only-disk-mismatches-labels.md)
 - [A temporary file on a read-only disk stopped every boot](bug-read-only-disk-stops-boot.md)
 - [A reboot moved a clean camera to its box's variant](bug-reboot-moves-clean-camera.md)
 - [A single replica read its progress records only once](bug-record-read-once.md)
+- [`fit --refit-heads` needed `--force` if classes were numbered from 1](bug-refit-needs-force-for-unused-class.md)
 - [A memory refusal took the position of a job's reply, and with TLS killed the box](bug-refusal-overtakes-job.md)
 - [A refused `enroll` changed tags](bug-refused-enroll-tags.md)
 - [An update that got `conflicting_update` was counted](bug-refused-update-counted.md)
 - [Releasing a module emptied a shared activation](bug-release-clears-shared-submodule.md)
+- [A repeated label was settled by a record that was only in the page cache](bug-repeat-confirmed-from-page-cache.md)
 - [Pipelined labels that were posted again got 504 indefinitely](bug-repeated-labels-livelock.md)
 - [Minor faults of the maintenance commands](bug-repeated-maintenance-steps.md)
 - [A mistyped `revoke` succeeded when it was repeated](bug-repeated-mistyped-revoke.md)
 - [Repeating an upload gave 409 after its round was skipped](bug-repeated-upload-loses-receipt.md)
+- [A replaced credential was accepted after its command had returned](bug-replaced-credential-in-cache.md)
 - [A replaced machine displaced its successor](bug-replaced-machine-returns.md)
 - [A replayed `enroll` returned the current credential](bug-replayed-enroll.md)
 - [The runbook's change of the replica count lost versions](bug-replica-count-loses-commits.md)
@@ -268,6 +288,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A server's restart waited for the idle-priority trainer to exit](bug-restart-waits-for-trainer.md)
 - [One restarted replica's wrong clock ended the round early](bug-restarted-clock-shortens-round.md)
 - [After a restore, the rule of three ignored boxes that first reported after the backup](bug-restore-forgets-later-boxes.md)
+- [`versions --since` omitted a restore's commit](bug-restore-has-no-time.md)
 - [A restore discarded later tags](bug-restore-later-tags.md)
 - [A restore forgot parked boxes](bug-restore-parked-boxes.md)
 - [A restore replaced a tag of its backup with an older one](bug-restore-prefers-older-tag.md)
@@ -288,6 +309,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One update erased the others' running statistics](bug-running-statistics-cancelled.md)
 - [A box on a variant was not isolated when another of its cameras failed](bug-second-camera-never-isolated.md)
 - [etcd's log outgrew the documented 256 MB](bug-second-record-fills.md)
+- [A restore revived credentials that its backup showed as replaced](bug-second-restore-revives-credentials.md)
+- [`Model.serialize` stated no input for numbered classes](bug-serialized-model-states-no-input.md)
 - [`mirabel served` named a version for all times since 1970](bug-served-spans-decades.md)
 - [A fleet with no running box looked healthy](bug-silent-fleet-looks-healthy.md)
 - [A replica that died silently lost its boxes' updates](bug-silent-replica-drops-uploads.md)
@@ -299,13 +322,17 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A probe that timed out made a box send its update twice](bug-slow-probe-repeats-upload.md)
 - [A command with a large body expired on a slow uplink](bug-slow-uplink-expires-command.md)
 - [A box swapped to a version that was too slow for it](bug-slower-version-refuses-all.md)
+- [A box with sparse labels never trained its scales](bug-sparse-frames-train-no-scales.md)
 - [A box with under five labels in a round never counted them](bug-sparse-labels-never-count.md)
 - [One flipped bit in SQLite's log undid confirmed writes](bug-sqlite-loses-writes.md)
 - [A version was served with a tensor of an earlier one](bug-stale-graph-constants.md)
 - [Stale connections made a ready majority refuse uploads](bug-stale-peer-connections.md)
 - [A majority confirmed stale reads](bug-stale-reads-confirmed.md)
 - [Concurrent changes of a box left a replica's tags stale](bug-stale-registry-cache.md)
+- [A stale selection let an old floor lower the version](bug-stale-selection-lowers-version.md)
+- [A box whose trainer got no CPU time had no weight](bug-starved-trainer-has-no-weight.md)
 - [Subnormal FP32 inputs made requests late](bug-subnormal-inputs.md)
+- [A surge evicted frames before their labels came](bug-surge-evicts-unlabelled-frames.md)
 - [A suspend moved the dates of earlier swaps](bug-suspend-moves-swaps.md)
 - [A swap disconnected a client that read slowly](bug-swap-drops-slow-reader.md)
 - [A change of precision during a probe batch crashed the box](bug-swap-during-probe.md)
@@ -321,6 +348,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Under a CPU quota, requests waited on training](bug-trainer-spends-cpu-quota.md)
 - [A transient read error on two disks stopped the fleet](bug-transient-read-error-stops-fleet.md)
 - [The dashboard gave two reasons for one absence](bug-two-reasons-for-one-absence.md)
+- [A clean camera that moved to a variant without labels stayed there](bug-unlabelled-camera-stays-on-variant.md)
 - [`publish` replaced a task with a wrong head, once the gate had no label for it](bug-unlabelled-task-is-replaced.md)
 - [Unread replies had no memory limit](bug-unread-replies-unbounded.md)
 - [One unreadable block stopped a replica at every start](bug-unreadable-block-stops-replica.md)
@@ -328,30 +356,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A command was not recorded if the fleet failed just after it](bug-unrecorded-command.md)
 - [One flipped bit in the stored update pinned a box's version](bug-update-header-pins-version.md)
 - [An update with a receipt that every disk has lost is not counted (partly open)](bug-update-lost-on-every-disk.md)
+- [An upgrade keeps three kinds of faulty state that 0.2.0 stored](bug-upgrade-keeps-faulty-state.md)
 - [A cut upload resumed only if the link was back within 20 ms](bug-upload-restarts-after-outage.md)
 - [Two valid spellings of a label were refused](bug-valid-label-spellings-refused.md)
 - [The dashboard named a box to a viewer](bug-viewer-reads-witness-id.md)
 - [One of a variant's last two boxes fell back to the stable model](bug-withdrawal-erases-signatures.md)
 - [A replica exited if it could not restart a worker](bug-worker-restart-exits-replica.md)
 - [Any local user could exhaust a replica's descriptors](bug-worker-socket-open-to-local-users.md)
+- [The served graph lost `|=` on a view, and an assignment to `.data`](bug-write-lost-by-the-tracer.md)
 - [After every replica restarted, one wrong clock shortened the round](bug-wrong-clock-after-full-restart.md)
 - [An unset or far advanced clock expired stored frames](bug-wrong-clock-expires-frames.md)
-- [A 14-bit frame was answered at a quarter of its brightness](bug-14-bit-request-answered.md)
-- [A box whose trainer got no CPU time had no weight](bug-starved-trainer-has-no-weight.md)
-- [A box with sparse labels never trained its scales](bug-sparse-frames-train-no-scales.md)
-- [A branch on `torch.equal` was served as one of its sides](bug-equal-branch-traced-away.md)
-- [A clock that was days ahead at boot deleted the stored frames](bug-clock-ahead-expires-frames.md)
-- [A cut transfer between replicas restarted from its first byte](bug-cut-peer-transfer.md)
-- [A failed ONNX export printed its graph](bug-failed-export-prints-graph.md)
-- [A label was logged twice after a restart](bug-label-logged-twice-after-restart.md)
-- [A loop over `range(x.shape[0])` was served with a fixed count](bug-range-loop-traced-away.md)
-- [A restore revived credentials that its backup showed as replaced](bug-second-restore-revives-credentials.md)
-- [A signature from a restore drill of 0.2.0 halted the original fleet](bug-old-drill-signature.md)
-- [A stale selection let an old floor lower the version](bug-stale-selection-lowers-version.md)
-- [A surge evicted frames before their labels came](bug-surge-evicts-unlabelled-frames.md)
-- [PNG files with many bytes per pixel took far longer than admission predicted](bug-deep-png-underpredicted.md)
-- [Requests that followed a pause got no reply for over a second](bug-backlog-after-pause-is-paced.md)
-- [Some late refusals were counted twice, and others not at all](bug-late-refusals-miscounted.md)
-- [The served graph lost `|=` on a view, and an assignment to `.data`](bug-write-lost-by-the-tracer.md)
-- [`Model.serialize` stated no input for numbered classes](bug-serialized-model-states-no-input.md)
-- [`versions --since` omitted a restore's commit](bug-restore-has-no-time.md)
