@@ -14,6 +14,7 @@ from pathlib import Path
 import aiohttp
 import msgspec
 import numpy as np
+import psutil
 import pytest
 
 from mirabel.box import supervisor
@@ -367,8 +368,8 @@ async def test_model_with_a_thread_pool_serves(box, monkeypatch):
     assert (await box.infer(create_images(2)))[0] == 200
 
 
-async def test_native_box_uses_no_more_cores_than_its_quota(box, tmp_path, monkeypatch):
-    (tmp_path / "cpu.max").write_text("150000 100000")
+async def start_with_quota(box, tmp_path, monkeypatch, quota_us):
+    (tmp_path / "cpu.max").write_text(f"{quota_us} 100000")
     (tmp_path / "membership").write_text("0::/")
     prefix = f"""
 from mirabel.common import cores
@@ -378,7 +379,27 @@ cores._MEMBERSHIP_FILE = cores._CGROUP_ROOT / "membership"
     monkeypatch.setitem(globals(), "PROGRAM", prefix + PROGRAM)
     box.config = msgspec.structs.replace(box.config, device=DeviceSettings(kind="native"))
     await box.start()
+
+
+async def test_native_box_uses_no_more_cores_than_its_quota(box, tmp_path, monkeypatch):
+    await start_with_quota(box, tmp_path, monkeypatch, 150_000)
     assert len({core for pid in box.pids.values() for core in os.sched_getaffinity(pid)}) == 1
+
+
+async def test_trainer_is_stopped_while_the_server_uses_the_quota(box, tmp_path, monkeypatch):
+    period_counts = itertools.count()
+
+    def is_trainer_stopped():
+        count = next(period_counts)
+        (tmp_path / "next").write_text(f"usage_usec {50_000 * count}\nnr_periods {count}\n")
+        (tmp_path / "next").replace(tmp_path / "cpu.stat")
+        return box.process and psutil.Process(box.pids["trainer"]).status() == "stopped"
+
+    is_trainer_stopped()
+    await start_with_quota(box, tmp_path, monkeypatch, 50_000)
+    await wait_until_async(is_trainer_stopped)
+    (tmp_path / "cpu.max").write_text("max 100000")
+    await wait_until_async(lambda: not is_trainer_stopped())
 
 
 async def test_plaintext_coordinator_off_loopback_is_refused(box):

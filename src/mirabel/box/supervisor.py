@@ -16,6 +16,7 @@ from pathlib import Path
 from mirabel.box.agent.main import load_tls_context, run_agent
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
+from mirabel.box.quota_pacer import QuotaPacer
 from mirabel.box.serving.server import create_listener, run_server
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.label_log import find_log_end
@@ -225,7 +226,11 @@ def _run_children(
         server.start()
         listener.close()
         watchdog = _Watchdog(shared_state)
-        return _supervise_children(server, agent, trainer, watchdog, observer, exiting)
+        pacer = None
+        if config.device.kind == "native":
+            pacer = QuotaPacer(lambda: trainer.pid)
+            stack.callback(pacer.stop_pacing)
+        return _supervise_children(server, agent, trainer, watchdog, pacer, observer, exiting)
 
 
 def _open_data_directory(config: BoxConfig) -> int:
@@ -242,6 +247,7 @@ def _supervise_children(
     agent: _Child,
     trainer: _Child,
     watchdog: _Watchdog,
+    pacer: QuotaPacer | None,
     observer: ProcessObserver | None,
     exiting: list[_Child],
 ) -> bool:
@@ -261,6 +267,8 @@ def _supervise_children(
             published_pids = pids
         start_times_s = [child.start_time_s for child in (agent, trainer) if not child.pid]
         wake_time_s = min([watchdog.probe_time_s, *start_times_s])
+        if pacer is not None:
+            wake_time_s = min(wake_time_s, pacer.pace_trainer())
         received = signal.sigtimedwait(_SIGNALS, max(wake_time_s - time.monotonic(), 0))
         if received is not None and received.si_signo in _STOP_SIGNALS:
             return False

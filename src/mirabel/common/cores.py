@@ -5,9 +5,31 @@ import os
 import zlib
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 _CGROUP_ROOT = Path("/sys/fs/cgroup")
 _MEMBERSHIP_FILE = Path("/proc/self/cgroup")
+
+
+class CpuQuota(NamedTuple):
+    """The processes of a cgroup are stopped once they have used `quota_s` in a period."""
+
+    quota_s: float
+    period_s: float
+    directory: Path
+    usage_file: Path | None  # of cgroup version 1, which counts CPU time in another controller
+
+    def read_counters(self) -> tuple[int, float]:
+        """Return the number of periods that have ended, and the CPU time in seconds."""
+        words = (self.directory / "cpu.stat").read_text().split()
+        counters = dict(zip(words[::2], map(int, words[1::2]), strict=True))
+        if self.usage_file is None:
+            return counters["nr_periods"], counters["usage_usec"] / 1e6
+        return counters["nr_periods"], int(self.usage_file.read_text()) / 1e9
+
+
+def find_lowest_quota() -> CpuQuota | None:
+    return min(_list_quotas(), key=lambda item: item.quota_s / item.period_s, default=None)
 
 
 def count_available_cores() -> int:
@@ -30,7 +52,14 @@ def restrict_cores_to_quota() -> None:
 
 
 def _list_quota_core_counts() -> Iterator[tuple[int, int]]:
-    """Yield the quota and id of each cgroup that contains this process, under version 1 or 2."""
+    """Yield the whole cores and the id of each cgroup that limits this process."""
+    for quota in _list_quotas():
+        core_count = round(1e6 * quota.quota_s) // round(1e6 * quota.period_s)
+        yield core_count, quota.directory.stat().st_ino
+
+
+def _list_quotas() -> Iterator[CpuQuota]:
+    """Yield the quota of each cgroup that contains this process, under version 1 or 2."""
     try:
         memberships = _MEMBERSHIP_FILE.read_text().splitlines()
     except OSError:
@@ -50,4 +79,6 @@ def _list_quota_core_counts() -> Iterator[tuple[int, int]]:
                 text = " ".join((root / directory / name).read_text() for name in file_names)
                 quota_us, period_us = map(int, text.split())
                 if quota_us > 0:
-                    yield quota_us // period_us, (root / directory).stat().st_ino
+                    usage_file = _CGROUP_ROOT / "cpuacct" / directory / "cpuacct.usage"
+                    times_s = quota_us / 1e6, period_us / 1e6
+                    yield CpuQuota(*times_s, root / directory, usage_file if controllers else None)
