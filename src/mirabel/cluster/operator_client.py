@@ -21,6 +21,7 @@ from urllib.parse import urlencode
 import msgspec
 
 from mirabel.cluster.change_records import ChangeRecords
+from mirabel.cluster.layout import FleetLayout
 from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import compute_digest
 from mirabel.common.structs import IDENTIFIER_DESCRIPTION, Identifier, Settings
@@ -56,6 +57,7 @@ _HEDGE_DELAY_S = 0.1  # a read also goes to the next replica if no reply has beg
 _RETRY_INTERVAL_S = 0.2
 _READ_TIMEOUT_S = 3.0
 _RENEWAL_INTERVAL_S = 1.0
+_UNREPORTED_ID_COUNT_MAX = 20  # they must fit a request line
 _PART_BYTES_MIN, _PART_BYTES_MAX = 32 << 10, 32 << 20
 _PART_GROWTH_MAX = 4.0
 _PART_DURATION_S = 2.0  # in addition to the round trips
@@ -193,10 +195,21 @@ class OperatorClient:
         return self._call("POST", "/v1/admin/resume", FleetState)
 
     def roll_back(self, version: int, force: bool = False) -> FleetState:
-        query = "?force=true" if force else ""
-        path = f"/v1/admin/rollback/{version}{query}"
+        path = f"/v1/admin/rollback/{version}?{self.create_model_query(force)}"
         reply = self.send_with_failover("POST", path, None, REPLY_TIMEOUT_S)
         return msgspec.json.decode(reply, type=FleetState)
+
+    def create_model_query(self, force: bool) -> str:
+        """Return the query of a command that replaces the stable model.
+
+        It names boxes that `init` created, which the replicas do not know until they report.
+        """
+        layout = FleetLayout(self.config_file.absolute().parent.parent)
+        box_ids = {path.parent.name for path in layout.list_config_files("box")}
+        if force or not box_ids:
+            return urlencode({"force": str(force).lower()})
+        box_ids -= {box.id for box in self.list_boxes()}
+        return urlencode({"unreported": sorted(box_ids)[:_UNREPORTED_ID_COUNT_MAX]}, doseq=True)
 
     def enroll_box(self, box_id: str, tags: Sequence[str] = ()) -> Enrollment:
         """Each tag is `KEY=VALUE`. The box keeps its other tags."""
@@ -215,9 +228,9 @@ class OperatorClient:
     def revoke_box(self, box_id: str) -> None:
         self._change_box("revoke", box_id, ())
 
-    def publish_content(self, content: bytes, query: dict[str, str]) -> bytes:
+    def publish_content(self, content: bytes, query: str) -> bytes:
         """Return the encoded `Publication`."""
-        path = f"/v1/admin/publish?record=true&{urlencode(query)}"
+        path = f"/v1/admin/publish?record=true&{query}"
         reply = self.send_with_failover("POST", path, content, REPLY_TIMEOUT_S)
         result, tasks = _split_reply(reply, tuple[TaskSpec, ...])
         with _warn_if_unrecorded("the tasks and classes"):

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from pathlib import Path
+from urllib.parse import urlencode
 
 import msgspec
 
@@ -34,14 +35,16 @@ def publish_model(
         raise InputError(f"{path}: {error}") from None
     parse_tags([] if canary_tag is None else [canary_tag])
     print_step(f"Sending {len(content) / 1e6:.1f} MB, and measuring the model on the gate's data")
-    query = {"force": str(force).lower()} | ({} if canary_tag is None else {"canary": canary_tag})
+    query = client.create_model_query(force)
+    if canary_tag is not None:
+        query += f"&{urlencode({'canary': canary_tag})}"
     reply = client.publish_content(content, query)
     return msgspec.json.decode(reply, type=Publication)
 
 
 def promote_canary(client: OperatorClient, force: bool = False) -> Publication:
     print_step("Measuring the canary on the gate's data")
-    path = f"/v1/admin/promote?force={str(force).lower()}"
+    path = f"/v1/admin/promote?{client.create_model_query(force)}"
     return msgspec.json.decode(
         client.send_with_failover("POST", path, None, REPLY_TIMEOUT_S), type=Publication
     )

@@ -15,3 +15,16 @@ async def test_new_task_needs_force_while_the_release_of_an_enrolled_box_is_unkn
         await publish_tasks(replica, TaskSpec("weather", 3), force=False)
     await asyncio.to_thread(replica.operator.revoke_box, "parked")
     assert (await publish_tasks(replica, TaskSpec("weather", 3), force=False)).version == 2
+
+
+async def test_box_from_init_that_has_not_reported_is_checked_too(replica):
+    version = (await publish_tasks(replica, TaskSpec("weather", 3), force=False)).version
+    await asyncio.to_thread(replica.operator.roll_back, 1)
+    (config_file := replica.layout.get_config_file("box-0000")).parent.mkdir()
+    config_file.touch()
+    with pytest.raises(OperationError, match=r"have not reported.*: box-0000"):
+        await asyncio.to_thread(replica.operator.roll_back, version)
+    with pytest.raises(OperationError, match=r"have not reported.*: box-0000"):
+        await publish_tasks(replica, TaskSpec("weather", 3), force=False)
+    await asyncio.to_thread(replica.operator.revoke_box, "box-0000")
+    await asyncio.to_thread(replica.operator.roll_back, version)

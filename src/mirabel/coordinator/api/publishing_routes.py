@@ -6,7 +6,7 @@ import functools
 from aiohttp import hdrs, web
 
 from mirabel.common.errors import InputError
-from mirabel.common.structs import PositiveInt
+from mirabel.common.structs import Identifier, PositiveInt
 from mirabel.coordinator.api.command_leases import read_command_body
 from mirabel.coordinator.api.replies import (
     create_command_reply,
@@ -123,9 +123,15 @@ class PublishingRoutes:
 
     def _create_check(self, request: web.Request, allows_int8: bool = True) -> CheckChange:
         is_forced = parse_parameter("force", request.query.get("force", "false"), bool)
-        return functools.partial(self._check_change, is_forced, allows_int8)
+        named_ids = {
+            parse_parameter("unreported", text, Identifier)
+            for text in request.query.getall("unreported", ())
+        }
+        return functools.partial(self._check_change, is_forced, allows_int8, named_ids)
 
-    def _check_change(self, is_forced: bool, allows_int8: bool, change: ModelChange) -> None:
+    def _check_change(
+        self, is_forced: bool, allows_int8: bool, named_ids: set[str], change: ModelChange
+    ) -> None:
         """One refusal lists every cause, because `force` overrides them all."""
         causes = list(change.defects)
         if change.adopts_int8 and not allows_int8:
@@ -148,7 +154,7 @@ class PublishingRoutes:
                 "their version, and after a reboot refuse every request unless they have a "
                 "version_floor_file"
             )
-        unknown_ids = self._list_unreported_boxes()
+        unknown_ids = self._list_unreported_boxes(named_ids)
         if unknown_ids and new_format > old_format and change.canary_tag is None:
             causes.append(
                 "the model needs a newer release than the stable model, and some boxes have not "
@@ -174,9 +180,10 @@ class PublishingRoutes:
             if (record.report.model_format if record.report.software_version else 1) < model_format
         } - revoked_ids
 
-    def _list_unreported_boxes(self) -> list[str]:
+    def _list_unreported_boxes(self, named_ids: set[str]) -> list[str]:
         entries, records = self._node.registry.entries, self._node.monitor.telemetry.boxes
-        return sorted(key for key in entries.keys() - records.keys() if not entries[key].revoked)
+        revoked_ids = {box_id for box_id, entry in entries.items() if entry.revoked}
+        return sorted((entries.keys() | named_ids) - records.keys() - revoked_ids)
 
     async def _read_known_spec(self) -> ModelSpec:
         head, _ = await self._replica.head_store.read_existing_head()
