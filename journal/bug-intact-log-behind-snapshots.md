@@ -8,10 +8,15 @@
 database instead of the missing entries, so it stayed stopped.
 
 **Fix.** The member deletes its later snapshot files if its write-ahead log has every entry since an earlier one.
-Those files hold only the membership, and the result is the state after a crash that preceded them. A remainder is
-open: etcd takes a new snapshot at once, and keeps 5,000 entries before it, a number that etcd 3.4 has no flag for.
-So a member that is over 4,000 entries behind, or behind a purged segment, still needs the restore.
+Those files hold only the membership, and the result is the state after a crash that preceded them. It then runs with
+snapshots turned off, since a new one would discard all but 5,000 entries. Every member keeps 1,000 snapshot files
+instead of five, so that one precedes the intact log's end.
 
-**Cost.** The member reads its whole log in that situation.
+If both damaged members have purged the 64 MB segment with the next entry, the later writes are only in damaged
+databases, and nothing can rebuild them. That is the loss of a majority of the disks, and needs a restore.
 
-**Test.** `test_damaged_databases_are_rebuilt_if_the_intact_log_ends_before_their_snapshots`.
+**Cost.** In that situation the member reads its whole log, and holds it in memory until it is replaced. The snapshot
+files take up to about 10 MB.
+
+**Test.** `test_damaged_databases_are_rebuilt_if_the_intact_log_ends_before_their_snapshots`, and
+`tests/coordinator/consensus/test_lagging_database.py`.

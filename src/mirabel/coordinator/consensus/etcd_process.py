@@ -33,6 +33,8 @@ FAST_FAILOVER_VERSION_MIN = (3, 4, 20)
 STOP_TIMEOUT_S = 0.3
 # The Raft log stays in memory until a snapshot, by default for 100,000 entries.
 SNAPSHOT_ENTRY_COUNT = 1000
+# A member can reload its log only from a snapshot file. These outlast a 64 MB segment of the log.
+SNAPSHOT_FILE_COUNT_MAX = 1000
 # An exit with one of these messages says nothing about the content of the member's files.
 _ENVIRONMENT_ERROR_PATTERN = re.compile(
     "no space left|quota exceeded|input/output error|read-only file system|permission denied|"
@@ -42,10 +44,12 @@ _ENVIRONMENT_ERROR_PATTERN = re.compile(
 
 @dataclass(frozen=True, slots=True)
 class InitialCluster:
-    """etcd reads this only if the member has no log yet. "alone" removes every other member."""
+    """etcd reads the peers only if it has no log yet. "alone" removes every other member."""
 
     state: Literal["new", "existing", "alone"]
     peer_urls: tuple[str, ...]
+    # If false, the member can send a peer every entry that it has loaded.
+    compacts_log: bool = True
 
 
 @dataclass(frozen=True, slots=True)
@@ -167,7 +171,8 @@ class EtcdProcess:
             "strict-reconfig-check": "false",
             "auto-compaction-mode": "revision",
             "auto-compaction-retention": 1000,
-            "snapshot-count": SNAPSHOT_ENTRY_COUNT,
+            "snapshot-count": SNAPSHOT_ENTRY_COUNT if cluster.compacts_log else 2**62,
+            "max-snapshots": SNAPSHOT_FILE_COUNT_MAX,
             # With the segment that awaits a purge and the preallocated one, the peak is 192 MB.
             "max-wals": 1,
             "logger": "zap",

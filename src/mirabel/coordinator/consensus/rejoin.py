@@ -16,6 +16,7 @@ No step records its progress: after a crash or a failure, the procedure starts a
 """
 
 import asyncio
+import dataclasses
 import functools
 import logging
 import random
@@ -45,8 +46,6 @@ BOOTSTRAP_FILE_NAME = "bootstrap"
 BOOTSTRAP_TERM = 1  # etcd writes the initial membership in this term; no leader ever has it
 # Running members that could elect a leader get this many request timeouts before a restart.
 ELECTION_TIMEOUT_COUNT = 3
-# etcd keeps 5,000 entries before a new snapshot. The margin covers a peer's uncommitted entries.
-CATCH_UP_ENTRY_COUNT_MAX = 4000
 
 Statuses = dict[ReplicaAddress, PeerStatus]
 
@@ -135,7 +134,7 @@ class JoinProcedure:
             position, self.is_log_current = EMPTY_LOG, False
         quorum_peers = find_quorum_peers(self._config, statuses)
         if self.database_defect and position != EMPTY_LOG:
-            self._is_vote_required = not quorum_peers and await self._check_vote_required(position)
+            self._is_vote_required = not quorum_peers and await self._check_vote_required()
             position = await self.read_voting_position()
         if self.is_log_current and position != EMPTY_LOG:
             cluster = get_restart_cluster(self._config)
@@ -145,7 +144,7 @@ class JoinProcedure:
         else:
             cluster = await self._join_without_quorum(statuses, position)
         self._stopped_position = None
-        return cluster
+        return dataclasses.replace(cluster, compacts_log=not self._is_vote_required)
 
     def is_replaceable(self, statuses: Statuses) -> bool:
         """Return whether a member that only votes may stop. Such members take turns by id."""
@@ -158,7 +157,7 @@ class JoinProcedure:
         is_next = all(self._config.id < key for key in damaged_ids)
         return is_next and len(voters) > max(self._minority_count, len(damaged_ids))
 
-    async def _check_vote_required(self, position: LogPosition) -> bool:
+    async def _check_vote_required(self) -> bool:
         """Return whether damaged databases can be replaced only if this member votes."""
         statuses = await self._peers.poll_statuses(read_position=True)
         intact_positions = [
@@ -170,8 +169,7 @@ class JoinProcedure:
             return False
         # As the leader, this member would overwrite a peer's database unless it can send entries.
         for item in sorted(intact_positions, reverse=True):
-            is_near = position.last_index - item.last_index <= CATCH_UP_ENTRY_COUNT_MAX
-            if is_near and await asyncio.to_thread(self._storage.rewind_snapshot, item):
+            if await asyncio.to_thread(self._storage.rewind_snapshot, item):
                 return True
         return False
 

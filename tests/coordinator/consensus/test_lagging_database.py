@@ -1,0 +1,57 @@
+"""The only intact database is far behind the damaged ones, whose logs have the later entries."""
+
+import contextlib
+
+import pytest
+
+from tests.coordinator.consensus.test_damage import replace_in_database
+from tests.support.replicas import create_replicas, start_replicas, wait_until_joined
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.cluster
+
+
+def restart_replicas(replicas):
+    """etcd purges old snapshot files and segments when it starts, and then every 30 s."""
+    for replica in replicas:
+        replica.kill()
+        replica.start()
+        wait_until_joined([replica], 90)
+
+
+def purge_first_segment(replicas):
+    for _ in range(75):
+        replicas[0].call_until_available("write_value", "absent", 1, "x" * 900_000)
+    replicas[0].call("write_entries", 1100, 3, timeout_s=60)
+    directories = [replica.get_storage().wal_directory for replica in replicas]
+    wait_until(
+        lambda: not any(any(item.glob("*-" + "0" * 16 + ".wal")) for item in directories), 90
+    )
+
+
+@pytest.mark.parametrize("is_first_segment_purged", [False, True])
+def test_damaged_databases_are_rebuilt_if_the_intact_log_is_7000_entries_behind(
+    tmp_path, is_first_segment_purged
+):
+    with create_replicas(tmp_path, has_progress_dir=is_first_segment_purged) as replicas:
+        *damaged, intact = replicas
+        start_replicas(replicas)
+        if is_first_segment_purged:
+            purge_first_segment(replicas)
+        intact.write_value("value-20")
+        intact.kill()
+        damaged[0].write_value("1", key="last")
+        damaged[0].call("write_entries", 7000, 3, timeout_s=240)
+        if is_first_segment_purged:
+            restart_replicas(damaged)
+        for replica in damaged:
+            replica.kill()
+            replace_in_database(replica, b"value-20", b"value-19")
+        for replica in replicas:
+            replica.start()
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: intact.get_waiting_reason() is None, 90)
+        assert intact.get_waiting_reason() is None
+        assert [replica.read_value() for replica in replicas] == ["value-20"] * 3
+        assert [replica.read_value("last") for replica in replicas] == ["1"] * 3
+        assert not intact.count_events("etcd_learner_added")
