@@ -12,10 +12,13 @@ that does repeat endangers a stored frame. That frame's record is overwritten in
 its label is then `ambiguous`. After that the request may be dropped or lost to a restart. After 10 minutes of a full
 disk the oldest sixteenth is deleted, since the frames may be what fills it, and no more until a write has succeeded.
 
-The store is still emptied if a repeat cannot be recorded, as on a read-only disk, if an fsync or a search fails, or if
+A failed search emptied it too. It now gives `dropped`, or `ambiguous` for an id whose own record is unreadable.
+
+The store is still emptied if a repeat cannot be recorded, as on a read-only disk, if an fsync fails, or if
 the disk hangs for 100,000 requests. The box then cannot tell or record which frames are safe, and a wrong label is worse.
 
 **Cost.** Labels are `dropped` while the store fails. A retry that a full disk separates from its first attempt makes
 its label `ambiguous`. Two fsyncs a second with stored frames.
 
-**Test.** `test_frames_survive_a_full_disk` and the next four in tests/box/storage/test_frames.py.
+**Test.** `test_frames_survive_a_full_disk` and the next four, and `test_failed_search_deletes_no_frame`, in
+tests/box/storage/test_frames.py.

@@ -11,7 +11,7 @@ import pytest
 from mirabel.box.storage import frame_queue
 from mirabel.box.storage.frames import FrameSettings, FrameStore
 from mirabel.box.storage.hash_index import HashIndex
-from mirabel.box.storage.recent_answers import AnsweredRequest
+from mirabel.box.storage.recent_answers import ANSWER_COUNT_MAX_PER_ID, AnsweredRequest
 from tests.support.serving import (
     create_images,
     encode_inference,
@@ -397,3 +397,19 @@ def test_clock_that_is_a_week_ahead_has_time_to_be_corrected(tmp_path, is_correc
         clock.advance(1800)
         store.delete_segments()
     assert list_kept_numbers(store, 2) == ([0, 1] if is_corrected else [])
+
+
+@pytest.mark.parametrize("failing_call", ["open", "pread"])
+def test_failed_search_deletes_no_frame(tmp_path, monkeypatch, failing_call):
+    def raise_error(*_, **__):
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    def search_failing_disk(store):
+        with monkeypatch.context() as patch:
+            patch.setattr(Path if failing_call == "open" else os, failing_call, raise_error)
+            return len(store.find_answers(["0"])["0"])
+
+    queue = open_queue(tmp_path, 2)
+    expected = None if failing_call == "open" else ANSWER_COUNT_MAX_PER_ID  # dropped, or ambiguous
+    assert queue.submit(search_failing_disk).result() == expected
+    assert queue.submit(lambda store: list_kept_numbers(store, 2)).result() == [0, 1]

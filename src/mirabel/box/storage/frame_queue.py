@@ -121,7 +121,11 @@ class FrameQueue:
             if now_s - self._synced_at_s >= _SYNC_INTERVAL_S or self._failed_at_s < math.inf:
                 store.sync_files()
                 self._synced_at_s = time.monotonic()
-            result = operation(store)
+            try:
+                result = operation(store)
+            except OSError as error:  # a failed read loses no id
+                self._record_failure(error, now_s)
+                return None
         except Exception as error:
             self._record_failure(error, now_s)
             self._must_delete_all |= bool(self._store or self._requests)

@@ -222,8 +222,10 @@ class FrameStore:
         for segment, positions_by_index in self._find_positions(request_ids):
             with segment.index_path.open("r+b", buffering=0) as file:
                 for position in itertools.chain(*positions_by_index.values()):
-                    record = _read_record(file, position)._replace(inputs_offset=_REPEATED_OFFSET)
-                    os.pwrite(file.fileno(), _RECORD.pack(*record), _get_record_offset(position))
+                    offset = _get_record_offset(position)
+                    record = Record(*_RECORD.unpack(os.pread(file.fileno(), _RECORD.size, offset)))
+                    record = record._replace(inputs_offset=_REPEATED_OFFSET)
+                    os.pwrite(file.fileno(), _RECORD.pack(*record), offset)
                 os.fsync(file.fileno())
 
     def read_rows(self, answer: StoredAnswer) -> tuple[bytes, list[int]] | None:
@@ -418,7 +420,11 @@ def _get_record_offset(position: int) -> int:
 
 
 def _read_record(index_file: BinaryIO, position: int) -> Record:
-    content = os.pread(index_file.fileno(), _RECORD.size, _get_record_offset(position))
+    """An unreadable record counts as repeated, so that it costs only its own id's labels."""
+    try:
+        content = os.pread(index_file.fileno(), _RECORD.size, _get_record_offset(position))
+    except OSError:
+        return Record(0, 0, row_count=1, inputs_offset=_REPEATED_OFFSET)
     return Record(*_RECORD.unpack(content))
 
 
