@@ -205,6 +205,7 @@ def test_slow_and_idle_clients_are_disconnected(tmp_path):
             if select.select([slow.socket], [], [], 0.05)[0]:
                 break
         assert slow.read_reply().status == 408
+        assert idle.read_reply().status == 503
         assert idle.read_reply() is None
 
 
@@ -215,6 +216,7 @@ def test_connection_limit_evicts_idle_connections_and_never_busy_ones(tmp_path):
         time.sleep(0.3)
         newcomer = server.connect()
         assert newcomer.send_request(LIVE).status == 200
+        assert unused.read_reply().status == 503
         assert unused.read_reply() is None
         with server.pause(0.3):
             excess = server.connect()

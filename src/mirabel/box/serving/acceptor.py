@@ -110,6 +110,10 @@ class Acceptor:
     def stop_listening(self) -> None:
         self._bound_socket = None
         self.accept_connections()
+        for _ in range(_LISTEN_BACKLOG // _ACCEPT_COUNT_MAX):  # the shutdown resets the others
+            if self._accept_queue():
+                break
+        self.resume_at_s = -math.inf
         if self._listener is not None:
             self._pool.loop.unregister(self._listener.fileno())
             # Unlike close(), this also affects the copies that other processes inherited.

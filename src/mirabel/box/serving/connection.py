@@ -37,6 +37,7 @@ _READY_MASK = select.EPOLLIN | select.EPOLLOUT  # errors and hang-ups have highe
 _TIME_SLICE_S = 0.0005
 _QUEUED_REPLY_COUNT_MAX = 8192
 _EVICTION_IDLE_MIN_S = 0.25
+_IDLE_REFUSAL = HttpError(503, "refused: connections (the box has closed this idle connection)")
 
 # Takes the connection, the body, the arrival time and the current time. It may raise `HttpError`.
 Handler = Callable[["Connection", Body, float, float], Reply | Job]
@@ -236,6 +237,11 @@ class Connection:
         self._discard_input()
         self.flush()
 
+    def refuse_next_request(self, error: HttpError) -> None:
+        """Call this before `close`. A request that is already on its way then has a reply."""
+        if not self._is_closing:
+            self.refuse(error)
+
     def get_replies(self) -> Sequence[Reply]:
         """Return the unsent replies to complete requests, in order."""
         return self._replies[:-1] if self._is_refused else self._replies
@@ -251,6 +257,7 @@ class Connection:
         with contextlib.suppress(OSError):
             if self._socket.recv(1, socket.MSG_PEEK):
                 return False
+        self.refuse_next_request(_IDLE_REFUSAL)
         self.close()
         return True
 

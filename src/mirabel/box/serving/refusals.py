@@ -18,10 +18,11 @@ LATE_CAUSES = {
 # No reply names these: a refusal after the deadline, and a reply that waited behind an earlier one.
 DELAYED_REPLY_CAUSES = ("refusal", "pipeline")
 
-REFUSAL_REPLIES = {
-    reason: HttpError(503, f"refused: {reason} ({description})").encode_reply()
+REFUSAL_ERRORS = {
+    reason: HttpError(503, f"refused: {reason} ({description})")
     for reason, description in REFUSAL_REASONS.items()
 }
+REFUSAL_REPLIES = {reason: error.encode_reply() for reason, error in REFUSAL_ERRORS.items()}
 LATE_REPLIES = {
     cause: HttpError(504, f"late: {cause} ({description})").encode_reply()
     for cause, description in LATE_CAUSES.items()

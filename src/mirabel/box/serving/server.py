@@ -31,6 +31,7 @@ from mirabel.box.serving.priority import (
     raise_priority,
     shorten_time_slice,
 )
+from mirabel.box.serving.refusals import REFUSAL_ERRORS
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.shared_state import SharedState
 from mirabel.common.allocator import keep_freed_memory
@@ -53,9 +54,10 @@ _RECEIVE_BUFFER_BYTES = 4 << 20
 _PROMPT_READ_S = 0.5
 # Admission is restricted once pipelines or slow readers have delayed a swap for this long.
 _SWAP_TIMEOUT_S = 2.0
-# A draining server refuses requests for at least the first time, and exits by the second.
+# A draining server refuses requests for at least the first time, and at most the second.
 _DRAIN_MIN_S = 0.2
 _DRAIN_MAX_S = 2.0
+_LINGER_S = 0.1  # after that, for its clients to close their connections
 _RETRY_INTERVAL_S = 0.02
 # A collection blocks the loop, for tens of milliseconds if it visits the whole label store.
 # Young ones stay small and full ones never run, so nothing long-lived may be in a cycle.
@@ -210,7 +212,17 @@ class _Server:
             engine.run_batches(now_s, -math.inf if is_postponed else math.inf)
             if now_s >= self._check_at_s and not self._enforce_timeouts(now_s):
                 break
-        for connection in list(pool.connections):
+        self._close_connections()
+
+    def _close_connections(self) -> None:
+        """A close with unread input is a reset, which could destroy the last reply."""
+        connections, end_s = self._pool.connections, time.monotonic() + _LINGER_S
+        for connection in list(connections):
+            connection.refuse_next_request(REFUSAL_ERRORS["draining"])
+        while connections and time.monotonic() < end_s:
+            self._loop.wait(end_s, False)
+            self._loop.handle_events()
+        for connection in list(connections):
             connection.close()
 
     def _handle_signal(self, signal_number: int, frame: object) -> None:
