@@ -1,6 +1,5 @@
 """Figures and reasons that are not yet what the manual promises."""
 
-import socket
 import time
 from unittest.mock import Mock
 
@@ -48,24 +47,6 @@ def test_timely_request_behind_a_late_one_is_not_counted_as_late(tmp_path):
             time.sleep(2.1)
             requests += [send_inference(client) for _ in range(3)]
         assert read_outcomes(requests)["late"] == read_counters(server)["late"]
-
-
-@pytest.mark.cluster
-@pytest.mark.xfail(
-    reason="the request is dated by the FIN that follows it",
-    strict=False,  # a stall of the host makes the FIN late too
-    raises=AssertionError,
-)
-def test_request_whose_client_gave_up_in_a_stop_is_counted_as_late(tmp_path):
-    with run_server_process(tmp_path, deadline_ms=DEADLINE_MS) as server:
-        client = server.connect()
-        client.send_request(INFERENCE)
-        with server.pause(0):
-            send_inference(client)
-            time.sleep(2.1)
-            client.socket.shutdown(socket.SHUT_WR)
-        client.read_reply()
-        assert read_counters(server)["late"] == 1
 
 
 @expect_failure("only one operation of over 3 s is a fault")

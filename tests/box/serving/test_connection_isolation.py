@@ -121,6 +121,21 @@ def test_close_notify_ends_the_connection_after_the_pending_replies(tmp_path):
         assert client.read_to_end().count(b"HTTP/1.1 200") == 3
 
 
+def test_request_is_not_dated_by_a_later_close_notify(tmp_path):
+    settings, context = create_tls_settings(tmp_path)
+    with (
+        run_server_process(tmp_path, deadline_ms=500, **settings) as server,
+        contextlib.closing(RecordClient(server.port, context)) as client,
+    ):
+        time.sleep(0.1)
+        with server.pause(0):
+            client.socket.sendall(client.encrypt_record(APPLICATION_DATA, INFERENCE))
+            time.sleep(0.6)
+            client.socket.sendall(client.encrypt_record(ALERT, CLOSE_NOTIFY))
+        assert b"refused: stale" in client.read_to_end()
+        assert server.shared_state.late_count[0] == 1
+
+
 def test_incomplete_handshake_counts_as_buffered_and_times_out(tmp_path, create_pool):
     settings, _ = create_tls_settings(tmp_path)
     local = create_pool(Mock(), create_server_context(*settings.values()))

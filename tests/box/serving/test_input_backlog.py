@@ -101,7 +101,7 @@ def test_connection_from_a_pause_is_read_as_soon_as_a_request_arrives_on_it(cloc
 
 
 def test_connections_that_expire_while_the_queue_is_accepted_are_not_postponed(clock, monkeypatch):
-    monkeypatch.setattr("mirabel.box.serving.acceptor._measure_ages", lambda _: (clock.now_s,) * 2)
+    monkeypatch.setattr("mirabel.box.serving.acceptor.measure_ages", lambda _: (clock.now_s,) * 2)
     monkeypatch.setattr("mirabel.box.serving.acceptor._ACCEPT_COUNT_MAX", 60)
     with queue_connections(100, deadline_s=0.15) as (acceptor, _, _, addresses):
         acceptor.accept_connections()

@@ -1,5 +1,6 @@
 """After a stall, the box's counters agree with the outcomes that its clients recorded."""
 
+import socket
 import time
 
 import numpy as np
@@ -72,3 +73,16 @@ def test_late_refusal_at_the_connection_limit_is_counted_as_late(tmp_path):
             requests = [send_inference(server.connect()) for _ in range(3)]
             time.sleep(2.1)
         assert read_outcomes(requests)["late"] == server.shared_state.late_count[0]
+
+
+def test_request_whose_client_gave_up_in_a_stop_is_counted_as_late(tmp_path):
+    with run_server_process(tmp_path, deadline_ms=DEADLINE_MS) as server:
+        established = server.connect()
+        established.send_request(INFERENCE)
+        with server.pause(0):
+            requests = [send_inference(established), send_inference(server.connect())]
+            time.sleep(2.1)
+            for client, _ in requests:
+                client.socket.shutdown(socket.SHUT_WR)
+        assert [client.read_reply().status for client, _ in requests] == [503, 503]
+        assert read_counters(server) == {"late": 2, "refused": 0}

@@ -10,9 +10,9 @@ import math
 import os
 import resource
 import socket
-import struct
 import time
 
+from mirabel.box.serving.arrival import measure_ages
 from mirabel.box.serving.connection import ConnectionPool
 from mirabel.box.serving.http import HttpError
 from mirabel.common.errors import OperationError
@@ -26,8 +26,6 @@ _TIME_SLICE_S = 0.0025
 _BACKLOG_CONNECTION_COUNT = 8
 # Connections that are already late are read at this pace, which takes a few per cent of a core.
 _EXPIRED_READ_COUNT, _EXPIRED_INTERVAL_S = 8, 0.025
-# tcpi_last_data_sent and tcpi_last_data_recv in struct tcp_info, in ms
-_LAST_DATA_TIMES = struct.Struct("44xI4xI")
 # Connections over the limit stay open until the client has read their refusal, up to this many.
 _REFUSED_CONNECTION_COUNT_MAX = 64
 _RESERVED_DESCRIPTOR_COUNT = 128
@@ -82,7 +80,7 @@ class Acceptor:
         is_drained, now_s = self._accept_queue(), time.monotonic()
         while self._waiting:
             client, refusal = self._waiting[-1]
-            arrival_s = -_measure_ages(client)[1] + time.monotonic()
+            arrival_s = -measure_ages(client)[1] + time.monotonic()
             if arrival_s + self._deadline_s >= self._backlog_since_s:
                 self._read_connection(client, refusal)
             elif is_drained:
@@ -121,7 +119,7 @@ class Acceptor:
             self._listener = None
 
     def _read_connection(self, client: socket.socket, refusal: HttpError | None) -> None:
-        now_s, (connection_age_s, input_age_s) = time.monotonic(), _measure_ages(client)
+        now_s, (connection_age_s, input_age_s) = time.monotonic(), measure_ages(client)
         connection = self._pool.add_connection(client)
         if refusal is not None:
             if input_age_s > self._deadline_s and _has_inference_request(client):
@@ -135,7 +133,7 @@ class Acceptor:
         self._read_connection(client, self._expired.pop(client))
 
     def _handle_expired_events(self, client: socket.socket, mask: int) -> None:
-        if _measure_ages(client)[1] <= self._deadline_s:
+        if measure_ages(client)[1] <= self._deadline_s:
             self._read_expired_connection(client)
 
     def _accept_queue(self) -> bool:
@@ -170,10 +168,3 @@ def _has_inference_request(client: socket.socket) -> bool:
     with contextlib.suppress(OSError):
         return b"/infer HTTP/" in client.recv(_REQUEST_LINE_BYTES_MAX, socket.MSG_PEEK)
     return False
-
-
-def _measure_ages(client: socket.socket) -> tuple[float, float]:
-    """Return the times since the unanswered `client` was connected, and since it got data."""
-    info = client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_TIMES.size)
-    connection_age_ms, input_age_ms = _LAST_DATA_TIMES.unpack(info)
-    return connection_age_ms / 1000, input_age_ms / 1000

@@ -9,6 +9,9 @@ from collections.abc import Callable
 SO_TIMESTAMPNS = 35  # from <asm-generic/socket.h>; the socket module does not export it
 TIMESPEC = struct.Struct("ll")
 ANCILLARY_BYTES = socket.CMSG_SPACE(TIMESPEC.size)
+# tcpi_last_data_sent and tcpi_last_data_recv in struct tcp_info, in ms
+_LAST_DATA_TIMES = struct.Struct("44xI4xI")
+_JIFFY_MAX_S = 0.01  # their resolution
 
 # NTP slews by at most 0.5 ms a second. Treating a long slew as a step is harmless.
 _STEP_MIN_S = 0.001
@@ -60,3 +63,15 @@ class ArrivalClock:
     def _measure_offset(self) -> float:
         monotonic_s = self._read_monotonic_clock()
         return self._read_wall_clock() + self._skew_s - monotonic_s
+
+
+def measure_ages(client: socket.socket) -> tuple[float, float]:
+    """Return the times since the unanswered `client` was connected, and since it got data."""
+    info = client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_TIMES.size)
+    connection_age_ms, input_age_ms = _LAST_DATA_TIMES.unpack(info)
+    return connection_age_ms / 1000, input_age_ms / 1000
+
+
+def exclude_fin(client: socket.socket, arrival_s: float, now_s: float) -> float:
+    """Correct `arrival_s`: a FIN replaces the timestamp of the unread data before it."""
+    return min(arrival_s, now_s - measure_ages(client)[1] + _JIFFY_MAX_S)

@@ -15,7 +15,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import Concatenate, ParamSpec
 
-from mirabel.box.serving.arrival import ANCILLARY_BYTES, ArrivalClock
+from mirabel.box.serving.arrival import ANCILLARY_BYTES, ArrivalClock, exclude_fin
 from mirabel.box.serving.event_loop import EventLoop
 from mirabel.box.serving.http import (
     CONTINUE_REPLY,
@@ -134,12 +134,16 @@ class Connection:
             arrival_s = pool.clock.convert_timestamp(
                 ancillary[0][2], pool.loop.unread_since_s, now_s
             )
+            if mask & select.EPOLLRDHUP or previous_read_s == -math.inf:
+                arrival_s = exclude_fin(self._socket, arrival_s, now_s)
         else:
             arrival_s = pool.loop.unread_since_s
         if self._tls is not None:
             data = self._decrypt_input(self._tls, data)
             if self._is_closed:
                 return
+            if self._tls.has_input_ended:  # the timestamp is that of the close_notify
+                arrival_s = min(arrival_s, self._get_oldest_arrival(previous_read_s))
         if is_drained and not self._replies and (request := self._reader.match_request(data)):
             self._unread_since_s = None
             reply = self._call_handler(request[0], request[1], arrival_s, now_s)
@@ -150,11 +154,14 @@ class Connection:
             return
         # The kernel stamps only the newest bytes of a read. Pipelined requests before them get the
         # earliest time at which they can have arrived.
-        oldest_arrival_s = self._unread_since_s or max(previous_read_s, pool.loop.unread_since_s)
+        oldest_arrival_s = self._get_oldest_arrival(previous_read_s)
         self._unread_since_s = None if is_drained else arrival_s
         self._arrivals_s = (min(oldest_arrival_s, arrival_s), arrival_s)
         self._reader.buffer += data
         self._handle_requests(now_s)
+
+    def _get_oldest_arrival(self, previous_read_s: float) -> float:
+        return self._unread_since_s or max(previous_read_s, self._pool.loop.unread_since_s)
 
     def send_reply(self, reply: PendingReply, content: bytes) -> bool:
         """Complete `reply`. Return False if it is part of a pipeline, which then needs `flush`."""

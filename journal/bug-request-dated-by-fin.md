@@ -1,0 +1,14 @@
+# A request whose client had given up was answered, and not counted as late
+
+**Found by.** A comparison of the dashboard with a client's record after stops in a surge (a model): 769 late against 853.
+
+**Cause.** The kernel merges a FIN into the unread data before it, which gets the FIN's timestamp. A request that had
+waited through a stop thus looked new, and was computed for nobody.
+
+**Fix.** The first read of a connection, and a read with `EPOLLRDHUP`, also take the time of the last data from
+`TCP_INFO`. A TLS close_notify is data, so a request that is read with it gets its earliest possible arrival.
+
+**Cost.** One `getsockopt` for each connection, about 2 µs.
+
+**Tests.** `tests/box/serving/test_late_requests.py::test_request_whose_client_gave_up_in_a_stop_is_counted_as_late`
+and `tests/box/serving/test_connection_isolation.py::test_request_is_not_dated_by_a_later_close_notify`.
