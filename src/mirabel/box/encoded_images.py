@@ -18,7 +18,7 @@ import numpy as np
 from PIL import Image, JpegImagePlugin, PngImagePlugin, TiffImagePlugin  # noqa: F401
 
 from mirabel.common.errors import InputError
-from mirabel.learning.datasets import jpeg, jpeg_padding
+from mirabel.learning.datasets import jpeg, jpeg_padding, png
 from mirabel.learning.datasets.images import (
     check_pixel_count,
     decode_image,
@@ -38,8 +38,6 @@ _PNG_START = b"\x89PNG\r\n\x1a\n\0\0\0\rIHDR"
 _PNG_HEADER = struct.Struct(">16xII9x")
 _PNG_PIXEL_FORMAT = struct.Struct("24xBB")
 _PNG_CHANNEL_COUNTS = {2: 3, 4: 2, 6: 4}  # by colour type
-_PNG_CHUNK_HEADER = struct.Struct(">I4s")
-_PNG_CHECKSUM_BYTES = 4
 _EXIF_KEYWORD, _XMP_KEYWORD = b"Raw profile type exif", b"XML:com.adobe.xmp"  # of text chunks
 
 _METADATA_BYTES_MAX = 1 << 16
@@ -135,17 +133,21 @@ def _strip_jpeg(content: memoryview, input_shape: tuple[int, ...]) -> _StrippedF
 
 
 def _strip_png(content: memoryview) -> _StrippedFile:
-    (width, height), start = _PNG_HEADER.unpack_from(content), _PNG_HEADER.size
-    file = _StrippedFile([content[:start]], width, height, 2 * len(content))
+    width, height = _PNG_HEADER.unpack_from(content)
+    file = _StrippedFile([content[: _PNG_HEADER.size]], width, height, 3 * len(content))
     bit_depth, colour_type = _PNG_PIXEL_FORMAT.unpack_from(content)
     pixel_bytes = bit_depth * _PNG_CHANNEL_COUNTS.get(colour_type, 1) / 8
     file.decode_ns += 29 * width * height * max(1.0, pixel_bytes / 3)  # fitted to 8-bit RGB
-    for _ in range(_PNG_CHUNK_COUNT_MAX):
-        if (data_start := start + _PNG_CHUNK_HEADER.size) > len(content):
-            return file
-        byte_count, chunk_type = _PNG_CHUNK_HEADER.unpack_from(content, start)
-        end = data_start + byte_count + _PNG_CHECKSUM_BYTES
-        data = content[data_start : data_start + min(byte_count, _METADATA_BYTES_MAX)]
+    pixels_end = None
+    for index, (chunk_type, start, end) in enumerate(png.generate_chunks(content)):
+        if index == _PNG_CHUNK_COUNT_MAX:
+            raise InputError(f"the image has too many chunks, the limit is {_PNG_CHUNK_COUNT_MAX}")
+        if chunk_type == b"IDAT":
+            if pixels_end not in (None, start):  # the chunk between may be one with a damaged type
+                raise InputError("the image cannot be decoded: its IDAT chunks are not consecutive")
+            pixels_end = end
+        data = content[start + png.CHUNK_HEADER.size : end - png.CHECKSUM_BYTES]
+        data = data[:_METADATA_BYTES_MAX]
         if chunk_type in (b"IDAT", b"PLTE", b"tRNS", b"IEND"):
             file.parts.append(content[start:end])
             file.decode_ns += 6000
@@ -155,8 +157,7 @@ def _strip_png(content: memoryview) -> _StrippedFile:
             keyword, _, text = bytes(data).partition(b"\0")
             if keyword in (_EXIF_KEYWORD, _XMP_KEYWORD):
                 file.texts[keyword] = (chunk_type, text)
-        start = len(content) if chunk_type == b"IEND" else end
-    raise InputError(f"the image has too many chunks, the limit is {_PNG_CHUNK_COUNT_MAX}")
+    return file
 
 
 def _read_png_text(file: _StrippedFile, keyword: bytes) -> bytes:

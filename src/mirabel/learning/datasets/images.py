@@ -11,6 +11,7 @@ from PIL.JpegImagePlugin import JpegImageFile
 
 from mirabel.common.errors import InputError
 from mirabel.learning.datasets.jpeg import decode_jpeg
+from mirabel.learning.datasets.png import verify_pixel_chunks
 from mirabel.learning.model.backbone import Array
 
 IMAGE_PIXEL_COUNT_MAX = 64_000_000
@@ -36,7 +37,7 @@ def open_image(
     pixel_count_max: int = IMAGE_PIXEL_COUNT_MAX,
     formats: tuple[str, ...] = REQUEST_FORMATS,
 ) -> Image.Image:
-    """Parse the header only, or raise `InputError`."""
+    """Parse the header and verify a PNG's checksums, or raise `InputError`."""
     try:
         image = Image.open(io.BytesIO(content), formats=formats)
     except Image.DecompressionBombError:
@@ -44,6 +45,8 @@ def open_image(
     except Exception:
         raise InputError(f"not a {', '.join(formats[:-1])} or {formats[-1]} image") from None
     check_pixel_count(image.width, image.height, pixel_count_max)
+    if image.format == "PNG":
+        verify_pixel_chunks(memoryview(content))
     return image
 
 
