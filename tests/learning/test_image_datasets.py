@@ -349,3 +349,27 @@ def test_a_truncated_image_or_another_format_is_an_input_error():
 def test_a_table_past_a_limit_is_refused_before_it_is_parsed(directory, filler, message):
     with pytest.raises(InputError, match=f"exceeds the limit of [0-9]+ {message}"):
         read_table(directory, CLEAN_TABLE + filler * 1_000_001)
+
+
+@pytest.mark.parametrize("mask", ["[True, False, True]", "1;0;1"])
+def test_empty_cell_in_a_column_of_masks_has_no_class(directory, mask):
+    options = DatasetOptions(image_shape=(2, 2), task_kinds={"a": "multi_label"})
+    spec, data = read_table(directory, f'file,a\nday/a.png,\nday/b.png,"{mask}"\n', options)
+    assert spec.tasks == (TaskSpec("a", 3, kind="multi_label"),)
+    assert data.labels[0].tolist() == [0, 0b101]
+
+
+@pytest.mark.parametrize("other", ["true;false", "blurred"])
+def test_mask_among_other_cells_is_refused(directory, other):
+    text = CLEAN_TABLE.replace("pram;dog", "true;false;true").replace("NA", other)
+    with pytest.raises(InputError, match=r"line 2: .* is a mask"):
+        read_table(directory, text)
+
+
+def test_surplus_cell_that_shifts_a_class_into_the_next_column_is_refused(directory):
+    text = "file,objects,notes\nday/a.png,pram,\nday/b.png,pram,dog,\n"
+    options = DatasetOptions(image_shape=(2, 2), task_kinds={"objects": "multi_label"})
+    with pytest.raises(InputError, match="line 3 has 4 cells, expected 3"):
+        read_table(directory, text, options)
+    text = "file,objects,notes\nday/a.png,pram,,\nday/b.png,dog,,\n"
+    assert read_table(directory, text, options)[1].labels[0].tolist() == [0b10, 0b01]

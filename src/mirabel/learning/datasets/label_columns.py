@@ -120,14 +120,14 @@ class _Column:
         return [] if index is None else [self._known_task.class_names[index]]
 
     def _convert_masks(self, items: _Items) -> tuple[TaskSpec, dict[str, int]]:
-        class_count, known = len(next(iter(items.values()))), self._known_task
+        class_count, known = max(map(len, items.values())), self._known_task
         if known and known.class_count != class_count:
             raise self._create_error(
                 f"holds masks of {class_count} classes, expected {known.class_count}"
             )
         task = self._create_task(class_count, known.class_names if known else ())
         return task, {
-            cell: task.encode_label([_MASK_VALUES[item] for item in mask])
+            cell: task.encode_label([_MASK_VALUES[item] for item in mask]) if mask else 0
             for cell, mask in items.items()
         }
 
@@ -179,6 +179,10 @@ class _Column:
                     raise ValueError(
                         f"looks like a list; {self._suggest_multi_label()} or --task {name}"
                     )
+        for cell, cell_items in items.items():
+            if len(cell_items) > 1 and set(cell_items) <= {"true", "false"}:
+                with self._describe_errors(cell):
+                    raise ValueError("is a mask, but other cells are not masks of the same length")
         if kind == "multi_label" and max(map(len, items.values())) < 2:
             words = set(classes)
             for phrase in (item for item in classes if " " in item and words >= {*item.split()}):
@@ -257,9 +261,14 @@ def _normalize_item(item: str) -> str:
 
 
 def _has_only_masks(items: _Items) -> bool:
-    """Lists of one length with only 0 and 1 would, as indices, nearly all mean the same."""
+    """Lists of one length with only 0 and 1 would, as indices, nearly all mean the same.
+
+    Empty cells are masks with no class, unless the other cells are valid lists of indices too.
+    """
     lengths = set(map(len, items.values()))
     values = {item for cell_items in items.values() for item in cell_items}
+    if not values <= {"0", "1"} or any(len(set(item)) < len(item) for item in items.values()):
+        lengths.discard(0)
     return len(lengths) == 1 and min(lengths) > 1 and values <= _MASK_VALUES.keys()
 
 

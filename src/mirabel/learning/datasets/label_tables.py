@@ -65,8 +65,14 @@ def read_label_table(path: Path) -> LabelTable:
     width = max(image_column, *indices.values(), 0) + 1
     # A spreadsheet repeats the header where two exports were joined.
     rows = [(line_number, cells) for line_number, cells in rows if cells != header]
+    # An empty surplus cell may be the last column's, if an unquoted separator has shifted the row.
+    may_be_shifted = len(indices) > 1 and len({len(cells) for _, cells in rows}) > 1
     for line_number, cells in rows:
-        if len(cells) < width or any(cells[width:]):
+        if (
+            len(cells) < width
+            or any(cells[width:])
+            or (may_be_shifted and len(cells) > len(header))
+        ):
             raise InputError(f"line {line_number} has {len(cells)} cells, expected {width}")
     return LabelTable(
         [line_number for line_number, _ in rows],
