@@ -2,7 +2,15 @@
 
 import asyncio
 
+import pytest
+
 from mirabel.common.files import compute_digest
+from mirabel.coordinator.protocol import rounds
+from tests.coordinator.api.test_publishing import (
+    commit_updates,
+    create_novel_update,
+    replace_record,
+)
 
 
 async def test_new_box_gets_only_the_current_model_of_a_small_fleet(replica):
@@ -24,3 +32,42 @@ async def test_new_box_gets_only_the_current_model_of_a_small_fleet(replica):
     digests.append((await replica.decide_round(3)).model_digest)
     assert await list_statuses("fourth", "models") == [404, 404, 404, 200]
     assert await list_statuses("fourth", "deltas") == [404, 404, 404, 200]
+
+
+async def list_download_statuses(replica, box_id, digest):
+    paths = [f"/v1/{kind}/{digest}" for kind in ("models", "deltas")]
+    return [(await replica.send_request("GET", path, box_id, "box"))[0] for path in paths]
+
+
+async def commit_step(replica, box_ids):
+    number, version = await replica.get_open_round()
+    for seed, box_id in enumerate(box_ids, 10 * number):
+        await replica.send_upload(replica.create_upload(box_id, number, version, seed=seed))
+    return (await replica.decide_round(number)).model_digest
+
+
+@pytest.mark.parametrize("has_record", [True, False], ids=["0.4.0", "0.3.0"])
+async def test_model_before_a_small_step_cannot_be_rebuilt(replica, monkeypatch, has_record):
+    if not has_record:
+        monkeypatch.setattr(rounds, "_record_small_fleet", lambda base, *_: base.details)
+    first, parent = [await commit_step(replica, "abc") for _ in range(2)]
+    await asyncio.to_thread(replica.operator.roll_back, 3)  # a second version with that model
+    await asyncio.to_thread(replica.operator.revoke_box, "c")
+    current = await commit_step(replica, "a")
+    statuses = [await list_download_statuses(replica, "new", d) for d in (first, parent, current)]
+    assert statuses == [[200, 200], [404, 404], [200, 404]]
+    for digest in (parent, current):
+        assert await list_download_statuses(replica, "a", digest) == [200, 200]
+
+
+async def test_small_step_of_a_public_variant_is_withheld(replica):
+    payload = create_novel_update(replica.model)
+    manifests = [await commit_updates(replica, dict.fromkeys("abc", payload))]
+    await asyncio.to_thread(replica.operator.revoke_box, "c")
+    payload = replace_record(payload, variant=1, drift_scores=())
+    manifests += [await commit_updates(replica, {"a": payload}) for _ in range(2)]
+    digests = [manifest.variants[0].model_digest for manifest in manifests]
+    statuses = [await list_download_statuses(replica, "new", digest) for digest in digests]
+    assert statuses == [[404, 404], [404, 404], [200, 404]]
+    for digest in digests:
+        assert await list_download_statuses(replica, "a", digest) == [200, 200]

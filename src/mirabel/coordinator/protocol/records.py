@@ -101,7 +101,7 @@ class VersionDetails(Message, frozen=True):
     format: Literal[1] = 1
     anchoring: Anchoring | None = None  # as for `tasks`
     # The fleet's boxes, if it had fewer than three at or since the stable model's last step.
-    small_fleet_box_ids: tuple[str, ...] = ()
+    small_fleet_box_ids: tuple[str, ...] | None = None  # release 0.3.0 records none
 
     @property
     def architecture(self) -> Architecture:
