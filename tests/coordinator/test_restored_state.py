@@ -12,11 +12,16 @@ import time
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from mirabel.cluster import operator_client
 from mirabel.cluster.backups import prepare_restore, write_backup
 from mirabel.cluster.change_records import ChangeRecords
+from mirabel.cluster.operator_client import OperatorClient
 from mirabel.cluster.publishing import publish_model, replace_gate_data
+from mirabel.cluster.rotation import rotate_operator_credential
 from mirabel.common.errors import InputError, OperationError
+from mirabel.coordinator.api.maintenance_routes import MaintenanceRoutes
 from mirabel.coordinator.consensus.sqlite_store import SqliteStore
 from mirabel.coordinator.protocol.records import Catalog, Head
 from mirabel.learning.datasets.datasets import write_dataset
@@ -147,9 +152,9 @@ async def test_slow_command_keeps_the_record_of_a_later_one(replica, monkeypatch
 def test_recorded_generations_never_fall(tmp_path):
     records = ChangeRecords(tmp_path / "config.toml")
     for generation in (2, 1):
-        records.write_viewer_generation(generation)
+        records.write_generation("viewer", generation)
         records.write_box("box-a", generation)
-    assert (records.read_viewer_generation(), records.read_box_generations()) == (2, {"box-a": 2})
+    assert (records.read_generation("viewer"), records.read_box_generations()) == (2, {"box-a": 2})
 
 
 async def test_tag_that_an_earlier_release_wrote_outranks_an_older_record(replica):
@@ -371,3 +376,83 @@ async def test_box_that_another_directory_enrolled_counts_once_it_calls(replica)
     await replica.send_upload(replica.create_upload("box-a", round_number, version))
     manifest = await replica.decide_round(round_number)
     assert [item.reason for item in manifest.rejected] == ["too_few_contributors"]
+
+
+@pytest.mark.parametrize("role", ["viewer", "operator"])
+@pytest.mark.parametrize("backup_step", ["first", "before_spare", "after_spare", "last"])
+async def test_no_backup_revives_a_credential_that_this_directory_replaced(
+    replica, monkeypatch, role, backup_step
+):
+    credential_file, directory = replica.operator.config.credential_file, replica.layout.directory
+
+    async def issue_credential():
+        if role == "viewer":
+            return await asyncio.to_thread(replica.operator.issue_viewer_credential)
+        await asyncio.to_thread(rotate_operator_credential, replica.layout)
+        return credential_file.read_text().strip()
+
+    async def get_status(credential):
+        headers = {"Authorization": f"Bearer {credential}"}
+        return (await replica.send_request("GET", "/v1/credential", headers=headers))[0]
+
+    async def take_backup(step, credential=None):
+        client = OperatorClient(replica.layout.operator_config_file, credential=credential)
+        await asyncio.to_thread(write_backup, client, directory / f"{step}.zip")
+
+    first_credential = credential_file.read_text().strip()
+    await take_backup("first")
+    replaced = [await issue_credential() for _ in range(2)]
+    await take_backup("before_spare")
+    main_credential = credential_file.read_text()
+    with use_spare_directory(replica, monkeypatch):
+        credential_file.write_text(first_credential)
+        await restore_replica(replica, directory / "first.zip", 1000)
+    credential_file.write_text(main_credential)
+    await take_backup("after_spare", first_credential)
+    await issue_credential()
+    await take_backup("last")
+    for first_version in (2000, 3000):
+        await restore_replica(replica, directory / f"{backup_step}.zip", first_version)
+        assert [await get_status(item) for item in replaced] == [401, 401]
+        assert await get_status(credential_file.read_text().strip()) == 204
+
+
+async def test_tag_that_a_replica_of_0_3_0_answered_is_not_undone_by_an_older_record(
+    replica, monkeypatch
+):
+    await asyncio.to_thread(replica.operator.enroll_box, "box-b", ["depot=north"])
+    create_index = MaintenanceRoutes._create_index
+
+    async def create_old_index(*arguments):
+        return replace(await create_index(*arguments), fleet_revision=(0, 0))
+
+    _, generation = await replica.send_request("GET", "/v1/admin/generation/box-b")
+    with monkeypatch.context() as patch:
+        patch.setattr(MaintenanceRoutes, "_create_index", create_old_index)
+        patch.setattr(operator_client, "_split_reply", lambda *_: (b"{}", None))
+        patch.setattr(replica.operator, "_read_box_record", lambda _: int(generation))
+        await asyncio.to_thread(replica.operator.tag_box, "box-b", ["depot=south"])
+        await save_backup(replica)
+    await restore_backup(replica)
+    assert await describe_boxes(replica) == {"box-b": (False, {"depot": "south"})}
+
+
+async def test_later_task_that_conflicts_with_the_backups_gate_data_stops_no_round(replica):
+    async def replace_data(task):
+        spec = replica.model.replace_tasks((*replica.model.spec.tasks, task)).spec
+        inputs = np.zeros((8, *spec.input_shape), np.uint8)
+        data = LabelledData(inputs, tuple(np.zeros(8, np.int64) for _ in spec.tasks))
+        write_dataset(path := replica.layout.directory / "gate.npz", spec, data)
+        await asyncio.to_thread(replace_gate_data, replica.operator, path)
+
+    await replace_data(TaskSpec("litter", 2, class_names=("none", "some")))
+    await save_backup(replica)
+    await replace_data(task := TaskSpec("litter", 2))
+    await publish_tasks(replica, task)
+    await restore_backup(replica)
+    await asyncio.to_thread(replica.operator.resume_fleet)
+    round_number, version = await replica.get_open_round()
+    await replica.send_upload(replica.create_upload("box-a", round_number, version))
+    assert (await replica.decide_round(round_number)).round == round_number
+    with pytest.raises(OperationError, match="numbered classes"):
+        await publish_tasks(replica, task)

@@ -36,6 +36,7 @@ from mirabel.coordinator.protocol.commits import format_time
 from mirabel.coordinator.protocol.publishing import merge_tasks
 from mirabel.coordinator.registry import BoxEntry, BoxSnapshot
 from mirabel.security.credentials import (
+    OPERATOR_NAME,
     VIEWER_NAME,
     AuthenticationError,
     Identity,
@@ -54,6 +55,10 @@ CLOCK_SKEW_MAX_S = 86_400
 UNCONFIRMED_INDEX_TIMEOUT_S = 60.0  # the replica runs etcd on a copy of its files
 # A box that runs 0.3.0 cannot train a version above 2**40, and the fleet needs numbers to count on.
 FIRST_VERSION_MAX = 10**12
+_SINGLE_IDENTITIES: tuple[tuple[Role, str], ...] = (
+    ("viewer", VIEWER_NAME),
+    ("operator", OPERATOR_NAME),
+)
 
 
 def write_backup(client: OperatorClient, path: Path, track: TrackProgress = iter) -> BackupIndex:
@@ -193,13 +198,6 @@ def _merge_identities(
                 # Nothing shows that this was a revocation, so the rule of three must count the box.
                 boxes[name] = boxes.get(name, BoxEntry()).mark_enrolled()
 
-    saved = generations.get(get_generation_key("viewer", VIEWER_NAME), 0)
-    if index.fleet_revision[0] > config.restored_version and (
-        0 < saved < (recorded := records.read_viewer_generation())
-    ):
-        # Another directory has restored the fleet, so either credential may be the replaced one.
-        records.write_viewer_generation(recorded + 1)
-    advance_generation("viewer", VIEWER_NAME, records.read_viewer_generation())
     for box_id, record in (snapshots := records.read_boxes()).items():
         key, entry = get_generation_key("box", box_id), boxes.get(box_id, BoxEntry())
         # A backup of release 0.3.0 has no revision, but its numbers show the restores before it.
@@ -211,10 +209,8 @@ def _merge_identities(
     for box_id, generation in records.read_box_generations().items():
         if box_id not in snapshots or generation != snapshots[box_id].generation:
             advance_generation("box", box_id, generation)
-    credential_files = [
-        read_toml(layout.operator_config_file, OperatorConfig).credential_file,
-        *layout.directory.glob("*/*/credential"),
-    ]
+    operator_file = read_toml(layout.operator_config_file, OperatorConfig).credential_file
+    credential_files = [operator_file, *layout.directory.glob("*/*/credential")]
     secret = read_secret(config.secret_file)
     for path in credential_files:
         with contextlib.suppress(InputError, AuthenticationError):  # lost, or of a retired key
@@ -229,6 +225,17 @@ def _merge_identities(
                 advance_generation(identity.role, identity.name, identity.generation)
             elif identity.role == "operator" and identity.generation:
                 generations[key] = identity.generation  # a box may have been revoked since
+    for role, name in _SINGLE_IDENTITIES:
+        key = get_generation_key(role, name)
+        saved, merged = index.generations.get(key, 0), generations.get(key, 0)
+        recorded = max(records.read_generation(role), merged if merged != saved else 0)
+        if index.fleet_revision[0] > config.restored_version and saved < recorded:
+            # After a restore from another directory, either credential may be the replaced one.
+            records.write_generation(role, recorded + 1)
+        advance_generation(role, name, records.read_generation(role))
+        if role == "operator" and generations.get(key, 0) != merged:
+            credential = issue_credential(secret, Identity(role, name, generations[key]))
+            write_atomically(operator_file, f"{credential}\n".encode(), mode=0o600)
     generations = {key: generation for key, generation in generations.items() if generation}
     return replace(index, generations=generations, boxes=boxes)
 

@@ -3,16 +3,18 @@
 import contextlib
 import fcntl
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from mirabel.common.errors import InputError
 from mirabel.common.files import create_directory, write_atomically
 from mirabel.coordinator.registry import BoxSnapshot
 from mirabel.learning.model.spec import TaskSpec, find_task_conflict
+from mirabel.security.credentials import Role
 
 
 class ChangeRecords:
@@ -24,7 +26,7 @@ class ChangeRecords:
     def __init__(self, operator_config_file: Path) -> None:
         self._generation_directory = operator_config_file.with_name("generations")
         self._box_directory = operator_config_file.with_name("boxes")
-        self._viewer_file = operator_config_file.with_name("viewer-generation")
+        self._directory = operator_config_file.parent
         self._tasks_file = operator_config_file.with_name("known-tasks.json")
         self._lock_file = operator_config_file.with_name(".records.lock")
 
@@ -45,12 +47,25 @@ class ChangeRecords:
     def read_box_generations(self) -> dict[str, int]:
         return _read_directory(self._generation_directory, int)
 
-    def write_viewer_generation(self, generation: int) -> None:
-        with self._lock_records():
-            _advance_generation(self._viewer_file, generation)
+    def write_generation(self, role: Role, generation: int, earlier_generation: int = 0) -> None:
+        """Record the viewer's or the operator's. `earlier_generation` preceded the command.
 
-    def read_viewer_generation(self) -> int:
-        return _read_json(self._viewer_file, int) or 0
+        If that is the higher one, another directory has restored the fleet. The record then gets
+        a generation that nobody holds, so that no backup from before that restore outranks it.
+        """
+        generation = generation if generation >= earlier_generation else earlier_generation + 1
+        with self._lock_records():
+            _advance_generation(self._directory / f"{role}-generation", generation)
+
+    def read_generation(self, role: Role) -> int:
+        return _read_json(self._directory / f"{role}-generation", int) or 0
+
+    def update_tags(self, box_id: str, tags: Mapping[str, str | None]) -> None:
+        """Repeat in the box's record a change that a replica of 0.3.0 gave no record of."""
+        with self._lock_records():
+            if stored := _read_replaced_json(self._box_directory / box_id, BoxSnapshot):
+                entry = stored.entry.update_tags(box_id, tags)
+                _write_json(self._box_directory / box_id, replace(stored, entry=entry))
 
     def write_tasks(self, tasks: tuple[TaskSpec, ...]) -> None:
         with self._lock_records():

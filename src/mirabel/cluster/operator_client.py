@@ -29,7 +29,7 @@ from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.commands import COMMAND_ID_BITS
 from mirabel.coordinator.registry import BoxSnapshot
 from mirabel.learning.model.spec import ModelSpec, TaskSpec
-from mirabel.security.credentials import read_credential
+from mirabel.security.credentials import Role, read_credential
 from mirabel.security.tls import check_url, create_client_context
 from mirabel.wire.boxes import ErrorReply, ModelPointer
 from mirabel.wire.manifest import Manifest
@@ -183,9 +183,19 @@ class OperatorClient:
         return self._call("GET", f"/v1/boxes?{query}", BoxPage).boxes
 
     def issue_viewer_credential(self) -> str:
-        credential = self._call("POST", "/v1/admin/viewer-credential", str)
-        with _warn_if_unrecorded("the viewer's credential"):
-            self._records.write_viewer_generation(int(credential.split(".")[-2]))
+        return self.replace_credential(
+            "viewer", lambda: self._call("POST", "/v1/admin/viewer-credential", str)
+        )
+
+    def replace_credential(self, role: Role, run_command: Callable[[], str]) -> str:
+        """Return the credential that `run_command` gets, and record its generation."""
+        earlier_generation = 0
+        with contextlib.suppress(InputError, OSError):  # the write repairs or reports it
+            earlier_generation = self._records.read_generation(role)
+        credential = run_command()
+        with _warn_if_unrecorded(f"the {role}'s credential"):
+            generation = int(credential.split(".")[-2])
+            self._records.write_generation(role, generation, earlier_generation)
         return credential
 
     def freeze_fleet(self) -> FleetState:
@@ -239,12 +249,16 @@ class OperatorClient:
         return result
 
     def _change_box(self, action: str, box_id: str, tags: Sequence[str]) -> bytes:
-        parse_tags(tags)
+        changed_tags = parse_tags(tags)
         query = urlencode({"record": "true", "tag": tags}, doseq=True)
         path = f"/v1/admin/{action}/{validate_box_id(box_id)}?{query}"
         result, snapshot = _split_reply(self.send_with_failover("POST", path), BoxSnapshot)
         with _warn_if_unrecorded(box_id):
-            self._records.write_box(box_id, snapshot or self._read_box_record(box_id))
+            record = snapshot or self._read_box_record(box_id)
+            self._records.write_box(box_id, record)
+            if changed_tags and isinstance(record, int):
+                self._records.update_tags(box_id, changed_tags)
+                raise OperationError("a replica that runs 0.3.0 has answered; take a new backup")
         return result
 
     def _read_box_record(self, box_id: str) -> BoxSnapshot | int:

@@ -80,8 +80,11 @@ def renew_certificates(layout: FleetLayout) -> list[Path]:
 def rotate_operator_credential(layout: FleetLayout) -> list[Path]:
     """Revoke the operator's credential and write a new one. The old one may be lost."""
     client = create_replica_client(layout)
-    reply = client.send_with_failover("POST", "/v1/replica/operator-credential")
-    write_atomically(client.config.credential_file, reply + b"\n", mode=PRIVATE_MODE)
+    credential = client.replace_credential(
+        "operator",
+        lambda: client.send_with_failover("POST", "/v1/replica/operator-credential").decode(),
+    )
+    write_atomically(client.config.credential_file, f"{credential}\n".encode(), mode=PRIVATE_MODE)
     return [client.config.credential_file]
 
 

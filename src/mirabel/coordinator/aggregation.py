@@ -230,8 +230,16 @@ class ModelAggregator:
     def _load_closer(self, architecture: Architecture, known_tasks: Tasks) -> RoundCloser:
         if self._closer is None or self._closer[0] != (architecture, known_tasks):
             self._closer = None  # it holds a copy of the inputs
-            data = self._read_gate_data(self._gate_file, known_tasks) if self._gate_file else None
-            closer = RoundCloser(self.get_model(*architecture), self.policy, data)
+            model, data = self.get_model(*architecture), None
+            if self._gate_file:
+                try:
+                    data = self._read_gate_data(self._gate_file, known_tasks)
+                except InputError:
+                    if known_tasks is None:
+                        raise
+                    # A restore reserves later tasks, against which the data was never checked.
+                    data = self._read_gate_data(self._gate_file, model.spec.tasks)
+            closer = RoundCloser(model, self.policy, data)
             self._closer = ((architecture, known_tasks), closer)
         return self._closer[1]
 
