@@ -241,3 +241,13 @@ def test_refitting_classes_that_are_numbered_from_1_needs_no_force(tmp_path):
     fit_columns(*options, "--force", labels_level=2 * (labels - 1))  # class 0 now has rows
     with pytest.raises(InputError, match=r"no training row for 0\b"):
         fit_columns(*options, labels_level=labels)
+
+
+def test_absolute_dns_name_is_stored_without_its_final_dot(tmp_path, dataset_file, monkeypatch):
+    monkeypatch.setattr(
+        initial_model,
+        "train_initial_model",
+        lambda model, data, seed, step_count: train_initial_model(model, data, seed, 0),
+    )
+    _, config = initialize_fleet(tmp_path, "--dataset", dataset_file, address="c0.test.:7000")
+    assert config.address.url == "https://c0.test:7000"

@@ -132,8 +132,10 @@ def _parse_address(address: str) -> tuple[str, int]:
     try:
         parts = urlsplit(f"//{address}")
         port = _DEFAULT_COORDINATOR_PORT if parts.port is None else parts.port
-        if parts.hostname and parts.netloc == address and 0 < port <= 65_533:
-            return parts.hostname, port
+        # HTTP clients differ in whether a certificate must repeat an absolute name's final dot.
+        host = (parts.hostname or "").removesuffix(".")
+        if host and parts.netloc == address and 0 < port <= 65_533:
+            return host, port
     except ValueError:
         pass
     raise InputError(f"--coordinator {address!r}: expected HOST or HOST:PORT")
