@@ -30,6 +30,7 @@ from mirabel.wire.boxes import (
     Report,
     UploadStatus,
 )
+from mirabel.wire.resolver import LastAddressResolver
 from mirabel.wire.upload_connection import UploadBody, UploadConnection
 
 logger = logging.getLogger(__name__)
@@ -117,6 +118,7 @@ def create_session(
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(
             ssl=ssl_context or True,
+            resolver=LastAddressResolver(),
             limit=0,
             keepalive_timeout=KEEPALIVE_S,
             socket_factory=socket_factory,

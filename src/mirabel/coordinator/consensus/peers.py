@@ -21,6 +21,7 @@ from mirabel.coordinator.consensus.etcd_client import Json, KeyRange
 from mirabel.coordinator.consensus.etcd_wal import LogPosition
 from mirabel.security.credentials import Identity, issue_credential
 from mirabel.security.tls import create_replica_context
+from mirabel.wire.resolver import LastAddressResolver
 
 ROUTE_PREFIX = "/v1/membership"
 CLUSTER_HEADER = "Mirabel-Cluster"  # on every request between replicas; release 0.3.0 sends none
@@ -99,13 +100,22 @@ class PeerClient:
         headers = create_peer_headers(config, secret)
         self._session = aiohttp.ClientSession(
             # A connection from before a partition or a power loss would delay the next attempt.
-            connector=aiohttp.TCPConnector(ssl=tls_context, force_close=True, use_dns_cache=False),
+            connector=aiohttp.TCPConnector(
+                ssl=tls_context,
+                force_close=True,
+                use_dns_cache=False,
+                resolver=LastAddressResolver(),
+            ),
             headers=headers,
         )
         # Confirmations are too frequent for a TLS handshake each. Those of a paused peer hold their
         # connections until they time out, so the peers must not share one limit.
         connector = aiohttp.TCPConnector(
-            ssl=tls_context, use_dns_cache=False, limit=0, limit_per_host=CONNECTIONS_PER_PEER_MAX
+            ssl=tls_context,
+            use_dns_cache=False,
+            resolver=LastAddressResolver(),
+            limit=0,
+            limit_per_host=CONNECTIONS_PER_PEER_MAX,
         )
         self._confirm_session = aiohttp.ClientSession(connector=connector, headers=headers)
         self._peers = config.peers

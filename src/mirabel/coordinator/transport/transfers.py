@@ -23,6 +23,7 @@ from mirabel.coordinator.api.replies import RequestError
 from mirabel.coordinator.storage.disk import check_free_space
 from mirabel.coordinator.transport.interim_replies import AWAITS_BODY
 from mirabel.coordinator.transport.turns import TurnQueue
+from mirabel.wire.resolver import LastAddressResolver
 
 CHUNKS_PER_ITERATION = 4  # a handshake takes about as long
 # While uploads of this total size wait for the replica, the others stay at their senders. It keeps
@@ -62,7 +63,10 @@ class Transfers:
     def __init__(self, peer_context: ssl.SSLContext | None) -> None:
         self._peer_session = create_session(
             aiohttp.TCPConnector(
-                ssl=peer_context or True, limit=0, keepalive_timeout=CLIENT_KEEPALIVE_S
+                ssl=peer_context or True,
+                resolver=LastAddressResolver(),
+                limit=0,
+                keepalive_timeout=CLIENT_KEEPALIVE_S,
             )
         )
         self.upload_turns = TurnQueue(CHUNKS_PER_ITERATION, BACKLOG_BYTES_MAX)
