@@ -110,6 +110,16 @@ def test_connections_that_expire_while_the_queue_is_accepted_are_not_postponed(c
         assert len(addresses) == 100
 
 
+def test_expired_listen_queue_is_accepted_without_yielding_to_other_input(monkeypatch):
+    monkeypatch.setattr("mirabel.box.serving.acceptor._ACCEPT_COUNT_MAX", 10)
+    with queue_connections(100, deadline_s=1) as (acceptor, _, clients, addresses):
+        time.sleep(1.1)
+        with socket.create_connection(clients[0].getpeername()) as newest:
+            acceptor.accept_connections()
+            acceptor.accept_connections()
+            assert newest.getsockname() in addresses
+
+
 def test_deferred_pipelines_share_a_time_slice(clock):
     loop, resume = EventLoop(lambda: None), Mock(side_effect=lambda: clock.advance_time(0.0006))
     for _ in range(20):

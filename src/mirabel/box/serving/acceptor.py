@@ -1,6 +1,7 @@
 """Accept connections, within the limit and newest first."""
 
 import contextlib
+import ctypes
 import errno
 import fcntl
 import functools
@@ -30,6 +31,7 @@ _EXPIRED_READ_COUNT, _EXPIRED_INTERVAL_S = 8, 0.025
 _REFUSED_CONNECTION_COUNT_MAX = 64
 _RESERVED_DESCRIPTOR_COUNT = 128
 _REQUEST_LINE_BYTES_MAX = 512
+_libc = ctypes.CDLL(None, use_errno=True)
 
 
 class Acceptor:
@@ -46,7 +48,8 @@ class Acceptor:
         self._bound_socket: socket.socket | None = listener  # until it listens
         self._listener: socket.socket | None = None
         self._pool = pool
-        self._waiting: list[tuple[socket.socket, HttpError | None]] = []
+        self._wrap_descriptor = functools.partial(socket.socket, listener.family, listener.type, 0)
+        self._waiting: list[tuple[int, HttpError | None]] = []  # by descriptor
         self._expired: dict[socket.socket, HttpError | None] = {}
         self._expired_read_at_s = -math.inf
         self._backlog_since_s = math.inf  # when work on the present listen queue began
@@ -77,9 +80,10 @@ class Acceptor:
     def accept_connections(self) -> None:
         """Also call this periodically: no event follows a failure such as ENFILE."""
         self._backlog_since_s = min(self._backlog_since_s, time.monotonic())
-        is_drained, now_s = self._accept_queue(), time.monotonic()
+        is_drained, now_s = self._accept_queue(_ACCEPT_COUNT_MAX), time.monotonic()
         while self._waiting:
-            client, refusal = self._waiting[-1]
+            descriptor, refusal = self._waiting.pop()
+            client = self._wrap_descriptor(descriptor)
             arrival_s = -measure_ages(client)[1] + time.monotonic()
             if arrival_s + self._deadline_s >= self._backlog_since_s:
                 self._read_connection(client, refusal)
@@ -87,9 +91,10 @@ class Acceptor:
                 self._expired[client] = refusal
                 handler = functools.partial(self._handle_expired_events, client)
                 self._pool.loop.register(client.fileno(), handler)
-            else:
+            else:  # every request that can still be on time is behind this one
+                self._waiting.append((client.detach(), refusal))
+                self._accept_queue(_LISTEN_BACKLOG)
                 break
-            self._waiting.pop()
             if time.monotonic() > now_s + _TIME_SLICE_S:
                 break
         if self._expired and now_s >= self._expired_read_at_s:
@@ -108,9 +113,7 @@ class Acceptor:
     def stop_listening(self) -> None:
         self._bound_socket = None
         self.accept_connections()
-        for _ in range(_LISTEN_BACKLOG // _ACCEPT_COUNT_MAX):  # the shutdown resets the others
-            if self._accept_queue():
-                break
+        self._accept_queue(_LISTEN_BACKLOG)  # the shutdown resets those that it leaves
         self.resume_at_s = -math.inf
         if self._listener is not None:
             self._pool.loop.unregister(self._listener.fileno())
@@ -136,32 +139,33 @@ class Acceptor:
         if measure_ages(client)[1] <= self._deadline_s:
             self._read_expired_connection(client)
 
-    def _accept_queue(self) -> bool:
+    def _accept_queue(self, count_max: int) -> bool:
         """Return False if the listen queue may hold more connections."""
-        for _ in range(_ACCEPT_COUNT_MAX):
-            if self._listener is None:
+        if self._listener is None:
+            return True
+        listener_descriptor = self._listener.fileno()
+        for _ in range(count_max):
+            # `socket.accept` takes twice as long, since it creates an object.
+            descriptor = _libc.accept4(listener_descriptor, None, None, os.O_CLOEXEC)
+            if descriptor >= 0:
+                self._queue_connection(descriptor)
+            elif (error_number := ctypes.get_errno()) != errno.ECONNABORTED:
+                if error_number != errno.EAGAIN:
+                    logger.warning("accept_failed", extra={"error": os.strerror(error_number)})
                 return True
-            try:
-                self._queue_connection(self._listener.accept()[0])
-            except BlockingIOError:
-                return True
-            except OSError as error:
-                if error.errno != errno.ECONNABORTED:
-                    logger.warning("accept_failed", extra={"error": str(error)})
-                    return True
         return False
 
-    def _queue_connection(self, client: socket.socket) -> None:
+    def _queue_connection(self, descriptor: int) -> None:
         unread_count = len(self._waiting) + len(self._expired)
         excess_count = len(self._pool.connections) + unread_count - self._count_max
         if excess_count < 0 or self._pool.evict_connection():
-            self._waiting.append((client, None))
+            self._waiting.append((descriptor, None))
             return
         self._pool.refusal_counts["connections"] += 1
         if excess_count < _REFUSED_CONNECTION_COUNT_MAX and self._pool.tls_context is None:
-            self._waiting.append((client, self._refusal))
+            self._waiting.append((descriptor, self._refusal))
         else:
-            client.close()
+            os.close(descriptor)
 
 
 def _has_inference_request(client: socket.socket) -> bool:
