@@ -117,6 +117,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 
 - [14-bit images were read at a quarter of their brightness](bug-14-bit-images-are-dark.md)
 - [A 14-bit frame was answered at a quarter of its brightness](bug-14-bit-request-answered.md)
+- [`init` with an absolute DNS name made a fleet that never formed](bug-absolute-dns-name.md)
 - [An accepted label was lost by a crash or a power cut](bug-accepted-label-not-on-disk.md)
 - [An agent with no free descriptor discarded its updates](bug-agent-out-of-descriptors.md)
 - [The alarm of a task that a rollback removed stopped training](bug-alarm-of-a-removed-task.md)
@@ -150,6 +151,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A cut transfer between replicas restarted from its first byte](bug-cut-peer-transfer.md)
 - [One flipped bit in a stored frame's index refused a whole body of labels](bug-damaged-index-refuses-labels.md)
 - [A JPEG without most of its pixel data got an answer](bug-damaged-jpeg-answered.md)
+- [A PNG with a zeroed tail was answered, and its label accepted](bug-damaged-png-answered.md)
 - [One damaged etcd database and one lagging replica stopped the fleet](bug-damaged-snapshot-stops-fleet.md)
 - [A box kept a witness with a damaged version](bug-damaged-witness-stays.md)
 - [One dark FP32 camera discarded the other cameras' examples](bug-dark-camera-discards-labels.md)
@@ -230,6 +232,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`publish` committed a model that no box could download](bug-model-too-large-to-download.md)
 - [A module that wrote to a weight crashed the boxes](bug-module-writes-to-weights.md)
 - [An exception in a replica's monitoring ended its process](bug-monitor-error-ends-replica.md)
+- [Two kinds of multi-label CSV file were misread with no error](bug-multi-label-csv-misread.md)
 - [A box that joined a fleet of one or two could derive each of their steps (partly open)](bug-new-box-derives-small-steps.md)
 - [A camera whose first frame came during an outage got the variant](bug-new-camera-in-outage.md)
 - [An overloaded box left new connections unread for seconds](bug-new-connections-starve.md)
@@ -283,6 +286,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The runbook's change of the replica count lost versions](bug-replica-count-loses-commits.md)
 - [The report added the weights of separate averages](bug-report-adds-separate-averages.md)
 - [The report named the wrong promise and box](bug-report-blames-wrong-promise-and-box.md)
+- [A request that crossed the close of its connection got no reply](bug-request-crosses-close.md)
+- [A request whose client had given up was answered, and not counted as late](bug-request-dated-by-fin.md)
+- [No round closed after a restore that reserved a later task](bug-reserved-task-blocks-gate.md)
 - [A restarted replica counted old commits again](bug-restart-counts-old-commits.md)
 - [After a restart of the replicas, equal boxes got weights 25 times apart](bug-restart-skews-update-weights.md)
 - [A server's restart waited for the idle-priority trainer to exit](bug-restart-waits-for-trainer.md)
@@ -295,6 +301,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restore kept a later credential, but not the revoked flag](bug-restore-revoked-flag.md)
 - [Each timeout started a restore's seeding again](bug-restore-seeding-restarts.md)
 - [After a restore, labels of one task trained another](bug-restore-task-index.md)
+- [A restore undid a tag that was set during an upgrade](bug-restore-undoes-tag-of-mixed-fleet.md)
 - [After a restore, a box served another group's variant](bug-restore-variant-number.md)
 - [A restore revived a replaced viewer credential](bug-restore-viewer-credential.md)
 - [A restored copy and its original adopted each other's state](bug-restored-peer-is-believed.md)
@@ -318,6 +325,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A slow command erased the record of a later revocation](bug-slow-command-erases-record.md)
 - [A replica with a slow disk kept uploads in memory without a bound](bug-slow-disk-queues-uploads.md)
 - [With stored frames, a slow disk made the box refuse every request](bug-slow-disk-refuses-inference.md)
+- [With DNS names, one dead replica and slow lookups stopped the healthy majority](bug-slow-lookups-stop-the-majority.md)
 - [A replica never obtained a file whose transfer took over 60 s](bug-slow-peer-transfer.md)
 - [A probe that timed out made a box send its update twice](bug-slow-probe-repeats-upload.md)
 - [A command with a large body expired on a slow uplink](bug-slow-uplink-expires-command.md)
