@@ -84,3 +84,47 @@ async def test_operator_finds_a_box_rolls_back_and_resumes(tmp_path, monkeypatch
         await asyncio.to_thread(operate_fleet, replica.urls[0], credential)
         status = await asyncio.to_thread(replica.operator.get_replica_status, replica.urls[0])
         assert (status.fleet.model.version, status.fleet.frozen) == (5, False)
+
+
+def sign_in(browser, replica, role):
+    browser.find_element("id", "credential").send_keys(replica.issue_credential(role, role), "\n")
+
+
+async def test_sign_in_removes_the_participants_that_another_credential_read(replica):
+    def read_participants():
+        with open_browser(accepts_any_certificate=True) as browser:
+            browser.get(replica.urls[0])
+            sign_in(browser, replica, "operator")
+            wait = WebDriverWait(browser, 30, 0.05)
+            wait.until(lambda _: browser.find_element("id", "rounds").text)
+            browser.find_element("id", "round").send_keys("1\n")
+            wait.until(lambda _: "box-a" in browser.find_element("id", "participants").text)
+            sign_in(browser, replica, "viewer")
+            return browser.find_element("id", "participants").text
+
+    await replica.send_upload(replica.create_upload("box-a", 1, 1))
+    await replica.decide_round(1)
+    assert "box-a" not in await asyncio.to_thread(read_participants)
+
+
+async def test_tile_shows_every_digit_of_a_restored_version(replica):
+    script = """
+        const value = document.querySelector(".tile b");
+        value.textContent = "1799472156";
+        return value.scrollWidth - value.clientWidth;
+    """
+
+    def measure_overflows():
+        with open_browser(accepts_any_certificate=True) as browser:
+            browser.get(replica.urls[0])
+            sign_in(browser, replica, "operator")
+            WebDriverWait(browser, 30, 0.05).until(
+                lambda _: browser.find_element("id", "tiles").text
+            )
+            overflows = set()
+            for width in range(700, 1700, 100):
+                browser.set_window_size(width, 900)
+                overflows.add(browser.execute_script(script))
+            return overflows
+
+    assert await asyncio.to_thread(measure_overflows) == {0}

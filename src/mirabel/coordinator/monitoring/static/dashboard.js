@@ -226,6 +226,7 @@ function signIn() {
   getElement("credential").value = "";
   showMessage("sign-in-message", "Checking the credential…", "muted");
   for (const id of ["command-message", "lookup-message"]) showMessage(id, "");
+  fillTable("participants", [], []);
   refreshPage();
 }
 
