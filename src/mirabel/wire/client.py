@@ -43,6 +43,8 @@ KEEPALIVE_S = 240.0
 # After a failover, a client tries its first replica this often, to rebalance the load.
 REBALANCE_INTERVAL_S = 30.0
 TIMEOUT_FACTOR_MAX = 8
+# A request on a new TLS connection takes three round trips.
+SLOW_LINK_TIMEOUT_FACTOR = 4
 # After a commit or a depot's start, downloads queue at a replica that has just answered. Leaving it
 # would only add handshakes, so the connection and the first chunk get this multiple of the timeout.
 QUEUED_DOWNLOAD_TIMEOUT_FACTOR = 5
@@ -138,7 +140,8 @@ class CoordinatorClient:
     """Stays with one replica until it fails, and then tries the others in the order of `urls`.
 
     `timeout_s` bounds a small request and each pause within a download. It doubles whenever every
-    replica has failed, because the cause may then be the client's own slow link.
+    replica has failed, because the cause may then be the client's own slow link. If a reply then
+    takes longer than `timeout_s`, the timeout follows the fastest reply from that one on.
     """
 
     def __init__(
@@ -155,6 +158,7 @@ class CoordinatorClient:
         self._replica_index = 0
         self._failure_count = 0
         self._failover_time_s = 0.0
+        self._slow_reply_s = 0.0  # the shortest since one exceeded `timeout_s`
         self.upload_start_time_s = time.monotonic()  # of the latest `upload_update`
 
     @property
@@ -169,7 +173,13 @@ class CoordinatorClient:
     @property
     def _timeout_s(self) -> float:
         doubling_count = min(self._failure_count // len(self.urls), TIMEOUT_FACTOR_MAX)
-        return self._base_timeout_s * min(1 << doubling_count, TIMEOUT_FACTOR_MAX)
+        factor = min(1 << doubling_count, TIMEOUT_FACTOR_MAX)
+        return max(factor * self._base_timeout_s, self._link_timeout_s)
+
+    @property
+    def _link_timeout_s(self) -> float:
+        timeout_s = max(SLOW_LINK_TIMEOUT_FACTOR * self._slow_reply_s, self._base_timeout_s)
+        return min(timeout_s, TIMEOUT_FACTOR_MAX * self._base_timeout_s)
 
     def fail_over_from(self, url: str) -> None:
         """Move to the next replica, unless a concurrent request has already left `url`."""
@@ -373,7 +383,7 @@ class CoordinatorClient:
         # No timeout on the PUT itself can tell a queue from a hung replica or a dead connection.
         # A request on a second connection can.
         stall_timeout_s = self._base_timeout_s / 2
-        dead_timeout_s = DEAD_CONNECTION_TIMEOUT_FACTOR * self._base_timeout_s
+        dead_timeout_s = DEAD_CONNECTION_TIMEOUT_FACTOR * self._link_timeout_s
         previous_counts = None
         while await self._wait_for_probe_time(attempt, stall_timeout_s, expected_s):
             if not (health := await self._check_health(attempt.url)):
@@ -482,6 +492,10 @@ class CoordinatorClient:
         self._failure_count += 1
         self.fail_over_from(url)
 
+    def _record_reply(self, duration_s: float) -> None:
+        is_link_slow = not self.is_connected and duration_s > self._base_timeout_s
+        self._slow_reply_s = duration_s if is_link_slow else min(self._slow_reply_s, duration_s)
+
     async def _get(self, url: str, reply_type: type[T]) -> T:
         async with self._request("GET", url) as response:
             return msgspec.json.decode(await _read_reply(response), type=reply_type)
@@ -496,6 +510,7 @@ class CoordinatorClient:
         **options: Any,
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         """Yield a 2xx response, and turn every failure into one of this module's two errors."""
+        start_time_s = time.monotonic()
         try:
             async with self._session.request(
                 method,
@@ -507,6 +522,8 @@ class CoordinatorClient:
             ) as response:
                 if response.status not in (HTTPStatus.OK, HTTPStatus.PARTIAL_CONTENT):
                     raise await _read_error(response)
+                if timeout is None:  # a transfer may have waited for its turn
+                    self._record_reply(time.monotonic() - start_time_s)
                 yield response
         except TimeoutError:
             raise UnavailableError(f"{method} {url}: timeout") from None
