@@ -1,0 +1,16 @@
+# A box that is too old for the current version refuses everything after a reboot
+
+**Found by.** The project's own known issues.
+
+**Symptom.** It serves its last loadable version until it reboots. From then on it answers `no_model`.
+
+**Cause.** Without a version floor, a booting box may serve nothing below the current version.
+
+**Not fixed, since any fix can lower a version.** Take a box that runs an old release and holds version 1, while the
+fleet is on version 2 in a newer format. Take another that was upgraded, served version 2, and then got back an old
+image of its disk, with the old release. Both have the same program and files. The coordinators may hear nothing from
+the second between its download and the restore, and the first also downloads version 2 before it finds that it cannot
+load it. So the two act alike, and the second must not serve version 1. Only storage that is never restored separates
+them, which is `version_floor_file`. A rollback, or upgrading the box, ends the refusals.
+
+**Test.** `test_box_that_cannot_load_the_current_version_serves_after_a_reboot` is expected to fail.
