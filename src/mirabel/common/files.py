@@ -127,8 +127,16 @@ def open_data_directory(directory: Path, format_name: str, format_version: int) 
     for parent, _, names in os.walk(directory):
         for name in names:
             if name.startswith(".") and name.endswith(".tmp"):
-                _remove_temporary_file(Path(parent, name))
+                remove_obsolete_file(Path(parent, name))
     return descriptor
+
+
+def remove_obsolete_file(path: Path) -> None:
+    """Only log a failure: a file that cannot be deleted must not prevent later writes."""
+    try:
+        path.unlink(missing_ok=True)
+    except OSError as error:
+        logger.warning("obsolete_file_not_removed", extra={"error": str(error)})
 
 
 def remove_temporary_files(path: Path) -> None:
@@ -136,11 +144,4 @@ def remove_temporary_files(path: Path) -> None:
     with contextlib.suppress(OSError):
         for sibling in path.parent.iterdir():
             if sibling.suffix == ".tmp" and sibling.stem.rpartition(".")[0] == f".{path.name}":
-                _remove_temporary_file(sibling)
-
-
-def _remove_temporary_file(path: Path) -> None:
-    try:
-        path.unlink()
-    except OSError as error:  # the other files of a read-only disk are still usable
-        logger.warning("temporary_file_not_removed", extra={"error": str(error)})
+                remove_obsolete_file(sibling)

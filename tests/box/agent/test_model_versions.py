@@ -414,3 +414,13 @@ async def test_deleted_model_file_is_downloaded_again_without_a_new_version(box)
     path.unlink()
     await wait_until_async(path.exists)
     await box.wait_for_version(1)
+
+
+@pytest.mark.parametrize("name", [f"0-{'0' * 64}.safetensors", f"{'0' * 64}.base"])
+async def test_obsolete_file_that_cannot_be_deleted_blocks_no_version(box, fleet, name):
+    await box.boot()
+    await box.wait_for_version(1)
+    (box.data_dir / "models" / name).mkdir()
+    for _ in range(3):
+        await box.wait_for_version(fleet.commit_version().version)
+    assert sum(path.is_file() for path in box.data_dir.glob("models/*")) == 2

@@ -130,3 +130,11 @@ def test_failed_record_is_not_completed_when_space_returns(tmp_path, examples):
     writer.append_record(LabelRecord(2, examples))
     writer.close()
     assert read_times(LabelLogReader(tmp_path)) == [1, 2]
+
+
+def test_old_segment_that_cannot_be_deleted_blocks_no_label(tmp_path, examples):
+    (tmp_path / "labels" / "000000000001").mkdir(parents=True)
+    append_records(tmp_path, examples, range(1000))
+    assert read_times(LabelLogReader(tmp_path))[-1] == 999
+    files = [path for path in tmp_path.glob("labels/*") if path.is_file()]
+    assert sum(path.stat().st_size for path in files) <= BYTES_MAX

@@ -18,7 +18,7 @@ from typing import BinaryIO, NamedTuple
 import numpy as np
 import safetensors.numpy
 
-from mirabel.common.files import sync_directory
+from mirabel.common.files import remove_obsolete_file, sync_directory
 from mirabel.learning.model.examples import Examples
 
 FORMAT_VERSION = 3
@@ -163,7 +163,7 @@ class LabelLogWriter:
         for count, path in enumerate(reversed(segments), start=1):
             total_bytes += path.stat().st_size
             if count > 1 and (total_bytes > self._bytes_max or count >= SEGMENT_COUNT_MAX):
-                path.unlink()
+                remove_obsolete_file(path)
         return (self._directory / f"{number:012d}").open("xb")
 
 

@@ -22,6 +22,7 @@ from mirabel.common.files import (
     Bytes,
     compute_digest,
     create_directory,
+    remove_obsolete_file,
     remove_temporary_files,
     sync_directory,
     write_atomically,
@@ -159,7 +160,7 @@ class ModelStore:
     def delete_unused_bases(self, needed_digests: Iterable[str | None]) -> None:
         digests = {path.stem for path in self._directory.iterdir() if path.suffix == ".base"}
         for digest in digests - {*needed_digests, *map(self.find_base_digest, self.list_models())}:
-            get_base_path(self._directory, digest).unlink()
+            remove_obsolete_file(get_base_path(self._directory, digest))
 
     def write_model(self, file: ModelFile, content: Bytes) -> None:
         """Make `content`, which the caller has verified, durable."""
@@ -168,7 +169,7 @@ class ModelStore:
 
     def delete_models(self, files: Iterable[ModelFile]) -> None:
         for file in files:
-            self.get_path(file).unlink(missing_ok=True)
+            remove_obsolete_file(self.get_path(file))
             self._base_digests.pop(file, None)
 
     def read_selection(self) -> Selection | None:
