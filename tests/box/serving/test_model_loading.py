@@ -2,6 +2,7 @@
 
 import gc
 import os
+import threading
 import time
 from unittest.mock import Mock
 
@@ -185,3 +186,17 @@ def test_load_gets_a_low_priority_only_on_a_busy_device(utilization, niceness, m
     assert loader.poll_model(utilization) is None
     os.eventfd_read(shared_state.announcement_descriptor)
     assert loader.poll_model(utilization) == [min(19, os.nice(0) + niceness)]
+
+
+def test_real_time_server_loads_one_level_lower_although_the_runtime_has_a_pool(monkeypatch):
+    lowered_ids = []
+    monkeypatch.setattr("mirabel.learning.model.model.count_available_cores", lambda: 2)
+    monkeypatch.setattr(os, "sched_getscheduler", lambda _: os.SCHED_RR)
+    monkeypatch.setattr(os, "sched_setparam", lambda *_: lowered_ids.append(threading.get_ident()))
+    monkeypatch.setattr(ModelLoader, "_read_models", lambda *_: [threading.get_ident()])
+    shared_state = Mock(announcement_descriptor=os.eventfd(0))
+    shared_state.get_announcement.return_value = Mock(version=1)
+    loader = ModelLoader(load_model(VERSIONED_SPEC), shared_state)
+    loader.build_backbone()
+    (thread_id,) = wait_until(lambda: loader.poll_model(0.0))
+    assert thread_id in lowered_ids

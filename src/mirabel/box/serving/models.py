@@ -9,6 +9,7 @@ from pathlib import Path
 from mirabel.box.serving.adaptation import AdaptedModelReader
 from mirabel.box.serving.background import BackgroundWorker
 from mirabel.box.serving.batches import LoadedModel
+from mirabel.box.serving.priority import is_real_time
 from mirabel.box.shared_state import Announcement, SharedState
 from mirabel.box.verified_models import VerifiedModelReader
 from mirabel.common.backoff import generate_backoffs
@@ -58,9 +59,11 @@ class ModelLoader:
                 return None
             backbone, self._backbone = self._backbone.result(), None
             self.has_backbone = True
-            if isinstance(backbone, PreparableBackbone) and count_runtime_threads() > 1:
+            has_pool = isinstance(backbone, PreparableBackbone) and count_runtime_threads() > 1
+            if has_pool and not is_real_time():
                 # Every batch waits for the runtime's thread pool, which keeps the priority of the
-                # thread that has loaded the model.
+                # thread that has loaded the model. A lower real-time level still precedes normal
+                # threads, while a load at the same level keeps a server waiting for up to 100 ms.
                 worker = BackgroundWorker(self._shared_state.announcement_descriptor)
                 self._busy_worker = self._idle_worker = worker
         loaded = None

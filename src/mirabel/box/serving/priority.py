@@ -39,10 +39,14 @@ def raise_priority(niceness: int, real_time_priority: int | None) -> None:
             os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(real_time_priority))
 
 
+def is_real_time() -> bool:
+    return os.sched_getscheduler(0) == os.SCHED_RR
+
+
 def lower_priority(niceness: int) -> None:
     """Add to the calling thread's niceness. A real-time thread ignores that, and loses a level."""
     os.nice(niceness)
-    if niceness and os.sched_getscheduler(0) == os.SCHED_RR:
+    if niceness and is_real_time():
         os.sched_setparam(0, os.sched_param(SERVER_REAL_TIME_PRIORITY - 1))
 
 
@@ -61,8 +65,7 @@ def compute_crowded_wait() -> float:
 
     Real-time threads share one queue, which is shorter at the same load if it has more cores.
     """
-    is_real_time = os.sched_getscheduler(0) == os.SCHED_RR
-    return _CROWDED_WAIT_S / math.cbrt(len(os.sched_getaffinity(0)) if is_real_time else 1)
+    return _CROWDED_WAIT_S / math.cbrt(len(os.sched_getaffinity(0)) if is_real_time() else 1)
 
 
 def generate_queue_waits() -> Iterator[float]:
