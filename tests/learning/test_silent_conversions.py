@@ -74,3 +74,32 @@ def clamp_through_data(images):
 def test_module_whose_write_the_tracer_loses_is_not_exported(function):
     with pytest.raises(ValueError, match="in place"):
         export_function(function)
+
+
+@pytest.mark.parametrize(
+    "is_true",
+    [
+        lambda mask: torch.is_nonzero(mask.any()),
+        lambda mask: mask.nonzero().squeeze().dim() == 0,
+        lambda mask: len(torch.squeeze(mask.nonzero()).shape) == 0,
+    ],
+)
+def test_module_that_branches_on_a_mask_without_a_conversion_is_not_exported(is_true):
+    with pytest.raises(ValueError, match="control flow"):
+        export_function(lambda x: x * 8 if is_true(x.mean(1) < 0.1) else x)
+
+
+def test_module_that_squeezes_a_fixed_shape_is_exported():
+    assert export_function(lambda x: x[:, :, None].squeeze()) is not None
+
+
+@pytest.mark.parametrize("is_view", [True, False])
+def test_module_that_writes_through_the_out_keyword_is_not_exported(is_view):
+    def scale_columns(images):
+        images = images.clone()
+        view = images[:, :2]
+        torch.mul(view if is_view else images, 1, out=view if is_view else images)
+        return images if is_view else view.repeat(1, 2)
+
+    with pytest.raises(ValueError, match="in place"):
+        export_function(scale_columns)

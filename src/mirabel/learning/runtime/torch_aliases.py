@@ -41,6 +41,8 @@ class _WriteTracker(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         is_write = is_in_place or name in _ASSIGNMENTS or keywords.get("inplace")
         if operands and is_write and name not in _METADATA_WRITES:
             self._record_write(operands[0], name in _ASSIGNMENTS)
+        for target in filter(torch.is_tensor, flatten_values([keywords.get("out")])):
+            self._record_write(target, is_assignment=False)
         if name == "__getitem__":
             source_id = id(operands[0])
             self._sliced_ids[id(output)] = {source_id, *self._sliced_ids.get(source_id, ())}

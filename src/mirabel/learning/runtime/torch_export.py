@@ -19,8 +19,11 @@ from mirabel.learning.runtime.torch_assignments import AssignmentDetector
 from mirabel.learning.runtime.torch_modules import SCRIPT_MODULE_TYPE, flatten_values, get_tensors
 
 _ONNX_OPSET = 17
-# The tracer does not warn of the first three, and a module may suppress its warning of the others.
-_CONVERSION_NAMES = {"__index__", "equal", "allclose", "__bool__", "__int__", "__float__", "item"}
+# The tracer does not warn of the first four, and a module may suppress its warning of the others.
+_CONVERSION_NAMES = {
+    *("__index__", "equal", "allclose", "is_nonzero"),
+    *("__bool__", "__int__", "__float__", "item"),
+}
 _STDOUT_LOCK = threading.Lock()
 
 
@@ -89,7 +92,12 @@ class _ConversionDetector(torch.overrides.TorchFunctionMode):  # type: ignore[mi
     def __torch_function__(
         self, function: Any, types: Any, arguments: Any = (), keywords: Any = None
     ) -> Any:
-        if getattr(function, "__name__", "") in _CONVERSION_NAMES and torch.jit.is_tracing():
+        name = getattr(function, "__name__", "")
+        # A `squeeze` with no axis turns sizes into a rank, which is a plain integer in a trace.
+        converts_size = (
+            name in ("squeeze", "squeeze_") and len(arguments) + len(keywords or ()) == 1
+        )
+        if (name in _CONVERSION_NAMES or converts_size) and torch.jit.is_tracing():
             self.has_conversion = True
         return function(*arguments, **(keywords or {}))
 
