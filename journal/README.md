@@ -155,6 +155,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One damaged etcd database and one lagging replica stopped the fleet](bug-damaged-snapshot-stops-fleet.md)
 - [A box kept a witness with a damaged version](bug-damaged-witness-stays.md)
 - [One dark FP32 camera discarded the other cameras' examples](bug-dark-camera-discards-labels.md)
+- [The dashboard cut off the last digit of a restored version](bug-dashboard-clips-version.md)
+- [The dashboard kept box ids on the page after a sign-in as the viewer](bug-dashboard-keeps-participants.md)
 - [A data row became the header of a CSV file](bug-data-row-becomes-header.md)
 - [After a replica's restart or pause, it listed dead boxes as serving](bug-dead-box-serves-after-an-outage.md)
 - [A dead box kept its rates, and was explained as making no attempt](bug-dead-box-still-counts.md)
@@ -216,6 +218,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A late label was stored with a later frame that reused its id](bug-late-label-reaches-reused-id.md)
 - [Late labels of an ended drift moved clean cameras to its variant](bug-late-labels-move-clean-cameras.md)
 - [Late labels raised no alarm beside prompt ones](bug-late-labels-never-alarm.md)
+- [Throttled boxes refuse late after a pause](bug-late-refusals-after-a-pause.md)
 - [Most late requests were counted as refused](bug-late-refusals-are-not-counted.md)
 - [Some late refusals were counted twice, and others not at all](bug-late-refusals-miscounted.md)
 - [A box's late report changed what `explain` said about a decided round](bug-late-report-changes-explanation.md)
@@ -223,8 +226,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Refusals at a limit reached no metric](bug-limit-refusals-not-counted.md)
 - [Four limits of what replicas can know](bug-limits-of-a-minority.md)
 - [Bodies with many line ends got their connection to a replica closed](bug-line-ends-close-connection.md)
+- [Real-time servers waited behind a model's load](bug-load-blocks-real-time-server.md)
 - [The project's load clients did not post labels again](bug-load-clients-do-not-repeat-labels.md)
 - [On several cores, a model's load starved the event loop](bug-load-starves-event-loop.md)
+- [A box with a round trip of 2.4 s had no update counted](bug-long-round-trip-counts-no-update.md)
 - [A lossless JPEG killed a box that had Pillow before 13](bug-lossless-jpeg-kills-box.md)
 - [Old copies with a bootstrap mark started a second cluster](bug-marked-copies-bootstrap-again.md)
 - [An assignment by a mask was exported to a graph that failed or answered wrongly](bug-masked-assignment-exported-wrongly.md)
@@ -238,6 +243,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An overloaded box left new connections unread for seconds](bug-new-connections-starve.md)
 - [A new variant raised no alarm](bug-no-alarm-on-new-variant.md)
 - [With no quorum, a valid credential got no dashboard](bug-no-figures-without-quorum.md)
+- [A box that is too old for the current version refuses everything after a reboot](bug-old-box-refuses-after-reboot.md)
 - [A signature from a restore drill of 0.2.0 halted the original fleet](bug-old-drill-signature.md)
 - [An old, read-only floor lowered the version](bug-old-read-only-floor.md)
 - [A single replica never became ready with SQLite before 3.35](bug-old-sqlite-never-ready.md)
@@ -348,6 +354,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The first round of a drift recorded task weights that no box used](bug-task-weights-after-recentering.md)
 - [A manifest's task weights included those of rejected updates](bug-task-weights-of-rejected-updates.md)
 - [Serving threads inherited the loader's niceness](bug-thread-pool-niceness.md)
+- [Three more statements were exported to a graph that answers differently](bug-three-more-traces-differ.md)
 - [TLS input after close_notify was kept without limit](bug-tls-input-unbounded.md)
 - [One TLS connection could kill a box](bug-tls-write-kills-box.md)
 - [Two checks of a trace took the graph, and INT8, from modules that it represents](bug-traceable-module-loses-its-graph.md)
@@ -356,6 +363,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Under a CPU quota, requests waited on training](bug-trainer-spends-cpu-quota.md)
 - [A transient read error on two disks stopped the fleet](bug-transient-read-error-stops-fleet.md)
 - [The dashboard gave two reasons for one absence](bug-two-reasons-for-one-absence.md)
+- [One obsolete file that could not be deleted blocked every later version](bug-undeletable-file-blocks-updates.md)
 - [A clean camera that moved to a variant without labels stayed there](bug-unlabelled-camera-stays-on-variant.md)
 - [`publish` replaced a task with a wrong head, once the gate had no label for it](bug-unlabelled-task-is-replaced.md)
 - [Unread replies had no memory limit](bug-unread-replies-unbounded.md)
