@@ -1,7 +1,5 @@
 """Late replies and needless refusals of the scheduler, in virtual time."""
 
-import numpy as np
-
 from mirabel.scheduling.core import ServingCore
 from mirabel.scheduling.latency import LatencyModel
 from mirabel.scheduling.settings import ServingSettings
@@ -49,17 +47,6 @@ def test_onset_of_an_overload_is_on_time_if_batches_begin_to_end_8_ms_late():
             is_replaying=False,
         )
         assert len(outcomes.list_late_arrivals()) == 0
-
-
-@mark_known_issue("a box with a latency target does not notice stops during its sleeps")
-def test_box_with_a_latency_target_is_on_time_after_a_second_of_periodic_stops():
-    for seed in range(20):
-        outcomes = simulate_box(
-            *draw_arrivals((378,), 8, seed=seed),
-            get_resume_time=stop_periodically(0.06, 0.307, start_s=2),
-            target_latency_ms=90,
-        )
-        assert np.all(outcomes.list_late_arrivals() < 3)
 
 
 @mark_known_issue("load shedding takes any wait for a CPU for an overload of other boxes")

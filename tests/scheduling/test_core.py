@@ -320,6 +320,16 @@ def test_only_an_unshared_box_wakes_during_a_batch_in_an_overload(target_latency
     assert (server.core.plan_wait(2, 2.06)[0] < 2.05) == wakes_early
 
 
+def test_box_with_a_latency_target_is_on_time_after_a_second_of_periodic_stops():
+    for seed in range(20):
+        outcomes = simulate_box(
+            *draw_arrivals((378,), 8, seed=seed),
+            get_resume_time=stop_periodically(0.06, 0.307, start_s=2),
+            target_latency_ms=90,
+        )
+        assert np.all(outcomes.list_late_arrivals() < 3)
+
+
 def test_stop_between_admission_and_start_does_not_expire_a_request_that_can_finish():
     server = create_server(get_resume_time=stop_periodically(0.075, 0.1), is_replaying=False)
     server.run_until(1.99, [(s, (0,), 1, DEADLINE_S) for s in np.arange(0, 1.9, 0.02).tolist()])

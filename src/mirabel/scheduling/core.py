@@ -215,7 +215,7 @@ class ServingCore(Generic[R]):
         is_saving_cpu = (self.is_lazy or host.is_contended) and not host.is_stopping
         if defers_input := may_defer_input and is_saving_cpu and now_s < until_s < math.inf:
             until_s = min(until_s, now_s + _READ_INTERVAL_FRACTION * self._timeout_min_s)
-            if not self._target_s:
+            if not self._target_s or host.has_recent_stop:
                 # A stall that fits inside a sleep goes unseen, until one meets a completion.
                 until_s = min(until_s, now_s + host.stall_min_s)
         elif host.is_stopping:

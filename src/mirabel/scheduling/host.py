@@ -45,6 +45,7 @@ class HostModel:
         self.stall_min_s = max(self.guard_s, self.margin_s - self.guard_s)
         # The last stall was spent in the run queue, or else the process was stopped.
         self.is_contended = self.is_stopping = False
+        self.has_recent_stop = False  # even a single one, which a shared host's margin ignores
         self.crowded_wait_s = math.inf  # the mean wait for a CPU on a host that is nearly full
         self._crowding, self._woken_at_s = 0.0, -math.inf
         self._queue_waits = deque[tuple[float, float]](maxlen=_READING_COUNT)  # times and values
@@ -82,6 +83,7 @@ class HostModel:
         self._forget_stalls(now_s)
         self._read_queue_wait(now_s, now_s)  # so that these waits do not count for a later stall
         stalls, deadline_s = self._stalls, self._deadline_s
+        self.has_recent_stop = bool(stalls) and not self._was_queued
         recurred = [stall for stall in stalls if stall.previous_end_s > -math.inf]
         if not stalls or (self._is_shared and (self._was_queued or not recurred)):
             self.margin_s, self.is_contended, self.is_stopping = self._margin_min_s, False, False
