@@ -189,6 +189,7 @@ class SharedState:
         self.alarm_count = _allocate_counters(1)
         self.switch_counts = _allocate_counters(len(SWITCH_REASONS))
         self.label_round = _allocate_counters(1)  # the `round` of the next `LabelRecord`
+        self.counted_round = _allocate_counters(1)  # as in `TrainingJob`; it outlives an agent
         self._label_flushes = _Record(b"", LABEL_FLUSH_COUNT_MAX * _FLUSH_FORMAT.size)
 
         # The trainer writes these.

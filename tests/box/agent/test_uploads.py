@@ -165,3 +165,7 @@ async def test_box_keeps_its_weight_if_serving_starves_the_trainer(box, fleet, s
     summaries = {inspect_update(fleet.model, payload) for _, payload in fleet.uploads}
     expected = [((2, 0, 1), 0)] if serving_s else []
     assert [(item.record.example_counts, item.norm) for item in summaries] == expected
+
+    fleet.commit_version()
+    await box.restart_agent()
+    assert (await box.receive_job()).counted_round == (1 if serving_s else 0)

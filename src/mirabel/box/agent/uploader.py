@@ -52,11 +52,11 @@ class Uploader:
         period_s = context.config.fleet.round_period_s
         self.machine = RoundMachine(period_s, models, self._outbox.read_upload())
         self._labels_by_round: dict[int, RoundLabels] = {}
-        self._counted_round = 0
 
     def get_job(self) -> TrainingJob | None:
         job = self.machine.get_job()
-        return job and msgspec.structs.replace(job, counted_round=self._counted_round)
+        counted_round = self._context.shared_state.counted_round[0]
+        return job and msgspec.structs.replace(job, counted_round=counted_round)
 
     def get_round_labels(self, round_number: int, now_s: float) -> RoundLabels:
         """`round_number` is from `get_label_round`. The labels of closed rounds are dropped."""
@@ -115,7 +115,7 @@ class Uploader:
             header = CheckpointHeader(job.key, is_final=True, is_step_pending=True)
             effects = self.machine.accept_checkpoint(Checkpoint(header, payload), time.monotonic())
             if any(isinstance(effect, StoreUpdate) for effect in effects):
-                self._counted_round = round_number
+                context.shared_state.counted_round[0] = round_number
             self.perform_effects(effects)
 
     async def _store_update(self, key: RoundKey, payload: Bytes) -> None:
