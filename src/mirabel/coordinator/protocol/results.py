@@ -11,6 +11,8 @@ from mirabel.learning.aggregation.closing import RoundResult
 from mirabel.learning.aggregation.weighting import average_task_weights
 from mirabel.wire.manifest import CountedUpdate, Manifest
 
+LOST_UPDATE_REASON = "every_copy_corrupt"
+
 
 def record_result(
     head: Head,
@@ -34,7 +36,7 @@ def record_result(
             describe_commit(skipped, version, details, task_names),
             task_weights=dict(zip(task_names, task_weights, strict=True)),
         )
-    default_reason = "round_skipped" if result.skip_reason else "every_copy_corrupt"
+    default_reason = "round_skipped" if result.skip_reason else LOST_UPDATE_REASON
     return version, replace(
         manifest,
         updates=tuple(

@@ -8,6 +8,7 @@
 """
 
 import asyncio
+import dataclasses
 from dataclasses import dataclass
 
 import msgspec
@@ -27,7 +28,11 @@ from mirabel.coordinator.protocol.records import (
     StoredVersion,
     VersionDetails,
 )
-from mirabel.coordinator.protocol.results import compute_next_duration_s, record_result
+from mirabel.coordinator.protocol.results import (
+    LOST_UPDATE_REASON,
+    compute_next_duration_s,
+    record_result,
+)
 from mirabel.coordinator.protocol.summation import (
     HolderFailedError,
     PartialSums,
@@ -126,7 +131,12 @@ class Rounds:
             for key in plan.targets
         }
         await asyncio.to_thread(aggregator.release_presummed, head.round)
-        return await asyncio.to_thread(aggregator.finish_round, base, plan, totals)
+        result = await asyncio.to_thread(aggregator.finish_round, base, plan, totals)
+        lost = dict.fromkeys(set(inventory.box_ids) - readable.keys(), LOST_UPDATE_REASON)
+        skip_reason = LOST_UPDATE_REASON if lost and not readable else result.skip_reason
+        return dataclasses.replace(
+            result, skip_reason=skip_reason, rejected={**result.rejected, **lost}
+        )
 
     async def _collect_sums(
         self,
