@@ -37,6 +37,7 @@ class ScheduledUploads:
     times_s: tuple = ()
     start_s: float = -math.inf
     backlog_s: tuple = NEVER
+    receiving_s: tuple = NEVER  # a peer forwards updates to it
     silence_s: tuple = NEVER  # the closer gets no heartbeat
     worker_failure_s: float = math.inf
     fenced_round = 0
@@ -97,6 +98,7 @@ class ScheduledNode:
             has_uploads_in_flight=schedule.has_uploads_in_flight,
             guidance=None,
             has_upload_backlog=is_within(schedule.backlog_s),
+            is_receiving_updates=is_within(schedule.receiving_s),
             uploading_peer_ids=() if replica_id == "a" else tuple(uploading_ids - {replica_id}),
             failure_age_s=age_s,
         )
@@ -222,3 +224,21 @@ def test_a_round_that_may_wait_for_a_backlog_is_not_overdue(times_s, delay_s, ex
 
     with asyncio.Runner(loop_factory=lambda: VirtualTimeLoop(lambda: 0.0)) as runner:
         assert is_close_overdue(runner.run(collect_heartbeats()), -delay_s) == expected
+
+
+@pytest.mark.parametrize(("stored_s", "expected_s"), [(45, 45), (math.inf, 60)])
+def test_backlog_that_moves_bytes_between_replicas_is_not_stuck(stored_s, expected_s):
+    delay_s = measure_close_delay_s(
+        b=ScheduledUploads([stored_s] * 50, backlog_s=(-4, stored_s)),
+        c=ScheduledUploads(receiving_s=(-4, stored_s)),
+    )
+    assert delay_s == pytest.approx(expected_s, abs=0.1)
+
+
+def test_round_waits_for_the_boxes_of_a_replica_that_dies_during_its_backlog():
+    times_s = np.linspace(-4, 24, 1000)
+    delay_s = measure_close_delay_s(
+        b=ScheduledUploads(times_s, backlog_s=(-4, 24), silence_s=(23, math.inf)),
+        c=ScheduledUploads([31.5] * 100, start_s=31),
+    )
+    assert 31.5 <= delay_s < 35

@@ -15,7 +15,7 @@ from mirabel.scheduling.upload_timing import get_backlog_limit_s, get_grace_limi
 GRACE_POLL_INTERVAL_S = 0.02
 # A grace period that brought more than this fraction of the round's updates is repeated.
 GRACE_GAIN_FRACTION_MIN = 0.01
-# Past the grace's limit, a backlog that yields no receipt for this long is given up.
+# Past the grace's limit, a backlog that makes no progress for this long is given up.
 BACKLOG_STALL_TIMEOUT_S = 6.0
 # A box asks for the next round within 4.6 s of a round's end. That report times out after 2 s on a
 # silent replica, and the box then connects to another.
@@ -33,7 +33,8 @@ class Grace:
     async def wait_for_uploads(self, round_number: int, is_fenced: Callable[[], bool]) -> None:
         """Wait for a backlog or a failover, but only one grace period for boxes' slow links."""
         remaining_s = self._view.get_remaining_s() + get_grace_limit_s(self._period_s)
-        if _has_backlog(self._node.collect_heartbeats()):  # another closer may have been waiting
+        # Another closer may have been waiting, and the backlog may have been its own.
+        if _has_backlog(self._node.collect_heartbeats()) or self._is_failover_running():
             remaining_s = max(remaining_s, self._get_backlog_timeout_s())
         if remaining_s <= 0 or is_fenced():
             return
@@ -47,7 +48,13 @@ class Grace:
                     if is_idle:
                         return
                     previous_count, count = count, await self._count_receipts(round_number)
-                    if had_backlog and count > previous_count and not timeout.expired():
+                    # Updates that share a slow link between replicas all get their receipts late.
+                    has_progress = count > previous_count or any(
+                        item and item.is_receiving_updates
+                        for item in self._node.collect_heartbeats().values()
+                    )
+                    is_extended = (had_backlog and has_progress) or self._is_failover_running()
+                    if is_extended and not timeout.expired():
                         timeout.reschedule(
                             max(deadline, loop.time() + self._get_backlog_timeout_s())
                         )

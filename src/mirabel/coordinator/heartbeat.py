@@ -24,6 +24,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     missing_data: str | None = None  # what the next close needs and no reachable replica has
     settings_checksums: bytes = b""
     has_upload_backlog: bool = False  # uploads wait for the replicas, and not for their own links
+    is_receiving_updates: bool = False  # a peer is forwarding one to it
     uploading_peer_ids: tuple[str, ...] = ()  # its peers that accept uploads and have one in flight
     failure_age_s: float = math.inf  # since it last saw a replica or one of its own workers fail
     cluster_id: str | None = None  # release 0.3.0 sends none

@@ -196,6 +196,7 @@ class Node:
             settings_checksums=self.guidance.mismatches.settings_checksums,
             cluster_id=format_cluster_id(self.config.cluster_suffix),
             has_upload_backlog=self.ingest.has_backlog,
+            is_receiving_updates=self.ingest.is_receiving_from_peers,
             uploading_peer_ids=tuple(
                 peer_id
                 for peer_id, state in self.peers.states.items()

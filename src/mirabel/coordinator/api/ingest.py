@@ -59,6 +59,7 @@ class Ingest:
         self._aggregator = aggregator
         self.spool = spool
         self._frontend = frontend
+        self._peer_transfer_count = 0
         self._executor = ThreadPoolExecutor(VERIFICATION_THREAD_COUNT, "verify")
         self._update_bytes_max = get_update_bytes_max(aggregator.get_model(None))
         self._reserved_bytes = 0
@@ -79,6 +80,18 @@ class Ingest:
         """Whether uploads are waiting for the replicas, and not for their own links."""
         duration_s = asyncio.get_running_loop().time() - self._processing_since
         return duration_s > PROCESSING_DURATION_MAX_S or self._frontend.has_backlog
+
+    @property
+    def is_receiving_from_peers(self) -> bool:
+        return self._peer_transfer_count > 0
+
+    @contextlib.contextmanager
+    def track_peer_transfer(self) -> Iterator[None]:
+        self._peer_transfer_count += 1
+        try:
+            yield
+        finally:
+            self._peer_transfer_count -= 1
 
     @contextlib.contextmanager
     def _change_processing_count(self, change: int) -> Iterator[None]:

@@ -77,7 +77,8 @@ class PeerRoutes:
         if not size:
             raise RequestError(400, "wrong_size", "the frame is empty")
         with self._node.ingest.spool.create_temporary_path() as path:
-            await self._node.frontend.save_body(request, path, 0, is_from_box=False)
+            with self._node.ingest.track_peer_transfer():
+                await self._node.frontend.save_body(request, path, 0, is_from_box=False)
             appends = await asyncio.wrap_future(self._executor.submit(_read_appends, path, size))
         results = await asyncio.gather(*(self._try_append(*item) for item in appends))
         return web.Response(body=encode_frame_header(results))
@@ -99,7 +100,10 @@ class PeerRoutes:
 
     async def _read_resumable_frame(self, request: web.Request, digest: str) -> tuple[Any, bytes]:
         await self._verify_replica(request)
-        with self._node.peers.partial_blobs.track_transfer(digest) as transfer:
+        with (
+            self._node.ingest.track_peer_transfer(),
+            self._node.peers.partial_blobs.track_transfer(digest) as transfer,
+        ):
             frame = await read_large_body(request, FRAME_BYTES_MAX, transfer.frame)
         message, payload = decode_frame(frame, StoreBlob | Append)
         return message, transfer.prefix[: message.offset] + payload
