@@ -15,6 +15,7 @@ with quota files, not in a real cgroup.
 Below one core, the trainer runs only at the end of a period, once the unused quota covers the rest of it, so that the
 cgroup cannot be stopped on its account. A step cannot interrupt itself, so the supervisor sends SIGSTOP and SIGCONT. It
 finds the periods from `nr_periods` in `cpu.stat`. A fixed share was rejected: the server's next burst is unknown.
+It repeats the SIGSTOP: an independent test (a model) found the trainer unpaced after a SIGCONT to the whole box.
 
 This too has not run in a real cgroup. A real box on half a core got 175 requests/s beside a trainer that only spins,
 while a program imitated the kernel's counters and stops:

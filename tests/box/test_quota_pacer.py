@@ -2,6 +2,7 @@
 
 import signal
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -93,3 +94,14 @@ def test_counters_are_read_under_both_cgroup_versions(tmp_path, monkeypatch, fil
     monkeypatch.setattr(cores, "_MEMBERSHIP_FILE", tmp_path / "membership")
     quota = cores.find_lowest_quota()
     assert (quota.quota_s, quota.period_s, quota.read_counters()) == (0.05, 0.1, (7, 1.5))
+
+
+def test_trainer_that_another_process_has_continued_is_stopped_again(monkeypatch):
+    quota = Mock(quota_s=0.05, period_s=0.1, **{"read_counters.return_value": (0, 0.0)})
+    monkeypatch.setattr(quota_pacer, "find_lowest_quota", lambda: quota)
+    monkeypatch.setattr(quota_pacer, "os", system := Mock(sched_getaffinity=lambda pid: {0}))
+    pacer = quota_pacer.QuotaPacer(lambda: 1)
+    pacer.pace_trainer()
+    system.kill.reset_mock()
+    pacer.pace_trainer()
+    system.kill.assert_called_once_with(1, signal.SIGSTOP)

@@ -93,6 +93,6 @@ class QuotaPacer:
         pid = self._get_trainer_pid()
         if pid and is_running and pid == self._stopped_pid:
             os.kill(pid, signal.SIGCONT)
-        elif pid and not is_running and pid != self._stopped_pid:
+        elif pid and not is_running:  # again, since a SIGCONT to the whole box continues it
             os.kill(pid, signal.SIGSTOP)
         self._stopped_pid = 0 if is_running else pid
