@@ -53,3 +53,14 @@ def test_drain_replies_to_the_whole_listen_queue(tmp_path, monkeypatch):
                 client.socket.sendall(REQUEST)
             os.kill(server.pid, signal.SIGTERM)
         assert {client.read_reply().status for client in clients} <= {200, 503}
+
+
+def test_drain_replies_to_the_expired_connections_of_a_pause(tmp_path, monkeypatch):
+    monkeypatch.setattr("mirabel.box.serving.acceptor._EXPIRED_READ_COUNT", 1)
+    with run_server_process(tmp_path, deadline_ms=300) as server:
+        with server.pause(0.4):
+            clients = [server.connect() for _ in range(200)]
+            for client in clients:
+                client.socket.sendall(REQUEST)
+            os.kill(server.pid, signal.SIGTERM)
+        assert {client.read_reply().status for client in clients} == {503}

@@ -98,7 +98,7 @@ class Acceptor:
             if time.monotonic() > now_s + _TIME_SLICE_S:
                 break
         if self._expired and now_s >= self._expired_read_at_s:
-            self._expired_read_at_s = now_s + _EXPIRED_INTERVAL_S
+            self._expired_read_at_s = now_s + (_EXPIRED_INTERVAL_S if self._listener else 0.0)
             for client in list(itertools.islice(self._expired, _EXPIRED_READ_COUNT)):
                 self._read_expired_connection(client)
         if self._waiting or not is_drained:
@@ -120,6 +120,11 @@ class Acceptor:
             # Unlike close(), this also affects the copies that other processes inherited.
             self._listener.shutdown(socket.SHUT_RD)
             self._listener = None
+
+    def read_remaining_connections(self) -> None:
+        """Call this after `stop_listening`, which also ends the pacing of expired connections."""
+        while self._waiting or self._expired:
+            self.accept_connections()
 
     def _read_connection(self, client: socket.socket, refusal: HttpError | None) -> None:
         now_s, (connection_age_s, input_age_s) = time.monotonic(), measure_ages(client)

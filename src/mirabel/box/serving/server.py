@@ -216,6 +216,7 @@ class _Server:
 
     def _close_connections(self) -> None:
         """A close with unread input is a reset, which could destroy the last reply."""
+        self._frontend.acceptor.read_remaining_connections()
         connections, end_s = self._pool.connections, time.monotonic() + _LINGER_S
         for connection in list(connections):
             connection.refuse_next_request(REFUSAL_ERRORS["draining"])
