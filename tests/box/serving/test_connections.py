@@ -189,6 +189,22 @@ def test_swap_waits_for_a_slow_reader_and_serves_other_clients_meanwhile(tmp_pat
         assert set(versions) == {"1", "2"}
 
 
+def test_metadata_that_could_prolong_a_blocked_swap_is_refused(tmp_path):
+    with run_server_process(tmp_path, deadline_ms=60_000, transfer_timeout_s=600) as server:
+        client, other = server.connect(), server.connect()
+        send_until_blocked(server, client, LARGE_REPLY_REQUEST)
+        server.announce_model(2)
+        inference, metadata = encode_inference(IMAGE), encode_request("/v2/models/doors")
+
+        def is_refused(request):
+            other.send_request(inference + request)
+            return "no_model" in other.read_reply().document.get("error", "")
+
+        wait_until(lambda: is_refused(inference))
+        assert is_refused(metadata)
+        assert other.send_request(metadata).document["versions"] == ["1"]
+
+
 def test_client_that_never_reads_delays_a_swap_only_until_its_transfer_timeout(tmp_path):
     with run_server_process(tmp_path, transfer_timeout_s=3) as server:
         with suppress(ConnectionError):  # on a slow host, the timeout comes first

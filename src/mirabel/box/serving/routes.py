@@ -20,6 +20,7 @@ from mirabel.box.serving.label_requests import LabelRequests
 from mirabel.box.serving.metrics import CONTENT_TYPE, generate_metrics
 from mirabel.box.serving.outputs import ALL_TASKS, list_outputs
 from mirabel.box.serving.protocol import ENCODED_INPUT, JSON_LENGTH_HEADER, accepts_encoded_images
+from mirabel.box.serving.refusals import REFUSAL_REPLIES
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.shared_state import SharedState
 from mirabel.security.label_credentials import read_label_credential
@@ -97,7 +98,7 @@ class Router:
             return functools.partial(self._inference.handle_request, route)
         _check_method(head, "GET", "HEAD")
         describe = functools.partial(self._describe_model, name, version, action)
-        return _create_handler(head, describe, names_version=action is None)
+        return _create_handler(head, describe, self._engine if action is None else None)
 
     def _check_credential(self, head: RequestHead) -> None:
         if not self._needs_credential:
@@ -171,8 +172,10 @@ class Router:
 
 
 def _create_handler(
-    head: RequestHead, create_reply: Callable[[], bytes], names_version: bool = False
+    head: RequestHead, create_reply: Callable[[], bytes], engine: InferenceEngine | None = None
 ) -> Handler:
+    """Pass `engine` if the reply names its version, and so delays a swap until it is sent."""
+
     def handle_request(connection: Connection, body: Body, arrival_s: float, now_s: float) -> bytes:
         try:
             reply = create_reply()
@@ -180,7 +183,9 @@ def _create_handler(
             reply = error.encode_reply()
         if head.method == "HEAD":
             return reply[: reply.index(b"\r\n\r\n") + 4]
-        if names_version:
+        if engine is not None:
+            if engine.is_swap_blocked and not connection.can_send_at_once(len(reply)):
+                return REFUSAL_REPLIES["no_model"]
             connection.delay_swap_for(reply)
         return reply
 
