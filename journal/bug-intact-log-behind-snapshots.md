@@ -12,6 +12,9 @@ Those files hold only the membership, and the result is the state after a crash 
 snapshots turned off, since a new one would discard all but 5,000 entries. Every member keeps 1,000 snapshot files
 instead of five, so that one precedes the intact log's end.
 
+An independent test of that (a model) crashed both members just after they had deleted every snapshot file. They then
+skipped the check of their databases, and overwrote the intact one. That check now depends on the log's length.
+
 If both damaged members have purged the 64 MB segment with the next entry, the later writes are only in damaged
 databases, and nothing can rebuild them. That is the loss of a majority of the disks, and needs a restore.
 

@@ -29,9 +29,12 @@ def purge_first_segment(replicas):
     )
 
 
-@pytest.mark.parametrize("is_first_segment_purged", [False, True])
+@pytest.mark.parametrize(
+    ("is_first_segment_purged", "has_crashed_in_rebuild"),
+    [(False, False), (True, False), (False, True)],
+)
 def test_damaged_databases_are_rebuilt_if_the_intact_log_is_7000_entries_behind(
-    tmp_path, is_first_segment_purged
+    tmp_path, is_first_segment_purged, has_crashed_in_rebuild
 ):
     with create_replicas(tmp_path, has_progress_dir=is_first_segment_purged) as replicas:
         *damaged, intact = replicas
@@ -47,6 +50,9 @@ def test_damaged_databases_are_rebuilt_if_the_intact_log_is_7000_entries_behind(
         for replica in damaged:
             replica.kill()
             replace_in_database(replica, b"value-20", b"value-19")
+            if has_crashed_in_rebuild:
+                assert replica.get_storage().rewind_snapshot(intact.get_storage().read_position())
+                assert not replica.get_storage().has_snapshot()
         for replica in replicas:
             replica.start()
         with contextlib.suppress(TimeoutError):

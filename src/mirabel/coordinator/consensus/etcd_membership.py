@@ -14,6 +14,7 @@ from mirabel.coordinator.consensus import rejoin
 from mirabel.coordinator.consensus.agreement import CHECKSUM_DEFECT, Agreement, DamagedDatabaseError
 from mirabel.coordinator.consensus.etcd_client import ALL_KEYS, Json, KeyRange, RangeResult
 from mirabel.coordinator.consensus.etcd_process import (
+    SNAPSHOT_ENTRY_COUNT,
     EtcdProcess,
     InitialCluster,
     MemberExit,
@@ -155,7 +156,11 @@ class EtcdMembership:
 
     async def _check_stopped_database(self) -> None:
         """Check the database first if the member could become the leader and send it to a peer."""
-        if self._join.get_defect() or self._has_joined.is_set() or not self._storage.has_snapshot():
+        if self._join.get_defect() or self._has_joined.is_set():
+            return
+        # A long log whose snapshot files a rebuild has deleted is compacted as soon as it runs.
+        is_short = (await self._join.read_position()).last_index < SNAPSHOT_ENTRY_COUNT
+        if is_short and not self._storage.has_snapshot():
             return
         if not rejoin.find_quorum_peers(self._config, await self._peers.poll_statuses()):
             self._set_waiting_reason("checking the etcd database")
