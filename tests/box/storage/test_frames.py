@@ -177,6 +177,27 @@ def test_frames_without_an_index_are_deleted(tmp_path, is_unreadable):
     assert open_store(tmp_path).count_bytes() == count_file_bytes(tmp_path) == 0
 
 
+@pytest.mark.parametrize(("segment_index", "expected"), [(0, [1, 2]), (1, [2]), (2, [])])
+def test_unreadable_index_loses_no_frame_of_a_later_segment(
+    tmp_path, monkeypatch, segment_index, expected
+):
+    for number in range(3):  # each boot opens a segment
+        open_store(tmp_path).add_requests([create_request(number)])
+    unreadable_path = sorted((tmp_path / "frames").glob("*.index"))[segment_index]
+    read_bytes = Path.read_bytes
+
+    def read_or_fail(path):
+        if path == unreadable_path:
+            raise OSError(errno.EIO, "Input/output error")
+        return read_bytes(path)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "read_bytes", read_or_fail)
+        assert list_kept_numbers(open_store(tmp_path), 3) == expected
+    assert list_kept_numbers(open_store(tmp_path), 3) == expected
+    assert len(list((tmp_path / "frames").iterdir())) == 2 * len(expected)
+
+
 def test_store_opens_once_a_full_disk_has_space(tmp_path):
     has_space = threading.Event()
 

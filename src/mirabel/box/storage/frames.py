@@ -152,13 +152,19 @@ class FrameStore:
         self.is_incomplete = False
         self._overdue_at_s: float | None = None  # monotonic; see `_is_oldest_expired`
         self.stored_count = self.skipped_count = 0  # requests
+        self._segments: list[_Segment] = []
+        paths: list[Path] = []
         try:
             paths = sorted(self._directory.glob("[0-9]" * 12 + ".index"))
-            self._segments = [_load_segment(path, self._allowed_at_s) for path in paths]
-        except OSError as error:  # an id that cannot be read might be one that repeats
+            for path in reversed(paths):
+                self._segments.insert(0, _load_segment(path, self._allowed_at_s))
+        except OSError as error:  # an id that cannot be read might repeat an older segment's
             logger.warning("stored_frames_failed", extra={"error": str(error)})
-            remove_frames(data_dir)
-            self._segments = []
+            if not self._segments:
+                remove_frames(data_dir)
+            for path in paths[: len(paths) - len(self._segments)]:
+                with contextlib.suppress(OSError):
+                    path.unlink()
         self._directory.mkdir(mode=0o700, exist_ok=True)
         for path in set(self._directory.glob("*.data")) - {s.data_path for s in self._segments}:
             path.unlink()
