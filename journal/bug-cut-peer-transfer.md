@@ -13,7 +13,8 @@ whole file moves.
 
 A sum has no digest in advance, and may be rounded differently when it is computed again. So a read names the digest of
 the part that it has, and gets the rest only if that matches. It is repeated at once for as long as it advances. An update
-of 512 kB or more takes the resumable route from its second attempt on.
+of 512 kB or more takes the resumable route from its second attempt on. A store of that size is also repeated at once
+while it advances, since an independent test (a model) found that the default model of 2 MB still never crossed.
 
 **Cost.** That memory, at most 256 MB or one file, and one round trip for each large file. A repeated update bypasses
 the workers.

@@ -119,3 +119,11 @@ async def test_oldest_cut_transfers_are_dropped_beyond_the_limit(monkeypatch):
             transfer.frame.write(encode_frame_header({}) + bytes(100))
             raise ConnectionError
     assert [len(blobs.get_prefix(digest)) for digest in "abc"] == [0, 100, 100]
+
+
+async def test_blob_of_3_mb_crosses_in_one_call(tmp_path):
+    content = Random(0).randbytes(3 << 20)
+    key = BlobKey.from_content(1000, "model", content)
+    async with connect_client(tmp_path, 0) as client:
+        await client.call("cut", StoreBlob(key), content)
+        assert await retry_call(client, "direct", ReadBlob(key)) == content

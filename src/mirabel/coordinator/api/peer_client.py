@@ -48,8 +48,8 @@ APPEND_PATH = "/v1/replica/appends"  # a list of `Append`, and their payloads in
 HEARTBEAT_PATH = "/v1/replica/heartbeats"
 BLOB_OFFSET_PATH = "/v1/replica/blob-offsets"  # a digest -> how many of its bytes have arrived
 FRAME_BYTES_MAX = 1 << 30
-RESUMED_STORE_BYTES_MIN = 4 << 20  # asking for the offset costs a round trip
-RESUMED_APPEND_BYTES_MIN = 512 << 10
+OFFSET_QUERY_BYTES_MIN = 4 << 20  # asking for the offset costs a round trip
+RESUMED_BYTES_MIN = 512 << 10
 
 # Calls to a peer that misses a heartbeat are aborted, so this bounds a call to a hung peer.
 HEARTBEAT_TIMEOUT_S = 1.5
@@ -137,7 +137,7 @@ class PeerClient:
             if isinstance(request, Append):
                 # The first attempt takes the workers' route, which is faster but cannot resume.
                 sent_digests = self.states[replica_id].large_append_digests
-                if len(payload) >= RESUMED_APPEND_BYTES_MIN:
+                if len(payload) >= RESUMED_BYTES_MIN:
                     if request.entry.digest in sent_digests:
                         return await self._store_content(
                             replica_id, request, payload, restart_timeout
@@ -146,7 +146,7 @@ class PeerClient:
                 return await self._send_append(replica_id, request, payload), b""
             if isinstance(request, ReadBlob | ReadUpload | Sum):
                 return await self._read_content(replica_id, request, restart_timeout)
-            if isinstance(request, StoreBlob) and len(payload) >= RESUMED_STORE_BYTES_MIN:
+            if isinstance(request, StoreBlob) and len(payload) >= RESUMED_BYTES_MIN:
                 return await self._store_content(replica_id, request, payload, restart_timeout)
             return await self._post_frame(
                 replica_id, CALL_PATH, request, payload, Reply, restart_timeout
@@ -210,14 +210,32 @@ class PeerClient:
         payload: Bytes,
         on_progress: Callable[[], None],
     ) -> tuple[Reply, Bytes]:
+        """Repeat a cut transfer at once if it got further than the previous one."""
         digest = request.entry.digest if isinstance(request, Append) else request.key.digest
-        offset = 0
-        with contextlib.suppress(UnavailableError):  # release 0.3.0 lacks this route
-            offset, _ = await self._post_frame(replica_id, BLOB_OFFSET_PATH, digest, b"", int)
-        path, remainder = f"{CALL_PATH}?digest={digest}", memoryview(payload)[offset:]
-        return await self._post_frame(
-            replica_id, path, replace(request, offset=offset), remainder, Reply, on_progress
+
+        async def fetch_offset() -> int:
+            offset = 0
+            with contextlib.suppress(UnavailableError):  # release 0.3.0 lacks this route
+                offset, _ = await self._post_frame(replica_id, BLOB_OFFSET_PATH, digest, b"", int)
+            return offset
+
+        may_have_prefix = isinstance(request, Append) or len(payload) >= OFFSET_QUERY_BYTES_MIN
+        path, offset = (
+            f"{CALL_PATH}?digest={digest}",
+            await fetch_offset() if may_have_prefix else 0,
         )
+        while True:
+            message, remainder = replace(request, offset=offset), memoryview(payload)[offset:]
+            try:
+                return await self._post_frame(
+                    replica_id, path, message, remainder, Reply, on_progress
+                )
+            except RefusalError:
+                raise
+            except UnavailableError:
+                previous_offset, offset = offset, await fetch_offset()
+                if offset <= previous_offset:
+                    raise
 
     async def _send_append(self, replica_id: str, request: Append, payload: Bytes) -> Reply:
         url, prefix = self.states[replica_id].url + APPEND_PATH, encode_frame_header([request])
