@@ -8,7 +8,7 @@ ways around the first fix: a public variant, the delta into the earlier model, a
 **Cause.** The rule of three contributors is off in such a fleet, and any box could download any stored version.
 
 **Fix.** A version of such a fleet records its boxes. Any other box gets neither the models before and after
-the step nor their deltas, in any version, except the current model. For a variant, and for a version of 0.3.0, the
+the step nor a delta to them or from the earlier one, in any version, except the current model. For a variant, and for a version of 0.3.0, the
 step's manifest supplies the boxes.
 
 **What remains.** The current model is version 1 plus the sum of all steps, so a new box that has version 1 from

@@ -8,7 +8,7 @@ from collections.abc import Collection
 from itertools import pairwise
 
 from mirabel.coordinator.protocol.messages import UnavailableError
-from mirabel.coordinator.protocol.records import Head, StoredVersion
+from mirabel.coordinator.protocol.records import Head, StoredModel, StoredVersion
 from mirabel.coordinator.protocol.replica import Replica
 from mirabel.learning.exchange.variants import PUBLIC_CONTRIBUTOR_COUNT_MIN, STABLE
 
@@ -22,15 +22,23 @@ class SmallSteps:
         self._listed_ids: dict[tuple[int, int], frozenset[str] | None] = {}  # by round and variant
         self._manifest_lock = asyncio.Lock()
 
-    async def is_model_withheld(self, head: Head, digest: str, box_id: str) -> bool:
-        """Return whether the model with `digest` precedes or follows a step without `box_id`."""
+    async def is_file_withheld(
+        self, head: Head, model: StoredModel, is_delta: bool, box_id: str
+    ) -> bool:
+        """Return whether `model` precedes or follows a step without `box_id`.
+
+        Its delta also reveals the model that it starts from, which may precede another such step.
+        """
+        revealed = {model.model.digest, model.delta_base_digest if is_delta else None} - {None}
         catalog = await self._replica.archive.read_catalog(head)
         for old, new in pairwise(catalog.versions):
             old_models = old.models
             for variant, stored in new.models.items():
                 parent = old_models[variant].model.digest if variant in old_models else None
-                digests = (stored.model.digest, stored.delta_base_digest, parent)
-                if digest in digests and stored.model.digest != parent:
+                is_involved = stored.model.digest == model.model.digest or not revealed.isdisjoint(
+                    (stored.delta_base_digest, parent)
+                )
+                if is_involved and stored.model.digest != parent:
                     box_ids = await self._read_fleet_ids(head, new, variant)
                     if box_ids is not None and box_id not in box_ids:
                         return True

@@ -71,3 +71,13 @@ async def test_small_step_of_a_public_variant_is_withheld(replica):
     assert statuses == [[404, 404], [404, 404], [200, 404]]
     for digest in digests:
         assert await list_download_statuses(replica, "a", digest) == [200, 200]
+
+
+async def test_delta_of_a_variant_does_not_reveal_a_withheld_parent(replica):
+    payload = create_novel_update(replica.model)
+    [variant] = (await commit_updates(replica, dict.fromkeys("abc", payload))).variants
+    for box_id in "abc":
+        await asyncio.to_thread(replica.operator.revoke_box, box_id)
+    await commit_step(replica, "d")
+    assert await list_download_statuses(replica, "new", variant.model_digest) == [200, 404]
+    assert await list_download_statuses(replica, "d", variant.model_digest) == [200, 200]

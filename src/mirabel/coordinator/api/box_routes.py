@@ -163,8 +163,8 @@ class BoxRoutes:
                 if (
                     identity.role == "box"
                     and not is_required
-                    and await self._small_steps.is_model_withheld(
-                        head, stored.model.digest, identity.name
+                    and await self._small_steps.is_file_withheld(
+                        head, stored, key == stored.delta, identity.name
                     )
                 ):
                     continue
