@@ -9,6 +9,7 @@ refuses every request after its next boot.
 
 **Fix.** A model that needs a newer format than the stable one needs `--force` while a known box has not reported.
 The coordinators do not know a box that `init` created until it reports, so the command names those of its directory.
+It skips copies such as `box-0001.bak`, which an independent test (a model) found to block the command.
 
 **What remains.** A box that cannot load the current version still refuses after a reboot unless it has a floor.
 It must: its disk, with its software, may be an old image of a box that has already served that version.

@@ -6,6 +6,7 @@ import http.client
 import logging
 import math
 import queue
+import re
 import secrets
 import sys
 import threading
@@ -215,7 +216,8 @@ class OperatorClient:
         It names boxes that `init` created, which the replicas do not know until they report.
         """
         layout = FleetLayout(self.config_file.absolute().parent.parent)
-        box_ids = {path.parent.name for path in layout.list_config_files("box")}
+        names = (path.parent.name for path in layout.list_config_files("box"))
+        box_ids = {name for name in names if re.fullmatch("box-[0-9]+", name)}  # not a copy's
         if force or not box_ids:
             return urlencode({"force": str(force).lower()})
         box_ids -= {box.id for box in self.list_boxes()}

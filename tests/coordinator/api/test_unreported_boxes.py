@@ -28,3 +28,10 @@ async def test_box_from_init_that_has_not_reported_is_checked_too(replica):
         await publish_tasks(replica, TaskSpec("weather", 3), force=False)
     await asyncio.to_thread(replica.operator.revoke_box, "box-0000")
     await asyncio.to_thread(replica.operator.roll_back, version)
+
+
+async def test_copy_of_a_box_directory_is_no_box(replica):
+    for name in ("box-0000.bak", "box-0000-old"):
+        (config_file := replica.layout.get_config_file(name)).parent.mkdir()
+        config_file.touch()
+    assert (await publish_tasks(replica, TaskSpec("weather", 3), force=False)).version == 2
