@@ -1,4 +1,4 @@
-"""Reports and task weights reach every ready replica, whichever links between them are cut."""
+"""Reports, task weights and uploads in flight are known on each replica, despite cut links."""
 
 import asyncio
 import contextlib
@@ -8,8 +8,11 @@ import pytest
 from mirabel.box.shared_state import SharedState
 from mirabel.cluster.ports import PortReservation
 from mirabel.coordinator import main
+from mirabel.coordinator.failovers import FailoverTracker
+from mirabel.coordinator.grace import Grace
 from mirabel.coordinator.node import Node
 from mirabel.scheduling.demand import TaskGuidance
+from mirabel.scheduling.upload_timing import get_grace_s
 from mirabel.wire.boxes import Report
 from tests.support.coordinators import run_embedded_replicas
 from tests.support.waiting import wait_until_async
@@ -55,3 +58,24 @@ async def test_leader_and_follower_hear_each_other(tmp_path, monkeypatch, cut_li
             with contextlib.suppress(TimeoutError):
                 await wait_until_async(lambda: all(check_delivery()))
             assert check_delivery() == (True, True)
+
+
+async def test_grace_waits_for_an_upload_on_a_replica_that_no_peer_can_call(tmp_path, monkeypatch):
+    nodes = []
+    monkeypatch.setattr(main, "Node", lambda config: nodes.append(Node(config)) or nodes[-1])
+    monkeypatch.setattr(FailoverTracker, "record_failure", lambda _: None)  # the cut is old
+    with PortReservation() as ports:
+        async with run_embedded_replicas(tmp_path, 3):
+            closer, third, follower = nodes
+            states = [node.peers.states[follower.config.id] for node in (closer, third)]
+            for state in states:
+                state.url = f"http://127.0.0.1:{ports.reserve_port()}"
+            await wait_until_async(lambda: all(state.heartbeat is None for state in states))
+            await asyncio.sleep(1)
+            is_uploading = property(lambda ingest: ingest is follower.ingest)
+            monkeypatch.setattr(type(follower.ingest), "has_uploads_in_flight", is_uploading)
+            loop = asyncio.get_running_loop()
+            started_at = loop.time()
+            await Grace(closer).wait_for_uploads(1, lambda: False)
+            assert loop.time() - started_at >= get_grace_s(closer.config.fleet.round_period_s)
+            assert third.create_heartbeat().uploading_peer_ids == (follower.config.id,)

@@ -12,6 +12,7 @@ import pytest
 from mirabel.coordinator.failovers import FailoverTracker
 from mirabel.coordinator.health import is_close_overdue
 from mirabel.coordinator.heartbeat import Heartbeat
+from mirabel.coordinator.one_way_peers import OneWayPeers
 from mirabel.coordinator.protocol.head import HeadView
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.round_timer import RoundTimer
@@ -39,6 +40,7 @@ class ScheduledUploads:
     backlog_s: tuple = NEVER
     receiving_s: tuple = NEVER  # a peer forwards updates to it
     silence_s: tuple = NEVER  # the closer gets no heartbeat
+    calling_s: tuple = NEVER  # it calls the closer during `silence_s`, and `c` cannot call it
     worker_failure_s: float = math.inf
     fenced_round = 0
 
@@ -63,6 +65,7 @@ class ScheduledNode:
         self.config = SimpleNamespace(id="a", fleet=SimpleNamespace(round_period_s=PERIOD_S))
         self.ingest = self._schedules["a"]
         self.failovers = FailoverTracker("a")
+        self.one_way_peers = OneWayPeers()
         self.replica = SimpleNamespace(
             view=HeadView(), uploads=self.ingest, rounds=self, count_receipts=self.count_receipts
         )
@@ -88,6 +91,7 @@ class ScheduledNode:
         if get_time_s() >= schedule.worker_failure_s:
             age_s = get_time_s() - schedule.worker_failure_s
         uploading_ids = {key for key, item in self._schedules.items() if item.has_uploads_in_flight}
+        uploading_ids -= {key for key, item in self._schedules.items() if item.calling_s != NEVER}
         return Heartbeat(
             status=SimpleNamespace(ready=True, waiting_reason=None, fault=None),
             is_recovered=True,
@@ -120,7 +124,15 @@ class ScheduledNode:
     async def send_heartbeats(self, peer_id):
         while True:
             await self.exchange_heartbeats(peer_id)
-            self.failovers.observe_heartbeats(self.collect_heartbeats())
+            one_way_ids = self.one_way_peers.get_heartbeats()
+            self.failovers.observe_heartbeats(self.collect_heartbeats(), one_way_ids)
+            await asyncio.sleep(0.25)
+
+    async def receive_heartbeats(self, peer_id):
+        await asyncio.sleep(0.1)
+        while True:
+            if is_within(self._schedules[peer_id].calling_s):
+                self.one_way_peers.record_request(peer_id, self.create_heartbeat(peer_id))
             await asyncio.sleep(0.25)
 
 
@@ -130,6 +142,7 @@ def measure_close_delay_s(**options):
         head = SimpleNamespace(sequence=1, round=1, frozen=False, remaining_s=PERIOD_S)
         node.replica.view.observe_head(head)
         coroutines = (RoundTimer(node).close_rounds(), *map(node.send_heartbeats, "bc"))
+        coroutines += (node.receive_heartbeats("b"),)
         async with asyncio.TaskGroup() as group:
             tasks = list(map(group.create_task, coroutines))
             await asyncio.wait_for(node.is_closed.wait(), 2 * PERIOD_S)
@@ -199,6 +212,29 @@ def test_a_stall_of_the_replicas_does_not_use_up_the_grace():
 def test_the_round_waits_for_a_replica_that_only_another_peer_reaches():
     uploads = ScheduledUploads(np.linspace(-4, 5, 100), silence_s=(-math.inf, math.inf))
     assert measure_close_delay_s(b=uploads) == pytest.approx(5, abs=0.1)
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_s"),
+    [
+        pytest.param({}, 0, id="none in flight"),
+        pytest.param({"times_s": [1], "start_s": -0.1}, 1, id="it starts after the last request"),
+        pytest.param({"times_s": range(40), "backlog_s": (-4, 39)}, 39, id="a backlog"),
+        pytest.param({"worker_failure_s": -1}, 8, id="a failed worker"),
+    ],
+)
+def test_the_round_waits_for_a_replica_that_no_peer_can_call(options, expected_s):
+    always_s = (-math.inf, math.inf)
+    uploads = ScheduledUploads(silence_s=always_s, calling_s=always_s, **options)
+    assert expected_s <= measure_close_delay_s(b=uploads) < expected_s + 0.7
+
+
+def test_the_round_waits_for_the_boxes_of_a_replica_that_dies_behind_a_one_way_cut():
+    delay_s = measure_close_delay_s(
+        b=ScheduledUploads(silence_s=(-60, math.inf), calling_s=(-60, -4)),
+        c=ScheduledUploads([6.5] * 100, start_s=6),
+    )
+    assert 6.5 <= delay_s < 10
 
 
 @pytest.mark.parametrize(

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Iterable
 
 from mirabel.coordinator.health import Heartbeats
 from mirabel.coordinator.heartbeat import Heartbeat
@@ -20,6 +21,7 @@ class FailoverTracker:
     def __init__(self, own_id: str) -> None:
         self._own_id = own_id
         self._accepting_ids: set[str] = set()
+        self._one_way_ids: set[str] = set()
         self._observed_at: float | None = None  # `None` until this replica first accepts uploads
         self._failed_at = -math.inf
 
@@ -30,12 +32,16 @@ class FailoverTracker:
     def record_failure(self) -> None:
         self._failed_at = asyncio.get_running_loop().time()
 
-    def observe_heartbeats(self, heartbeats: Heartbeats) -> None:
-        """Call this several times a second: a longer interval counts as a pause of this process."""
+    def observe_heartbeats(self, heartbeats: Heartbeats, one_way_ids: Iterable[str]) -> None:
+        """Call this several times a second: a longer interval counts as a pause of this process.
+
+        The peers in `one_way_ids` accept uploads and answer no call, so they can fail again.
+        """
         now = asyncio.get_running_loop().time()
         previous_ids = self._accepting_ids
         self._accepting_ids = {key for key, item in heartbeats.items() if accepts_uploads(item)}
-        if previous_ids - self._accepting_ids:
+        previous_one_way_ids, self._one_way_ids = self._one_way_ids, set(one_way_ids)
+        if (previous_ids | (previous_one_way_ids - self._one_way_ids)) - self._accepting_ids:
             self.record_failure()
         if self._own_id in self._accepting_ids:
             # If no other replica could serve them either, boxes are waiting for their next probe.

@@ -5,7 +5,6 @@ import contextlib
 from collections.abc import Callable
 
 from mirabel.coordinator.failovers import PAUSE_DURATION_MAX_S, accepts_uploads
-from mirabel.coordinator.health import Heartbeats
 from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
@@ -34,7 +33,7 @@ class Grace:
         """Wait for a backlog or a failover, but only one grace period for boxes' slow links."""
         remaining_s = self._view.get_remaining_s() + get_grace_limit_s(self._period_s)
         # Another closer may have been waiting, and the backlog may have been its own.
-        if _has_backlog(self._node.collect_heartbeats()) or self._is_failover_running():
+        if _has_backlog(self._collect_heartbeats()) or self._is_failover_running():
             remaining_s = max(remaining_s, self._get_backlog_timeout_s())
         if remaining_s <= 0 or is_fenced():
             return
@@ -50,8 +49,7 @@ class Grace:
                     previous_count, count = count, await self._count_receipts(round_number)
                     # Updates that share a slow link between replicas all get their receipts late.
                     has_progress = count > previous_count or any(
-                        item and item.is_receiving_updates
-                        for item in self._node.collect_heartbeats().values()
+                        item.is_receiving_updates for item in self._collect_heartbeats().values()
                     )
                     is_extended = (had_backlog and has_progress) or self._is_failover_running()
                     if is_extended and not timeout.expired():
@@ -105,17 +103,23 @@ class Grace:
         return True, had_backlog
 
     async def _refresh_heartbeats(self) -> dict[str, Heartbeat]:
-        """Return a new heartbeat of each replica that answers."""
+        """Return a new heartbeat of each replica that answers or calls this one."""
         node = self._node
         peer_ids = [key for key, state in node.peers.states.items() if state.heartbeat]
-        await asyncio.gather(*map(node.exchange_heartbeats, peer_ids))
-        heartbeats = node.collect_heartbeats()
-        node.failovers.observe_heartbeats(heartbeats)
-        return {key: item for key, item in heartbeats.items() if item}
+        await asyncio.gather(
+            node.one_way_peers.wait_for_requests(), *map(node.exchange_heartbeats, peer_ids)
+        )
+        one_way_ids = node.one_way_peers.get_heartbeats()
+        node.failovers.observe_heartbeats(node.collect_heartbeats(), one_way_ids)
+        return self._collect_heartbeats()
+
+    def _collect_heartbeats(self) -> dict[str, Heartbeat]:
+        replies = {key: item for key, item in self._node.collect_heartbeats().items() if item}
+        return self._node.one_way_peers.get_heartbeats() | replies
 
     def _get_failure_time_s(self) -> float:
         """Return the time of the latest failure that any replica saw, from the round's end."""
-        heartbeats = filter(None, self._node.collect_heartbeats().values())
+        heartbeats = self._collect_heartbeats().values()
         return -self._view.get_remaining_s() - min(item.failure_age_s for item in heartbeats)
 
     def _is_failover_running(self) -> bool:
@@ -127,10 +131,8 @@ class Grace:
         return -self._view.get_remaining_s() < report_time_s + BOX_FAILOVER_S
 
 
-def _has_backlog(heartbeats: Heartbeats) -> bool:
-    return any(
-        item and item.has_upload_backlog and accepts_uploads(item) for item in heartbeats.values()
-    )
+def _has_backlog(heartbeats: dict[str, Heartbeat]) -> bool:
+    return any(item.has_upload_backlog and accepts_uploads(item) for item in heartbeats.values())
 
 
 def _has_uploads_in_flight(heartbeats: dict[str, Heartbeat]) -> bool:

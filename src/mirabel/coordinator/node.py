@@ -23,6 +23,7 @@ from mirabel.coordinator.health import Heartbeats, find_blocked_reason
 from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.monitoring.monitor import ROUND_COUNT_MAX, FleetMonitor
+from mirabel.coordinator.one_way_peers import OneWayPeers
 from mirabel.coordinator.protocol.failures import FailureTracker
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.replica import Environment, Replica, ReplicaSettings
@@ -56,6 +57,7 @@ class Node:
             for name in ("uploads", "blobs")
         }
         self.failovers = FailoverTracker(config.id)
+        self.one_way_peers = OneWayPeers()
         self.frontend = Frontend(config, self.failovers.record_failure)
         self.peers = PeerClient(
             config, self.secret, self.frontend, self.get_disk_fault, self.membership.verify_cluster
@@ -178,6 +180,7 @@ class Node:
         )
 
     def create_heartbeat(self) -> Heartbeat:
+        requests = self.one_way_peers.get_heartbeats()
         return Heartbeat(
             status=self.get_status(),
             is_recovered=self.replica.acceptor.ready,
@@ -200,7 +203,7 @@ class Node:
             uploading_peer_ids=tuple(
                 peer_id
                 for peer_id, state in self.peers.states.items()
-                if (last := state.heartbeat)
+                if (last := state.heartbeat or requests.get(peer_id))
                 and last.has_uploads_in_flight
                 and accepts_uploads(last)
             ),
@@ -226,6 +229,8 @@ class Node:
         self.observe_heartbeat(heartbeat)
         reply, peer_id = self.create_heartbeat(), heartbeat.status.id
         self._heartbeat_request_times_s[peer_id] = time.monotonic()
+        if peer_id in reply.unreachable_ids:
+            self.one_way_peers.record_request(peer_id, heartbeat)
         leader_id = self.leader_id or ""
         hears_leader = leader_id not in reply.unreachable_ids or self._sends_heartbeats(leader_id)
         if hears_leader and leader_id in heartbeat.unreachable_ids:
@@ -255,6 +260,7 @@ class Node:
         reply = await self.peers.exchange_heartbeats(peer_id, heartbeat)
         self.monitor.observe_replica(peer_id, reply.status if reply else None)
         if reply is not None:
+            self.one_way_peers.record_reply(peer_id)
             self.observe_heartbeat(reply)
         return reply
 
@@ -304,7 +310,7 @@ class Node:
 
     def _update_health(self) -> None:
         heartbeats = self.collect_heartbeats()
-        self.failovers.observe_heartbeats(heartbeats)
+        self.failovers.observe_heartbeats(heartbeats, self.one_way_peers.get_heartbeats())
         reason = find_blocked_reason(heartbeats, self.config.id)
         if reason and not self._blocked_reason and not self.replica.waiting_reason:
             logger.warning("rounds_blocked", extra={"reason": reason})
