@@ -120,11 +120,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`init` with an absolute DNS name made a fleet that never formed](bug-absolute-dns-name.md)
 - [An accepted label was lost by a crash or a power cut](bug-accepted-label-not-on-disk.md)
 - [An agent with no free descriptor discarded its updates](bug-agent-out-of-descriptors.md)
+- [After an agent's restart, the labels of its zero update added weight to a second round](bug-agent-restart-counts-labels-twice.md)
 - [The alarm of a task that a rollback removed stopped training](bug-alarm-of-a-removed-task.md)
 - [An in-place write through a view was missing from the served graph](bug-aliased-write-exported-away.md)
 - [A client with no credential pinned a coordinator's memory](bug-anonymous-client-pins-memory.md)
 - [A replica that refused a credential was shown as unreachable](bug-answering-replica-is-unreachable.md)
 - [Requests that followed a pause got no reply for over a second](bug-backlog-after-pause-is-paced.md)
+- [A round closed before its limit while the replicas were still copying timely updates](bug-backlog-given-up-early.md)
 - [Timely updates missed their round when the replicas' backlog outlasted 20 s](bug-backlog-outlasts-grace.md)
 - [A commit during a backup made it fail](bug-backup-during-commits.md)
 - [Backup and restore crashed with an unset clock](bug-backup-unset-clock.md)
@@ -231,9 +233,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [On several cores, a model's load starved the event loop](bug-load-starves-event-loop.md)
 - [A box with a round trip of 2.4 s had no update counted](bug-long-round-trip-counts-no-update.md)
 - [A lossless JPEG killed a box that had Pillow before 13](bug-lossless-jpeg-kills-box.md)
+- [A round whose updates were all corrupt was skipped for `no_updates`](bug-lost-updates-reported-as-none.md)
 - [Old copies with a bootstrap mark started a second cluster](bug-marked-copies-bootstrap-again.md)
 - [An assignment by a mask was exported to a graph that failed or answered wrongly](bug-masked-assignment-exported-wrongly.md)
 - [A publish or a rollback made valid multi-label masks invalid](bug-masks-refused-after-rollback.md)
+- [Slow readers of metadata blocked a swap without limit](bug-metadata-readers-block-swap.md)
 - [`publish` committed a model that no box could download](bug-model-too-large-to-download.md)
 - [A module that wrote to a weight crashed the boxes](bug-module-writes-to-weights.md)
 - [An exception in a replica's monitoring ended its process](bug-monitor-error-ends-replica.md)
@@ -251,6 +255,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Healthy boxes with one drift were split into private variants](bug-one-drift-split-into-private-variants.md)
 - [One replica with another secret stopped its boxes and every command](bug-one-replica-refuses-credentials.md)
 - [One box's odd counter outweighed a surge of 300 boxes](bug-one-report-sets-task-weights.md)
+- [The close ignored uploads on a replica that no peer could call](bug-one-way-cut-skips-the-grace.md)
 - [A replica's outage made running boxes silent](bug-outage-makes-boxes-silent.md)
 - [Admission ignored the cost of heads and replies](bug-output-cost-not-admitted.md)
 - [A box with no compute was no longer listed as `not_learning`](bug-overloaded-box-looks-healthy.md)
@@ -258,6 +263,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The gate file that `fit` wrote was refused](bug-own-gate-file-refused.md)
 - [Intact webcam frames got 400](bug-padded-jpeg-rejected.md)
 - [A pause made an intact member look hung](bug-pause-counts-as-hang.md)
+- [With a latency target, periodic stops made requests late](bug-periodic-stops-with-a-target.md)
 - [A request that pinned the current version got 404](bug-pinned-current-version.md)
 - [A periodically stopped box answered pipelined requests late, with 200](bug-pipeline-dated-after-stop.md)
 - [A pipelined connection got version n after version n + 1](bug-pipelined-version-order.md)
@@ -368,6 +374,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`publish` replaced a task with a wrong head, once the gate had no label for it](bug-unlabelled-task-is-replaced.md)
 - [Unread replies had no memory limit](bug-unread-replies-unbounded.md)
 - [One unreadable block stopped a replica at every start](bug-unreadable-block-stops-replica.md)
+- [One unreadable index emptied the stored frames at a boot](bug-unreadable-index-empties-stored-frames.md)
 - [An unreadable model header killed the agent](bug-unreadable-model-header.md)
 - [A command was not recorded if the fleet failed just after it](bug-unrecorded-command.md)
 - [One flipped bit in the stored update pinned a box's version](bug-update-header-pins-version.md)

@@ -2,11 +2,15 @@
 
 import msgspec
 import numpy as np
+import pytest
 
 from mirabel.learning.aggregation.gate import ValidationGate
 from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.model.heads import HEAD_BIAS, HEAD_WEIGHT
+from mirabel.learning.policy.settings import CentralSettings
 from mirabel.learning.runtime import int8_calibration
 from mirabel.learning.runtime.onnx_int8 import Calibration
+from mirabel.learning.training.central import train_centrally
 from tests.learning.test_int8 import FRAMES, Convnet, load_model, measure_error
 from tests.support.known_issues import mark_known_issue
 from tests.support.learning import create_data, load_small_model, train_small_model
@@ -28,3 +32,24 @@ def test_gate_whose_class_names_0_2_0_read_as_indices_measures_the_true_accuracy
     data = data.select_rows(data.labels[0] < model.class_counts[0] - 1)
     misread = LabelledData(data.inputs, (data.labels[0] + 1, *data.labels[1:]))
     assert ValidationGate(model, misread).create_reference(train_small_model()).accuracies[0] > 0.9
+
+
+@mark_known_issue("a model file does not record the temperature that it was trained with")
+def test_weights_that_0_2_0_trained_give_the_frequency_of_noisy_labels():
+    model, data = load_small_model(), create_data(3000, 0)
+    is_flipped = np.random.default_rng(0).random(len(data)) < 0.25
+    first, second, third = data.labels
+    noisy = LabelledData(data.inputs, (first, np.where(is_flipped, 1 - second, second), third))
+    settings = CentralSettings(step_count=300, learning_rate=0.003)
+    weights = train_centrally(model, model.initialize_weights(0), noisy, settings, 0)
+
+    def measure_confidence(temperature):
+        """Training with `temperature` multiplies the logits by it."""
+        heads = {name: temperature * weights[name] for name in (HEAD_WEIGHT, HEAD_BIAS)}
+        loaded = model.deserialize(model.serialize_version({**weights, **heads}))
+        prediction = model.predict(loaded, create_data(500, 1).inputs, np.ones(500, np.intp))
+        return prediction.probabilities.max(axis=1).mean()
+
+    if measure_confidence(1) != pytest.approx(0.75, abs=0.05):
+        pytest.fail("the weights are not calibrated at temperature 1")
+    assert measure_confidence(2) == pytest.approx(0.75, abs=0.05)
