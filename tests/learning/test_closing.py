@@ -578,3 +578,14 @@ def test_a_canary_does_not_return_founders_to_a_variant_that_they_have_left():
     result = close_round(CLOSER, create_base(), create_updates("rain", 3, score=20))
     offer = create_pointer(add_canary(result.table, "depot=a", 11)[1], 11, "rain0")
     assert offer.resolve_variant(0, 10) == 0
+
+
+def test_round_with_only_zero_updates_is_skipped():
+    record = TrainingRecord((50,) * 3, (9,) * 3, (0.6, 0.2, 0.2), 0)
+    payload = encode_update(MODEL, record, np.zeros(MODEL.parameter_count, np.float32))
+    payloads = dict.fromkeys(("busy0", "busy1", "busy2"), payload)
+    result = close_round(CLOSER, create_base({}), payloads)
+    assert (result.skip_reason, result.models) == ("no_compute", {})
+    assert result.rejected == dict.fromkeys(payloads, "round_skipped")
+    others = create_updates("quiet", 3, 1)
+    assert close_round(CLOSER, create_base({}), payloads | others).rejected == {}

@@ -166,6 +166,9 @@ class RoundCloser:
                 refusals[variant] = str(verdict.defect)
             if model and target.entry:
                 entries.append(replace(target.entry, is_harmless=verdict.is_harmless))
+        box_ids = {key for variant in models for key in plan.targets[variant].coefficients}
+        if box_ids <= plan.stepless_box_ids and not any(totals[key].any() for key in models):
+            refusals, models = refusals | dict.fromkeys(models, "no_compute"), {}
         counted, rejected = _divide_updates(plan, refusals, is_skipped=not models)
         if not models:
             reason = refusals[min(refusals)] if refusals else min(rejected.values(), default=None)
