@@ -103,3 +103,31 @@ def test_module_that_writes_through_the_out_keyword_is_not_exported(is_view):
 
     with pytest.raises(ValueError, match="in place"):
         export_function(scale_columns)
+
+
+@pytest.mark.parametrize(
+    "is_true",
+    [
+        lambda mask: torch.numel(mask.nonzero()) > 0,
+        lambda mask: len((~mask).nonzero().unbind()) < 2,
+        lambda mask: len((~mask).nonzero().split(1)) < 2,
+        lambda mask: mask.nonzero().squeeze(0).dim() == 1,
+        lambda mask: mask[mask].is_same_size(mask),
+        lambda mask: torch.numel(mask) > 8,
+    ],
+)
+def test_module_that_branches_on_any_python_value_from_a_tensor_is_not_exported(is_true):
+    with pytest.raises(ValueError, match="control flow"):
+        export_function(lambda x: x * 8 if is_true(x.mean(1) < 0.1) else x)
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda x: torch.stack(x.unbind(1), 1),
+        lambda x: x - x.max(1, keepdim=True).values,
+        lambda x: brighten_by_mask(x).reshape(x.shape).to(x.dtype) * x.dim(),
+    ],
+)
+def test_module_that_reads_only_fixed_properties_is_exported(function):
+    assert export_function(function) is not None

@@ -19,11 +19,8 @@ from mirabel.learning.runtime.torch_assignments import AssignmentDetector
 from mirabel.learning.runtime.torch_modules import SCRIPT_MODULE_TYPE, flatten_values, get_tensors
 
 _ONNX_OPSET = 17
-# The tracer does not warn of the first four, and a module may suppress its warning of the others.
-_CONVERSION_NAMES = {
-    *("__index__", "equal", "allclose", "is_nonzero"),
-    *("__bool__", "__int__", "__float__", "item"),
-}
+# Their results are traced, or are the same for all inputs. `__get__` reads a property.
+_FIXED_QUERY_NAMES = {"__get__", "size", "dim", "is_floating_point", "is_complex", "is_contiguous"}
 _STDOUT_LOCK = threading.Lock()
 
 
@@ -87,19 +84,22 @@ def export_module(module: Any, inputs: FloatArray, row_count_max: int = 1024) ->
 
 
 class _ConversionDetector(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
+    """Notices Python values that come from tensors. The tracer warns of only a few."""
+
     has_conversion = False
 
     def __torch_function__(
         self, function: Any, types: Any, arguments: Any = (), keywords: Any = None
     ) -> Any:
         name = getattr(function, "__name__", "")
-        # A `squeeze` with no axis turns sizes into a rank, which is a plain integer in a trace.
-        converts_size = (
-            name in ("squeeze", "squeeze_") and len(arguments) + len(keywords or ()) == 1
+        result = function(*arguments, **(keywords or {}))
+        is_conversion = not (
+            result is None or torch.is_tensor(result) or name in _FIXED_QUERY_NAMES
         )
-        if (name in _CONVERSION_NAMES or converts_size) and torch.jit.is_tracing():
+        # A `squeeze` turns sizes into a rank, which is a plain integer in a trace.
+        if (is_conversion or name in ("squeeze", "squeeze_")) and torch.jit.is_tracing():
             self.has_conversion = True
-        return function(*arguments, **(keywords or {}))
+        return result
 
 
 class _CallRecorder(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
