@@ -1,7 +1,6 @@
 """A blocking client of the operator's protocol (`mirabel.wire.operator`)."""
 
 import contextlib
-import functools
 import http.client
 import logging
 import math
@@ -287,7 +286,16 @@ class OperatorClient:
         most once, and fails if a later one overtakes it while it waits for a paused replica.
         """
         timeout_s = self._timeout_s if retry_timeout_s is None else retry_timeout_s
-        reply = self._retry_replicas(functools.partial(self._read_first_reply, path), timeout_s)
+        read_timeout_s = _READ_TIMEOUT_S / 2
+
+        def read_reply(urls: list[str], errors: list[ReplicaUnavailableError]) -> _Reply:
+            nonlocal read_timeout_s
+            # A slow disk or a stalling link would fail every attempt with the same timeout.
+            if method == "GET" and read_timeout_s < self._timeout_s:
+                read_timeout_s *= 2
+            return self._read_first_reply(path, urls, errors, max(read_timeout_s, _READ_TIMEOUT_S))
+
+        reply = self._retry_replicas(read_reply, timeout_s)
         if method == "GET":
             return reply.body
         query = f"revision={int(reply.body)}&command={secrets.randbits(COMMAND_ID_BITS)}"
@@ -380,7 +388,11 @@ class OperatorClient:
             return response.read()
 
     def _read_first_reply(
-        self, path: str, urls: list[str], errors: list[ReplicaUnavailableError]
+        self,
+        path: str,
+        urls: list[str],
+        errors: list[ReplicaUnavailableError],
+        timeout_s: float | None = None,
     ) -> _Reply:
         """Send a hedged GET to `urls`, which it consumes. Only the first reply's body is read."""
         outcomes = queue.SimpleQueue[tuple[str, http.client.HTTPResponse | OperationError]]()
@@ -389,7 +401,7 @@ class OperatorClient:
         def request_reply(url: str) -> None:
             try:
                 with _convert_errors(url):
-                    response = self._open_reply(url, "GET", path)
+                    response = self._open_reply(url, "GET", path, None, timeout_s)
             except OperationError as error:
                 outcomes.put((url, error))
                 return
@@ -429,9 +441,9 @@ class OperatorClient:
     ) -> http.client.HTTPResponse:
         headers = self._headers | ({LEASE_HEADER: lease_id} if lease_id else {})
         request = urllib.request.Request(url.rstrip("/") + path, body, headers, method=method)
-        timeout_s = timeout_s or self._timeout_s
         if method == "GET":
-            timeout_s = min(timeout_s, _READ_TIMEOUT_S)
+            timeout_s = min(timeout_s or _READ_TIMEOUT_S, self._timeout_s)
+        timeout_s = timeout_s or self._timeout_s
         response: http.client.HTTPResponse = self._opener.open(request, timeout=timeout_s)
         return response
 
