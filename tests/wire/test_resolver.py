@@ -13,9 +13,11 @@ from aiohttp.test_utils import RawTestServer
 
 from mirabel.coordinator.config import ReplicaAddress
 from mirabel.coordinator.consensus.peers import PeerError
+from mirabel.coordinator.transport import worker
 from mirabel.wire.client import create_session
 from mirabel.wire.resolver import LastAddressResolver
 from tests.coordinator.consensus.test_agreement import serve_peers
+from tests.support.waiting import wait_until_async
 
 
 class Nameserver:
@@ -105,3 +107,27 @@ async def test_only_a_nameservers_answer_replaces_the_last_address(nameserver, m
             await session.get(f"http://{name}")
     with pytest.raises(socket.gaierror):
         await resolve_name(name)
+
+
+async def test_worker_knows_its_peers_addresses_before_its_first_copy(nameserver, port, tmp_path):
+    name = nameserver.add_name()
+    url = f"http://{name}:{port}"
+    replica_end, worker_end = socket.socketpair()
+    settings = worker.WorkerSettings(
+        index=0,
+        worker_count=1,
+        replica_id="replica-0",
+        log_level="INFO",
+        replica_address=str(tmp_path / "socket"),
+        channel_descriptor=worker_end.detach(),
+        listening_descriptors=[],
+        tls_descriptors=[],
+        peer_urls=[url],
+    )
+    with replica_end:
+        serving = asyncio.create_task(worker._serve_until_replica_exits(settings))
+        await wait_until_async(lambda: nameserver.lookup_counts[name])
+    await serving
+    nameserver.blocked_names.add(name)
+    async with create_session() as session, asyncio.timeout(5):
+        assert (await session.get(url)).status == 200

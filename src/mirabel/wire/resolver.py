@@ -6,9 +6,11 @@ import functools
 import socket
 import threading
 import time
+from collections.abc import Iterable
 from concurrent.futures import Future
 
 from aiohttp.abc import AbstractResolver, ResolveResult
+from yarl import URL
 
 # A lookup that takes longer only serves later calls, if the name has earlier addresses.
 _REFRESH_TIMEOUT_S = 0.2
@@ -25,16 +27,21 @@ class _HostAddresses:
         self._lookup: Future[None] | None = None
         self._refresh_deadline_s = 0.0
 
-    async def get_addresses(self) -> list[ResolveResult]:
+    def start_lookup(self) -> Future[None]:
+        """Return the running lookup, or a new one."""
         if self._lookup is None or self._lookup.done():
             lookup = Future[None]()
             lookup.set_running_or_notify_cancel()  # so that no caller's timeout cancels it
             # In a shared pool, one name's lookups would delay the others', and the process's exit.
             threading.Thread(target=self._run_lookup, args=(lookup,), daemon=True).start()
             self._lookup, self._refresh_deadline_s = lookup, time.monotonic() + _REFRESH_TIMEOUT_S
+        return self._lookup
+
+    async def get_addresses(self) -> list[ResolveResult]:
+        lookup = self.start_lookup()
         timeout_s = self._refresh_deadline_s - time.monotonic() if self._addresses else None
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(asyncio.wrap_future(self._lookup), timeout_s)
+            await asyncio.wait_for(asyncio.wrap_future(lookup), timeout_s)
         if not (addresses := self._addresses):
             raise socket.gaierror(*self._error.args)
         return addresses
@@ -64,6 +71,11 @@ class _HostAddresses:
 
 
 _get_host_addresses = functools.cache(_HostAddresses)
+
+
+def start_lookups(urls: Iterable[str]) -> None:
+    for url in map(URL, urls):
+        _get_host_addresses(url.raw_host, url.port, socket.AF_UNSPEC).start_lookup()
 
 
 class LastAddressResolver(AbstractResolver):

@@ -194,6 +194,7 @@ class Frontend:
             channel_descriptor=channel.fileno(),
             listening_descriptors=[item.fileno() for item in sockets],
             tls_descriptors=self._tls_descriptors,
+            peer_urls=[peer.url for peer in self._config.peers],
         )
         return await asyncio.create_subprocess_exec(
             *(sys.executable, "-P", "-m", worker.__name__, msgspec.json.encode(settings)),

@@ -46,6 +46,7 @@ from mirabel.coordinator.transport.transfers import (
 from mirabel.security.tls import create_replica_context, create_server_context
 from mirabel.wire.boxes import INTERIM_REPLIES_HEADER
 from mirabel.wire.operator import COMMAND_PATH_PREFIXES
+from mirabel.wire.resolver import start_lookups
 
 # After a commit every box asks at once. Heartbeats and reports queue behind at most this many.
 DOWNLOAD_CHECKS_IN_FLIGHT_MAX = 8
@@ -64,6 +65,7 @@ class WorkerSettings(Message, frozen=True, kw_only=True):
     channel_descriptor: int
     listening_descriptors: list[int]
     tls_descriptors: list[int]  # none, or the authority, the certificate and its key
+    peer_urls: list[str]
 
 
 class Worker:
@@ -229,6 +231,7 @@ async def _serve_until_replica_exits(settings: WorkerSettings) -> None:
         settings.replica_address, limit=0, keepalive_timeout=CLIENT_KEEPALIVE_S
     )
     transfers = Transfers(peer_context)
+    start_lookups(settings.peer_urls)  # the nameserver may be down at the first copy
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(transfers.close)
         session = await stack.enter_async_context(create_session(connector))
