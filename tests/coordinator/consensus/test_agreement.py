@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from types import SimpleNamespace
 
 import msgspec
@@ -35,6 +36,7 @@ from mirabel.coordinator.consensus.peers import (
 from mirabel.coordinator.consensus.progress import ProgressCounter
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.security.credentials import generate_secret
+from tests.support.protocol_simulation.event_loop import VirtualTimeLoop
 from tests.support.replicas import create_configs
 
 RESULT = RangeResult(KeyRange(b"absent", revision=5), [])
@@ -115,6 +117,59 @@ async def test_confirmation_records_the_peers_log(tmp_path):
     for _ in range(2):  # the next confirmation saves what the first one observed
         await agreement.confirm_result(RESULT)
     assert read_record(tmp_path).get_index("replica-1") == 39
+
+
+def run_confirmations(directory, peer_count, get_reply_time_s):
+    """Confirm four results a second for 20 s of virtual time.
+
+    `get_reply_time_s(peer_index, request_time_s)` returns when that peer answers. Return the times
+    of each peer's requests, and the duration of each confirmation.
+    """
+    request_times_s = [[] for _ in range(peer_count)]
+
+    async def request_confirmation(peer, request, timeout_s):
+        index, now_s = int(peer.id[-1]) - 1, asyncio.get_running_loop().time()
+        request_times_s[index].append(now_s)
+        await asyncio.sleep(min(get_reply_time_s(index, now_s) - now_s, 100))
+        return Confirmation(peer.id, "", SAME, 39)
+
+    async def measure_confirmation_s(agreement, start_s):
+        await asyncio.sleep(start_s)
+        await agreement.confirm_result(RESULT)
+        return asyncio.get_running_loop().time() - start_s
+
+    async def confirm_results():
+        agreement, _ = create_agreement(directory, [SAME] * peer_count)
+        agreement._peers.request_confirmation = request_confirmation
+        agreement._record.save = lambda: asyncio.sleep(0)
+        calls = (measure_confirmation_s(agreement, index / 4) for index in range(80))
+        durations_s = await asyncio.gather(*calls)
+        await agreement.close()
+        return durations_s
+
+    with asyncio.Runner(loop_factory=lambda: VirtualTimeLoop(lambda: 0.0)) as runner:
+        return request_times_s, runner.run(confirm_results())
+
+
+@pytest.mark.parametrize(("peer_count", "silent_count"), [(2, 1), (4, 1), (4, 2)])
+def test_silent_peer_gets_one_request_at_a_time_until_it_votes(tmp_path, peer_count, silent_count):
+    def get_reply_time_s(index, time_s):
+        return (max(time_s, 15) if index < silent_count else time_s) + 0.01
+
+    request_times_s, durations_s = run_confirmations(tmp_path, peer_count, get_reply_time_s)
+    assert max(durations_s) < 0.1
+    for times_s in request_times_s[:silent_count]:
+        assert 3 <= sum(1.1 < time_s < 15 for time_s in times_s) <= 4  # each lasts for 3 s
+        assert sum(time_s > 15.9 for time_s in times_s) == 16
+
+
+def test_silent_peer_is_asked_once_its_vote_is_needed(tmp_path):
+    """Peer 0 loses the requests that are sent before 5 s, and peer 1 all later ones."""
+
+    def get_reply_time_s(index, time_s):
+        return math.inf if (time_s < 5) == (index == 0) else time_s + 0.01
+
+    assert max(run_confirmations(tmp_path, 2, get_reply_time_s)[1]) < 0.6
 
 
 async def test_new_member_records_its_log_although_it_has_fewer_revisions(tmp_path):

@@ -23,6 +23,7 @@ from mirabel.coordinator.consensus.etcd_store import has_valid_checksums
 from mirabel.coordinator.consensus.etcd_wal import LogPosition
 from mirabel.coordinator.consensus.log_record import LogRecord
 from mirabel.coordinator.consensus.peers import Confirmation, ConfirmRequest, PeerClient, PeerError
+from mirabel.coordinator.consensus.vote_throttle import VoteThrottle
 from mirabel.coordinator.metadata import MetadataUnavailableError
 
 TIMEOUT_PER_RECORD_S = 0.0005
@@ -48,6 +49,7 @@ class Agreement:
         self._majority = len(config.replicas) // 2 + 1
         self._observed_revision = 0  # the record covers every write up to this one
         self._has_disagreed = asyncio.Event()
+        self._throttle = VoteThrottle([peer.id for peer in config.peers])
         self._votes: set[asyncio.Task[str | Exception]] = set()
 
     async def confirm_result(self, result: RangeResult) -> int:
@@ -63,14 +65,18 @@ class Agreement:
         request = ConfirmRequest(result.key_range, self._record.own_position.last_index)
         timeout_s = 3 * self._peers.timeout_s + TIMEOUT_PER_RECORD_S * len(result.raw_records)
         revisions = [result.key_range.revision]
+        has_majority = asyncio.Event()
 
         async def collect_vote(replica: ReplicaAddress) -> str | Exception:
+            if not await self._throttle.admit_request(replica.id, has_majority):
+                return PeerError(f"{replica.id}: its vote is not needed")
             try:
                 async with asyncio.timeout(timeout_s):
                     if replica.id == self._config.id:
                         await self._record.save()
                         return own_digest
-                    reply = await self._peers.request_confirmation(replica, request, timeout_s)
+                    with self._throttle.track_request(replica.id):
+                        reply = await self._peers.request_confirmation(replica, request, timeout_s)
                 self._record.observe_index(replica.id, reply.log_index)
                 if reply.digest == own_digest and reply.revision > max(revisions):
                     # A member that has stopped applying entries agrees on every past revision.
@@ -95,6 +101,7 @@ class Agreement:
                 continue
             counts[vote] += 1
             if counts[own_digest] >= self._majority:
+                has_majority.set()
                 return max(revisions)
         if counts.keys() - {own_digest}:
             self._has_disagreed.set()
