@@ -129,6 +129,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A round closed before its limit while the replicas were still copying timely updates](bug-backlog-given-up-early.md)
 - [Timely updates missed their round when the replicas' backlog outlasted 20 s](bug-backlog-outlasts-grace.md)
 - [A commit during a backup made it fail](bug-backup-during-commits.md)
+- [`backup` never succeeded if a file took over 3 s to read](bug-backup-read-timeout.md)
 - [Backup and restore crashed with an unset clock](bug-backup-unset-clock.md)
 - [One lost old file prevented every backup](bug-backup-with-lost-file.md)
 - [A published model's base file ignored the byte budget](bug-base-exceeds-budget.md)
@@ -263,6 +264,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The gate file that `fit` wrote was refused](bug-own-gate-file-refused.md)
 - [Intact webcam frames got 400](bug-padded-jpeg-rejected.md)
 - [A pause made an intact member look hung](bug-pause-counts-as-hang.md)
+- [After a pause, a replica with little spare CPU stayed out of the fleet](bug-paused-replica-stays-overloaded.md)
 - [With a latency target, periodic stops made requests late](bug-periodic-stops-with-a-target.md)
 - [A request that pinned the current version got 404](bug-pinned-current-version.md)
 - [A periodically stopped box answered pipelined requests late, with 200](bug-pipeline-dated-after-stop.md)
@@ -274,6 +276,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`publish` silently changed the fleet's precision](bug-publish-changes-precision.md)
 - [`publish` did not check boxes that had not reported](bug-publish-ignores-unreported-boxes.md)
 - [`publish` removed tasks and classes, and reported a gain](bug-publish-removes-tasks.md)
+- [A branch on `torch.numel` or on the length of `unbind` was exported](bug-python-values-traced-away.md)
 - [Queued label requests timed out on a healthy disk](bug-queued-labels-time-out.md)
 - [A box's kernel cut an upload that waited for its turn](bug-queued-upload-timed-out.md)
 - [A loop over `range(x.shape[0])` was served with a fixed count](bug-range-loop-traced-away.md)
@@ -331,6 +334,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restore revived credentials that its backup showed as replaced](bug-second-restore-revives-credentials.md)
 - [`Model.serialize` stated no input for numbered classes](bug-serialized-model-states-no-input.md)
 - [`mirabel served` named a version for all times since 1970](bug-served-spans-decades.md)
+- [With a latency target, throughput collapses beside busy processes](bug-shedding-beside-other-work.md)
 - [A fleet with no running box looked healthy](bug-silent-fleet-looks-healthy.md)
 - [A replica that died silently lost its boxes' updates](bug-silent-replica-drops-uploads.md)
 - [Two databases that differed in one revision waited for a third](bug-slightly-raised-revision.md)
@@ -369,6 +373,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Under a CPU quota, requests waited on training](bug-trainer-spends-cpu-quota.md)
 - [A transient read error on two disks stopped the fleet](bug-transient-read-error-stops-fleet.md)
 - [The dashboard gave two reasons for one absence](bug-two-reasons-for-one-absence.md)
+- [A surge of the whole fleet committed the unchanged model in every round](bug-unchanged-model-is-committed.md)
 - [One obsolete file that could not be deleted blocked every later version](bug-undeletable-file-blocks-updates.md)
 - [A clean camera that moved to a variant without labels stayed there](bug-unlabelled-camera-stays-on-variant.md)
 - [`publish` replaced a task with a wrong head, once the gate had no label for it](bug-unlabelled-task-is-replaced.md)
@@ -384,6 +389,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Two valid spellings of a label were refused](bug-valid-label-spellings-refused.md)
 - [The dashboard named a box to a viewer](bug-viewer-reads-witness-id.md)
 - [One of a variant's last two boxes fell back to the stable model](bug-withdrawal-erases-signatures.md)
+- [With DNS down, a worker that had not yet copied an upload could not reach its peer](bug-worker-has-no-peer-address.md)
 - [A replica exited if it could not restart a worker](bug-worker-restart-exits-replica.md)
 - [Any local user could exhaust a replica's descriptors](bug-worker-socket-open-to-local-users.md)
 - [The served graph lost `|=` on a view, and an assignment to `.data`](bug-write-lost-by-the-tracer.md)
