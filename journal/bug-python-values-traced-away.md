@@ -6,7 +6,7 @@
 
 **Cause.** The export checked the control flow only after a call from a list of conversions, and three tests in turn found calls that the list lacked.
 
-**Fix.** The list is inverted. Any call that returns something other than a tensor starts the check, except six queries of fixed properties.
+**Fix.** The list is inverted. Any call that returns something other than a tensor starts the check, except queries of fixed properties.
 
 **Cost.** A module that calls such a function, like `max` over an axis, and also selects by a mask, is served by PyTorch.
 

@@ -131,3 +131,26 @@ def test_module_that_branches_on_any_python_value_from_a_tensor_is_not_exported(
 )
 def test_module_that_reads_only_fixed_properties_is_exported(function):
     assert export_function(function) is not None
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda x: x * (1 + 7 * (x.data.mean() < 0.1)),
+        lambda x: x * (1 + 7 * torch.tensor([(x.mean(1) < 0.1).any()])),
+        lambda x: x * (1 + 7 * x.new_tensor([x.mean()])),
+        lambda x: x * (1 + 7 * torch.as_tensor((x.mean(), x.max())).sum()),
+    ],
+)
+def test_module_whose_trace_makes_an_input_constant_is_not_exported(function):
+    with pytest.raises(ValueError, match="constant"):
+        export_function(function)
+
+
+def test_module_that_branches_on_a_varying_property_is_not_exported():
+    with pytest.raises(ValueError, match="control flow"):
+        export_function(lambda x: x * 8 if (x.mean(1) < 0.1).nonzero().nbytes else x)
+
+
+def test_module_that_copies_a_constant_is_exported():
+    assert export_function(lambda x: torch.as_tensor(x) * x.new_tensor([1, 2, 3, 4])) is not None

@@ -19,8 +19,12 @@ from mirabel.learning.runtime.torch_assignments import AssignmentDetector
 from mirabel.learning.runtime.torch_modules import SCRIPT_MODULE_TYPE, flatten_values, get_tensors
 
 _ONNX_OPSET = 17
-# Their results are traced, or are the same for all inputs. `__get__` reads a property.
-_FIXED_QUERY_NAMES = {"__get__", "size", "dim", "is_floating_point", "is_complex", "is_contiguous"}
+# Their results are traced, or are the same for all inputs.
+_FIXED_QUERY_NAMES = {
+    *("size", "shape", "dim", "ndim", "dtype", "device", "layout", "requires_grad", "grad_fn"),
+    *("is_floating_point", "is_complex", "is_contiguous", "is_cuda", "is_nested", "is_sparse"),
+}
+_CONSTRUCTOR_NAMES = {"tensor", "as_tensor", "asarray", "new_tensor"}
 _STDOUT_LOCK = threading.Lock()
 
 
@@ -48,7 +52,7 @@ def export_module(module: Any, inputs: FloatArray, row_count_max: int = 1024) ->
             for name, buffer in list(child.named_buffers(recurse=False)):
                 child.register_buffer(name, buffer, persistent=True)
     output = io.BytesIO()
-    detector = _ConversionDetector()
+    detector = _ConversionDetector(module)
     with _discard_stdout(), warnings.catch_warnings(record=True) as conversions, detector:
         warnings.simplefilter("ignore")
         warnings.filterwarnings(
@@ -72,6 +76,8 @@ def export_module(module: Any, inputs: FloatArray, row_count_max: int = 1024) ->
             raise ValueError("the module writes to a tensor in place through a view")
     if assignments.has_unsupported_assignment:
         raise ValueError("the module broadcasts or accumulates in an assignment by mask or indices")
+    if detector.has_untraced_copy:
+        raise ValueError("the module's `.data`, or tensor from a list, is a constant in a trace")
     # A trace keeps one branch of each condition, and one count of each loop's iterations. That is
     # right for a check of a row's shape.
     if conversions or detector.has_conversion:
@@ -86,13 +92,25 @@ def export_module(module: Any, inputs: FloatArray, row_count_max: int = 1024) ->
 class _ConversionDetector(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     """Notices Python values that come from tensors. The tracer warns of only a few."""
 
-    has_conversion = False
+    def __init__(self, module: Any) -> None:
+        super().__init__()
+        # A constant that comes from these is compared with each version's weights.
+        self._weight_ids = set(map(id, get_tensors(module).values()))
+        self.has_conversion = self.has_untraced_copy = False
 
     def __torch_function__(
         self, function: Any, types: Any, arguments: Any = (), keywords: Any = None
     ) -> Any:
         name = getattr(function, "__name__", "")
+        if name == "__get__":
+            name = function.__self__.__name__  # of the property
         result = function(*arguments, **(keywords or {}))
+        if torch.jit.is_tracing():
+            operands = [*arguments, *(keywords or {}).values()]
+            elements = flatten_values([item for item in operands if type(item) in (list, tuple)])
+            is_copy = name in _CONSTRUCTOR_NAMES and any(map(torch.is_tensor, elements))
+            is_copy |= name == "data" and id(arguments[0]) not in self._weight_ids
+            self.has_untraced_copy |= is_copy
         is_conversion = not (
             result is None or torch.is_tensor(result) or name in _FIXED_QUERY_NAMES
         )
