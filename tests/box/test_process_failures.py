@@ -61,7 +61,9 @@ def test_failed_fork_is_retried(monkeypatch):
     monkeypatch.setattr(os, "fork", Mock(side_effect=[OSError(errno.ENOMEM, "no memory"), 2]))
     monkeypatch.setattr(signal, "sigtimedwait", lambda *_: stop if agent.pid else None)
     with contextlib.suppress(OSError):
-        supervisor._supervise_children(running, agent, running, Mock(probe_time_s=0), None, [])
+        supervisor._supervise_children(
+            running, agent, running, Mock(probe_time_s=0), None, None, []
+        )
     assert agent.pid == 2
 
 
