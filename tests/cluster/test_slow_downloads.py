@@ -1,6 +1,7 @@
 """The operator's client, when a reply pauses for longer than its first timeout."""
 
 import asyncio
+from socket import create_connection
 
 import pytest
 from aiohttp import web
@@ -11,8 +12,19 @@ from mirabel.cluster.operator_client import OperatorClient, OperatorConfig
 from mirabel.common.toml_files import encode_toml
 
 
-@pytest.mark.parametrize("prefix", [b"", b"bl"], ids=["slow_disk", "stalled_link"])
-async def test_download_succeeds_although_every_attempt_pauses(tmp_path, monkeypatch, prefix):
+@pytest.mark.parametrize(
+    ("prefix", "connect_duration_s"),
+    [(b"", 0), (b"bl", 0), (b"", 0.3)],
+    ids=["slow_disk", "stalled_link", "stalled_connect"],
+)
+async def test_download_succeeds_although_every_attempt_pauses(
+    tmp_path, monkeypatch, prefix, connect_duration_s
+):
+    def connect_slowly(address, timeout_s, *arguments):
+        if timeout_s < connect_duration_s:
+            raise TimeoutError("timed out")
+        return create_connection(address, timeout_s, *arguments)
+
     async def send_slowly(request):
         response = web.StreamResponse(headers={"Content-Length": "4"})
         if prefix:
@@ -23,6 +35,7 @@ async def test_download_succeeds_although_every_attempt_pauses(tmp_path, monkeyp
         await response.write(b"blob".removeprefix(prefix))
         return response
 
+    monkeypatch.setattr("socket.create_connection", connect_slowly)
     monkeypatch.setattr(operator_client, "_READ_TIMEOUT_S", 0.1)
     async with RawTestServer(send_slowly, handler_cancellation=True) as server:
         urls, credential_file = (str(server.make_url("")),), tmp_path / "credential"

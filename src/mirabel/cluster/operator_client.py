@@ -475,7 +475,9 @@ def _convert_errors(url: str) -> Iterator[None]:
             raise OperationError(message) from None
         raise ReplicaUnavailableError(message, request_sent=True) from None
     except urllib.error.URLError as error:
-        raise ReplicaUnavailableError(f"{url}: {error.reason}", request_sent=False) from None
+        # Unlike a refusal, a timeout may come from a link that stalls, so it is retried.
+        is_timeout = isinstance(error.reason, TimeoutError)
+        raise ReplicaUnavailableError(f"{url}: {error.reason}", request_sent=is_timeout) from None
     except (OSError, http.client.HTTPException) as error:
         raise ReplicaUnavailableError(f"{url}: {error}", request_sent=True) from None
 
