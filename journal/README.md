@@ -382,6 +382,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One unreadable index emptied the stored frames at a boot](bug-unreadable-index-empties-stored-frames.md)
 - [An unreadable model header killed the agent](bug-unreadable-model-header.md)
 - [A command was not recorded if the fleet failed just after it](bug-unrecorded-command.md)
+- [`images.data` and `torch.tensor([tensor])` became constants of the exported graph](bug-untraced-copy-becomes-constant.md)
 - [One flipped bit in the stored update pinned a box's version](bug-update-header-pins-version.md)
 - [An update with a receipt that every disk has lost is not counted (partly open)](bug-update-lost-on-every-disk.md)
 - [An upgrade keeps three kinds of faulty state that 0.2.0 stored](bug-upgrade-keeps-faulty-state.md)
