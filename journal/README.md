@@ -328,6 +328,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Requests that routing rejected leaked their bodies](bug-routing-errors-leak-bodies.md)
 - [A backbone that depends on the row's index was accepted](bug-row-index-dependence.md)
 - [A run with faults could end before any round had followed them](bug-run-ends-before-rounds-resume.md)
+- [A running damaged member overwrites the only intact database](bug-running-damaged-member-overwrites.md)
 - [One update erased the others' running statistics](bug-running-statistics-cancelled.md)
 - [A box on a variant was not isolated when another of its cameras failed](bug-second-camera-never-isolated.md)
 - [etcd's log outgrew the documented 256 MB](bug-second-record-fills.md)
