@@ -11,7 +11,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from mirabel.box.serving.arrival import ArrivalClock
+from mirabel.box.serving.arrival import SO_TIMESTAMPNS, ArrivalClock
 from mirabel.box.serving.connection import ConnectionPool
 from mirabel.box.serving.event_loop import EventLoop
 from mirabel.box.serving.http import HeadCache, HttpError, encode_head, encode_reply
@@ -240,3 +240,26 @@ def test_refusals_at_the_limits_are_counted(tmp_path):
         text = server.clients[-1].send_request(encode_request("/metrics")).body.decode()
         assert 'refused_requests_total{reason="memory"} 2.0' in text
         assert re.search(r'refused_requests_total{reason="connections"} [1-9]', text)
+
+
+def test_request_is_not_dated_by_a_fin_that_follows_the_poll(create_pool):
+    local, arrivals_s = create_pool(Mock()), []
+
+    def record_arrival(connection, body, arrival_s, now_s):
+        arrivals_s.append(arrival_s)
+        return encode_head(200, 0)
+
+    local.pool.heads = HeadCache(lambda head: record_arrival, 1 << 14)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        local.clients.append(client := socket.create_connection(listener.getsockname()))
+        local.pool.add_connection(listener.accept()[0])
+    client.sendall(REQUEST)
+    wait_until(lambda: local.run_loop(1) or arrivals_s)
+    client.sendall(REQUEST)
+    sent_s = time.monotonic()
+    local.loop.wait(sent_s + 5, False)
+    time.sleep(0.3)  # the server is stopped between its poll and its read
+    client.shutdown(socket.SHUT_WR)
+    local.loop.handle_events()
+    assert arrivals_s[1] < sent_s + 0.1

@@ -31,6 +31,7 @@ from mirabel.box.serving.tls_session import TlsSession
 
 logger = logging.getLogger(__name__)
 
+_MASK_AGE_MAX_S = 0.02
 _READ_BYTES = 96 << 10  # below the size at which malloc would call mmap
 _READY_MASK = select.EPOLLIN | select.EPOLLOUT  # errors and hang-ups have higher bits
 # One read's requests get this long. The rest is deferred, and so gets one slice per iteration.
@@ -134,7 +135,9 @@ class Connection:
             arrival_s = pool.clock.convert_timestamp(
                 ancillary[0][2], pool.loop.unread_since_s, now_s
             )
-            if mask & select.EPOLLRDHUP or previous_read_s == -math.inf:
+            # The mask lacks a FIN that came after the poll, or before the connection's first read.
+            is_stale = now_s - pool.loop.polled_at_s > _MASK_AGE_MAX_S
+            if mask & select.EPOLLRDHUP or is_stale or previous_read_s == -math.inf:
                 arrival_s = exclude_fin(self._socket, arrival_s, now_s)
         else:
             arrival_s = pool.loop.unread_since_s

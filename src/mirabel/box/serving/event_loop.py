@@ -36,6 +36,7 @@ class EventLoop:
         # The input that is being handled arrived no earlier than this, scheduling delay aside.
         self.unread_since_s = self._emptied_at_s
         self.busy_since_s = self._emptied_at_s  # the end of the last wait
+        self.polled_at_s = self._emptied_at_s  # the start of the last poll
         self._is_real_time = os.sched_getscheduler(0) == os.SCHED_RR
         self._running_since_s = self._emptied_at_s
 
@@ -94,7 +95,7 @@ class EventLoop:
 
     def _poll(self, wake_at_s: float, defers_input: bool) -> None:
         before_s, self._is_rearmed, self._was_stopped = time.monotonic(), False, False
-        timeout_s = max(0.0, wake_at_s - before_s)
+        self.polled_at_s, timeout_s = before_s, max(0.0, wake_at_s - before_s)
         if defers_input and timeout_s:
             time.sleep(timeout_s)
             timeout_s = 0.0
