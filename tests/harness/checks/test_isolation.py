@@ -138,3 +138,20 @@ def test_throttle_that_coincides_with_a_trainer_fault_is_not_attributed_to_it(hi
 def test_run_with_nothing_to_compare_is_reported_as_untested(history):
     history.add_requests(TIMES_S)
     assert not get_finding(history).exercised
+
+
+@pytest.mark.parametrize(
+    ("outage_end_s", "refusal_start_s", "violation_count"),
+    [(16, 0, 0), (None, 0, 1), (3, 0, 1), (16, 13, 1)],
+    ids=["booted_in_outage", "no_outage", "outage_has_ended", "had_its_model"],
+)
+def test_box_that_waits_for_a_coordinator_after_its_boot_is_not_compared(
+    history, outage_end_s, refusal_start_s, violation_count
+):
+    history.add_injection("crash", 1, 3, target="box")
+    if outage_end_s:
+        history.add_injection("crash", 2, outage_end_s, target="coordinator")
+    history.add_injection("pause", 13, 18, target="trainer")
+    is_refused = (refusal_start_s <= TIMES_S) & (TIMES_S < 18)
+    history.add_requests(TIMES_S, status=np.where(is_refused, 503, 200))
+    assert len(get_finding(history).violations) == violation_count

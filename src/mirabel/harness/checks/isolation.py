@@ -69,6 +69,7 @@ def compare_trainer_states(events: EventLog, timeline: Timeline) -> dict[str, Co
         elif injection.target == "box" and injection.kind in CAUSES:
             seconds = select_seconds_touching(injection.time_s - 1, injection.end_s + RECOVERY_S)
             disturbed[seconds, boxes] = True
+    disturbed |= _find_boots_in_outages(injections, timeline)
     healthy = ~faulted & ~disturbed
     busy, idle, is_full = busy & healthy, idle & ~disturbed, serving_shares > SERVING_SHARE_MAX
     comparisons = {
@@ -103,6 +104,26 @@ def check_isolation(run: RunInfo, comparisons: dict[str, Comparison]) -> Finding
         evidence.append(description + ("" if state in conclusive_states else ", inconclusive"))
     summary = "; ".join(evidence) or "no box had comparable seconds in two trainer states"
     return Finding("P5", summary, collect_violations("P5", cases), bool(conclusive_states))
+
+
+def _find_boots_in_outages(injections: list[Injection], timeline: Timeline) -> Mask:
+    """Mark the seconds in which a restarted box may still lack a coordinator to give it a model.
+
+    They are near a coordinator's fault, and end with the second of the box's first answer.
+    """
+    is_outage = np.zeros(timeline.second_count, np.bool_)
+    is_booting = np.zeros((timeline.second_count, timeline.box_count), np.bool_)
+    for injection in injections:
+        if injection.target == "coordinator":
+            is_outage[select_seconds_touching(injection.time_s, injection.end_s + RECOVERY_S)] = (
+                True
+            )
+        elif injection.target == "box" and injection.kind == "crash":
+            start = select_seconds_touching(injection.end_s, injection.end_s).stop
+            for box in injection.box_indices:
+                has_answer = timeline.counts[start:, box, :, : Outcome.REFUSED].any(axis=(1, 2))
+                is_booting[start:, box] |= has_answer.cumsum() == has_answer
+    return is_booting & is_outage[:, None]
 
 
 def _find_training_seconds(
