@@ -57,6 +57,9 @@ async def run_replica(config):
         entry = await store.read_key(key)
         return (entry.value.decode(), entry.revision) if entry else (None, 0)
 
+    async def read_unconfirmed_value(key):
+        return (await membership.read_unconfirmed_entries())[key].value.decode()
+
     async def write_value(key, revision, value):
         revision = await store.compare_and_swap(key, revision, value.encode())
         await asyncio.to_thread(membership.progress.advance)
@@ -91,7 +94,7 @@ async def run_replica(config):
         return "current" if membership.is_disk_current else "unproven"
 
     methods = (read_value, write_value, write_entries, list_keys, store.elect_leader)
-    methods += (get_waiting_reason, get_disk_state)
+    methods += (get_waiting_reason, get_disk_state, read_unconfirmed_value)
     methods_by_name = {method.__name__: method for method in methods}
 
     async def handle_call(request):

@@ -1,6 +1,7 @@
 """The only intact database is far behind the damaged ones, whose logs have the later entries."""
 
 import contextlib
+import signal
 
 import pytest
 
@@ -61,3 +62,54 @@ def test_damaged_databases_are_rebuilt_if_the_intact_log_is_7000_entries_behind(
         assert [replica.read_value() for replica in replicas] == ["value-20"] * 3
         assert [replica.read_value("last") for replica in replicas] == ["1"] * 3
         assert not intact.count_events("etcd_learner_added")
+
+
+def test_intact_databases_of_five_replicas_survive_a_staggered_start(tmp_path):
+    """The intact member with the shorter log is absent when the damaged ones begin to vote."""
+    with create_replicas(tmp_path, 5, has_progress_dir=True) as replicas:
+        *damaged, present, absent = replicas
+        start_replicas(replicas)
+        present.write_value("value-20")
+        absent.kill()
+        damaged[0].call("write_entries", 1100, 3, timeout_s=60)
+        wait_until(present.get_storage().has_snapshot)
+        present.kill()
+        damaged[0].write_value("1", key="last")
+        damaged[0].call("write_entries", 1100, 3, timeout_s=60)
+        for replica in damaged:
+            replica.kill()
+            replace_in_database(replica, b"value-20", b"value-19")
+        for replica in (*damaged[:2], present):
+            replica.start()
+        wait_until(
+            lambda: all("cannot prove" in item.get_waiting_reason() for item in damaged[:2]), 60
+        )
+        damaged[2].start()
+        wait_until(lambda: any("member votes" in item.get_waiting_reason() for item in damaged), 60)
+        absent.start()
+        wait_until_joined(replicas, 120)
+        assert [replica.read_value() for replica in replicas] == ["value-20"] * 5
+        assert [replica.read_value("last") for replica in replicas] == ["1"] * 5
+        assert not any(item.count_events("etcd_learner_added") for item in (present, absent))
+
+
+def test_intact_database_can_be_saved_after_a_damaged_leader_has_overwritten_it(tmp_path):
+    """The running members cannot act on their damage, because their replicas are paused."""
+    with create_replicas(tmp_path, has_progress_dir=True) as replicas:
+        *damaged, intact = replicas
+        start_replicas(replicas)
+        intact.write_value("value-20")
+        intact.wait_for_database(b"value-20")
+        intact.kill()
+        damaged[0].call("write_entries", 1100, 3, timeout_s=60)
+        wait_until(lambda: all(item.get_storage().has_snapshot() for item in damaged))
+        restart_replicas(damaged)  # a member loads no entry from before its snapshot
+        for replica in damaged:
+            replica.process.send_signal(signal.SIGSTOP)
+            replace_in_database(replica, b"value-20", b"value-19")
+        intact.start()
+        wait_until(lambda: intact.count_events("etcd_database_damaged"), 60)
+        intact.kill()
+        intact.start()
+        wait_until(lambda: "cannot prove" in intact.get_waiting_reason(), 60)
+        assert intact.call("read_unconfirmed_value", "version", timeout_s=60) == "value-20"

@@ -73,6 +73,7 @@ class EtcdMembership:
         self._attempt_ids_at_start: dict[str, str] = {}
         self._failure_count = 0
         self._is_voter = False
+        self._is_checking_database = True
         self._is_excluded = False  # whether the member stayed outside the others' quorum
         self._supervisor: asyncio.Task[None] | None = None
         self._has_joined = asyncio.Event()
@@ -143,6 +144,7 @@ class EtcdMembership:
 
     async def _prepare_member(self) -> InitialCluster:
         await self._check_stopped_database()
+        self._is_checking_database = False
         delay_s = POLL_DELAY_MIN_S
         while True:
             try:
@@ -162,7 +164,11 @@ class EtcdMembership:
         is_short = (await self._join.read_position()).last_index < SNAPSHOT_ENTRY_COUNT
         if is_short and not self._storage.has_snapshot():
             return
-        if not rejoin.find_quorum_peers(self._config, await self._peers.poll_statuses()):
+        statuses = await self._peers.poll_statuses()
+        # In a rebuild, the quorum ends or changes its leader whenever a member is replaced.
+        is_rebuilding = any(status.is_database_damaged for status in statuses.values())
+        if is_rebuilding or not rejoin.find_quorum_peers(self._config, statuses):
+            self._is_checking_database = True
             self._set_waiting_reason("checking the etcd database")
             if await self._trial.has_wrong_checksum():
                 self._join.database_defect = CHECKSUM_DEFECT
@@ -171,6 +177,7 @@ class EtcdMembership:
         """Run the member until it exits. Running is also what verifies its files' structure."""
         self._attempt_ids_at_start = dict(self._peers.attempt_ids)
         self._is_excluded = False
+        await asyncio.to_thread(self._storage.retain_database)
         await self._process.start(self._storage, cluster)
         start_time_s = time.monotonic()
         self.store.withdraw_candidacy()
@@ -211,7 +218,7 @@ class EtcdMembership:
             if has_quorum and self._join.database_defect:
                 await self._vote_until_replaceable()
             elif has_quorum:
-                await self._agreement.verify_database(self._set_waiting_reason)
+                await self._verify_database()
                 await asyncio.to_thread(self._storage.complete_join)
                 (self._config.data_dir / rejoin.BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
                 self._has_joined.set()
@@ -220,11 +227,16 @@ class EtcdMembership:
                     while True:
                         self._set_waiting_reason(None)
                         await self._agreement.wait_for_next_check()
-                        await self._agreement.verify_database(self._set_waiting_reason)
+                        await self._verify_database()
         except* DamagedDatabaseError as group:
             self._join.database_defect = str(group.exceptions[0])
             logger.error("etcd_database_damaged", extra={"defect": self._join.database_defect})
         await self._process.kill()
+
+    async def _verify_database(self) -> None:
+        path = await asyncio.to_thread(self._storage.retain_database)
+        await self._agreement.verify_database(self._set_waiting_reason)
+        await asyncio.to_thread(self._storage.release_databases, path)
 
     async def _vote_until_replaceable(self) -> None:
         self._set_waiting_reason(
@@ -234,7 +246,9 @@ class EtcdMembership:
             statuses = await self._peers.poll_statuses(read_position=True)
             with contextlib.suppress(MetadataUnavailableError):
                 await self._transfer_leadership(statuses)
-            if self._join.is_replaceable(statuses):
+            if self._join.is_replaceable(statuses) or not await self._join.can_send_entries(
+                statuses
+            ):
                 return
             await asyncio.sleep(POLL_DELAY_MAX_S)
 
@@ -336,6 +350,7 @@ class EtcdMembership:
             digest=digest,
             has_seen_election=self._join.has_seen_election,
             is_database_damaged=self._join.database_defect is not None,
+            is_checking_database=self._is_checking_database,
         )
         return web.Response(body=msgspec.msgpack.encode(status))
 

@@ -4,13 +4,24 @@ A member's files are `data_dir/etcd/N` and its write-ahead log `etcd-wal/N`, whi
 `progress_dir` if there is one. The highest N that has both is current.
 """
 
+import logging
+import secrets
 import shutil
 from pathlib import Path
 
-from mirabel.common.files import create_directory, sync_directory, write_atomically
+from mirabel.common.files import (
+    create_directory,
+    remove_obsolete_file,
+    sync_directory,
+    write_atomically,
+)
 from mirabel.coordinator.consensus import etcd_wal
 from mirabel.coordinator.storage.disk import is_media_error
 
+logger = logging.getLogger(__name__)
+
+RETAINED_DATABASE_PATTERN = "retained-*.db"
+_DATABASE_PATH = Path("member/snap/db")
 _READ_BYTES = 1 << 20
 
 
@@ -29,6 +40,10 @@ class MemberStorage:
     @property
     def wal_directory(self) -> Path:
         return self._wal_root / str(self._number)
+
+    @property
+    def database_path(self) -> Path:
+        return self.data_directory / _DATABASE_PATH
 
     @property
     def _learner_path(self) -> Path:
@@ -68,9 +83,7 @@ class MemberStorage:
         """
         snapshots = self._list_snapshots()
         start = max(
-            item
-            for item in (etcd_wal.EMPTY_LOG, *snapshots)
-            if item <= position and item.last_index <= position.last_index
+            item for item in (etcd_wal.EMPTY_LOG, *snapshots) if item.is_reached_by(position)
         )
         if later_paths := [path for item, path in snapshots.items() if item > start]:
             first_index = etcd_wal.read_first_index(self._list_segments())
@@ -99,6 +112,39 @@ class MemberStorage:
             (self._data_root / str(number), self._wal_root / str(number))
             for number in _list_numbers(self._data_root) & _list_numbers(self._wal_root)
             if not (self._data_root / str(number) / self._learner_path.name).exists()
+        ]
+
+    def retain_database(self) -> Path | None:
+        """Return a hard link to the database, or `None` if there is no database or linking fails.
+
+        etcd renames a leader's database over its own, unchecked. The link then keeps the old one.
+        """
+        if not self.database_path.exists():
+            return None
+        try:
+            for path in self.data_directory.glob(RETAINED_DATABASE_PATTERN):
+                if path.samefile(self.database_path):
+                    return path
+            name = RETAINED_DATABASE_PATTERN.replace("*", secrets.token_hex(4))
+            (self.data_directory / name).hardlink_to(self.database_path)
+            sync_directory(self.data_directory)
+        except OSError as error:
+            logger.warning("etcd_database_not_retained", extra={"error": str(error)})
+            return None
+        return self.data_directory / name
+
+    def release_databases(self, verified_path: Path | None) -> None:
+        """Delete the retained databases other than `verified_path`."""
+        for path in set(self.data_directory.glob(RETAINED_DATABASE_PATTERN)) - {verified_path}:
+            remove_obsolete_file(path)
+
+    def list_overwritten_databases(self) -> list[Path]:
+        """Return the retained databases that no voter's files include any more."""
+        return [
+            path
+            for directory, _ in self.list_voter_directories()
+            for path in directory.glob(RETAINED_DATABASE_PATTERN)
+            if not ((current := directory / _DATABASE_PATH).exists() and path.samefile(current))
         ]
 
     def mark_removed(self) -> None:

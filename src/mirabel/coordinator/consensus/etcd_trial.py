@@ -27,7 +27,7 @@ from mirabel.coordinator.consensus.etcd_process import (
     create_gateway,
     format_peer_url,
 )
-from mirabel.coordinator.consensus.etcd_storage import MemberStorage
+from mirabel.coordinator.consensus.etcd_storage import RETAINED_DATABASE_PATTERN, MemberStorage
 from mirabel.coordinator.consensus.etcd_store import has_valid_checksums
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.security.credentials import generate_secret
@@ -70,8 +70,10 @@ class MemberTrial:
         return outcome is None and isinstance(await self._run_alone(), _Database)
 
     async def read_newest_database(self) -> RangeResult | None:
-        """Return the newest intact database on this disk, which may be a replaced member's."""
+        """Return the newest intact database on this disk, even a replaced or overwritten one."""
         outcomes = [await self._run_alone(*item) for item in self._storage.list_voter_directories()]
+        for path in self._storage.list_overwritten_databases():
+            outcomes.append(await self._run_alone(database_path=path))
         contents = [
             item.content
             for item in outcomes
@@ -79,9 +81,12 @@ class MemberTrial:
         ]
         return max(contents, key=lambda item: item.key_range.revision, default=None)
 
-    async def _run_alone(self, *sources: Path) -> _Database | MemberExit | None:
-        """`sources` are a data directory and its log's. Without them, run a new, empty member.
+    async def _run_alone(
+        self, *sources: Path, database_path: Path | None = None
+    ) -> _Database | MemberExit | None:
+        """`sources` are a data directory and its log's. Without them, run a new member.
 
+        A new member is empty, or has a copy of `database_path`.
         Return `None` if the member neither exits nor answers within `HANG_TIMEOUT_S`.
         """
         config, directory = self._config, self._directory
@@ -94,8 +99,15 @@ class MemberTrial:
             destinations = (copy.data_directory, copy.wal_directory)
             for source, destination in zip(sources, destinations, strict=False):
                 await asyncio.to_thread(
-                    shutil.copytree, source, destination, copy_function=copy_sparse_file
+                    shutil.copytree,
+                    source,
+                    destination,
+                    ignore=shutil.ignore_patterns(RETAINED_DATABASE_PATTERN),
+                    copy_function=copy_sparse_file,
                 )
+            if database_path:
+                await asyncio.to_thread(copy.create_directories)
+                await asyncio.to_thread(copy_sparse_file, database_path, copy.database_path)
             # With another secret and other ports, it and the real members cannot reach each other.
             secret = generate_secret()
             settings = EtcdSettings(*_find_free_ports(), self._executable, ELECTION_TIMEOUT_MS)

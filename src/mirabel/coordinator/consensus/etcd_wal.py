@@ -31,6 +31,9 @@ class LogPosition(NamedTuple):
     last_term: int
     last_index: int
 
+    def is_reached_by(self, other: "LogPosition") -> bool:
+        return self.last_term <= other.last_term and self.last_index <= other.last_index
+
 
 EMPTY_LOG = LogPosition(0, 0)
 

@@ -76,6 +76,7 @@ class PeerStatus(Message, frozen=True, kw_only=True):
     supports_barrier: bool = True  # release 0.2.0 replaces its member at a restart without this
     has_seen_election: bool = False  # by a record that outlasts damaged or rolled-back etcd files
     is_database_damaged: bool = False  # if its member runs, it only votes
+    is_checking_database: bool = False  # if so, `is_database_damaged` is not known yet
 
 
 ReplyT = TypeVar("ReplyT", PeerStatus, Confirmation)

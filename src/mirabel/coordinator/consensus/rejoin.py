@@ -82,6 +82,7 @@ class JoinProcedure:
         self.database_defect: str | None = None  # unlike `defect`, it leaves the log usable
         self._read_defect: str | None = None  # unlike `defect`, it ends once the files are readable
         self._is_vote_required = False  # whether the member runs despite `database_defect`
+        self._vote_snapshot = EMPTY_LOG  # such a member can send the entries after this one
 
     @property
     def has_seen_election(self) -> bool:
@@ -134,7 +135,11 @@ class JoinProcedure:
             position, self.is_log_current = EMPTY_LOG, False
         quorum_peers = find_quorum_peers(self._config, statuses)
         if self.database_defect and position != EMPTY_LOG:
-            self._is_vote_required = not quorum_peers and await self._check_vote_required()
+            try:
+                self._is_vote_required = not quorum_peers and await self._check_vote_required()
+            except CannotJoinError:
+                self._is_vote_required = False
+                raise
             position = await self.read_voting_position()
         if self.is_log_current and position != EMPTY_LOG:
             cluster = get_restart_cluster(self._config)
@@ -157,20 +162,43 @@ class JoinProcedure:
         is_next = all(self._config.id < key for key in damaged_ids)
         return is_next and len(voters) > max(self._minority_count, len(damaged_ids))
 
+    async def can_send_entries(self, statuses: Statuses) -> bool:
+        """Return whether a member that only votes still has the entries that intact peers lack."""
+        snapshot = await asyncio.to_thread(self._storage.read_snapshot_position)
+        return snapshot == self._vote_snapshot and all(
+            snapshot.is_reached_by(item) for item in _select_intact_positions(statuses).values()
+        )
+
     async def _check_vote_required(self) -> bool:
-        """Return whether damaged databases can be replaced only if this member votes."""
+        """Return whether damaged databases can be replaced only if this member votes.
+
+        As the leader, it would overwrite the database of any peer to which it cannot send entries.
+        """
         statuses = await self._peers.poll_statuses(read_position=True)
-        intact_positions = [
-            status.position
-            for status in statuses.values()
-            if status.position and status.position != EMPTY_LOG and not status.is_database_damaged
-        ]
-        if not len(intact_positions) <= self._minority_count < len(statuses):
+        if len(statuses) <= self._minority_count:
             return False
-        # As the leader, this member would overwrite a peer's database unless it can send entries.
-        for item in sorted(intact_positions, reverse=True):
-            if await asyncio.to_thread(self._storage.rewind_snapshot, item):
-                return True
+        for peer, status in statuses.items():
+            if status.is_checking_database:
+                raise CannotJoinError(
+                    f"this disk {self.database_defect}; waiting for {peer.id} to check its database"
+                )
+        intact_positions = _select_intact_positions(statuses)
+        if not 0 < len(intact_positions) <= self._minority_count:
+            return False
+        # A silent peer may have an intact database, and a log of any length.
+        has_silent_peer = len(statuses) < len(self._config.peers)
+        positions = [EMPTY_LOG] if has_silent_peer else intact_positions.values()
+        lower_bound = LogPosition(
+            min(item.last_term for item in positions), min(item.last_index for item in positions)
+        )
+        if await asyncio.to_thread(self._storage.rewind_snapshot, lower_bound):
+            self._vote_snapshot = await asyncio.to_thread(self._storage.read_snapshot_position)
+            return True
+        if len(intact_positions) > 1 and not has_silent_peer:
+            lagging_id = min(intact_positions, key=intact_positions.__getitem__)
+            raise CannotJoinError(
+                f"this disk {self.database_defect}, and has purged entries that {lagging_id} lacks"
+            )
         return False
 
     async def _join_quorum(
@@ -320,6 +348,15 @@ def find_quorum_peers(config: CoordinatorConfig, statuses: Statuses) -> list[Rep
     if len(statuses) <= len(config.peers) // 2:
         return []
     return [peer for peer, status in statuses.items() if status.has_quorum]
+
+
+def _select_intact_positions(statuses: Statuses) -> dict[str, LogPosition]:
+    """Return the end of the log of each peer whose files are not known to be damaged, by id."""
+    return {
+        peer.id: status.position
+        for peer, status in statuses.items()
+        if status.position and status.position != EMPTY_LOG and not status.is_database_damaged
+    }
 
 
 def get_restart_cluster(config: CoordinatorConfig) -> InitialCluster:
