@@ -93,6 +93,33 @@ def test_intact_databases_of_five_replicas_survive_a_staggered_start(tmp_path):
         assert not any(item.count_events("etcd_learner_added") for item in (present, absent))
 
 
+def test_running_damaged_member_does_not_overwrite_the_only_intact_database(tmp_path):
+    with create_replicas(tmp_path, has_progress_dir=True) as replicas:
+        stopped, running, intact = replicas
+        start_replicas(replicas)
+        intact.write_value("value-20")
+        intact.kill()
+        running.write_value("1", key="last")
+        running.call("write_entries", 1100, 3, timeout_s=60)
+        restart_replicas([running, stopped])  # now they can send `intact` only a snapshot
+        stopped.kill()
+        for replica in (stopped, running):
+            replace_in_database(replica, b"value-20", b"value-19")
+        stopped.start()
+        intact.start()
+        path = intact.get_storage().data_directory / "member/snap/db"
+
+        def is_overwritten():
+            with contextlib.suppress(FileNotFoundError):
+                return b"value-19" in path.read_bytes()
+
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: is_overwritten() or intact.get_waiting_reason() is None, 60)
+        assert not is_overwritten()
+        assert [replica.read_value() for replica in replicas] == ["value-20"] * 3
+        assert intact.read_value("last") == "1"
+
+
 def test_intact_database_can_be_saved_after_a_damaged_leader_has_overwritten_it(tmp_path):
     """The running members cannot act on their damage, because their replicas are paused."""
     with create_replicas(tmp_path, has_progress_dir=True) as replicas:

@@ -127,6 +127,10 @@ class EtcdGateway:
                     raise
                 await asyncio.sleep(RETRY_DELAY_S)
 
+    async def read_local_database(self) -> RangeResult:
+        """Return every key that the member has applied. This needs no quorum, and may be stale."""
+        return await _read_pages(self, ALL_KEYS, self._timeout_s, is_local=True)
+
     async def has_quorum(self) -> bool:
         """Return whether the member is a voter that can complete a linearizable read."""
         try:

@@ -9,6 +9,7 @@ import time
 import msgspec
 from aiohttp import web
 
+from mirabel.common.errors import OperationError
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings, ReplicaAddress
 from mirabel.coordinator.consensus import rejoin
 from mirabel.coordinator.consensus.agreement import CHECKSUM_DEFECT, Agreement, DamagedDatabaseError
@@ -23,7 +24,7 @@ from mirabel.coordinator.consensus.etcd_process import (
     parse_replica_id,
 )
 from mirabel.coordinator.consensus.etcd_storage import MemberStorage
-from mirabel.coordinator.consensus.etcd_store import EtcdStore, decode_entries
+from mirabel.coordinator.consensus.etcd_store import EtcdStore, decode_entries, has_valid_checksums
 from mirabel.coordinator.consensus.etcd_trial import MemberTrial
 from mirabel.coordinator.consensus.etcd_wal import EMPTY_LOG
 from mirabel.coordinator.consensus.log_record import LogRecord
@@ -46,6 +47,8 @@ FAILURE_COUNT_MAX = 2
 STABLE_UPTIME_S = 5.0
 # A member restarts if it stays outside the others' quorum for this many request timeouts.
 CATCH_UP_TIMEOUT_COUNT = 10
+# A member without a quorum verifies its checksums at this interval.
+CHECKSUM_INTERVAL_S = 5.0
 FORMER_ADDRESS_KEY = "former-addresses/{}/{}"  # a replica's id, and an address that it has left
 
 
@@ -74,6 +77,8 @@ class EtcdMembership:
         self._failure_count = 0
         self._is_voter = False
         self._is_checking_database = True
+        self._has_peer_started = asyncio.Event()  # since the running member's last checksum check
+        self._seen_attempt_ids: dict[str, str] = {}
         self._is_excluded = False  # whether the member stayed outside the others' quorum
         self._supervisor: asyncio.Task[None] | None = None
         self._has_joined = asyncio.Event()
@@ -218,11 +223,12 @@ class EtcdMembership:
             if has_quorum and self._join.database_defect:
                 await self._vote_until_replaceable()
             elif has_quorum:
-                await self._verify_database()
-                await asyncio.to_thread(self._storage.complete_join)
-                (self._config.data_dir / rejoin.BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
-                self._has_joined.set()
                 async with asyncio.TaskGroup() as tasks:
+                    tasks.create_task(self._monitor_checksums())
+                    await self._verify_database()
+                    await asyncio.to_thread(self._storage.complete_join)
+                    (self._config.data_dir / rejoin.BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
+                    self._has_joined.set()
                     tasks.create_task(self._agreement.record_log_periodically())
                     while True:
                         self._set_waiting_reason(None)
@@ -232,6 +238,30 @@ class EtcdMembership:
             self._join.database_defect = str(group.exceptions[0])
             logger.error("etcd_database_damaged", extra={"defect": self._join.database_defect})
         await self._process.kill()
+
+    async def _monitor_checksums(self) -> None:
+        """Raise `DamagedDatabaseError` before a returning peer can receive a damaged database."""
+        while True:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._has_peer_started.wait(), CHECKSUM_INTERVAL_S)
+            has_peer_started = self._has_peer_started.is_set()
+            with contextlib.suppress(MetadataUnavailableError, OperationError, OSError):
+                if await self._has_wrong_checksum(has_peer_started):
+                    break
+            if has_peer_started:
+                self._has_peer_started.clear()
+        raise DamagedDatabaseError(CHECKSUM_DEFECT)
+
+    async def _has_wrong_checksum(self, has_peer_started: bool) -> bool:
+        has_quorum = await self._gateway.has_quorum()
+        if has_quorum and not has_peer_started:
+            return False
+        if not await has_valid_checksums(self._gateway, await self._gateway.read_local_database()):
+            return True
+        # etcd can answer from memory, but sends a peer its file. Without a quorum it commits
+        # nothing, so a copy of that file is consistent.
+        may_send_file = has_peer_started and not has_quorum and self._storage.has_snapshot()
+        return may_send_file and await self._trial.has_wrong_checksum()
 
     async def _verify_database(self) -> None:
         path = await asyncio.to_thread(self._storage.retain_database)
@@ -320,6 +350,9 @@ class EtcdMembership:
         message = msgspec.msgpack.decode(await request.read(), type=StatusRequest)
         self._peers.attempt_ids[peer_id] = message.attempt_id
         self._record.observe_index(peer_id, message.log_index)
+        if self._seen_attempt_ids.get(peer_id) != message.attempt_id:
+            self._seen_attempt_ids[peer_id] = message.attempt_id
+            self._has_peer_started.set()
 
         def is_reset() -> bool:
             is_newer = self._attempt_ids_at_start.get(peer_id) == message.attempt_id
@@ -336,6 +369,7 @@ class EtcdMembership:
                 key_range = msgspec.structs.replace(ALL_KEYS, revision=message.digest_revision)
                 digest = await self._agreement.compute_digest(key_range)
         position = await self._join.read_voting_position() if message.read_position else None
+        is_monitored = self._is_voter and not self._join.database_defect
         status = PeerStatus(
             replica_id=self._config.id,
             cluster_suffix=self._config.cluster_suffix,
@@ -350,7 +384,8 @@ class EtcdMembership:
             digest=digest,
             has_seen_election=self._join.has_seen_election,
             is_database_damaged=self._join.database_defect is not None,
-            is_checking_database=self._is_checking_database,
+            is_checking_database=self._is_checking_database
+            or (is_monitored and self._has_peer_started.is_set()),
         )
         return web.Response(body=msgspec.msgpack.encode(status))
 

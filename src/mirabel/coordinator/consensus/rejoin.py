@@ -133,6 +133,10 @@ class JoinProcedure:
             await asyncio.to_thread(self._progress.mark_incomplete)
         if self.defect or (position == EMPTY_LOG and not self._read_defect):
             position, self.is_log_current = EMPTY_LOG, False
+        for peer, status in statuses.items():
+            # As the leader, it would send its database to this member at once.
+            if status.is_running and status.is_checking_database:
+                raise CannotJoinError(f"waiting for {peer.id} to check its database")
         quorum_peers = find_quorum_peers(self._config, statuses)
         if self.database_defect and position != EMPTY_LOG:
             try:
