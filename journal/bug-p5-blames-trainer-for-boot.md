@@ -10,4 +10,7 @@ with `no_model`, as P3 requires. The checker omitted only the 10 s after a resta
 **Fix.** It also omits a restarted box until its first answer, but only during a coordinator's fault and the 10 s after it.
 A box that has answered, or that fails to start beside healthy coordinators, is compared as before. The recorded run then passes.
 
+**Cost.** An independent review (a model) showed that the checker now misses a box whose first answer after a restart waits for its
+trainer, while even one coordinator has a fault. `test_first_answer_does_not_wait_for_the_trainer` covers the boot instead.
+
 **Test.** `test_box_that_waits_for_a_coordinator_after_its_boot_is_not_compared`, three of whose four cases must still be violations.

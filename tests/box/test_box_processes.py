@@ -357,6 +357,19 @@ os.kill = lambda pid, number: os.sched_getscheduler(pid) == os.SCHED_IDLE or kil
     assert box.process.returncode == 1
 
 
+async def test_first_answer_does_not_wait_for_the_trainer(box, monkeypatch):
+    """The P5 checker omits a restarted box until its first answer during a coordinator's fault."""
+    prefix = """
+import signal
+from mirabel.box import supervisor
+supervisor.run_trainer = lambda *_: signal.raise_signal(signal.SIGSTOP)
+"""
+    monkeypatch.setattr(sys.modules[__name__], "PROGRAM", prefix + PROGRAM)
+    await box.start()  # returns after the first answer
+    trainer = psutil.Process(box.pids["trainer"])
+    await wait_until_async(lambda: trainer.status() == psutil.STATUS_STOPPED)
+
+
 async def test_model_with_a_thread_pool_serves(box, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
     spec = msgspec.structs.replace(
