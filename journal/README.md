@@ -262,6 +262,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A box with no compute was no longer listed as `not_learning`](bug-overloaded-box-looks-healthy.md)
 - [A burst above a box's capacity gave the whole round to the quiet boxes](bug-overloaded-boxes-have-no-weight.md)
 - [The gate file that `fit` wrote was refused](bug-own-gate-file-refused.md)
+- [The checker blamed a paused trainer for a box that had no model](bug-p5-blames-trainer-for-boot.md)
 - [Intact webcam frames got 400](bug-padded-jpeg-rejected.md)
 - [A pause made an intact member look hung](bug-pause-counts-as-hang.md)
 - [After a pause, a replica with little spare CPU stayed out of the fleet](bug-paused-replica-stays-overloaded.md)
@@ -284,6 +285,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After a read-only interval, labels reached other frames](bug-read-only-disk-mismatches-labels.md)
 - [A temporary file on a read-only disk stopped every boot](bug-read-only-disk-stops-boot.md)
 - [A reboot moved a clean camera to its box's variant](bug-reboot-moves-clean-camera.md)
+- [A rebuild of five replicas overwrote both intact databases](bug-rebuild-overwrites-intact-databases.md)
 - [A single replica read its progress records only once](bug-record-read-once.md)
 - [`fit --refit-heads` needed `--force` if classes were numbered from 1](bug-refit-needs-force-for-unused-class.md)
 - [A memory refusal took the position of a job's reply, and with TLS killed the box](bug-refusal-overtakes-job.md)
@@ -328,7 +330,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Requests that routing rejected leaked their bodies](bug-routing-errors-leak-bodies.md)
 - [A backbone that depends on the row's index was accepted](bug-row-index-dependence.md)
 - [A run with faults could end before any round had followed them](bug-run-ends-before-rounds-resume.md)
-- [A running damaged member overwrites the only intact database](bug-running-damaged-member-overwrites.md)
+- [A running damaged member overwrote the only intact database](bug-running-damaged-member-overwrites.md)
 - [One update erased the others' running statistics](bug-running-statistics-cancelled.md)
 - [A box on a variant was not isolated when another of its cameras failed](bug-second-camera-never-isolated.md)
 - [etcd's log outgrew the documented 256 MB](bug-second-record-fills.md)

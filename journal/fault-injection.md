@@ -146,7 +146,7 @@ databases, 60 snapshots, 80 log records, 63 blobs, 36 second records and 17 uplo
 | --- | --- | --- |
 | 5198 | P2 `not_on_majority` | A model file was damaged, one replica had missed it, and its other holder was down. Both became ready on their second records, and for 4 s named a version that neither could deliver. Nothing was lost. A replica now waits for that file: `test_replicas_wait_for_the_last_copy_of_the_current_model` |
 | 22 | P1, 92 late requests | The hypervisor stole 0.3 to 10.8 s per vCPU in these, against 1.4 s in the median run. Not investigated further |
-| 5102 | P5, more requests unserved during a trainer's pause | Not investigated |
+| 5102 | P5, more requests unserved during a trainer's pause | [The checker's fault](bug-p5-blames-trainer-for-boot.md) |
 
 After that fix, seeds 6000-6139 broke none of P2 to P5, and 18 of them had 82 late requests in all.
 
