@@ -14,8 +14,8 @@ disk the oldest sixteenth is deleted, since the frames may be what fills it, and
 
 A failed search emptied it too. It now gives `dropped`, or `ambiguous` for an id whose own record is unreadable.
 
-The store is still emptied if a repeat cannot be recorded, as on a read-only disk, if an fsync fails, or if
-the disk hangs for 100,000 requests. The box then cannot tell or record which frames are safe, and a wrong label is worse.
+[A failed fsync, a repeat on a read-only disk](bug-failed-fsync-empties-stored-frames.md) and
+[a hung disk](bug-hung-disk-empties-stored-frames.md) were fixed later.
 
 **Cost.** Labels are `dropped` while the store fails. A retry that a full disk separates from its first attempt makes
 its label `ambiguous`. Two fsyncs a second with stored frames.

@@ -9,8 +9,8 @@ frames.
 them.
 
 **Fix.** It leaves the list after its files are gone. The deletion is fsynced, and retried also while no request
-arrives.
+arrives. Since [a later fix](bug-failed-fsync-empties-stored-frames.md), the repeats are recorded instead.
 
 **Cost.** None.
 
-**Test.** `test_frames_whose_ids_repeated_on_a_read_only_disk_are_deleted_later` in tests/box/storage/test_frames.py.
+**Test.** `test_ids_that_repeated_on_a_read_only_disk_are_recorded_later` in tests/box/storage/test_frames.py.

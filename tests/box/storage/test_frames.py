@@ -194,8 +194,7 @@ def test_unreadable_index_loses_no_frame_of_a_later_segment(
     with monkeypatch.context() as patch:
         patch.setattr(Path, "read_bytes", read_or_fail)
         assert list_kept_numbers(open_store(tmp_path), 3) == expected
-    assert list_kept_numbers(open_store(tmp_path), 3) == expected
-    assert len(list((tmp_path / "frames").iterdir())) == 2 * len(expected)
+    assert list_kept_numbers(open_store(tmp_path), 3) == [0, 1, 2]
 
 
 def test_store_opens_once_a_full_disk_has_space(tmp_path):
@@ -238,13 +237,16 @@ def test_torn_and_damaged_files_lose_only_their_frames(tmp_path):
     assert list_kept_numbers(store, 5) == [1, 2, 4]
 
 
-def test_store_is_emptied_after_an_id_could_not_be_recorded(tmp_path, monkeypatch):
+@pytest.mark.parametrize("lost_number", [0, 1], ids=["stored", "queued"])
+def test_id_that_does_not_fit_in_the_queue_is_ambiguous(tmp_path, monkeypatch, lost_number):
     monkeypatch.setattr(frame_queue, "_QUEUED_COUNT_MAX", 1)
-    queue = frame_queue.FrameQueue(lambda: open_store(tmp_path), lambda: None)
-    queue.add_requests([create_request(0)])
-    assert queue.submit(lambda store: list_kept_numbers(store, 3)).result() == [0]
-    queue.add_requests([create_request(1)] * 2)
-    assert queue.submit(lambda store: list_kept_numbers(store, 3)).result() == []
+    queue = open_queue(tmp_path, 1)
+    queue.add_requests([create_request(1), create_request(lost_number)])
+    for store in (queue.submit(lambda store: store).result(), open_store(tmp_path)):
+        answers = store.find_answers(["0", "1"])
+        assert len(answers[str(lost_number)]) == ANSWER_COUNT_MAX_PER_ID
+        assert not any(map(store.read_rows, answers[str(lost_number)]))
+        assert len(answers[str(1 - lost_number)]) == 1
 
 
 @pytest.mark.parametrize("unset_time_s", [10.0, 946_684_800.0], ids=["1970", "2000"])
@@ -284,7 +286,7 @@ def fail_appends(patch, error_number, can_overwrite=False):
         patch.setattr(Path, "unlink", raise_error)
 
 
-def test_frames_whose_ids_repeated_on_a_read_only_disk_are_deleted_later(tmp_path, monkeypatch):
+def test_ids_that_repeated_on_a_read_only_disk_are_recorded_later(tmp_path, monkeypatch):
     for number in range(2):
         open_store(tmp_path).add_requests([create_request(number)])
     queue = frame_queue.FrameQueue(lambda: open_store(tmp_path), lambda: None)
@@ -296,7 +298,8 @@ def test_frames_whose_ids_repeated_on_a_read_only_disk_are_deleted_later(tmp_pat
             assert queue.submit(lambda store: True).result() is None
     assert queue.submit(lambda store: True).result()
     store = open_store(tmp_path)
-    assert not any(map(store.read_rows, store.find_answers(["1"]).get("1", [])))
+    *repeats, _ = store.find_answers(["1"])["1"]
+    assert list(map(store.read_rows, repeats)) == [None] * 5  # so a label is `ambiguous`
 
 
 @pytest.mark.parametrize("is_restarted_while_full", [False, True])

@@ -1,5 +1,6 @@
 """Run a `FrameStore` in a thread, so that no request waits for the disk."""
 
+import contextlib
 import errno
 import logging
 import math
@@ -11,7 +12,8 @@ from typing import TypeVar
 
 import msgspec
 
-from mirabel.box.storage.frames import FrameStore
+from mirabel.box.storage.frames import FrameStore, hash_id
+from mirabel.box.storage.hash_filter import HashFilter
 from mirabel.box.storage.recent_answers import AnsweredRequest
 
 logger = logging.getLogger(__name__)
@@ -19,7 +21,7 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 # While the disk is slow, requests past the first limit lose their frames, and past the second
-# their ids too.
+# only a filter of their ids remains.
 _QUEUED_BYTES_MAX = 32 << 20
 _QUEUED_COUNT_MAX = 100_000
 _SYNC_INTERVAL_S = 1.0
@@ -34,7 +36,7 @@ class FrameQueue:
     """Only the event loop may call these methods.
 
     Ids wait in memory while the disk is full. They may be lost, so the stored frames with the same
-    ids are marked as repeated. If that fails too, a lost id empties the store.
+    ids are marked as repeated. If that fails too, a restart empties the store.
     """
 
     def __init__(self, create_store: Callable[[], FrameStore], wake: Callable[[], None]) -> None:
@@ -48,12 +50,13 @@ class FrameQueue:
         # Each of these has one writer: the loop the first of a pair, and the thread the second.
         self._added_bytes = self._removed_bytes = 0
         self._lost_count = self._handled_lost_count = 0
+        self._lost_ids = HashFilter()  # the loop writes it, before `_lost_count`
         self._submitted_count = self._done_count = 0
         self._deleted_at_s = -math.inf
         # Only the thread uses these.
         self._failed_at_s = math.inf
         self._synced_at_s = -math.inf
-        self._must_delete_all = False
+        self._must_delete_all = self._must_mark_incomplete = False
         self._frameless_count = 0  # of the next requests, only the ids are written
         self._checked_count = 0  # of the next requests, which `mark_repeated` has covered
         self._eviction_at_s: float | None = None  # `None` until a write has found the disk full
@@ -71,6 +74,9 @@ class FrameQueue:
         """Start writing `requests`."""
         for request in requests:
             if len(self._requests) >= _QUEUED_COUNT_MAX:
+                if self._lost_count == self._handled_lost_count:
+                    self._lost_ids = HashFilter()
+                self._lost_ids.add_hash(hash_id(request.id))
                 self._lost_count += 1
                 continue
             is_full = self._added_bytes - self._removed_bytes > _QUEUED_BYTES_MAX
@@ -106,21 +112,19 @@ class FrameQueue:
         try:
             store = self._store = self._store or self._create_store()
             lost_count, request_count = self._lost_count, len(self._requests)
-            if self._handled_lost_count != lost_count or self._must_delete_all:
-                store.delete_all()
-                self._handled_lost_count, self._must_delete_all = lost_count, False
-                self._frameless_count = request_count  # a lost id may repeat one of these
+            if self._must_delete_all:
+                self._delete_all(store)
+                self._must_delete_all = False
             try:
-                self._write_requests(store, request_count)
+                self._update_store(store, lost_count, request_count, now_s)
             except OSError as error:
                 self._record_failure(error, now_s)
-                self._protect_stored_frames(store)
+                with contextlib.suppress(OSError):  # `_must_mark_incomplete` retries it
+                    self._protect_stored_frames(store)
                 if error.errno in (errno.ENOSPC, errno.EDQUOT):
-                    self._evict_after_timeout(store, now_s)
+                    with contextlib.suppress(OSError):
+                        self._evict_after_timeout(store, now_s)
                 return None
-            if now_s - self._synced_at_s >= _SYNC_INTERVAL_S or self._failed_at_s < math.inf:
-                store.sync_files()
-                self._synced_at_s = time.monotonic()
             try:
                 result = operation(store)
             except OSError as error:  # a failed read loses no id
@@ -134,6 +138,38 @@ class FrameQueue:
             self._done_count += 1
         self._failed_at_s = math.inf
         return result
+
+    def _update_store(
+        self, store: FrameStore, lost_count: int, request_count: int, now_s: float
+    ) -> None:
+        has_lost_ids = self._handled_lost_count != lost_count
+        if has_lost_ids or self._must_mark_incomplete:
+            self._mark_incomplete(store)
+        if has_lost_ids:
+            self._frameless_count = request_count  # a lost id may repeat one of these
+        store.retry_failed_sync()
+        self._write_requests(store, request_count)
+        if has_lost_ids:
+            try:
+                store.mark_lost(self._lost_ids)
+            except OSError:
+                self._delete_all(store)
+            self._handled_lost_count = lost_count
+        is_recovering = store.is_incomplete or self._failed_at_s < math.inf
+        if is_recovering or now_s - self._synced_at_s >= _SYNC_INTERVAL_S:
+            store.sync_files()
+            self._synced_at_s = time.monotonic()
+
+    def _mark_incomplete(self, store: FrameStore) -> None:
+        """On a read-only disk this fails, and precedes any later write or search."""
+        self._must_mark_incomplete = True
+        if not store.mark_incomplete():
+            self._delete_all(store)
+        self._must_mark_incomplete = False
+
+    def _delete_all(self, store: FrameStore) -> None:
+        self._frameless_count = len(self._requests)  # these may repeat a deleted id
+        store.delete_all()
 
     def _write_requests(self, store: FrameStore, request_count: int) -> None:
         store.delete_segments()
@@ -155,14 +191,14 @@ class FrameQueue:
 
     def _protect_stored_frames(self, store: FrameStore) -> None:
         """Make it safe to lose the waiting requests, and drop the oldest before the queue fills."""
-        if store.is_incomplete:
+        if store.is_incomplete or self._must_mark_incomplete:
             return
         request_count = len(self._requests)
         unchecked = (self._requests[index] for index in range(self._checked_count, request_count))
         try:
             store.mark_repeated(list({r.id for r in unchecked if isinstance(r, AnsweredRequest)}))
         except OSError:
-            store.mark_incomplete()
+            self._mark_incomplete(store)
             return
         dropped_count = max(request_count - _QUEUED_COUNT_MAX // 2, 0)
         for _ in range(dropped_count):

@@ -16,15 +16,17 @@ import struct
 import time
 import zlib
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Annotated, BinaryIO, NamedTuple
 
 import msgspec
 import numpy as np
 
+from mirabel.box.storage.hash_filter import HashFilter
 from mirabel.box.storage.hash_index import HashIndex
 from mirabel.box.storage.recent_answers import ANSWER_COUNT_MAX_PER_ID, AnsweredRequest
+from mirabel.box.storage.segment_deleter import TOMBSTONE_SUFFIX, SegmentDeleter
 from mirabel.common.files import sync_directory
 from mirabel.common.structs import PositiveFloat, PositiveInt, Settings
 
@@ -43,6 +45,8 @@ _BURST_S = 60.0  # of `write_bytes_per_s_max`
 _CLOCK_STEP_MIN_S = 60.0  # a smaller change of the wall clock is not worth a write
 # An age so far beyond `expiry_s` more likely means a clock that was unset then, or is wrong now.
 _EXCESS_AGE_MAX_S = 90 * 86_400.0
+_RETRY_INTERVAL_S = 60.0  # for a failed deletion or read of an index, since a failure may be slow
+_SYNC_TIMEOUT_S = 60.0  # after this, the file whose fsync fails counts as damaged
 
 
 class FrameSettings(Settings, frozen=True):
@@ -76,10 +80,16 @@ class _Segment:
     id_hashes: HashIndex
     is_from_earlier_boot: bool
     data_bytes: int = 0
+    is_loaded: bool = True  # if False, the index was unreadable and `id_hashes` has only zeros
+    unsynced_records: bytearray = field(default_factory=bytearray)  # a copy of the index's end
 
     @property
     def data_path(self) -> Path:
         return self.index_path.with_suffix(".data")
+
+    @property
+    def unsynced_offset(self) -> int:
+        return _get_record_offset(len(self.id_hashes)) - len(self.unsynced_records)
 
     def is_intact(self) -> bool:
         """Return False if a file was deleted or truncated while the store was open."""
@@ -119,7 +129,7 @@ class StoredAnswer(NamedTuple):
         return self.record.variant
 
 
-def _hash_id(request_id: str) -> int:
+def hash_id(request_id: str) -> int:
     return int.from_bytes(hashlib.blake2b(request_id.encode(), digest_size=8).digest())
 
 
@@ -153,28 +163,19 @@ class FrameStore:
         self._overdue_at_s: float | None = None  # monotonic; see `_is_oldest_expired`
         self.stored_count = self.skipped_count = 0  # requests
         self._segments: list[_Segment] = []
-        paths: list[Path] = []
-        try:
-            paths = sorted(self._directory.glob("[0-9]" * 12 + ".index"))
-            for path in reversed(paths):
-                self._segments.insert(0, _load_segment(path, self._allowed_at_s))
-        except OSError as error:  # an id that cannot be read might repeat an older segment's
-            logger.warning("stored_frames_failed", extra={"error": str(error)})
-            if not self._segments:
-                remove_frames(data_dir)
-            for path in paths[: len(paths) - len(self._segments)]:
-                with contextlib.suppress(OSError):
-                    path.unlink()
+        self._deleter = SegmentDeleter(settings.bytes_max // _SEGMENT_COUNT)
+        self._deletion_retry_at_s = self._read_retry_at_s = self._allowed_at_s
+        self._sync_failed_at_s: float | None = None
         self._directory.mkdir(mode=0o700, exist_ok=True)
-        for path in set(self._directory.glob("*.data")) - {s.data_path for s in self._segments}:
-            path.unlink()
+        self._load_segments()
         if self._incomplete_path.exists():
             self.delete_all()
             self._incomplete_path.unlink()
-        self.delete_segments()
+        with contextlib.suppress(OSError):  # `FrameQueue` repeats this before each operation
+            self.delete_segments()
 
     def count_bytes(self) -> int:
-        return sum(segment.count_bytes() for segment in self._segments)
+        return self._deleter.count_bytes() + sum(s.count_bytes() for s in self._segments)
 
     def add_requests(self, requests: Iterable[AnsweredRequest]) -> None:
         settings, now_s = self._settings, self._read_monotonic_clock()
@@ -182,7 +183,7 @@ class FrameStore:
         refilled_bytes = self._allowed_bytes + rate * (now_s - self._allowed_at_s)
         self._allowed_bytes, self._allowed_at_s = min(refilled_bytes, _BURST_S * rate), now_s
         for request in requests:
-            id_hash, inputs = _hash_id(request.id), request.inputs
+            id_hash, inputs = hash_id(request.id), request.inputs
             # Sampling by the id keeps all of a frame's tasks, or none.
             is_kept = id_hash < settings.sample_fraction * 2**64 and (
                 0 < len(inputs) <= min(self._allowed_bytes, settings.bytes_max // 2)
@@ -195,10 +196,14 @@ class FrameStore:
         """Return the answers of each id that has any, newest first.
 
         An id from `mark_repeated` has `ANSWER_COUNT_MAX_PER_ID` answers, and so is ambiguous.
+        An answer before an unreadable index has no frame, since its id may repeat there.
         """
         found: dict[str, list[StoredAnswer]] = {}
         marks = dict.fromkeys(request_ids, 0)  # the tasks whose newest answer is labelled
         for segment, positions_by_index in reversed(self._find_positions(request_ids)):
+            is_hidden = not all(
+                s.is_loaded for s in self._segments[self._segments.index(segment) :]
+            )
             for index, positions in positions_by_index.items():
                 request_id = request_ids[index]
                 answers = found.setdefault(request_id, [])
@@ -207,6 +212,8 @@ class FrameStore:
                         if len(answers) == ANSWER_COUNT_MAX_PER_ID:
                             break
                         if (record := _read_record(file, position)).row_count:
+                            if is_hidden and record.inputs_offset >= 0:
+                                record = record._replace(inputs_offset=-1)
                             answer = StoredAnswer(record, segment.data_path, marks[request_id])
                             answers.append(answer)
                             if record.inputs_offset == _REPEATED_OFFSET:
@@ -217,7 +224,7 @@ class FrameStore:
 
     def mark_labelled(self, keys: Iterable[tuple[str, int]]) -> None:
         """Each key is a request's id and a task's index."""
-        marks = [Record(_hash_id(request_id), task_index) for request_id, task_index in keys]
+        marks = [Record(hash_id(request_id), task_index) for request_id, task_index in keys]
         self._append_records(self._get_open_segment(), marks, b"")
 
     def mark_repeated(self, request_ids: Sequence[str]) -> None:
@@ -225,14 +232,21 @@ class FrameStore:
 
         This overwrites records, so it needs no free space, and writes nothing if the ids are new.
         """
+        self.retry_failed_sync()
+        if not request_ids:
+            return
+        self._delete_unreadable_segments()
         for segment, positions_by_index in self._find_positions(request_ids):
-            with segment.index_path.open("r+b", buffering=0) as file:
-                for position in itertools.chain(*positions_by_index.values()):
-                    offset = _get_record_offset(position)
-                    record = Record(*_RECORD.unpack(os.pread(file.fileno(), _RECORD.size, offset)))
-                    record = record._replace(inputs_offset=_REPEATED_OFFSET)
-                    os.pwrite(file.fileno(), _RECORD.pack(*record), offset)
-                os.fsync(file.fileno())
+            self._mark_records_repeated(segment, itertools.chain(*positions_by_index.values()))
+
+    def mark_lost(self, id_hashes: HashFilter) -> None:
+        """Like `mark_repeated`, for the ids whose `hash_id` is in `id_hashes`."""
+        self.retry_failed_sync()
+        self._delete_unreadable_segments()
+        self._delete_damaged_segments(self._segments)
+        for segment in self._segments:
+            if positions := segment.id_hashes.select_positions(id_hashes.match_hashes):
+                self._mark_records_repeated(segment, positions)
 
     def read_rows(self, answer: StoredAnswer) -> tuple[bytes, list[int]] | None:
         """Return the inputs and the box's answers, or None if they have expired or are damaged."""
@@ -259,18 +273,27 @@ class FrameStore:
         if segments and self._read_wall_clock() - segments[-1].started_at_s > self._age_max_s:
             with contextlib.suppress(OSError):
                 self._get_open_segment()  # its time bounds the age of the earlier segments
-        while segments and (
-            self._is_oldest_expired()
-            or self.count_bytes() + extra_bytes > settings.bytes_max
-            or len(segments) > _SEGMENT_COUNT_MAX
+        now_s = self._read_monotonic_clock()
+        if self._deleter.pending_bytes and (
+            now_s >= self._deletion_retry_at_s or not self._has_space(extra_bytes)
         ):
-            self._delete_oldest_segment()
+            self._deletion_retry_at_s = now_s + _RETRY_INTERVAL_S
+            self._deleter.retry_deletions()
+        while segments:
+            if self._is_oldest_expired() or len(segments) > _SEGMENT_COUNT_MAX:
+                self._delete_oldest_segment()
+            elif self._has_space(extra_bytes):
+                return
+            else:
+                self._evict_oldest_segment()
+        if self._deleter.pending_bytes and not self._has_space(extra_bytes):
+            raise OSError(f"segments that cannot be deleted fill bytes_max={settings.bytes_max}")
 
     def evict_oldest_frames(self) -> None:
         """Free at least a sixteenth of the store's bytes."""
         bytes_max = self.count_bytes() * (1 - 1 / _SEGMENT_COUNT)
-        while self.count_bytes() > bytes_max:
-            self._delete_oldest_segment()
+        while self._segments and self.count_bytes() > bytes_max:
+            self._evict_oldest_segment()
 
     def delete_all(self) -> None:
         while self._segments:
@@ -278,40 +301,133 @@ class FrameStore:
         with contextlib.suppress(FileNotFoundError):
             sync_directory(self._directory)
 
-    def mark_incomplete(self) -> None:
-        """Record that answered ids are missing. Until `sync_files`, a restart empties the store."""
+    def mark_incomplete(self) -> bool:
+        """Record that answered ids are missing. Until `sync_files`, a restart empties the store.
+
+        Return False if the file that records it cannot be created.
+        """
         if not self.is_incomplete:
-            self._incomplete_path.touch()  # an empty file needs no free block
+            try:
+                self._incomplete_path.touch()  # an empty file needs no free block
+            except OSError:
+                return False
             sync_directory(self._directory)
             self.is_incomplete = True
+        return True
+
+    def retry_failed_sync(self) -> None:
+        """Write the unsynced records again, since Linux drops the writes whose fsync has failed."""
+        if self._sync_failed_at_s is None:
+            return
+        is_timed_out = self._read_monotonic_clock() - self._sync_failed_at_s >= _SYNC_TIMEOUT_S
+        try:
+            self._delete_damaged_segments([s for s in self._segments if s.unsynced_records])
+            for segment in self._segments:
+                if segment.unsynced_records:
+                    self._unsynced_paths.add(segment.index_path)
+                    _rewrite_unsynced_records(segment)
+            self._sync_segments()
+        except OSError:
+            if not is_timed_out:
+                raise
+            self.delete_all()
+            self._sync_failed_at_s = None
 
     def sync_files(self) -> None:
         """Make what was added durable. Every answered id must have been added."""
-        while self._unsynced_paths:
-            with (
-                contextlib.suppress(FileNotFoundError),
-                self._unsynced_paths.pop().open("rb") as file,
-            ):
-                os.fsync(file.fileno())
+        self.retry_failed_sync()
+        self._sync_segments()
         if self._incomplete_path.exists():  # `unlink` fails on a read-only disk in either case
             self._incomplete_path.unlink()
         self.is_incomplete = False
+
+    def _mark_records_repeated(self, segment: _Segment, positions: Iterable[int]) -> None:
+        if segment.unsynced_records:  # `retry_failed_sync` must never overwrite a mark
+            self._sync_segments()
+        with segment.index_path.open("r+b", buffering=0) as file:
+            for position in positions:
+                offset = _get_record_offset(position)
+                record = Record(*_RECORD.unpack(os.pread(file.fileno(), _RECORD.size, offset)))
+                record = record._replace(inputs_offset=_REPEATED_OFFSET)
+                os.pwrite(file.fileno(), _RECORD.pack(*record), offset)
+            os.fsync(file.fileno())
+
+    def _sync_segments(self) -> None:
+        try:
+            while self._unsynced_paths:
+                with (
+                    contextlib.suppress(FileNotFoundError),
+                    self._unsynced_paths.pop().open("rb") as file,
+                ):
+                    os.fsync(file.fileno())
+        except OSError:
+            if self._sync_failed_at_s is None:
+                self._sync_failed_at_s = self._read_monotonic_clock()
+            self._open_segment = None
+            raise
+        self._sync_failed_at_s = None
+        for segment in self._segments:
+            segment.unsynced_records.clear()
+
+    def _load_segments(self) -> None:
+        paths = set(self._directory.glob("[0-9]" * 12 + ".*"))
+        index_paths = sorted({self._directory / f"{path.name[:12]}.index" for path in paths})
+        now_s = self._read_monotonic_clock()
+        for path in reversed(index_paths):
+            if path.with_suffix(TOMBSTONE_SUFFIX) in paths:
+                break
+            if path not in paths:
+                continue
+            try:
+                self._segments.insert(0, _load_segment(path, now_s))
+            except OSError as error:
+                logger.warning("stored_frames_failed", extra={"error": str(error)})
+                if not (segment := _create_unloaded_segment(path, now_s, self._settings.expiry_s)):
+                    break  # older segments go too, since a lost id may repeat theirs
+                self._segments.insert(0, segment)
+        for path in sorted(set(index_paths) - {s.index_path for s in self._segments}):
+            self._deleter.delete_segment(path)
+
+    def _retry_failed_reads(self) -> None:
+        for index, segment in enumerate(self._segments):
+            if not segment.is_loaded:
+                # A truncated index stays unloaded, because it has lost ids.
+                with contextlib.suppress(OSError):
+                    if segment.is_intact():
+                        self._segments[index] = _load_segment(
+                            segment.index_path, segment.opened_at_s
+                        )
+                self._read_retry_at_s = self._read_monotonic_clock() + _RETRY_INTERVAL_S
+
+    def _delete_unreadable_segments(self) -> None:
+        """Their records cannot be marked, so they must not be loaded later."""
+        self._retry_failed_reads()
+        while not all(segment.is_loaded for segment in self._segments):
+            self._delete_oldest_segment()
 
     def _find_positions(
         self, request_ids: Sequence[str]
     ) -> list[tuple[_Segment, dict[int, list[int]]]]:
         """Return each segment that has any of `request_ids`, with their records by index."""
-        hashes = np.array([_hash_id(request_id) for request_id in request_ids], np.uint64)
+        if self._read_monotonic_clock() >= self._read_retry_at_s:
+            self._retry_failed_reads()
+        hashes = np.array([hash_id(request_id) for request_id in request_ids], np.uint64)
         found = {segment: segment.id_hashes.find_positions(hashes) for segment in self._segments}
         self._delete_damaged_segments([segment for segment in found if found[segment]])
         return [(segment, found[segment]) for segment in self._segments if found[segment]]
 
-    def _delete_oldest_segment(self) -> None:
+    def _has_space(self, extra_bytes: int) -> bool:
+        return self.count_bytes() + extra_bytes <= self._settings.bytes_max
+
+    def _evict_oldest_segment(self) -> None:
+        """A deferred deletion frees no byte, so deferring each one would empty the store."""
+        self._delete_oldest_segment(can_defer=not self._deleter.pending_bytes)
+
+    def _delete_oldest_segment(self, can_defer: bool = True) -> None:
         segment = self._segments[0]
         if segment is self._open_segment:
             self._open_segment = None
-        segment.data_path.unlink(missing_ok=True)
-        segment.index_path.unlink(missing_ok=True)
+        self._deleter.delete_segment(segment.index_path, can_defer)
         del self._segments[0]  # only now, so that a failed deletion is retried
 
     def _delete_damaged_segments(self, candidates: Iterable[_Segment]) -> None:
@@ -376,7 +492,8 @@ class FrameStore:
             or segment.count_bytes() * _SEGMENT_COUNT >= settings.bytes_max
             or (now_s - segment.opened_at_s) * _SEGMENT_COUNT >= settings.expiry_s
         ):
-            number = int(self._segments[-1].index_path.stem) + 1 if self._segments else 1
+            paths = [*self._deleter.pending_bytes, *(s.index_path for s in self._segments[-1:])]
+            number = max((int(path.stem) for path in paths), default=0) + 1
             path = self._directory / f"{number:012d}.index"
             started_at_s = self._read_wall_clock()
             self._directory.mkdir(mode=0o700, exist_ok=True)  # it may have been deleted
@@ -416,6 +533,7 @@ class FrameStore:
                     file.write(content)
         self._open_segment = segment
         segment.data_bytes += len(data)
+        segment.unsynced_records += index
         for record in records:
             segment.id_hashes.append_hash(record.id_hash)
         self._allowed_bytes -= len(data) + len(index)
@@ -432,6 +550,32 @@ def _read_record(index_file: BinaryIO, position: int) -> Record:
     except OSError:
         return Record(0, 0, row_count=1, inputs_offset=_REPEATED_OFFSET)
     return Record(*_RECORD.unpack(content))
+
+
+def _rewrite_unsynced_records(segment: _Segment) -> None:
+    with segment.index_path.open("r+b") as file:
+        file.write(_HEADER.pack(FORMAT_VERSION, segment.started_at_s))
+        file.seek(segment.unsynced_offset)
+        file.write(segment.unsynced_records)
+
+
+def _create_unloaded_segment(index_path: Path, now_s: float, expiry_s: float) -> _Segment | None:
+    """Return None unless the files' metadata gives the segment's size and age."""
+    try:
+        if not index_path.is_file():
+            return None
+        status, data_bytes = index_path.stat(), index_path.with_suffix(".data").stat().st_size
+    except OSError:
+        return None
+    return _Segment(
+        index_path,
+        started_at_s=status.st_mtime - expiry_s / _SEGMENT_COUNT,
+        opened_at_s=now_s,
+        id_hashes=HashIndex(np.zeros(max(status.st_size - _HEADER.size, 0) // _RECORD.size)),
+        is_from_earlier_boot=True,
+        data_bytes=data_bytes,
+        is_loaded=False,
+    )
 
 
 def _load_segment(index_path: Path, now_s: float) -> _Segment:

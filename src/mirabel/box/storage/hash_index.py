@@ -1,5 +1,7 @@
 """Find the positions of 64-bit hashes in a growing list, in logarithmic time and 12 bytes each."""
 
+from collections.abc import Callable
+
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
@@ -40,6 +42,14 @@ class HashIndex:
             if value in indices:
                 found.setdefault(indices[value], []).append(position)
         return found
+
+    def select_positions(
+        self, match_hashes: Callable[[NDArray[np.uint64]], NDArray[np.bool_]]
+    ) -> list[int]:
+        """Return the positions of the hashes that match, in no particular order."""
+        positions = self._sorted_positions[match_hashes(self._sorted_hashes)]
+        indices = np.flatnonzero(match_hashes(np.array(self._unsorted_hashes, np.uint64)))
+        return [*positions.tolist(), *(len(self._sorted_hashes) + indices).tolist()]
 
     def _merge_hashes(self, hashes: NDArray[np.uint64]) -> None:
         order = hashes.argsort(kind="stable")

@@ -1,0 +1,214 @@
+"""Stored frames survive disk faults, and no repeat of an id is forgotten."""
+
+import errno
+import os
+import threading
+import time
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
+
+from mirabel.box.storage import frame_queue, frames
+from tests.box.storage.test_frames import (
+    Clock,
+    count_file_bytes,
+    create_request,
+    fail_appends,
+    list_kept_numbers,
+    open_queue,
+    open_store,
+)
+
+DISK_ERROR = OSError(errno.EIO, "Input/output error")
+
+
+def has_first_frame(queue):
+    return queue.submit(lambda store: list_kept_numbers(store, 1)).result() == [0]
+
+
+def create_queue(directory):
+    """Return a queue whose store has frames 0 and 1, in two segments."""
+    if not has_first_frame(queue := open_queue(directory, 2)):
+        pytest.fail("frame 0 is missing before the fault")
+    return queue
+
+
+def write_request(queue, number):
+    queue.add_requests([create_request(number)])
+    queue.submit(lambda store: None).result()
+
+
+def fail_unlinks(patch, paths):
+    failing_paths, unlink = set(paths), Path.unlink
+
+    def unlink_or_fail(path, **options):
+        if path in failing_paths:
+            raise DISK_ERROR
+        unlink(path, **options)
+
+    patch.setattr(Path, "unlink", unlink_or_fail)
+
+
+def fail_fsyncs(patch, path):
+    inode, fsync = path.stat().st_ino, os.fsync
+
+    def fsync_or_fail(descriptor):
+        if os.fstat(descriptor).st_ino == inode:
+            raise DISK_ERROR
+        fsync(descriptor)
+
+    os.link(path, path.parent.with_name("link"))  # so that no other file gets `inode`
+    patch.setattr(os, "fsync", fsync_or_fail)
+
+
+def test_earlier_frames_survive_one_failed_fsync(tmp_path, monkeypatch):
+    monkeypatch.setattr(frame_queue, "_SYNC_INTERVAL_S", 0.0)
+    queue = create_queue(tmp_path)
+    write_request(queue, 2)  # opens a segment, whose own fsync would be retried
+    with monkeypatch.context() as patch:
+        patch.setattr("os.fsync", Mock(side_effect=DISK_ERROR))
+        write_request(queue, 3)
+    assert has_first_frame(queue)
+
+
+def test_other_frames_survive_an_id_that_repeats_on_a_read_only_disk(tmp_path, monkeypatch):
+    queue = create_queue(tmp_path)
+    with monkeypatch.context() as patch:
+        fail_appends(patch, errno.EROFS)
+        write_request(queue, 1)
+    assert has_first_frame(queue)
+
+
+def test_earlier_frames_survive_a_hang_that_fills_the_queue(tmp_path, monkeypatch):
+    monkeypatch.setattr(frame_queue, "_QUEUED_COUNT_MAX", 8)
+    queue, has_hang_ended = create_queue(tmp_path), threading.Event()
+    queue.submit(lambda store: has_hang_ended.wait(10))
+    queue.add_requests([create_request(number) for number in range(2, 20)])
+    has_hang_ended.set()
+    assert has_first_frame(queue)
+
+
+def test_older_frames_survive_one_failed_read_of_the_newest_index_at_boot(tmp_path, monkeypatch):
+    create_queue(tmp_path)
+    with monkeypatch.context() as patch:
+        patch.setattr(frames, "_load_segment", Mock(side_effect=DISK_ERROR))
+        open_store(tmp_path)
+    assert list_kept_numbers(open_store(tmp_path), 1) == [0]
+
+
+def test_new_frame_is_stored_although_an_expired_segment_cannot_be_deleted(tmp_path, monkeypatch):
+    clock = Clock()
+    queue = frame_queue.FrameQueue(lambda: open_store(tmp_path, clock, expiry_s=60), lambda: None)
+    write_request(queue, 1)
+    fail_unlinks(monkeypatch, (tmp_path / "frames").iterdir())
+    clock.advance(3600)
+    write_request(queue, 0)
+    assert has_first_frame(queue)
+
+
+def test_undeletable_segment_is_never_loaded_and_is_deleted_later(tmp_path, monkeypatch):
+    clock = Clock()
+    open_store(tmp_path).add_requests(map(create_request, range(50)))
+    with monkeypatch.context() as patch:
+        fail_unlinks(patch, (tmp_path / "frames").iterdir())
+        store = open_store(tmp_path, bytes_max=200_000)
+        store.add_requests(map(create_request, range(1000)))  # evicts the repeats of 0 to 49
+        store = open_store(tmp_path, clock, bytes_max=200_000)
+        assert not store.find_answers(["0"])
+        store.delete_all()
+        store.add_requests([create_request(1)])
+        assert list_kept_numbers(open_store(tmp_path), 1000) == [1]
+        store.add_requests(map(create_request, range(1000)))
+        assert count_file_bytes(tmp_path) <= 200_000
+    clock.advance(86_400)
+    store.delete_segments()
+    assert not list((tmp_path / "frames").iterdir())
+
+
+def test_store_in_which_no_deletion_works_keeps_its_frames_and_its_limit(tmp_path, monkeypatch):
+    clock = Clock()
+    store = open_store(tmp_path, clock, bytes_max=200_000)
+    store.add_requests(map(create_request, range(150)))
+    monkeypatch.setattr(Path, "unlink", Mock(side_effect=DISK_ERROR))
+    for expected_count in (140, 0):
+        for _ in range(20):
+            with pytest.raises(OSError, match=r"Input/output error|bytes_max=200000"):
+                store.add_requests(map(create_request, range(150, 1000)))
+        assert len(list_kept_numbers(store, 150)) == expected_count
+        assert count_file_bytes(tmp_path) <= 200_000
+        clock.advance(86_400)
+
+
+def test_frames_survive_a_read_only_boot_with_an_expired_segment(tmp_path, monkeypatch):
+    clock = Clock()
+    for number in (1, 0):
+        open_store(tmp_path, clock).add_requests([create_request(number)])
+        clock.advance(43_200)
+    with monkeypatch.context() as patch:
+        fail_appends(patch, errno.EROFS)
+        queue = frame_queue.FrameQueue(lambda: open_store(tmp_path, clock), lambda: None)
+        write_request(queue, 2)
+    assert has_first_frame(queue)
+
+
+def test_frames_return_once_their_index_is_readable(tmp_path, monkeypatch):
+    clock = Clock()
+    create_queue(tmp_path)
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "read_bytes", Mock(side_effect=DISK_ERROR))
+        store = open_store(tmp_path, clock)
+        store.add_requests([create_request(2)])
+        assert list_kept_numbers(store, 3) == [2]
+    clock.advance(60)
+    assert list_kept_numbers(store, 3) == [0, 1, 2]
+
+
+def test_unreadable_segment_is_counted_and_expires(tmp_path, monkeypatch):
+    expected_bytes, clock = create_queue(tmp_path).get_store().count_bytes(), Clock()
+    monkeypatch.setattr(Path, "read_bytes", Mock(side_effect=DISK_ERROR))
+    clock.wall_s = time.time() + 43_200
+    store = open_store(tmp_path, clock)
+    assert store.count_bytes() == expected_bytes
+    clock.advance(37_800)
+    store.delete_segments()
+    assert count_file_bytes(tmp_path) == 0
+
+
+def test_id_that_repeats_while_its_index_is_unreadable_finds_no_frame(tmp_path, monkeypatch):
+    create_queue(tmp_path)
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "read_bytes", Mock(side_effect=DISK_ERROR))
+        open_store(tmp_path).mark_repeated(["0"])
+    assert not open_store(tmp_path).find_answers(["0"])
+
+
+@pytest.mark.parametrize(("has_recovered", "expected_count"), [(True, 2), (False, 0)])
+def test_repeat_that_a_failed_fsync_dropped_is_not_forgotten(
+    tmp_path, monkeypatch, has_recovered, expected_count
+):
+    monkeypatch.setattr(frame_queue, "_SYNC_INTERVAL_S", 0.0)
+    queue = create_queue(tmp_path)
+    write_request(queue, 2)
+    index_path = max((tmp_path / "frames").glob("*.index"))
+    synced_content = index_path.read_bytes()
+    with monkeypatch.context() as patch:
+        fail_fsyncs(patch, index_path)
+        write_request(queue, 0)
+    index_path.write_bytes(synced_content.ljust(index_path.stat().st_size, b"\0"))
+    if has_recovered:
+        assert queue.submit(lambda store: True).result()
+    assert len(open_store(tmp_path).find_answers(["0"]).get("0", [])) == expected_count
+
+
+def test_file_whose_fsync_always_fails_stops_the_store_for_a_minute(tmp_path, monkeypatch):
+    monkeypatch.setattr(frame_queue, "_SYNC_INTERVAL_S", 0.0)
+    clock = Clock()
+    queue = frame_queue.FrameQueue(lambda: open_store(tmp_path, clock), lambda: None)
+    write_request(queue, 1)
+    fail_fsyncs(monkeypatch, *(tmp_path / "frames").glob("*.index"))
+    write_request(queue, 2)
+    assert queue.submit(lambda store: True).result() is None
+    clock.advance(60)
+    write_request(queue, 0)
+    assert has_first_frame(queue)
