@@ -13,6 +13,7 @@ needs no wake-up to start a batch. Before each `submit`, the caller then also fi
 the batches that were due by that arrival, with `start_batch(now_s, arrival_s)`.
 """
 
+import copy
 import math
 from collections.abc import Callable
 from typing import Generic, Literal
@@ -53,6 +54,10 @@ _READ_INTERVAL_FRACTION = 0.6  # of the shortest recent timeout
 _TIMEOUT_GAIN = 0.2  # with which each update forgets that timeout
 
 
+def _has_overhead(latency: LatencyModel) -> bool:
+    return latency.calibrated_overhead_s >= max(OVERHEAD_MIN_S, latency.row_s)
+
+
 class ServingCore(Generic[R]):
     """`R` is the caller's request type, which the core never inspects."""
 
@@ -81,7 +86,7 @@ class ServingCore(Generic[R]):
         self._budget = RefusalBudget(settings)
         self._may_wait = settings.batching == "lazy"
         self._deadline_s = self._timeout_min_s = deadline_s
-        self._has_overhead = latency.calibrated_overhead_s >= max(OVERHEAD_MIN_S, latency.row_s)
+        self._has_overhead = _has_overhead(latency)
 
         self._plan = Plan[R](latency, settings.batch_rows_max)
         self._running: Batch[R] | None = None
@@ -160,6 +165,32 @@ class ServingCore(Generic[R]):
         plan.add_entry(entry, batch, due_s)
         arrivals.record_admission(route, row_count, work_s)
         return None
+
+    def reserve_device(self, duration_s: float, now_s: float) -> None:
+        """Plan a batch with `is_reservation` after the admitted requests, unless one is planned.
+
+        A repair of the plan drops it, so call this until `start_batch` returns it.
+        """
+        batches = self._plan.batches
+        if any(batch.is_reservation for batch in batches):
+            return
+        if not batches:
+            self._planned_at_s = now_s
+        self._offered_at_s = max(self._offered_at_s, now_s)
+        batches.append(Batch([], decode_s=duration_s, is_closed=True, is_reservation=True))
+
+    def try_replace_latency(self, latency: LatencyModel, now_s: float) -> bool:
+        """Adopt the next model's `latency`, between two batches, if the plan stays on time."""
+        expected = copy.copy(self.latency)
+        slowdown = max(1.0, expected.row_s / expected.calibrated_row_s)
+        expected.overhead_s = slowdown * latency.overhead_s
+        expected.row_s = slowdown * latency.row_s
+        trial, plan = (Plan[R](item, self._plan.batch_rows_max) for item in (expected, latency))
+        trial.batches = plan.batches = self._plan.batches
+        if trial.compute_slack(now_s) < 0:
+            return False
+        self.latency, self._plan, self._has_overhead = latency, plan, _has_overhead(latency)
+        return True
 
     def check_arrival(self, arrival_s: float, now_s: float) -> Refusal | None:
         """Refuse a request before it is decoded, if it has waited too long to be worth that."""
@@ -262,6 +293,8 @@ class ServingCore(Generic[R]):
             plan.separate_routes(self.stable_task_indices, is_affordable, start_s)
         self._running = batch = plan.batches.pop(0) if plan.batches else Batch([], 1)
         self._needs_probe, self._stalled_s = False, 0.0
+        if batch.is_reservation:  # it cannot be replayed
+            start_s = now_s
         self._free_at_s = start_s + latency.predict_duration(batch.row_count, batch.decode_s)
         batch.start_s = start_s
         return batch
@@ -274,6 +307,9 @@ class ServingCore(Generic[R]):
         batch, self._running, latency = self._running, None, self.latency
         if batch is None:
             raise RuntimeError("finish_batch was called with no running batch")
+        if batch.is_reservation:
+            self._free_at_s = now_s
+            return
         end_s = self._started_at_s + duration_s if self.is_replaying else now_s
         self._record_stall(self._free_at_s, end_s)
         self._free_at_s = end_s

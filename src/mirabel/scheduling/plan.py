@@ -34,6 +34,7 @@ class Batch(msgspec.Struct, Generic[R], gc=False):
     start_s: float = math.inf  # once it has started; in the past, if the device is replayed
     is_stable: bool = False  # all of its requests are for the second model
     is_mixed: bool = False  # only some are, and there is no time to run them apart
+    is_reservation: bool = False  # the caller uses the device for up to `decode_s`
 
 
 class Plan(Generic[R]):

@@ -7,6 +7,7 @@ from mirabel.box.config import DeviceSettings
 from mirabel.box.serving.batches import Inference
 from mirabel.box.serving.device import Completion, Device
 from mirabel.box.serving.engine import InferenceEngine
+from mirabel.box.serving.reservations import Reservation
 from mirabel.scheduling.core import ServingCore
 from mirabel.scheduling.latency import LatencyModel
 from mirabel.scheduling.settings import ServingSettings
@@ -121,6 +122,16 @@ def test_change_of_runtime_waits_for_a_running_probe(monkeypatch):
     device.take_completion.return_value = Completion(Mock(), 0.003, 1.003, 0.0)
     engine.run_batches(1.003, -float("inf"))
     assert engine.can_swap_model()
+
+
+def test_reservation_that_has_been_displaced_stops_admission_until_it_starts():
+    engine, _, _ = create_engine()
+    engine.post_reservation(reservation := Reservation(0.01, requested_at_s=0.0))
+    request = Inference((0,), 1, 1.0, 1.15, b"", False, None, None, True)
+    assert engine.submit(request, 1.0) == "no_model"
+    engine.run_batches(1.0, float("inf"))
+    assert reservation.started.is_set() and not engine.can_swap_model()
+    assert engine.submit(request, 1.0) is None
 
 
 @pytest.mark.parametrize(("next_version", "can_swap"), [(1, True), (2, False)])

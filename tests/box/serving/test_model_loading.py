@@ -63,6 +63,19 @@ def test_latency_is_calibrated_again_when_the_precision_changes(tmp_path):
         wait_until(lambda: server.send_request(encode_inference(create_images(1))).status == 200)
 
 
+@pytest.mark.cluster
+@pytest.mark.parametrize("device", ["native", "metered"])
+def test_box_answers_through_a_change_of_precision(tmp_path, device):
+    request = encode_inference(create_images(1))
+    with run_server_process(
+        tmp_path, spec=VERSIONED_SPEC, deadline_ms=500, device=device
+    ) as server:
+        client = server.connect()
+        server.announce_model(SLOW_VERSION)
+        while (reply := client.send_request(request).document).get("model_version") != "2":
+            assert "no_model" not in reply.get("error", "")
+
+
 def test_box_keeps_its_version_if_the_runtime_raises(tmp_path):
     with run_server_process(tmp_path, spec=VERSIONED_SPEC) as server:
         server.announce_model(FAILING_VERSION)

@@ -52,6 +52,12 @@ class BatchResult(msgspec.Struct, frozen=True, gc=False):
     labels: list[int]  # by pair; `NOT_FINITE` for an output that is not finite
 
 
+def has_same_runtime(first: LoadedModel, second: LoadedModel) -> bool:
+    """Return whether one latency model describes both."""
+    old, new = first.prepared, second.prepared
+    return (old.runtime, old.precision) == (new.runtime, new.precision)
+
+
 def decode_images(model: Model, requests: Sequence[Inference]) -> None:
     """A request with an invalid file keeps its rows in the batch, as zeros."""
     for request in requests:

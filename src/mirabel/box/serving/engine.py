@@ -6,16 +6,25 @@ import time
 from collections.abc import Sequence
 from typing import Protocol
 
-from mirabel.box.serving.batches import BatchResult, Inference, LoadedModel, create_probe
+from mirabel.box.serving.batches import (
+    BatchResult,
+    Inference,
+    LoadedModel,
+    create_probe,
+    has_same_runtime,
+)
 from mirabel.box.serving.device import Completion, Device
 from mirabel.box.serving.inputs import get_cpu_slowdown
 from mirabel.box.serving.metrics import ServingCounters
+from mirabel.box.serving.reservations import Reservation
 from mirabel.box.shared_state import SharedState
 from mirabel.scheduling.core import SATURATED_FRACTION, ServingCore
 
 logger = logging.getLogger(__name__)
 
 _LOG_INTERVAL_S = 1.0
+# Admission stops once repairs of the plan have displaced a reservation for this many deadlines.
+_RESERVATION_DEADLINE_COUNT = 4
 
 
 class Responder(Protocol):
@@ -46,6 +55,8 @@ class InferenceEngine:
         self._pinned_count = 0
         self._running: list[Inference] | None = None
         self._finished: list[tuple[list[Inference], Completion]] = []  # and not yet answered
+        self._reservation: Reservation | None = None  # the latest; another thread sets it
+        self._running_reservation: Reservation | None = None
         self._predicted_s = 0.0
         self._slowed_at_s = self._late_logged_at_s = -math.inf
 
@@ -55,9 +66,10 @@ class InferenceEngine:
         if self.closed_reason == "no_model":
             self.closed_reason = None
 
-    def stop_serving(self) -> None:
-        """Refuse every request until `start_serving`. None may be pending."""
-        self.core, self.closed_reason = None, self.closed_reason or "no_model"
+    def post_reservation(self, reservation: Reservation) -> None:
+        """Report a new or finished `reservation`, from any thread."""
+        self._reservation = None if reservation.is_finished else reservation
+        self._shared_state.wake_server()
 
     def can_swap_model(self) -> bool:
         """Return whether no admitted request depends on the current version."""
@@ -69,6 +81,8 @@ class InferenceEngine:
 
     def swap_model(self) -> None:
         if self.next_loaded and self.core:
+            if self.is_changing_runtime():
+                self._device.can_replay = False  # until one of its batches has shown that
             previous, loaded = self.loaded, self.next_loaded
             self.loaded, self.next_loaded, self.is_swap_overdue = loaded, None, False
             self.core.stable_task_indices = loaded.stable_task_indices
@@ -106,6 +120,9 @@ class InferenceEngine:
         """Admit `request`, or return why not. `output_s` is that of its `Layout`."""
         core, task_indices, row_count = self.core, request.task_indices, request.row_count
         is_swapping = self.next_loaded and (self.is_swap_overdue or self._needs_empty_queue())
+        if (reservation := self._reservation) and not reservation.started.is_set():
+            timeout_s = _RESERVATION_DEADLINE_COUNT * self._deadline_s
+            is_swapping = is_swapping or now_s - reservation.requested_at_s > timeout_s
         if self.closed_reason or not core or is_swapping:
             closed_reason = self.closed_reason or "no_model"
             return self.count_refusal(closed_reason, task_indices, row_count)
@@ -172,6 +189,8 @@ class InferenceEngine:
         if core := self.core:
             core.record_wake(now_s)
             self._finish_batch(core, now_s)
+            if (reservation := self._reservation) and not reservation.started.is_set():
+                core.reserve_device(reservation.duration_s, now_s)
             self._run_device(core, now_s, until_s)
             self._send_answers()
             if expired := core.expired:
@@ -182,6 +201,10 @@ class InferenceEngine:
     def _run_device(self, core: ServingCore[Inference], now_s: float, until_s: float) -> None:
         while (loaded := self.loaded) and (batch := core.start_batch(now_s, until_s)):
             self._running = [entry.request for entry in batch.entries]
+            if batch.is_reservation and (reservation := self._reservation):
+                self._running_reservation = reservation
+                reservation.started.set()
+                break
             self._predicted_s = core.latency.predict_duration(batch.row_count)
             self.counters.batch_count += 1
             selected = loaded.stable if batch.is_stable and loaded.stable else loaded
@@ -194,6 +217,11 @@ class InferenceEngine:
                 break
 
     def _finish_batch(self, core: ServingCore[Inference], now_s: float) -> None:
+        if self._running_reservation is not None:
+            if self._running_reservation.is_finished:
+                self._running = self._running_reservation = None
+                core.finish_batch(0.0, time.monotonic())
+            return
         if self._running is None or not (completion := self._device.take_completion(now_s)):
             return
         self._finished.append((self._running, completion))
@@ -240,13 +268,11 @@ class InferenceEngine:
         """Return whether the next model runs at another speed than the latency model predicts."""
         if not (self.loaded and self.next_loaded):
             return False
-        old, new = self.loaded.prepared, self.next_loaded.prepared
-        return (old.runtime, old.precision) != (new.runtime, new.precision)
+        return not has_same_runtime(self.loaded, self.next_loaded)
 
     def _needs_empty_queue(self) -> bool:
         loaded, next_loaded = self.loaded, self.next_loaded
-        is_changing_tasks = next_loaded and loaded and next_loaded.model is not loaded.model
-        return bool(is_changing_tasks) or self.is_changing_runtime()
+        return bool(next_loaded and loaded and next_loaded.model is not loaded.model)
 
     def _remove_requests(self, requests: list[Inference]) -> None:
         backlog = self._shared_state.backlog

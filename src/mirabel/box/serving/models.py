@@ -84,6 +84,9 @@ class ModelLoader:
             self._start_load(latest, utilization)
         return loaded
 
+    def select_worker(self, utilization: float) -> BackgroundWorker:
+        return self._busy_worker if utilization > _BUSY_UTILIZATION else self._idle_worker
+
     def _start_load(self, announcement: Announcement, utilization: float) -> None:
         attempt = (announcement, self._shared_state.get_repair_count())
         if attempt != self._attempt:
@@ -92,8 +95,7 @@ class ModelLoader:
         elif time.monotonic() < self._retry_time_s:
             return
         load = functools.partial(self._try_read_models, announcement)
-        worker = self._busy_worker if utilization > _BUSY_UTILIZATION else self._idle_worker
-        self._loading = (announcement, worker.submit(load))
+        self._loading = (announcement, self.select_worker(utilization).submit(load))
 
     def _try_read_models(self, announcement: Announcement) -> LoadedModel | str:
         """Return an error as text: its traceback would keep the copies in a reference cycle."""

@@ -10,13 +10,14 @@ import socket
 import ssl
 import sys
 import time
+from collections.abc import Callable
 from concurrent.futures import Future
 
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.serving.arrival import SO_TIMESTAMPNS, ArrivalClock
 from mirabel.box.serving.background import BackgroundLogging, BackgroundWorker
-from mirabel.box.serving.batches import Inference, LoadedModel
+from mirabel.box.serving.batches import Inference, LoadedModel, has_same_runtime
 from mirabel.box.serving.device import Device
 from mirabel.box.serving.engine import InferenceEngine
 from mirabel.box.serving.event_loop import EventLoop
@@ -32,6 +33,7 @@ from mirabel.box.serving.priority import (
     shorten_time_slice,
 )
 from mirabel.box.serving.refusals import REFUSAL_ERRORS
+from mirabel.box.serving.reservations import InterleavedMeasurer
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.shared_state import SharedState
 from mirabel.common.allocator import keep_freed_memory
@@ -173,11 +175,11 @@ class _Server:
         )
         self._pool, self._jobs = self._frontend.pool, self._frontend.jobs
 
-        self._calibration: Future[LatencyModel | str] | None = None
-        self._previous_core: ServingCore[Inference] | None = None  # during a calibration
+        self._calibration: tuple[LoadedModel, Future[LatencyModel | str]] | None = None
         self._check_interval_s = min(settings.transfer_timeout_s, settings.idle_timeout_s) / 2
         self._check_at_s = 0.0
         self._next_loaded: LoadedModel | None = None  # the engine sees it once a swap is near
+        self._next_latency: LatencyModel | None = None  # if that has another runtime or precision
         self._swap_by_s = math.inf
         self._is_terminating = False
         self._drain_started_at_s = math.inf
@@ -237,51 +239,61 @@ class _Server:
             self._drain_started_at_s = self._check_at_s = now_s
             self._engine.closed_reason = "draining"
             self._frontend.acceptor.stop_listening()
-        if not self._engine.core and self._calibration:
-            if not self._calibration.done():
-                return  # a newer model must not get the result of this one's calibration
-            self._finish_calibration(self._calibration.result())
+        if self._calibration:
+            calibrated, future = self._calibration
+            if not future.done():
+                return  # a newer model must not be served before this one
+            self._calibration = None
+            self._finish_calibration(calibrated, future.result())
         utilization = self._engine.core.utilization if self._engine.core else 0.0
         loaded = self._loader.poll_model(utilization)
         if self._loader.has_backbone:  # the model's factory can hold the GIL for any time
             self._frontend.acceptor.start_listening()
-        if loaded:
-            self._next_loaded = loaded
-            self._swap_by_s = min(self._swap_by_s, now_s + _SWAP_TIMEOUT_S)
-            self._check_at_s = min(self._check_at_s, self._swap_by_s)
-            if self._calibration is None:
-                self._start_calibration(loaded)
+        if loaded and self._engine.loaded and has_same_runtime(self._engine.loaded, loaded):
+            self._schedule_swap(loaded, None)
+        elif loaded:
+            self._start_calibration(loaded)
 
-    def _finish_calibration(self, latency: LatencyModel | str) -> None:
-        engine, core, self._previous_core = self._engine, self._previous_core, None
-        self._swap_by_s, self._next_loaded = math.inf, None
+    def _schedule_swap(self, loaded: LoadedModel, latency: LatencyModel | None) -> None:
+        self._next_loaded, self._next_latency = loaded, latency
+        self._swap_by_s = min(self._swap_by_s, time.monotonic() + _SWAP_TIMEOUT_S)
+        self._check_at_s = min(self._check_at_s, self._swap_by_s)
+
+    def _finish_calibration(self, loaded: LoadedModel, latency: LatencyModel | str) -> None:
         gc.freeze()  # the backbone's objects, which a collection would take long to visit
         if isinstance(latency, str):
-            if core is None or engine.next_loaded is None:
+            if self._engine.core is None:
                 raise OperationError(latency)
-            details = {"version": engine.next_loaded.version, "error": latency}
-            logger.error("model_load_failed", extra=details)
-            engine.next_loaded = engine.loaded
+            logger.error("model_load_failed", extra={"version": loaded.version, "error": latency})
+        elif self._engine.core:
+            self._schedule_swap(loaded, latency)
         else:
             measure_wait = functools.partial(next, generate_queue_waits())
             core = ServingCore[Inference](self._serving, self._deadline_s, latency, measure_wait)
             core.host.crowded_wait_s = compute_crowded_wait()
             core.has_backlog = self._frontend.has_backlog
-        engine.start_serving(core)
+            self._engine.start_serving(core)
 
     def _start_calibration(self, loaded: LoadedModel) -> None:
-        self._previous_core, self._device.duration_min_s = self._engine.core, math.inf
-        self._engine.next_loaded = loaded
-        self._engine.stop_serving()
-        self._calibration = self._worker.submit(functools.partial(self._calibrate_device, loaded))
+        engine, self._device.duration_min_s = self._engine, math.inf
+        measure_batch: Callable[[int], float]
+        if core := engine.core:
+            worker = self._loader.select_worker(core.utilization)
+            measure_batch = InterleavedMeasurer(
+                loaded, self._device, core, worker, engine.post_reservation
+            ).measure_batch
+        else:
+            engine.next_loaded = loaded
+            measure_batch = functools.partial(self._device.measure_batch, loaded)
+        calibrate = functools.partial(self._calibrate_device, measure_batch)
+        self._calibration = loaded, self._worker.submit(calibrate)
 
-    def _calibrate_device(self, loaded: LoadedModel) -> LatencyModel | str:
-        """Measure and warm the device. This runs in a thread while the loop refuses requests.
+    def _calibrate_device(self, measure_batch: Callable[[int], float]) -> LatencyModel | str:
+        """Measure and warm the device. This runs in a thread.
 
-        Return an error message if `loaded` cannot meet the deadline.
+        Return an error message if the model cannot meet the deadline.
         """
         get_cpu_slowdown()  # or the first request would wait for this measurement
-        measure_batch = functools.partial(self._device.measure_batch, loaded)
         fits = [
             calibrate_latency(measure_batch, self._deadline_s, self._serving.batch_rows_max)
             for _ in range(1 if self._device.is_metered else _NATIVE_CALIBRATION_COUNT)
@@ -301,7 +313,7 @@ class _Server:
 
     def _try_swap(self, now_s: float) -> None:
         """Swap between batches, once every reply of the old version is in the kernel."""
-        if self._engine.core is None:
+        if (core := self._engine.core) is None:
             return
         # A slow reader has `transfer_timeout_s`. Meanwhile the old version serves other clients.
         is_blocked = self._pool.has_blocked_version()
@@ -310,16 +322,17 @@ class _Server:
         if is_blocked or not self._engine.can_swap_model():
             return
         self._frontend.label_requests.poll_requests(is_swapping=True)
-        if self._pool.swap_delaying_connections or self._pool.has_blocked_version():
-            # The requests ahead of those replies run next. If new ones keep replacing them,
-            # admission stops, so that the pipelines drain within one deadline.
+        if (
+            self._pool.swap_delaying_connections
+            or self._pool.has_blocked_version()
+            or (self._next_latency and not core.try_replace_latency(self._next_latency, now_s))
+        ):
+            # The requests that delay the swap run next. If new ones keep replacing them,
+            # admission stops, so that they drain within one deadline.
             self._engine.is_swap_overdue = now_s > self._swap_by_s
             return
         self._swap_by_s, self._next_loaded, self._engine.is_swap_blocked = math.inf, None, False
-        if self._engine.next_loaded and self._engine.is_changing_runtime():
-            self._start_calibration(self._engine.next_loaded)
-        else:
-            self._engine.swap_model()
+        self._engine.swap_model()
 
     def _enforce_timeouts(self, now_s: float) -> bool:
         """Enforce the timeouts, and return whether to keep running."""
