@@ -342,6 +342,15 @@ class SharedState:
             )
             self._label_flushes.write(content[-LABEL_FLUSH_COUNT_MAX * _FLUSH_FORMAT.size :])
 
+    def assign_label_round(self, start_time_s: float, round_number: int) -> None:
+        """Set the round of the flushes since `start_time_s`, before the trainer gets a job."""
+        self._label_flushes.write(
+            b"".join(
+                _FLUSH_FORMAT.pack(time_s, *end, round_number if time_s >= start_time_s else old)
+                for time_s, end, old in self.list_label_flushes()
+            )
+        )
+
     def list_label_flushes(self) -> list[LabelFlush]:
         """Return the latest that had new labels, oldest first. The boot is one."""
         return [

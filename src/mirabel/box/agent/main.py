@@ -67,6 +67,8 @@ class Agent:
         self._selector = self._installer.planner.selector
         self._drift = DriftRecorder(self._selector, context.shared_state)
         self._flush_time_s = 0.0
+        # Until the first directive, the flushes since this time have no round.
+        self._unassigned_time_s: float | None = time.monotonic()
         self._round_bytes: Counter[str] = Counter()
         self._usage_failures = FailureLog("traffic_file_write")
 
@@ -163,7 +165,17 @@ class Agent:
             return False
         if directive.round != machine.key.round:
             self._log_round_traffic(machine.key.round)
-        self._uploader.perform_effects(machine.accept_directive(directive, time.monotonic()))
+        now_s = time.monotonic()
+        self._uploader.perform_effects(machine.accept_directive(directive, now_s))
+        if self._unassigned_time_s is not None:
+            # A label counts in the round of its arrival, or in the next.
+            age_max_s = 2 * self._context.config.fleet.round_period_s - max(
+                directive.remaining_s, 0
+            )
+            self._context.shared_state.assign_label_round(
+                max(self._unassigned_time_s, now_s - age_max_s), machine.get_label_round(now_s)
+            )
+            self._unassigned_time_s = None
         self._installer.review_plan()
         self._flush_state()
         return True
