@@ -73,18 +73,22 @@ class FleetAccess:
         A fenced round is due at once. So the period can be long, and the next round stays open
         however slow the machine is.
         """
+        await asyncio.to_thread(self.operator.resume_fleet)
+        manifest = await self.fence_round(round_number, waits_for_deadline, timeout_s)
+        await asyncio.to_thread(self.operator.freeze_fleet)
+        return manifest
+
+    async def fence_round(self, round_number, waits_for_deadline=False, timeout_s=20.0):
+        """Like `decide_round`, for a running fleet: it sends no command."""
 
         async def read_manifests():
             return await asyncio.to_thread(self.operator.list_manifests, round_number - 1)
 
-        await asyncio.to_thread(self.operator.resume_fleet)
         if not waits_for_deadline:
             frame = encode_frame_header(Fence(round_number))
             headers = create_peer_headers(self.config, read_secret(self.config.secret_file))
             await self.send_request("POST", CALL_PATH, headers=headers, data=frame)
-        manifest = (await wait_until_async(read_manifests, timeout_s))[0]
-        await asyncio.to_thread(self.operator.freeze_fleet)
-        return manifest
+        return (await wait_until_async(read_manifests, timeout_s))[0]
 
     async def get_open_round(self):
         """Return the open round and its base version."""

@@ -17,6 +17,7 @@ from mirabel.common.errors import InputError, OperationError
 from mirabel.coordinator.aggregation import ModelAggregator
 from mirabel.coordinator.api.peer_client import CALL_PATH, encode_frame_header
 from mirabel.coordinator.protocol import formats, history
+from mirabel.coordinator.protocol.archive import Archive
 from mirabel.coordinator.protocol.messages import Fence
 from mirabel.learning.datasets.datasets import write_dataset
 from mirabel.learning.exchange.deltas import apply_delta
@@ -370,3 +371,50 @@ async def test_manifests_are_packed_and_expire_only_if_clock_and_count_agree(rep
     monkeypatch.setattr("mirabel.coordinator.node.time.time", lambda: 4e9)
     await restart_and_roll_back(retention_rounds=5)
     assert await list_rounds() == list(range(5, 14))
+
+
+async def test_rollback_gives_boxes_the_error_rates_of_the_current_gate_data(replica, tmp_path):
+    model = replica.model
+    data = label_random_inputs(
+        model, model.deserialize(replica.config.initial_model_file.read_bytes())
+    )
+    write_dataset(tmp_path / "gate.npz", model.spec, data)
+    for seed in (0, 1):
+        await commit_updates(replica, {"box-a": create_random_update(model, seed, deviation=1e-7)})
+
+    async def has_new_error_rates(version):
+        pointer = (await read_directive(replica, "box-a")).model
+        return (pointer.version, pointer.error_rates) == (version, (0, 0))
+
+    await run_command(replica, "gate-data", tmp_path / "gate.npz")
+    await wait_until_async(functools.partial(has_new_error_rates, 3))
+    await run_command(replica, "rollback", 2)
+    await wait_until_async(functools.partial(has_new_error_rates, 4))
+    manifest = (await asyncio.to_thread(replica.operator.list_manifests, 0))[-1]
+    assert (manifest.version, manifest.gate_accuracies) == (4, None)
+
+
+async def test_gate_data_takes_effect_although_each_transfer_outlasts_a_round(
+    replica, tmp_path, monkeypatch
+):
+    model = replica.model
+    data = label_random_inputs(
+        model, model.deserialize(replica.config.initial_model_file.read_bytes())
+    )
+    write_dataset(tmp_path / "gate.npz", model.spec, data)
+    replicate_blobs, dataset_keys = Archive.replicate_blobs, []
+
+    async def replicate_slowly(archive, contents):
+        await replicate_blobs(archive, contents)
+        if keys := [key for key in contents if key.kind == "dataset"]:
+            dataset_keys.extend(keys)
+            await replica.fence_round(min(key.round for key in contents))
+
+    async def has_new_error_rates():
+        return (await read_directive(replica, "box-a")).model.error_rates == (0, 0)
+
+    monkeypatch.setattr(Archive, "replicate_blobs", replicate_slowly)
+    await asyncio.to_thread(replica.operator.resume_fleet)
+    await run_command(replica, "gate-data", tmp_path / "gate.npz")
+    assert len(dataset_keys) == 2
+    await wait_until_async(has_new_error_rates)

@@ -62,8 +62,8 @@ PLANTED_BUGS = {
     "commit_precedes_variants": (
         Operations,
         "_commit_version",
-        "replicate_blobs(blobs.contents)",
-        "replicate_blobs({})",
+        "replicate_blobs(blobs)",
+        "replicate_blobs(NewBlobs(1))",
     ),
     "every_holder_sums": (
         summation,

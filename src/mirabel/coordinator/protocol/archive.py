@@ -23,14 +23,19 @@ MISSING_BLOB_MESSAGE = "no reachable replica has an intact copy of"  # `mirabel 
 
 
 class NewBlobs:
-    """The blobs that one change of the head adds. `round_number` is not decided yet."""
+    """The blobs that one change of the head adds. `round_number` is not decided yet.
 
-    def __init__(self, round_number: int) -> None:
+    Datasets and bases, which are large, are not pruned before `retention_round` is decided too.
+    """
+
+    def __init__(self, round_number: int, retention_round: int = 0) -> None:
         self._round = round_number
+        self._retention_round = max(round_number, retention_round)
         self.contents: dict[BlobKey, bytes] = {}
 
     def add_blob(self, kind: BlobKind, content: bytes, round_number: int | None = None) -> BlobKey:
-        key = BlobKey.from_content(round_number or self._round, kind, content)
+        default_round = self._retention_round if kind in ("dataset", "base") else self._round
+        key = BlobKey.from_content(round_number or default_round, kind, content)
         self.contents[key] = content
         return key
 

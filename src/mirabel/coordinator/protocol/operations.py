@@ -12,6 +12,7 @@ from mirabel.common.errors import InputError
 from mirabel.coordinator.commands import NO_PRECONDITION, CommandRefusedError, Precondition
 from mirabel.coordinator.protocol.aggregator import Aggregator, RoundBase
 from mirabel.coordinator.protocol.archive import NewBlobs
+from mirabel.coordinator.protocol.command_blobs import CommandBlobs
 from mirabel.coordinator.protocol.commits import (
     Committer,
     create_version,
@@ -108,6 +109,7 @@ class Operations:
         With `is_for_new_tasks`, the data may label only tasks that a later model adds.
         """
         counts: dict[Tasks, dict[str, int]] = {}
+        command_blobs = CommandBlobs(self.committer.archive)
 
         async def count_labels(head: Head) -> dict[str, int]:
             tasks = (await self.committer.archive.read_catalog(head)).known_tasks
@@ -119,18 +121,17 @@ class Operations:
 
         async def swap_catalog(head: Head, revision: int) -> bool:
             await self._require_format_2(head)
+            catalog = await self.committer.archive.read_catalog(head)
             label_counts = await count_labels(head)
             if not (any(label_counts.values()) or is_for_new_tasks):
                 names = ", ".join(label_counts)
                 raise InputError(f"the data has no label for any of the tasks {names}")
-            blobs = NewBlobs(head.round)
+            blobs = command_blobs.start_attempt(head.round)
             catalog = replace(
-                await self.committer.archive.read_catalog(head),
-                format=head.format,
-                gate_data=blobs.add_blob("dataset", content),
+                catalog, format=head.format, gate_data=blobs.add_blob("dataset", content)
             )
             key = blobs.add_blob("catalog", msgspec.json.encode(catalog))
-            await self.committer.archive.replicate_blobs(blobs.contents)
+            await command_blobs.replicate_blobs(blobs)
             return await self._swap_within_round(replace(head, catalog=key), revision)
 
         await self._run_command(precondition, swap_catalog)
@@ -146,7 +147,8 @@ class Operations:
 
         async def plan_version(head: Head, _: NewBlobs) -> _NewVersion:
             archive = self.committer.archive
-            old = (await archive.read_catalog(head)).find_version(old_version)
+            catalog = await archive.read_catalog(head)
+            old = catalog.find_version(old_version)
             if old is None:
                 raise UnknownVersionError(f"version {old_version} is not stored")
             keys = {key for item in old.models.values() for key in (item.model, item.base) if key}
@@ -157,6 +159,9 @@ class Operations:
             details = await self.versions.read_details(old)
             current = await self.versions.read_details(head.current)
             table = restore_table(details.table, current.table, head.current.version + 1)
+            references = (table.gate_reference, current.table.gate_reference)
+            if catalog.gate_data and len({item.data_digest for item in references if item}) > 1:
+                table = replace(table, gate_reference=None)  # it describes replaced data
             return _NewVersion(
                 f"rollback to version {old_version}",
                 {variant: _remove_delta(item) for variant, item in old.models.items()},
@@ -257,9 +262,10 @@ class Operations:
         The next round, which is never open and so has no receipts, records the new version.
         """
         committer, list_task_names = self.committer, self.aggregator.list_task_names
+        command_blobs = CommandBlobs(committer.archive)
 
         async def swap_version(head: Head, revision: int) -> bool:
-            blobs = NewBlobs(head.round + 1)
+            blobs = command_blobs.start_attempt(head.round + 1)
             catalog = await committer.archive.read_catalog(head)
             old = (await self.versions.read_details(head.current)).architecture
             new = await plan_version(head, blobs)
@@ -278,7 +284,7 @@ class Operations:
             version = create_version(head, blobs, new.models, new.details)
             catalog = catalog.add_version(version)
             # The fence starts a competing close, so everything slow comes before it.
-            await committer.archive.replicate_blobs(blobs.contents)
+            await command_blobs.replicate_blobs(blobs)
             try:
                 inventory = await collect_inventory(self.replicas, self.receipts, head.round)
             except UnavailableError:

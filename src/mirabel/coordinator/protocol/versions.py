@@ -65,8 +65,13 @@ class VersionReader:
         Boxes need its error rates to recognise a drift, and the close is then one pass shorter.
         """
         gate_data = (await self._archive.read_catalog(head)).gate_data
-        details = await self.read_details(head.current)
-        if details.table.gate_reference is None or gate_data != self._measured_data:
+        reference = (await self.read_details(head.current)).table.gate_reference
+        if (
+            reference is None
+            or gate_data != self._measured_data
+            # A rollback restores a reference that may describe earlier data.
+            or (self._measured and self._measured[1].data_digest != reference.data_digest)
+        ):
             base = await self.read_base(head)
             reference = await asyncio.to_thread(self._aggregator.measure_stable_model, base)
             self._measured, self._measured_data = (head.current.model, reference), gate_data
