@@ -379,6 +379,8 @@ async def test_rollback_gives_boxes_the_error_rates_of_the_current_gate_data(rep
         model, model.deserialize(replica.config.initial_model_file.read_bytes())
     )
     write_dataset(tmp_path / "gate.npz", model.spec, data)
+    write_dataset(tmp_path / "old.npz", model.spec, LabelledData(data.inputs[::-1], data.labels))
+    await run_command(replica, "gate-data", tmp_path / "old.npz")
     for seed in (0, 1):
         await commit_updates(replica, {"box-a": create_random_update(model, seed, deviation=1e-7)})
 
