@@ -18,6 +18,7 @@ from typing import NamedTuple
 import numpy as np
 
 from mirabel.box.frame_samples import FrameSamples
+from mirabel.box.live_counts import ENCODED_BYTES_MAX, LiveCounts, LiveCountTable
 from mirabel.box.storage.label_log import LogPosition
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.model import Model
@@ -204,9 +205,7 @@ class SharedState:
         self.labelled = _allocate_counters(TASK_COUNT_MAX)
         self.wrong = _allocate_counters(TASK_COUNT_MAX)
         self.backlog = _allocate_counters(TASK_COUNT_MAX)  # not cumulative
-        # The labels for answers of the model that is served now. A swap resets them.
-        self.model_labelled = _allocate_counters(TASK_COUNT_MAX)
-        self.model_wrong = _allocate_counters(TASK_COUNT_MAX)
+        self._live_counts = _Record(b"", ENCODED_BYTES_MAX)
         self.late_count = _allocate_counters(1)  # requests whose reply came after the deadline
         self._task_count = _allocate_counters(1)  # the most that a served model has had
         self._task_count[0] = model.task_count
@@ -317,14 +316,20 @@ class SharedState:
 
     def read_live_error(self) -> tuple[Swap, tuple[int, ...], tuple[int, ...]]:
         """Return the model that is served now, with its `model_labelled` and `model_wrong`."""
-        tasks = slice(self._task_count[0])
-        swaps = self.list_swaps()
-        wrong = tuple(self.model_wrong[tasks])
-        labelled = tuple(self.model_labelled[tasks])
-        swap = swaps[-1]
-        if swaps != self.list_swaps():
-            return swap, (), ()
-        return swap, labelled, tuple(map(min, wrong, labelled))
+        swap = self.list_swaps()[-1]
+        counts = self._read_live_counts(swap[1:]).entries.get(swap[1:])
+        labelled, wrong = (counts.labelled, counts.wrong) if counts else ([], [])
+        padding = [0] * (self._task_count[0] - len(labelled))
+        return swap, tuple(labelled + padding), tuple(wrong + padding)
+
+    def list_earlier_counts(self, swap: Swap) -> list[LiveCounts]:
+        """Return the counts of the models other than that of `swap`."""
+        entries = self._read_live_counts(swap[1:]).entries
+        return [item for key, item in entries.items() if key != swap[1:]]
+
+    def _read_live_counts(self, serving_key: tuple[int, int] | None = None) -> LiveCountTable:
+        serving_key = serving_key or (self._serving_model[0], self._serving_model[1])
+        return LiveCountTable(self._live_counts.read(), serving_key, time.monotonic())
 
     def read_examples(self, bytes_max: int = RING_BYTES_MAX) -> Examples:
         """Remove and return the oldest examples, possibly none. Only one process may call this."""
@@ -381,8 +386,8 @@ class SharedState:
     def set_serving_version(self, version: int, variant: int = 0, task_count: int = 0) -> None:
         """Record a swap to a model that has `task_count` tasks."""
         self._task_count[0] = max(self._task_count[0], task_count)
-        for task_index in range(self._task_count[0]):
-            self.model_wrong[task_index] = self.model_labelled[task_index] = 0
+        # Reports have omitted expired counts, which would count twice if their model returned.
+        self._live_counts.write(self._read_live_counts().encode_entries())
         swaps = self._swaps.read() + _SWAP_FORMAT.pack(time.monotonic(), version, variant)
         self._swaps.write(swaps[-SWAP_COUNT_MAX * _SWAP_FORMAT.size :])
         self._serving_model[0], self._serving_model[1] = version, variant
@@ -408,8 +413,8 @@ class SharedState:
         """
         self.labelled[task_index] += 1
         self.wrong[task_index] += int(is_wrong)
-        if version == self._serving_model[0] and variant == self._serving_model[1]:
-            self.model_labelled[task_index] += 1
-            self.model_wrong[task_index] += int(is_wrong)
+        table = self._read_live_counts()
+        table.add_label((int(version), int(variant)), task_index, is_wrong)
+        self._live_counts.write(table.encode_entries())
         fields = _LABEL_FORMAT.pack(task_index, label, is_wrong, version, variant)
         return self._examples.append_row(bytes(inputs) + fields)

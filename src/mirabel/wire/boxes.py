@@ -24,6 +24,7 @@ import msgspec
 from mirabel.common.structs import Digest, Identifier, Message, NonNegativeFloat, NonNegativeInt
 from mirabel.learning.exchange.variants import ModelPointer as ModelPointer
 from mirabel.learning.exchange.variants import VariantPointer as VariantPointer
+from mirabel.learning.model.spec import TASK_COUNT_MAX
 from mirabel.scheduling.demand import DemandReport, TaskGuidance
 
 DIGEST_HEADER = "Mirabel-Digest"
@@ -58,6 +59,15 @@ class DriftStatus(Message, frozen=True, array_like=True):
     switch_reason: Identifier | None = None  # of the last switch; docs/variants.md lists them
 
 
+class EarlierModelCounts(Message, frozen=True, array_like=True):
+    """Like `Report.model_labelled` and `model_wrong`, for a model that the box served before."""
+
+    version: NonNegativeInt
+    variant: NonNegativeInt
+    labelled: Annotated[tuple[NonNegativeInt, ...], msgspec.Meta(max_length=TASK_COUNT_MAX)]
+    wrong: Annotated[tuple[NonNegativeInt, ...], msgspec.Meta(max_length=TASK_COUNT_MAX)]
+
+
 class Report(Message, frozen=True, array_like=True):
     box_id: Identifier
     demand: DemandReport
@@ -81,6 +91,7 @@ class Report(Message, frozen=True, array_like=True):
     drift: DriftStatus = DriftStatus()
     model_format: NonNegativeInt = 2  # the newest that the box loads, unless it runs 0.1.0
     hang_age_s: NonNegativeFloat | None = None  # since its server hung; 0 while it does
+    earlier_counts: Annotated[tuple[EarlierModelCounts, ...], msgspec.Meta(max_length=16)] = ()
 
 
 class Directive(Message, frozen=True, array_like=True):

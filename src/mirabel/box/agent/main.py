@@ -33,7 +33,7 @@ from mirabel.scheduling.report_timing import get_tick_interval_s, is_flush_due
 from mirabel.scheduling.upload_timing import scale_to_period
 from mirabel.security.credentials import read_credential
 from mirabel.security.tls import check_url, create_client_context
-from mirabel.wire.boxes import Directive, Report
+from mirabel.wire.boxes import Directive, EarlierModelCounts, Report
 from mirabel.wire.client import create_session, order_replicas
 from mirabel.wire.fleet import compute_settings_checksums
 
@@ -156,6 +156,10 @@ class Agent:
             has_version_floor=self._context.config.version_floor_file is not None,
             drift=self._drift.create_status(time.monotonic()),
             hang_age_s=state.get_hang_age_s(),
+            earlier_counts=tuple(
+                EarlierModelCounts(*item.key, tuple(item.labelled), tuple(item.wrong))
+                for item in state.list_earlier_counts(swap)
+            ),
         )
 
     def _accept_directive(self, directive: Directive) -> bool:

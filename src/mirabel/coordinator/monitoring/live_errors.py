@@ -20,18 +20,17 @@ class LiveErrors:
 
     def observe_report(self, report: Report, previous: Report | None, version: int) -> None:
         """Add what `report` counts beyond `previous`. `version` is the fleet's current one."""
-        key = (report.serving_version, report.serving_variant)
+        previous_counts = {}
+        if previous is not None and previous.demand.boot_id == report.demand.boot_id:
+            previous_counts = _read_counts(previous)
+        for key, counts in _read_counts(report).items():
+            self._add_counts(key, counts - previous_counts.get(key, 0.0), version)
+
+    def _add_counts(self, key: tuple[int, int], counts: Vector, version: int) -> None:
         # A box can hear of a commit before this replica does.
         is_recent = max(version - VERSION_COUNT_MAX, 0) < key[0] <= version + 1
-        if not is_recent or key[1] > VARIANT_COUNT_MAX or not any(report.model_labelled):
+        if not is_recent or key[1] > VARIANT_COUNT_MAX:
             return
-        counts = _read_counts(report)
-        if (
-            previous is not None
-            and previous.demand.boot_id == report.demand.boot_id
-            and (previous.serving_version, previous.serving_variant) == key
-        ):
-            counts -= _read_counts(previous)
         if key not in self._counts:
             self._counts = {
                 known: value
@@ -73,9 +72,16 @@ class LiveErrors:
         return errors
 
 
-def _read_counts(report: Report) -> Vector:
-    rows = (report.model_labelled, report.model_wrong)
-    return np.array([resize_counts(row, TASK_COUNT_MAX) for row in rows])
+def _read_counts(report: Report) -> dict[tuple[int, int], Vector]:
+    """Return the counts of each version and variant that has labels."""
+    models = {(e.version, e.variant): (e.labelled, e.wrong) for e in report.earlier_counts}
+    serving_key = (report.serving_version, report.serving_variant)
+    models[serving_key] = (report.model_labelled, report.model_wrong)
+    return {
+        key: np.array([resize_counts(row, TASK_COUNT_MAX) for row in rows])
+        for key, rows in models.items()
+        if any(rows[0])
+    }
 
 
 def _describe_counts(
