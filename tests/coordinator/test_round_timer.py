@@ -42,7 +42,11 @@ class ScheduledUploads:
     silence_s: tuple = NEVER  # the closer gets no heartbeat
     calling_s: tuple = NEVER  # it calls the closer during `silence_s`, and `c` cannot call it
     worker_failure_s: float = math.inf
-    fenced_round = 0
+    command_fence_s: float = math.inf
+
+    @property
+    def fenced_round(self):
+        return int(get_time_s() >= self.command_fence_s)
 
     def list_entries(self, round_number):
         return range(bisect.bisect(self.times_s, get_time_s()))
@@ -97,7 +101,8 @@ class ScheduledNode:
             is_recovered=True,
             head=None,
             remaining_s=0.0,
-            fenced_round=0,
+            fenced_round=schedule.fenced_round,
+            command_fenced_round=schedule.fenced_round,
             is_closing=False,
             has_uploads_in_flight=schedule.has_uploads_in_flight,
             guidance=None,
@@ -278,3 +283,10 @@ def test_round_waits_for_the_boxes_of_a_replica_that_dies_during_its_backlog():
         c=ScheduledUploads([31.5] * 100, start_s=31),
     )
     assert 31.5 <= delay_s < 35
+
+
+@pytest.mark.parametrize("fence_s", [-100, -1, 1], ids=["early", "at the end", "in the grace"])
+@pytest.mark.parametrize("replica_id", ["a", "b"])
+def test_round_that_a_command_fenced_closes_after_a_timeout(replica_id, fence_s):
+    uploads = ScheduledUploads([math.inf], command_fence_s=fence_s)
+    assert 15 <= measure_close_delay_s(**{replica_id: uploads}) - fence_s < 16

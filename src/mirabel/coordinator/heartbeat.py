@@ -15,6 +15,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     head: Head | None
     remaining_s: float
     fenced_round: int
+    command_fenced_round: int = 0  # as in `Acceptor`; release 0.3.0 sends none
     is_closing: bool
     has_uploads_in_flight: bool
     guidance: TaskGuidance | None  # only from the leader

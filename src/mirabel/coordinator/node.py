@@ -187,6 +187,7 @@ class Node:
             head=self.replica.view.head,
             remaining_s=self.replica.view.get_remaining_s(),
             fenced_round=self.replica.uploads.fenced_round,
+            command_fenced_round=self.replica.acceptor.command_fenced_round,
             is_closing=self.is_closing,
             has_uploads_in_flight=self.ingest.has_uploads_in_flight,
             guidance=self.guidance.guidance if self.leader_id == self.config.id else None,

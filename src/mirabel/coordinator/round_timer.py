@@ -17,6 +17,8 @@ CHECK_INTERVAL_S = 0.25
 RETRY_INTERVAL_S = 0.05
 # A close that raised is likely to raise again, and its gate delays the operator's commands.
 ERROR_BACKOFF_RANGE_S = (1.0, 30.0)
+# A command has this long from its fence to its swap. Keep it below `UNCLOSED_DURATION_MAX_S`.
+COMMAND_SWAP_TIMEOUT_S = 15.0
 
 
 class RoundTimer:
@@ -39,13 +41,19 @@ class RoundTimer:
 
     async def _close_when_due(self, head: Head) -> None:
         backoffs_s = generate_backoffs(*ERROR_BACKOFF_RANGE_S)
+        has_waited_for_command = False
         while not head.frozen:
             remaining_s = self._view.get_remaining_s()
             if remaining_s > 0 and not self._is_fenced(head):
                 await asyncio.sleep(min(remaining_s, CHECK_INTERVAL_S))
                 continue
+            if not has_waited_for_command and self._is_fenced_by_command(head):
+                await asyncio.sleep(COMMAND_SWAP_TIMEOUT_S)  # its swap cancels this task
+                has_waited_for_command = True
             if self._should_close():
                 await self._grace.wait_for_uploads(head.round, lambda: self._is_fenced(head))
+                if not has_waited_for_command and self._is_fenced_by_command(head):
+                    continue
                 if self._should_close():  # the leader may have changed during the grace period
                     try:
                         await self._close_round(head)
@@ -80,6 +88,11 @@ class RoundTimer:
         heartbeats = (state.heartbeat for state in self._node.peers.states.values())
         fenced_rounds = [heartbeat.fenced_round for heartbeat in heartbeats if heartbeat]
         return max([self._node.replica.uploads.fenced_round, *fenced_rounds]) >= head.round
+
+    def _is_fenced_by_command(self, head: Head) -> bool:
+        """A close would commit the updates that the command is about to reject."""
+        heartbeats = self._node.collect_heartbeats().values()
+        return any(item and item.command_fenced_round >= head.round for item in heartbeats)
 
     def _should_close(self) -> bool:
         node = self._node

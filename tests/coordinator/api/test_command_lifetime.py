@@ -40,13 +40,13 @@ class CommitBarrier:
         self.is_reached, self.is_open, self.is_left = (asyncio.Event() for _ in range(3))
         collect_inventory = operations.collect_inventory
 
-        async def wait_and_collect(*arguments):
+        async def wait_and_collect(*arguments, **options):
             self.is_reached.set()
             try:
                 await self.is_open.wait()
             finally:
                 self.is_left.set()
-            return await collect_inventory(*arguments)
+            return await collect_inventory(*arguments, **options)
 
         monkeypatch.setattr(operations, "collect_inventory", wait_and_collect)
 

@@ -47,6 +47,7 @@ class Acceptor:
         self._incarnations: dict[str, int] = {}
         self.loaded = False  # the stores are indexed
         self.ready = False  # recovery is complete
+        self.command_fenced_round = 0  # the newest that a command has fenced since the boot
 
     def observe_incarnations(self, incarnations: Mapping[str, int]) -> None:
         for replica_id, incarnation in incarnations.items():
@@ -83,7 +84,9 @@ class Acceptor:
                 if upload is None:
                     raise CorruptDataError(f"update {entry.digest} is not stored")
                 content = await asyncio.to_thread(self._uploads.read_upload, upload)
-            case Fence(round_number):
+            case Fence(round_number, is_from_command):
+                if is_from_command:  # before the fence, so that no heartbeat has only the fence
+                    self.command_fenced_round = max(self.command_fenced_round, round_number)
                 await self._uploads.fence_round(round_number)
                 return self._list_round(round_number), b""
             case Sum():

@@ -39,9 +39,10 @@ async def collect_inventory(
     receipts: ReceiptRegister,
     round_number: int,
     excluded_ids: Collection[str] = (),
+    is_from_command: bool = False,
 ) -> RoundInventory:
     """Fence the round on a majority without `excluded_ids`, and seal its register."""
-    request = Fence(round_number)
+    request = Fence(round_number, is_from_command)
     replies = await replicas.write_majority(
         request, linger_s=FENCE_LINGER_S, excluded_ids=excluded_ids
     )

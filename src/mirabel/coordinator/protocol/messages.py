@@ -33,6 +33,7 @@ class Fence(Message, frozen=True, tag=True):
     """Take no more uploads for the round, then list the ones that are stored."""
 
     round: PositiveInt
+    is_from_command: bool = False  # the sender will skip the round; release 0.3.0 ignores this
 
 
 class SumTerm(Message, frozen=True, array_like=True):

@@ -283,10 +283,12 @@ class Operations:
             check_change(change)
             version = create_version(head, blobs, new.models, new.details)
             catalog = catalog.add_version(version)
-            # The fence starts a competing close, so everything slow comes before it.
+            # The fence stops uploads and starts a timeout, so everything slow comes before it.
             await command_blobs.replicate_blobs(blobs)
             try:
-                inventory = await collect_inventory(self.replicas, self.receipts, head.round)
+                inventory = await collect_inventory(
+                    self.replicas, self.receipts, head.round, is_from_command=True
+                )
             except UnavailableError:
                 if (await committer.store.read_existing_head())[1] == revision:
                     raise
