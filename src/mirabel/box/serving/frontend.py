@@ -78,6 +78,11 @@ class HttpFrontend:
         """Return whether the input that is waiting needs a large part of a time slice, or more."""
         return self.jobs.has_backlog or self.pool.loop.has_backlog() or self.acceptor.has_backlog()
 
+    def start_drain(self) -> None:
+        self.acceptor.stop_listening()
+        if self._frames:
+            self._frames.start_drain()
+
     def has_unfinished_work(self) -> bool:
         """Return whether an exit now would lose a reply, a label or a stored frame."""
         is_writing = self.label_requests.is_busy or (self._frames and self._frames.is_busy)

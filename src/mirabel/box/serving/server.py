@@ -238,7 +238,7 @@ class _Server:
         if self._is_terminating and self._drain_started_at_s == math.inf:
             self._drain_started_at_s = self._check_at_s = now_s
             self._engine.closed_reason = "draining"
-            self._frontend.acceptor.stop_listening()
+            self._frontend.start_drain()
         if self._calibration:
             calibrated, future = self._calibration
             if not future.done():

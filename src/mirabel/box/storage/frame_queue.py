@@ -53,6 +53,7 @@ class FrameQueue:
         self._lost_ids = HashFilter()  # the loop writes it, before `_lost_count`
         self._submitted_count = self._done_count = 0
         self._deleted_at_s = -math.inf
+        self._is_draining = False
         # Only the thread uses these.
         self._failed_at_s = math.inf
         self._synced_at_s = -math.inf
@@ -95,6 +96,11 @@ class FrameQueue:
             self._deleted_at_s = now_s
             self._start_writing()
 
+    def start_drain(self) -> None:
+        """From now on every operation syncs, so the process may exit unless `is_busy`."""
+        self._is_draining = True
+        self._start_writing()
+
     def submit(self, operation: Callable[[FrameStore], T]) -> Future[T | None]:
         """Run `operation` after writing what was added. If the disk fails, give None."""
         self._submitted_count += 1
@@ -120,7 +126,7 @@ class FrameQueue:
             except OSError as error:
                 self._record_failure(error, now_s)
                 with contextlib.suppress(OSError):  # `_must_mark_incomplete` retries it
-                    self._protect_stored_frames(store)
+                    self._protect_stored_frames(store, now_s)
                 if error.errno in (errno.ENOSPC, errno.EDQUOT):
                     with contextlib.suppress(OSError):
                         self._evict_after_timeout(store, now_s)
@@ -156,7 +162,10 @@ class FrameQueue:
                 self._delete_all(store)
             self._handled_lost_count = lost_count
         is_recovering = store.is_incomplete or self._failed_at_s < math.inf
-        if is_recovering or now_s - self._synced_at_s >= _SYNC_INTERVAL_S:
+        self._sync_store(store, now_s, is_forced=is_recovering)
+
+    def _sync_store(self, store: FrameStore, now_s: float, is_forced: bool = False) -> None:
+        if is_forced or self._is_draining or now_s - self._synced_at_s >= _SYNC_INTERVAL_S:
             store.sync_files()
             self._synced_at_s = time.monotonic()
 
@@ -189,7 +198,7 @@ class FrameQueue:
             self._removed_bytes += len(request.inputs)
         return request
 
-    def _protect_stored_frames(self, store: FrameStore) -> None:
+    def _protect_stored_frames(self, store: FrameStore, now_s: float) -> None:
         """Make it safe to lose the waiting requests, and drop the oldest before the queue fills."""
         if store.is_incomplete or self._must_mark_incomplete:
             return
@@ -197,6 +206,7 @@ class FrameQueue:
         unchecked = (self._requests[index] for index in range(self._checked_count, request_count))
         try:
             store.mark_repeated(list({r.id for r in unchecked if isinstance(r, AnsweredRequest)}))
+            self._sync_store(store, now_s)
         except OSError:
             self._mark_incomplete(store)
             return

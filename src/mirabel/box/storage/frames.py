@@ -35,7 +35,7 @@ logger = logging.getLogger(__name__)
 FORMAT_VERSION = 1
 
 _SEGMENT_COUNT = 16
-_SEGMENT_COUNT_MAX = 256  # every boot opens a segment
+_SEGMENT_COUNT_MAX = 256  # see `_get_append_segment`
 _HEADER = struct.Struct("<Qd")  # the format's version, and the wall time of the first record
 _RECORD = struct.Struct("<QBbHqqqI")
 # Against `bytes_max` a record counts as this much, which bounds the memory of the ids' hashes.
@@ -225,7 +225,7 @@ class FrameStore:
     def mark_labelled(self, keys: Iterable[tuple[str, int]]) -> None:
         """Each key is a request's id and a task's index."""
         marks = [Record(hash_id(request_id), task_index) for request_id, task_index in keys]
-        self._append_records(self._get_open_segment(), marks, b"")
+        self._append_records(self._get_append_segment(), marks, b"")
 
     def mark_repeated(self, request_ids: Sequence[str]) -> None:
         """Keep labels from the stored frames of `request_ids`, whose new answers have no record.
@@ -334,7 +334,7 @@ class FrameStore:
             self._sync_failed_at_s = None
 
     def sync_files(self) -> None:
-        """Make what was added durable. Every answered id must have been added."""
+        """Make what was added durable. Every answered id must have been added or marked."""
         self.retry_failed_sync()
         self._sync_segments()
         if self._incomplete_path.exists():  # `unlink` fails on a read-only disk in either case
@@ -484,13 +484,27 @@ class FrameStore:
         wall_age_s = next((age_s for age_s in ages_s if 0 <= age_s <= self._age_max_s), 0.0)
         return max(wall_age_s, self._read_monotonic_clock() - self._segments[0].opened_at_s)
 
+    def _get_segment_age_s(self, segment: _Segment) -> float:
+        if segment.is_from_earlier_boot:
+            return self._read_wall_clock() - segment.started_at_s
+        return self._read_monotonic_clock() - segment.opened_at_s
+
+    def _get_append_segment(self) -> _Segment:
+        """A boot or a failure ends a segment, but must not evict frames by `_SEGMENT_COUNT_MAX`."""
+        if self._open_segment is None and len(self._segments) >= _SEGMENT_COUNT_MAX // 2:
+            with contextlib.suppress(OSError):
+                if (newest := self._segments[-1]).is_loaded and newest.is_intact():
+                    _rewrite_unsynced_records(newest)  # and the header, which may be damaged
+                    self._open_segment = newest
+        return self._get_open_segment()
+
     def _get_open_segment(self) -> _Segment:
         self._delete_damaged_segments(self._segments[-1:])
         segment, settings, now_s = self._open_segment, self._settings, self._read_monotonic_clock()
         if (
             segment is None
             or segment.count_bytes() * _SEGMENT_COUNT >= settings.bytes_max
-            or (now_s - segment.opened_at_s) * _SEGMENT_COUNT >= settings.expiry_s
+            or not 0 <= self._get_segment_age_s(segment) * _SEGMENT_COUNT < settings.expiry_s
         ):
             paths = [*self._deleter.pending_bytes, *(s.index_path for s in self._segments[-1:])]
             number = max((int(path.stem) for path in paths), default=0) + 1
@@ -509,7 +523,7 @@ class FrameStore:
         task_count, row_count = len(request.task_indices), request.row_count
         data = bytearray(request.inputs if is_kept else b"")
         self.delete_segments(len(data) + task_count * (8 * row_count + _RECORD_CHARGE_BYTES))
-        segment, records, inputs_checksum = self._get_open_segment(), [], zlib.crc32(data)
+        segment, records, inputs_checksum = self._get_append_segment(), [], zlib.crc32(data)
         for task_index in request.task_indices:
             record = Record(id_hash, task_index, request.variant, row_count, request.version)
             if is_kept:
@@ -525,12 +539,14 @@ class FrameStore:
         self, segment: _Segment, records: list[Record], data: bytes | bytearray
     ) -> None:
         index = b"".join([_RECORD.pack(*record) for record in records])
-        self._open_segment = None  # after a failed write, the files' ends are unknown
-        for path, content in ((segment.data_path, data), (segment.index_path, index)):
+        self._open_segment = None  # after a failed write, another file may work
+        for path, offset, content in (
+            (segment.data_path, segment.data_bytes, data),
+            (segment.index_path, _get_record_offset(len(segment.id_hashes)), index),
+        ):
             if content:
                 self._unsynced_paths.add(path)
-                with path.open("ab") as file:
-                    file.write(content)
+                _append_content(path, offset, content)
         self._open_segment = segment
         segment.data_bytes += len(data)
         segment.unsynced_records += index
@@ -541,6 +557,20 @@ class FrameStore:
 
 def _get_record_offset(position: int) -> int:
     return _HEADER.size + position * _RECORD.size
+
+
+def _append_content(path: Path, offset: int, content: bytes | bytearray) -> None:
+    """Bytes past `offset` are from a torn or failed write."""
+    try:
+        with path.open("ab") as file:
+            if file.tell() != offset:
+                file.truncate(offset)
+            file.write(content)
+    except OSError:
+        with contextlib.suppress(OSError):  # a boot would load records that no repeat has marked
+            if path.stat().st_size > offset:
+                os.truncate(path, offset)
+        raise
 
 
 def _read_record(index_file: BinaryIO, position: int) -> Record:
@@ -591,4 +621,7 @@ def _load_segment(index_path: Path, now_s: float) -> _Segment:
     segment = _Segment(index_path, started_at_s, now_s, id_hashes, is_from_earlier_boot=True)
     with contextlib.suppress(FileNotFoundError):
         segment.data_bytes = segment.data_path.stat().st_size
+    for path in (index_path, segment.data_path):  # their writer may have been killed
+        with contextlib.suppress(OSError), path.open("rb") as file:
+            os.fsync(file.fileno())
     return segment
