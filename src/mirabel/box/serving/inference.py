@@ -24,8 +24,10 @@ from mirabel.box.serving.protocol import (
     parse_request,
 )
 from mirabel.box.serving.refusals import LATE_REPLIES, REFUSAL_REPLIES
+from mirabel.box.serving.request_identity import identify_request
 from mirabel.box.storage.frame_queue import FrameQueue
 from mirabel.box.storage.recent_answers import AnsweredRequest, RecentAnswers
+from mirabel.box.storage.request_checksums import compute_checksum
 from mirabel.common.errors import InputError
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import TaskSpec, find_task_conflict
@@ -49,6 +51,8 @@ class _Exchange(Inference, gc=False):
     reply_index: int
     id: str
     layout: Layout
+    model_name: str
+    checksum: int | None  # None until `RequestChecksums` has the request
     content: bytes | None = None
 
 
@@ -118,15 +122,24 @@ class InferenceEndpoint:
             if not engine.loaded and route.model_name not in names:
                 # The version that it waits for may add the task.
                 engine.count_refusal("no_model", (), 1)
+                self._record_request(route, body)
                 return self._create_refusal("no_model", connection, arrival_s, ())
             decoder = self._get_decoder(route.model_name)
         if reason := engine.check_arrival(decoder.task_indices, arrival_s, now_s):
+            self._record_request(route, body)
             return self._create_refusal(reason, connection, arrival_s, decoder.task_indices)
         template = route.template
-        request = template.match_body(body) if template and template.decoder is decoder else None
-        if request is not None:
-            return self._submit(route, connection, request, arrival_s, now_s)
-        steps = self._decode_request(route, connection, decoder, body, arrival_s)
+        try:
+            if template and template.decoder is decoder and (request := template.match_body(body)):
+                reply = self._submit(route, connection, request, arrival_s, now_s)
+                if isinstance(reply, bytes):
+                    self._record_request(route, body)
+                return reply
+        except HttpError:
+            self._record_request(route, body)
+            raise
+        checksum = self._record_request(route, body)  # now, because a job can end at any step
+        steps = self._decode_request(route, connection, decoder, body, arrival_s, checksum)
         check_deadline = functools.partial(self._check_arrival, connection, decoder, arrival_s)
         check_expiry = functools.partial(self._check_decoding, connection, decoder, arrival_s)
         return Job(steps, len(body), check_deadline, check_expiry=check_expiry)
@@ -135,7 +148,7 @@ class InferenceEndpoint:
         """Without `result`, the model has raised an exception."""
         if result is None:
             for exchange in exchanges:
-                _send_error(exchange, _FAILURE_REPLY)
+                self._send_error(exchange, _FAILURE_REPLY)
             return
         counters, (version, variant, _, _) = self._engine.counters, result.provenance
         provenance = encode_provenance(*result.provenance)
@@ -143,7 +156,7 @@ class InferenceEndpoint:
         for exchange in exchanges:
             request_id, tasks = exchange.id, exchange.task_indices
             labels = result.labels[first_pair : first_pair + exchange.row_count * len(tasks)]
-            content = exchange.layout.encode_reply(request_id, provenance, result, first_pair)
+            answer = exchange.layout.encode_reply(request_id, provenance, result, first_pair)
             if (now_s := time.monotonic()) > exchange.deadline_s:
                 content = LATE_REPLIES[self._engine.record_late_request(now_s)]
             elif exchange.error is not None:
@@ -151,7 +164,7 @@ class InferenceEndpoint:
             elif NOT_FINITE in labels:
                 content = _NOT_FINITE_REPLY
             else:
-                latency_s = now_s - exchange.arrival_s
+                content, latency_s = answer, now_s - exchange.arrival_s
                 counters.latency_counts[bisect_left(LATENCY_BOUNDS_S, latency_s)] += 1
                 counters.latency_sum_s += latency_s
                 if request_id:
@@ -159,6 +172,10 @@ class InferenceEndpoint:
                     answered.append(
                         AnsweredRequest(request_id, tasks, rows, labels, version, variant)
                     )
+                    if exchange.checksum is not None:
+                        self._answers.checksums.add_answer(request_id, tasks, exchange.checksum)
+            if content is not answer:
+                self._record_failed_exchange(exchange)
             if not exchange.connection.send_reply(exchange, content):
                 exchange.connection.delay_swap_for(exchange)
                 pipelines.add(exchange.connection)
@@ -175,7 +192,27 @@ class InferenceEndpoint:
 
     def send_late(self, exchanges: Sequence[Any]) -> None:
         for exchange in exchanges:
-            _send_error(exchange, LATE_REPLIES[self._engine.record_late_request(time.monotonic())])
+            cause = self._engine.record_late_request(time.monotonic())
+            self._send_error(exchange, LATE_REPLIES[cause])
+
+    def _send_error(self, exchange: _Exchange, content: bytes) -> None:
+        self._record_failed_exchange(exchange)
+        exchange.content = content
+        exchange.connection.flush()
+
+    def _record_request(self, route: InferenceRoute, body: Body, known_id: str = "") -> int | None:
+        """Record a request that may get no answer. Return its checksum, or None without an id."""
+        found_id, frame = identify_request(body, route.json_bytes, route.head.is_compressed)
+        if not (request_id := known_id or found_id):
+            return None
+        checksum = compute_checksum(frame)
+        self._answers.checksums.add_request(request_id, route.model_name, checksum)
+        return checksum
+
+    def _record_failed_exchange(self, exchange: _Exchange) -> None:
+        if exchange.id and exchange.checksum is None:
+            checksum = compute_checksum(exchange.inputs)
+            self._answers.checksums.add_request(exchange.id, exchange.model_name, checksum)
 
     def _get_decoder(self, model_name: str) -> RequestDecoder:
         model, decoder = self.get_model(), self._decoders.get(model_name)
@@ -224,8 +261,9 @@ class InferenceEndpoint:
         decoder: RequestDecoder,
         body: Body,
         arrival_s: float,
+        checksum: int | None,
     ) -> Steps[Reply]:
-        body = yield from decompress_body(route.head, body)
+        received_body, body = body, (yield from decompress_body(route.head, body))
         json_bytes = len(body) if route.json_bytes is None else route.json_bytes
         if json_bytes > len(body):
             raise HttpError(
@@ -235,6 +273,8 @@ class InferenceEndpoint:
             request = decoder.create_raw_request(len(body))
         else:
             request = yield from parse_request(memoryview(body)[:json_bytes])
+        if request.id and checksum is None:
+            checksum = self._record_request(route, received_body, request.id)
         layout = decoder.get_layout(request)
         if len(body) > 8 * JSON_STEP_BYTES:
             yield len(body) * 1e-9  # for the copies
@@ -247,7 +287,7 @@ class InferenceEndpoint:
         if decoder.model is not self.get_model():  # a swap has changed the tasks
             layout = self._get_decoder(route.model_name).get_layout(request)
         decoded = (layout, request.id or "", request.timeout_s, inputs, images)
-        return self._submit(route, connection, decoded, arrival_s, time.monotonic())
+        return self._submit(route, connection, decoded, arrival_s, time.monotonic(), checksum)
 
     def _open_images(self, files: list[bytes]) -> Steps[EncodedImages]:
         images = EncodedImages(self._model.spec.input_shape)
@@ -267,6 +307,7 @@ class InferenceEndpoint:
         request: DecodedRequest,
         arrival_s: float,
         now_s: float,
+        checksum: int | None = None,
     ) -> Reply:
         if route.version is not None and not self._engine.closed_reason:
             self.check_version(route.version)
@@ -285,6 +326,8 @@ class InferenceEndpoint:
             connection.get_reply_index(),
             request_id,
             layout,
+            route.model_name,
+            checksum,
         )
         engine, demand = self._engine, (layout.task_indices, layout.row_count)
         if engine.is_swap_blocked and not connection.can_send_at_once(layout.reply_bytes_max):
@@ -296,8 +339,3 @@ class InferenceEndpoint:
 
 def _create_image_error(message: str) -> HttpError:
     return HttpError(400, f"invalid encoded_image: {message[:200]}")
-
-
-def _send_error(exchange: _Exchange, content: bytes) -> None:
-    exchange.content = content
-    exchange.connection.flush()

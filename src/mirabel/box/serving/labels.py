@@ -11,6 +11,7 @@ from mirabel.box.serving.inputs import JSON_STEP_BYTES, decode_json, predict_sca
 from mirabel.box.serving.jobs import Steps, wait_for
 from mirabel.box.serving.label_queue import LabelQueue, LabelWrite
 from mirabel.box.serving.label_replies import TIMEOUT_REPLY, LabelReply
+from mirabel.box.serving.outputs import ALL_TASKS
 from mirabel.box.serving.protocol import RequestId
 from mirabel.box.serving.refusals import REFUSAL_REASONS
 from mirabel.box.shared_state import SharedState
@@ -20,6 +21,11 @@ from mirabel.box.storage.recent_answers import (
     ANSWER_COUNT_MAX_PER_ID,
     AnsweredRequest,
     RecentAnswers,
+)
+from mirabel.box.storage.request_checksums import (
+    ENTRY_COUNT_MAX_PER_ID,
+    ChecksumEntries,
+    compute_checksum,
 )
 from mirabel.learning.model.spec import TaskSpec
 
@@ -100,7 +106,11 @@ class LabelEndpoint:
         entries.reverse()
         while entries:  # a part at a time, which also frees them in small steps
             part = [entries.pop() for _ in range(min(len(entries), _LOOKUP_COUNT))]
-            answers_by_id = yield from self._find_answers({entry.id for entry in part})
+            request_ids = {entry.id for entry in part}
+            # This search is first, so that the second finds every answer that has an entry here.
+            checksums_by_id = self._answers.checksums.find_entries(list(request_ids))
+            yield 0.0
+            answers_by_id = yield from self._find_answers(request_ids)
             for entry in part:
                 yield 0.0
                 if entry.task is not None and entry.task not in task_indices:
@@ -120,6 +130,12 @@ class LabelEndpoint:
                     _require_model(has_model)
                     counts["unknown"] += 1
                     continue
+                if checksums := checksums_by_id.get(entry.id):
+                    name = tasks[task_index].name
+                    result = yield from self._check_unanswered_frames(entry, name, match, checksums)
+                    if result:
+                        counts[result] += 1
+                        continue
                 try:
                     count_min = self._class_counts_min.get(task_index)
                     labels = _encode_labels(entry, tasks[task_index], count_min, answer.row_count)
@@ -237,6 +253,28 @@ class LabelEndpoint:
         if any(answer.labelled_tasks >> task_index & 1 for answer in (newest, *earlier)):
             return "unknown"
         return (task_index, newest) if newest.row_count else "unknown"
+
+    def _check_unanswered_frames(
+        self,
+        entry: _Label,
+        task_name: str,
+        match: tuple[int, _Answer | LabelWrite],
+        checksums: ChecksumEntries,
+    ) -> Steps[str | None]:
+        """Return how `entry` is counted if it may be for a request that got no answer."""
+        (task_index, answer), model_names = match, (task_name, ALL_TASKS)
+        if isinstance(answer, LabelWrite):
+            return None
+        if len(checksums.entries) >= ENTRY_COUNT_MAX_PER_ID or (
+            entry.task is None and checksums.has_other_model(model_names)
+        ):
+            return "ambiguous"
+        if not (unanswered := checksums.find_unanswered_checksums(model_names, task_index)):
+            return None
+        inputs, _ = yield from self._read_rows(answer, task_index)
+        if not inputs:
+            return "unknown"
+        return None if unanswered == {compute_checksum(inputs)} else "ambiguous"
 
     def _is_verified(self, answer: _Answer | LabelWrite, task_index: int) -> Steps[bool]:
         """A stored answer's task and row count may be damaged, unless its checksum holds."""

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from mirabel.box.storage.evicted_ids import EvictedIds
+from mirabel.box.storage.request_checksums import RequestChecksums
 from mirabel.learning.model.model import Model
 
 # Bounds the work of one label. An id with so many answers, over all tasks, is ambiguous.
@@ -113,6 +114,7 @@ class RecentAnswers:
 
     def __init__(self, bytes_max: int, timeout_s: float) -> None:
         sample_bytes = int(_SAMPLE_BYTES_FRACTION * bytes_max)
+        self.checksums = RequestChecksums()
         self._evicted_ids = EvictedIds()
         self._sample = _GenerationStore(sample_bytes, timeout_s, self._evicted_ids)
         self._others = _GenerationStore(bytes_max - sample_bytes, timeout_s, self._evicted_ids)

@@ -1,0 +1,58 @@
+"""Find a request's id and the bytes of its frame, in a time that does not grow with its size."""
+
+import re
+import zlib
+
+import msgspec
+
+from mirabel.box.serving.http import Body
+from mirabel.box.serving.inputs import JSON_STEP_BYTES
+
+_SEARCHED_BYTES = 2048  # at each end of JSON that is not parsed
+_GZIP_HEADER_BYTES = 10  # it has a time, which a retry may change
+_ID_FIELD = re.compile(rb'"id"\s*+:\s*+("(?:[^"\\]++|\\.)*+")')
+
+
+class _Input(msgspec.Struct, gc=False):
+    data: msgspec.Raw = msgspec.Raw()
+
+
+class _Request(msgspec.Struct, gc=False):
+    inputs: tuple[_Input]
+    id: str | None = None
+
+
+_decode_request = msgspec.json.Decoder(_Request).decode
+_decode_string = msgspec.json.Decoder(str).decode
+
+
+def identify_request(
+    body: Body, json_bytes: int | None, is_compressed: bool
+) -> tuple[str, memoryview]:
+    """Return the id, or "" if none is found, and a part of `body` that contains the frame."""
+    view = memoryview(body)
+    if is_compressed:
+        decompressor = zlib.decompressobj(zlib.MAX_WBITS | 32)
+        try:
+            prefix = decompressor.decompress(view[:JSON_STEP_BYTES], JSON_STEP_BYTES)
+        except zlib.error:
+            prefix = b""
+        return _search_id(memoryview(prefix)[:json_bytes]), view[_GZIP_HEADER_BYTES:]
+    text = view[:json_bytes]
+    binary = view[len(text) :]
+    if 0 < len(text) <= JSON_STEP_BYTES:
+        try:
+            request = _decode_request(text)
+        except (ValueError, RecursionError):
+            pass
+        else:
+            return request.id or "", binary or memoryview(request.inputs[0].data)
+    return _search_id(text), binary or view
+
+
+def _search_id(text: memoryview) -> str:
+    match = _ID_FIELD.search(text[:_SEARCHED_BYTES]) or _ID_FIELD.search(text[-_SEARCHED_BYTES:])
+    try:
+        return _decode_string(match[1]) if match else ""
+    except ValueError:
+        return ""

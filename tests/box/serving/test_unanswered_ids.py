@@ -1,0 +1,100 @@
+"""The label of a frame that got no answer never reaches another frame with its id."""
+
+import gzip
+import json
+
+import pytest
+
+from mirabel.box.serving import batches
+from tests.box.storage.test_frames import ALL_PATH, post_labels, stop_server
+from tests.support.serving import (
+    INFER_PATH,
+    create_images,
+    create_json_body,
+    encode_inference,
+    encode_request,
+    run_server_process,
+)
+
+ACCEPTED = {"accepted": 1, "unknown": 0}
+AMBIGUOUS = {"accepted": 0, "unknown": 0, "ambiguous": 1}
+
+
+def encode_json(images, **fields):
+    return encode_request(INFER_PATH, create_json_body(images, **fields))
+
+
+def encode_gzip(images, **fields):
+    body = gzip.compress(json.dumps(create_json_body(images, **fields)).encode())
+    return encode_request(INFER_PATH, body, ["Content-Encoding: gzip"])
+
+
+@pytest.mark.parametrize(
+    ("encode", "row_count"),
+    [(encode_inference, 1), (encode_json, 1), (encode_json, 100), (encode_gzip, 1)],
+)
+def test_refusal_before_decoding_allows_only_a_retry(tmp_path, encode, row_count):
+    first, second = create_images(row_count), create_images(row_count, seed=1)
+    with run_server_process(tmp_path, deadline_ms=2000) as server:
+        client = server.connect()
+        assert client.send_request(encode(first, id="a")).status == 200
+        clients = [server.connect() for _ in "abc"]
+        assert {other.send_request(encode(first)).status for other in clients} == {200}
+        if row_count == 1:
+            with server.pause(2):
+                for other, request_id in zip(clients, "abc", strict=True):
+                    other.socket.sendall(encode(second, id=request_id))
+        else:  # the body may exceed the socket's buffer
+            for other, request_id in zip(clients, "abc", strict=True):
+                request = encode(second, id=request_id)
+                other.socket.sendall(request.replace(b"/infer", b"/versions/9/infer", 1))
+        assert {other.read_reply().status for other in clients} == {503 if row_count == 1 else 404}
+        assert client.send_request(encode(first, id="b")).status == 200
+        assert client.send_request(encode(second, id="c")).status == 200
+        for request_id, expected in zip("abc", (AMBIGUOUS, AMBIGUOUS, ACCEPTED), strict=True):
+            assert post_labels(server, (request_id, None, [1] * row_count)) == expected
+
+
+def test_refusal_after_decoding_allows_only_a_retry(tmp_path):
+    first, second = create_images(2)[:, None]
+    with run_server_process(tmp_path, version=0) as server:
+        client = server.connect()
+        for request_id in "ab" + "c" * 1000:  # all but the first match a `RequestTemplate`
+            assert client.send_request(encode_inference(second, id=request_id)).status == 503
+        server.serve_model(1)
+        for request_id, frame in zip("abc", (first, first, second), strict=True):
+            assert client.send_request(encode_inference(frame, id=request_id)).status == 200
+            expected = ACCEPTED if frame is second else AMBIGUOUS
+            assert post_labels(server, (request_id, None, 1)) == expected
+
+
+def test_admitted_request_that_fails_makes_its_id_ambiguous(tmp_path, monkeypatch):
+    (first, second), find_classes = create_images(2)[:, None], batches._find_classes
+
+    def find_classes_or_fail(prepared, inputs, *arguments):
+        assert inputs.tobytes() != second.tobytes()
+        return find_classes(prepared, inputs, *arguments)
+
+    monkeypatch.setattr(batches, "_find_classes", find_classes_or_fail)
+    with run_server_process(tmp_path) as server:
+        assert server.send_request(encode_inference(first, id="a")).status == 200
+        for frame, request_id, expected_status in ((first, "b", 200), (second, "a", 500)):
+            request = encode_inference(frame, id=request_id, outputs=[{"name": "label"}])
+            assert server.send_request(request).status == expected_status
+        assert post_labels(server, ("a", None, 1)) == AMBIGUOUS
+
+
+def test_refusal_at_a_boot_protects_the_stored_frames_of_its_tasks(tmp_path):
+    first, second = create_images(2)[:, None]
+    with run_server_process(tmp_path, stored_frames={}) as server:
+        for request_id in "abc":
+            server.send_request(encode_inference(first, id=request_id))
+        stop_server(server)
+    with run_server_process(tmp_path, version=0, stored_frames={}) as server:
+        server.send_request(encode_inference(second, ALL_PATH, id="a"))
+        server.send_request(encode_inference(second, "/v2/models/doors/infer", id="b"))
+        server.send_request(encode_inference(first, id="c"))
+        assert post_labels(server, ("a", "crowding", 1)) == AMBIGUOUS
+        assert post_labels(server, ("b", None, 1)) == AMBIGUOUS
+        assert post_labels(server, ("b", "crowding", 1)) == ACCEPTED
+        assert post_labels(server, ("c", None, 1)) == ACCEPTED
