@@ -144,6 +144,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An outage left clean cameras on a variant](bug-clean-cameras-on-variant-in-outage.md)
 - [A clock that was days ahead at boot deleted the stored frames](bug-clock-ahead-expires-frames.md)
 - [An interrupted `rollback` took effect rounds later](bug-command-expiry.md)
+- [A rollback through a distant follower committed the round that it should skip](bug-command-fence-starts-a-close.md)
+- [`gate-data` always failed if its replication outlasted a round](bug-command-transfer-outlasts-round.md)
 - [Earlier commits were drawn at a replica's restart](bug-commits-are-drawn-at-the-restart.md)
 - [A connection that was opened during a pause stayed unread after it](bug-connection-from-pause-unread.md)
 - [A replica's descriptors grew without a plateau](bug-connection-pools-never-shrink.md)
@@ -179,6 +181,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A box with a read-only disk downloaded a model in every round](bug-failed-disk-downloads.md)
 - [A failed ONNX export printed its graph](bug-failed-export-prints-graph.md)
 - [A failed fork stopped a serving box](bug-failed-fork.md)
+- [One failed fsync, or one repeated id on a read-only disk, emptied the stored frames](bug-failed-fsync-empties-stored-frames.md)
 - [A failed model load exhausted the server's descriptors](bug-failed-load-loop.md)
 - [A model factory that raised did not stop the box](bug-failing-factory.md)
 - [With no free number, a mislabelling box counted in a shared variant](bug-faulty-box-with-no-free-variant.md)
@@ -197,12 +200,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Three minor faults of a box](bug-gzip-members-and-dual-stack.md)
 - [One box moved other boxes' clean cameras to a variant that nobody had measured](bug-harmless-with-no-evidence.md)
 - [A head was fitted at 224 px and served at 96](bug-head-fitted-at-another-size.md)
+- [A disk that hung for 100,000 requests emptied the stored frames](bug-hung-disk-empties-stored-frames.md)
 - [A replica with a hung disk leaked eight connections a second](bug-hung-disk-leaks-handlers.md)
 - [A member that hung on a damaged database was never replaced](bug-hung-member-never-replaced.md)
 - [A peer with a hung disk kept a restarted replica from recovering](bug-hung-peer-blocks-recovery.md)
 - [A hung server left no trace for the operator](bug-hung-server-leaves-no-trace.md)
 - [A revoked or dead box prevented a small fleet's early commit](bug-inactive-box-prevents-early-commit.md)
 - [Two damaged databases were not rebuilt from a lagging intact one](bug-intact-log-behind-snapshots.md)
+- [An intermittently full disk evicted the stored frames](bug-intermittently-full-disk-evicts-frames.md)
 - [An intermittently full disk evicted accepted labels](bug-intermittently-full-disk-evicts-labels.md)
 - [Ctrl-C during `publish` did not stop it](bug-interrupted-publish.md)
 - [`explain` told operators to check the labels and cameras of healthy boxes](bug-isolated-box-is-blamed.md)
@@ -213,11 +218,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A killed `init` or `up` left files that it then refused](bug-killed-provisioning.md)
 - [A label was logged twice after a restart](bug-label-logged-twice-after-restart.md)
 - [Labels lost their weight after a round with no step](bug-labels-after-the-stop.md)
+- [Labels from before an agent's first directive counted in no round](bug-labels-before-first-directive.md)
 - [Labels that waited for a full disk were lost](bug-labels-queued-for-full-disk-lost.md)
 - [Labels were read with the classes of a task that a restore had removed](bug-labels-read-for-replaced-task.md)
 - [4 MiB of tags stopped every replica on etcd 3.4.16](bug-large-database-stops-fleet.md)
 - [A large first version ended training](bug-large-first-version.md)
 - [One or two boxes on a public variant never learned again](bug-last-boxes-of-a-variant.md)
+- [The frames of a server's last second were never fsynced](bug-last-frames-are-never-synced.md)
 - [A late label was stored with a later frame that reused its id](bug-late-label-reaches-reused-id.md)
 - [Late labels of an ended drift moved clean cameras to its variant](bug-late-labels-move-clean-cameras.md)
 - [Late labels raised no alarm beside prompt ones](bug-late-labels-never-alarm.md)
@@ -229,6 +236,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Refusals at a limit reached no metric](bug-limit-refusals-not-counted.md)
 - [Four limits of what replicas can know](bug-limits-of-a-minority.md)
 - [Bodies with many line ends got their connection to a replica closed](bug-line-ends-close-connection.md)
+- [A model's live error omitted the labels that followed the next commit](bug-live-error-omits-late-labels.md)
 - [Real-time servers waited behind a model's load](bug-load-blocks-real-time-server.md)
 - [The project's load clients did not post labels again](bug-load-clients-do-not-repeat-labels.md)
 - [On several cores, a model's load starved the event loop](bug-load-starves-event-loop.md)
@@ -271,6 +279,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A periodically stopped box answered pipelined requests late, with 200](bug-pipeline-dated-after-stop.md)
 - [A pipelined connection got version n after version n + 1](bug-pipelined-version-order.md)
 - [A power cut made a box forget its variant](bug-power-cut-forgets-variant.md)
+- [A box refused every request while it measured another precision](bug-precision-change-refuses.md)
 - [A mislabelling box stayed on a private variant with a healthy one](bug-private-variant-never-split.md)
 - [The probe altered the user's normalisation constants](bug-probe-alters-shared-tensors.md)
 - [`init` deleted files that were added after a killed attempt](bug-provisioning-deletes-later-files.md)
@@ -290,6 +299,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`fit --refit-heads` needed `--force` if classes were numbered from 1](bug-refit-needs-force-for-unused-class.md)
 - [A memory refusal took the position of a job's reply, and with TLS killed the box](bug-refusal-overtakes-job.md)
 - [A refused `enroll` changed tags](bug-refused-enroll-tags.md)
+- [A refused frame's label was stored with another frame that had its id](bug-refused-frame-label-reaches-other-frame.md)
 - [An update that got `conflicting_update` was counted](bug-refused-update-counted.md)
 - [Releasing a module emptied a shared activation](bug-release-clears-shared-submodule.md)
 - [A repeated label was settled by a record that was only in the page cache](bug-repeat-confirmed-from-page-cache.md)
@@ -327,6 +337,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A replica with no quorum served a revoked credential](bug-revoked-credential-without-quorum.md)
 - [A rollback on the dashboard restored a canary without naming it](bug-rollback-hides-canary.md)
 - [After a rollback, the bad model's late labels moved every box to a variant](bug-rollback-raises-false-drift.md)
+- [A rollback after `gate-data` raised a drift alarm on every box](bug-rollback-restores-old-error-rates.md)
 - [Requests that routing rejected leaked their bodies](bug-routing-errors-leak-bodies.md)
 - [A backbone that depends on the row's index was accepted](bug-row-index-dependence.md)
 - [A run with faults could end before any round had followed them](bug-run-ends-before-rounds-resume.md)
@@ -378,6 +389,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The dashboard gave two reasons for one absence](bug-two-reasons-for-one-absence.md)
 - [A surge of the whole fleet committed the unchanged model in every round](bug-unchanged-model-is-committed.md)
 - [One obsolete file that could not be deleted blocked every later version](bug-undeletable-file-blocks-updates.md)
+- [One undeletable segment stopped the stored frames](bug-undeletable-segment-stops-stored-frames.md)
 - [A clean camera that moved to a variant without labels stayed there](bug-unlabelled-camera-stays-on-variant.md)
 - [`publish` replaced a task with a wrong head, once the gate had no label for it](bug-unlabelled-task-is-replaced.md)
 - [Unread replies had no memory limit](bug-unread-replies-unbounded.md)
