@@ -1,12 +1,19 @@
 """The only intact database is far behind the damaged ones, whose logs have the later entries."""
 
 import contextlib
+import os
 import signal
 
 import pytest
 
 from tests.coordinator.consensus.test_damage import replace_in_database
-from tests.support.replicas import create_replicas, start_replicas, wait_until_joined
+from tests.support.replicas import (
+    create_replicas,
+    is_alive,
+    move_leadership,
+    start_replicas,
+    wait_until_joined,
+)
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.cluster
@@ -118,6 +125,54 @@ def test_running_damaged_member_does_not_overwrite_the_only_intact_database(tmp_
         assert not is_overwritten()
         assert [replica.read_value() for replica in replicas] == ["value-20"] * 3
         assert intact.read_value("last") == "1"
+
+
+@pytest.mark.parametrize("has_progress_dir", [True, False], ids=["running", "stopped"])
+def test_member_that_is_damaged_before_its_first_quorum_does_not_overwrite_the_intact_database(
+    tmp_path, has_progress_dir
+):
+    with create_replicas(tmp_path, has_progress_dir=has_progress_dir) as replicas:
+        stopped, waiting, intact = replicas
+        start_replicas(replicas)
+        intact.write_value("value-20")
+        move_leadership(replicas, waiting)
+        intact.kill()
+        waiting.write_value("1", key="last")
+        waiting.call("write_entries", 1100, 3, timeout_s=60)
+        wait_until(waiting.get_storage().has_snapshot)
+        stopped.kill()
+        waiting.call_member("kv/put", {"key": b"barrier"})  # the longest log wins the election
+        waiting.kill()
+        waiting.start()
+        reason = "to join a quorum" if has_progress_dir else "cannot prove"
+        wait_until(lambda: reason in waiting.get_waiting_reason(), 60)
+        for replica in (stopped, waiting):
+            replace_in_database(replica, b"value-20", b"value-19")
+        stopped.start()
+        intact.start()
+        wait_until_joined(replicas, 90)
+        assert [replica.read_value() for replica in replicas] == ["value-20"] * 3
+        assert intact.read_value("last") == "1"
+        assert not intact.count_events("etcd_database_damaged")
+
+
+def test_proven_majority_restarts_while_the_check_of_a_running_peer_hangs(tmp_path):
+    with create_replicas(tmp_path, has_progress_dir=True) as replicas:
+        hung, *healthy = replicas
+        start_replicas(replicas)
+        hung.write_value("value-20")
+        hung.call("write_entries", 1100, 3, timeout_s=60)
+        wait_until(hung.get_storage().has_snapshot)
+        for replica in healthy:
+            replica.kill()
+        [member] = hung.list_members()
+        os.mkfifo(hung.get_storage().data_directory / "fifo")  # copying it blocks forever
+        for replica in healthy:
+            replica.start()
+        wait_until_joined(healthy, 60)
+        assert healthy[0].read_value() == "value-20"
+        healthy[1].write_value("value-21")
+        assert not is_alive(member)
 
 
 def test_intact_database_can_be_saved_after_a_damaged_leader_has_overwritten_it(tmp_path):

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from mirabel.cluster.ports import PortReservation
+from mirabel.coordinator.consensus import rejoin
 from mirabel.coordinator.consensus.etcd_storage import MemberStorage
 from mirabel.coordinator.consensus.etcd_wal import EMPTY_LOG, LogPosition
 from mirabel.coordinator.consensus.log_record import LogRecord
@@ -77,6 +78,49 @@ async def test_member_waits_for_a_peer_that_is_checking_its_database(tmp_path):
     statuses = [DAMAGED, checking, create_intact_status(15)]
     procedure, _, _ = create_damaged_member(tmp_path, statuses)
     with pytest.raises(CannotJoinError, match="replica-2 to check its database"):
+        await procedure.prepare_member()
+
+
+async def exceed_check_timeout(procedure, monkeypatch):
+    """Assert that `procedure` waits for a peer's check for 14 s, and advance its clock to 16 s."""
+    clock = SimpleNamespace(now_s=0.0)
+    monkeypatch.setattr(rejoin, "time", SimpleNamespace(monotonic=lambda: clock.now_s))
+    for next_time_s in (14.0, 16.0):
+        with pytest.raises(CannotJoinError, match="to check its database"):
+            await procedure.prepare_member()
+        clock.now_s = next_time_s
+
+
+async def test_member_rewinds_for_a_peer_whose_check_hangs_as_for_a_silent_one(
+    tmp_path, monkeypatch
+):
+    checking = replace(create_intact_status(39), is_checking_database=True)
+    statuses = [DAMAGED, checking, create_intact_status(35), create_intact_status(35)]
+    procedure, storage, _ = create_damaged_member(tmp_path, statuses)
+    await exceed_check_timeout(procedure, monkeypatch)
+    assert not (await procedure.prepare_member()).compacts_log
+    assert storage.read_snapshot_position() == EMPTY_LOG
+
+
+async def test_peer_whose_check_hangs_counts_as_neither_intact_nor_damaged(tmp_path, monkeypatch):
+    checking = replace(create_intact_status(39), is_checking_database=True)
+    procedure, _, _ = create_damaged_member(tmp_path, [DAMAGED, DAMAGED, DAMAGED, checking])
+    await exceed_check_timeout(procedure, monkeypatch)
+    with pytest.raises(CannotJoinError, match="replica-4 to check its database"):
+        await procedure.prepare_member()
+
+
+@pytest.mark.parametrize("has_quorum", [False, True])
+async def test_intact_member_starts_although_a_running_peer_never_ends_its_check(
+    tmp_path, monkeypatch, has_quorum
+):
+    checking = replace(create_intact_status(39), is_running=True, is_checking_database=True)
+    healthy = create_status(LogPosition(2, 39), is_running=has_quorum, has_quorum=has_quorum)
+    procedure, _, _ = create_damaged_member(tmp_path, [checking, healthy, healthy, healthy])
+    procedure.database_defect = None
+    await exceed_check_timeout(procedure, monkeypatch)
+    assert (await procedure.prepare_member()).compacts_log
+    with pytest.raises(CannotJoinError):  # each start has its own timeout
         await procedure.prepare_member()
 
 

@@ -49,6 +49,8 @@ STABLE_UPTIME_S = 5.0
 CATCH_UP_TIMEOUT_COUNT = 10
 # A member without a quorum verifies its checksums at this interval.
 CHECKSUM_INTERVAL_S = 5.0
+# Such a member stops if the check of a copy takes longer. Keep it below `rejoin.CHECK_TIMEOUT_S`.
+COPY_CHECK_TIMEOUT_S = 5.0
 FORMER_ADDRESS_KEY = "former-addresses/{}/{}"  # a replica's id, and an address that it has left
 
 
@@ -77,7 +79,9 @@ class EtcdMembership:
         self._failure_count = 0
         self._is_voter = False
         self._is_checking_database = True
-        self._has_peer_started = asyncio.Event()  # since the running member's last checksum check
+        self._has_peer_started = asyncio.Event()  # since the last checksum check
+        self._is_monitored = False  # whether `_monitor_checksums` handles `_has_peer_started`
+        self._copy_check: asyncio.Task[bool] | None = None
         self._seen_attempt_ids: dict[str, str] = {}
         self._is_excluded = False  # whether the member stayed outside the others' quorum
         self._supervisor: asyncio.Task[None] | None = None
@@ -113,9 +117,10 @@ class EtcdMembership:
         return decode_entries(result)
 
     async def stop(self) -> None:
-        if self._supervisor is not None:
-            self._supervisor.cancel()
-            await asyncio.wait([self._supervisor])
+        if tasks := [task for task in (self._supervisor, self._copy_check) if task is not None]:
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)
         await self.store.close()
         await self._agreement.close()
         await self._peers.close()
@@ -148,26 +153,44 @@ class EtcdMembership:
             await asyncio.sleep(min(0.05 * 2 ** min(restart_count, 8), 2.0))
 
     async def _prepare_member(self) -> InitialCluster:
-        await self._check_stopped_database()
-        self._is_checking_database = False
-        delay_s = POLL_DELAY_MIN_S
+        """Return once the member may start. Check it again if a peer starts while it waits."""
+        while True:
+            await self._check_stopped_database()
+            self._is_checking_database = False
+            self._has_peer_started.clear()
+            checked_attempt_ids = dict(self._peers.attempt_ids)
+            self._seen_attempt_ids.update(checked_attempt_ids)
+            cluster, has_waited = await self._wait_until_startable()
+            is_check_stale = has_waited and self._peers.attempt_ids != checked_attempt_ids
+            if not (is_check_stale and await self._needs_copy_check()):
+                return cluster
+
+    async def _wait_until_startable(self) -> tuple[InitialCluster, bool]:
+        """Return the member's flags, and whether it had to wait for them."""
+        delay_s, has_waited = POLL_DELAY_MIN_S, False
         while True:
             try:
-                return await self._join.prepare_member()
+                return await self._join.prepare_member(), has_waited
             except rejoin.CannotJoinError as error:
                 self._set_waiting_reason(str(error))
             except PeerError as error:
                 self._set_waiting_reason(f"retrying after a peer's error: {error}")
             await asyncio.sleep(delay_s)
-            delay_s = min(delay_s * 1.1, POLL_DELAY_MAX_S)
+            delay_s, has_waited = min(delay_s * 1.1, POLL_DELAY_MAX_S), True
+
+    async def _needs_copy_check(self) -> bool:
+        """Return whether the member has no known defect, and as the leader could send its file."""
+        if self._join.get_defect():
+            return False
+        position = await self._join.read_position()
+        if position == EMPTY_LOG and not self._is_voter:
+            return False
+        # A long log whose snapshot files a rebuild has deleted is compacted as soon as it runs.
+        return position.last_index >= SNAPSHOT_ENTRY_COUNT or self._storage.has_snapshot()
 
     async def _check_stopped_database(self) -> None:
         """Check the database first if the member could become the leader and send it to a peer."""
-        if self._join.get_defect() or self._has_joined.is_set():
-            return
-        # A long log whose snapshot files a rebuild has deleted is compacted as soon as it runs.
-        is_short = (await self._join.read_position()).last_index < SNAPSHOT_ENTRY_COUNT
-        if is_short and not self._storage.has_snapshot():
+        if not await self._needs_copy_check():
             return
         statuses = await self._peers.poll_statuses()
         # In a rebuild, the quorum ends or changes its leader whenever a member is replaced.
@@ -176,7 +199,7 @@ class EtcdMembership:
             self._is_checking_database = True
             self._set_waiting_reason("checking the etcd database")
             if await self._trial.has_wrong_checksum():
-                self._join.database_defect = CHECKSUM_DEFECT
+                self._record_database_defect(CHECKSUM_DEFECT)
 
     async def _run_member(self, cluster: InitialCluster) -> None:
         """Run the member until it exits. Running is also what verifies its files' structure."""
@@ -188,9 +211,16 @@ class EtcdMembership:
         self.store.withdraw_candidacy()
         self._set_waiting_reason("waiting for the etcd member to join a quorum")
         async with asyncio.TaskGroup() as tasks:
-            monitor = tasks.create_task(self._monitor_member())
-            member_exit = await self._process.wait_for_exit()
-            monitor.cancel()
+            monitors = [tasks.create_task(self._monitor_member())]
+            if not self._join.database_defect:
+                self._is_monitored = True
+                monitors.append(tasks.create_task(self._monitor_checksums()))
+            try:
+                member_exit = await self._process.wait_for_exit()
+            finally:
+                self._is_monitored = False
+            for monitor in monitors:
+                monitor.cancel()
         if self._is_voter and time.monotonic() > start_time_s + STABLE_UPTIME_S:
             self._failure_count = 0
         self._is_voter = False
@@ -223,45 +253,66 @@ class EtcdMembership:
             if has_quorum and self._join.database_defect:
                 await self._vote_until_replaceable()
             elif has_quorum:
+                await self._verify_database()
+                await asyncio.to_thread(self._storage.complete_join)
+                (self._config.data_dir / rejoin.BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
+                self._has_joined.set()
                 async with asyncio.TaskGroup() as tasks:
-                    tasks.create_task(self._monitor_checksums())
-                    await self._verify_database()
-                    await asyncio.to_thread(self._storage.complete_join)
-                    (self._config.data_dir / rejoin.BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
-                    self._has_joined.set()
                     tasks.create_task(self._agreement.record_log_periodically())
                     while True:
                         self._set_waiting_reason(None)
                         await self._agreement.wait_for_next_check()
                         await self._verify_database()
         except* DamagedDatabaseError as group:
-            self._join.database_defect = str(group.exceptions[0])
-            logger.error("etcd_database_damaged", extra={"defect": self._join.database_defect})
+            self._record_database_defect(str(group.exceptions[0]))
         await self._process.kill()
 
+    def _record_database_defect(self, defect: str) -> None:
+        self._join.database_defect = defect
+        logger.error("etcd_database_damaged", extra={"defect": defect})
+
     async def _monitor_checksums(self) -> None:
-        """Raise `DamagedDatabaseError` before a returning peer can receive a damaged database."""
+        """Kill the member before a returning peer can receive a damaged database from it."""
         while True:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._has_peer_started.wait(), CHECKSUM_INTERVAL_S)
             has_peer_started = self._has_peer_started.is_set()
-            with contextlib.suppress(MetadataUnavailableError, OperationError, OSError):
-                if await self._has_wrong_checksum(has_peer_started):
-                    break
+            if not await self._check_running_database(has_peer_started):
+                break
             if has_peer_started:
                 self._has_peer_started.clear()
-        raise DamagedDatabaseError(CHECKSUM_DEFECT)
+        # On a hung disk a killed process sends nothing more, but it may never exit.
+        self._is_monitored = False
+        await self._process.kill()
 
-    async def _has_wrong_checksum(self, has_peer_started: bool) -> bool:
-        has_quorum = await self._gateway.has_quorum()
-        if has_quorum and not has_peer_started:
-            return False
-        if not await has_valid_checksums(self._gateway, await self._gateway.read_local_database()):
+    async def _check_running_database(self, has_peer_started: bool) -> bool:
+        """Return whether the member may keep running. Every step has a timeout."""
+        has_quorum = await self._has_quorum()
+        # etcd answers no read before its first quorum.
+        if self._is_voter and (has_peer_started or not has_quorum):
+            with contextlib.suppress(MetadataUnavailableError):
+                result = await self._gateway.read_local_database()
+                if not await has_valid_checksums(self._gateway, result):
+                    self._record_database_defect(CHECKSUM_DEFECT)
+                    return False
+        if has_quorum or not has_peer_started:
             return True
-        # etcd can answer from memory, but sends a peer its file. Without a quorum it commits
-        # nothing, so a copy of that file is consistent.
-        may_send_file = has_peer_started and not has_quorum and self._storage.has_snapshot()
-        return may_send_file and await self._trial.has_wrong_checksum()
+        # etcd can answer from memory, but sends a peer its file. The check is shielded, because
+        # cancelling it would wait for the disk, and would not stop the thread that copies.
+        if self._copy_check is None or self._copy_check.done():
+            self._copy_check = asyncio.create_task(self._has_damaged_copy())
+        try:
+            # A commit can tear the copy, so only `_check_stopped_database` records a defect.
+            async with asyncio.timeout(COPY_CHECK_TIMEOUT_S):
+                return not await asyncio.shield(self._copy_check)
+        except TimeoutError:
+            logger.warning("etcd_copy_check_timed_out", extra={"timeout_s": COPY_CHECK_TIMEOUT_S})
+            return await self._has_quorum()
+
+    async def _has_damaged_copy(self) -> bool:
+        with contextlib.suppress(MetadataUnavailableError, OperationError, OSError):
+            return await self._needs_copy_check() and await self._trial.has_wrong_checksum()
+        return False
 
     async def _verify_database(self) -> None:
         path = await asyncio.to_thread(self._storage.retain_database)
@@ -369,7 +420,6 @@ class EtcdMembership:
                 key_range = msgspec.structs.replace(ALL_KEYS, revision=message.digest_revision)
                 digest = await self._agreement.compute_digest(key_range)
         position = await self._join.read_voting_position() if message.read_position else None
-        is_monitored = self._is_voter and not self._join.database_defect
         status = PeerStatus(
             replica_id=self._config.id,
             cluster_suffix=self._config.cluster_suffix,
@@ -385,7 +435,7 @@ class EtcdMembership:
             has_seen_election=self._join.has_seen_election,
             is_database_damaged=self._join.database_defect is not None,
             is_checking_database=self._is_checking_database
-            or (is_monitored and self._has_peer_started.is_set()),
+            or (self._is_monitored and self._has_peer_started.is_set()),
         )
         return web.Response(body=msgspec.msgpack.encode(status))
 

@@ -46,6 +46,8 @@ BOOTSTRAP_FILE_NAME = "bootstrap"
 BOOTSTRAP_TERM = 1  # etcd writes the initial membership in this term; no leader ever has it
 # Running members that could elect a leader get this many request timeouts before a restart.
 ELECTION_TIMEOUT_COUNT = 3
+# A peer that has been checking its database for this long is treated like a silent one.
+CHECK_TIMEOUT_S = 15.0
 
 Statuses = dict[ReplicaAddress, PeerStatus]
 
@@ -73,6 +75,8 @@ class JoinProcedure:
         self._progress = progress
         self._minority_count = len(config.replicas) // 2
         self._election_start_s: float | None = None
+        # For each peer that is checking its database: its attempt id, and when it first said so.
+        self._check_starts: dict[ReplicaAddress, tuple[str, float]] = {}
         self._stopped_position: LogPosition | None = None
         self._record = record
         # Whether the member may vote with no further check. The second record shows that `record`
@@ -133,9 +137,9 @@ class JoinProcedure:
             await asyncio.to_thread(self._progress.mark_incomplete)
         if self.defect or (position == EMPTY_LOG and not self._read_defect):
             position, self.is_log_current = EMPTY_LOG, False
-        for peer, status in statuses.items():
+        for peer in self._track_pending_checks(statuses):
             # As the leader, it would send its database to this member at once.
-            if status.is_running and status.is_checking_database:
+            if statuses[peer].is_running:
                 raise CannotJoinError(f"waiting for {peer.id} to check its database")
         quorum_peers = find_quorum_peers(self._config, statuses)
         if self.database_defect and position != EMPTY_LOG:
@@ -153,6 +157,7 @@ class JoinProcedure:
         else:
             cluster = await self._join_without_quorum(statuses, position)
         self._stopped_position = None
+        self._check_starts.clear()
         return dataclasses.replace(cluster, compacts_log=not self._is_vote_required)
 
     def is_replaceable(self, statuses: Statuses) -> bool:
@@ -173,19 +178,41 @@ class JoinProcedure:
             snapshot.is_reached_by(item) for item in _select_intact_positions(statuses).values()
         )
 
-    async def _check_vote_required(self) -> bool:
-        """Return whether damaged databases can be replaced only if this member votes.
+    def _track_pending_checks(self, statuses: Statuses) -> list[ReplicaAddress]:
+        """Return the peers that have been checking their databases for under `CHECK_TIMEOUT_S`."""
+        now_s = time.monotonic()
+        pending_peers = []
+        for peer, status in statuses.items():
+            attempt_id, start_s = self._check_starts.pop(peer, (None, now_s))
+            if status.is_checking_database:
+                start_s = start_s if attempt_id == status.attempt_id else now_s
+                self._check_starts[peer] = (status.attempt_id, start_s)
+                if now_s < start_s + CHECK_TIMEOUT_S:
+                    pending_peers.append(peer)
+        return pending_peers
 
-        As the leader, it would overwrite the database of any peer to which it cannot send entries.
-        """
+    async def _check_vote_required(self) -> bool:
+        """Return whether damaged databases can be replaced only if this member votes."""
         statuses = await self._peers.poll_statuses(read_position=True)
         if len(statuses) <= self._minority_count:
             return False
+        checked = {peer: item for peer, item in statuses.items() if not item.is_checking_database}
+        is_pending = bool(self._track_pending_checks(statuses))
+        can_decide = not is_pending and len(checked) > self._minority_count
+        if can_decide and await self._prepare_vote(checked):
+            return True
         for peer, status in statuses.items():
             if status.is_checking_database:
                 raise CannotJoinError(
                     f"this disk {self.database_defect}; waiting for {peer.id} to check its database"
                 )
+        return False
+
+    async def _prepare_vote(self, statuses: Statuses) -> bool:
+        """Return whether the member must vote, and has been rewound so that it safely can.
+
+        As the leader, it would overwrite the database of any peer to which it cannot send entries.
+        """
         intact_positions = _select_intact_positions(statuses)
         if not 0 < len(intact_positions) <= self._minority_count:
             return False
