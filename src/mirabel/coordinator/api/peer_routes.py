@@ -29,6 +29,7 @@ from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import Append, RefusalError, Request, StoreBlob
 from mirabel.coordinator.storage.spool import read_spooled
 from mirabel.coordinator.transport.connections import cancel_on_disconnect
+from mirabel.coordinator.transport.transfers import send_frame
 from mirabel.security.credentials import verify_authorization
 from mirabel.wire.boxes import ErrorReply
 
@@ -48,7 +49,7 @@ class PeerRoutes:
             web.post(HEARTBEAT_PATH, self._post_heartbeat),
         ]
 
-    async def _post_call(self, request: web.Request) -> web.Response:
+    async def _post_call(self, request: web.Request) -> web.StreamResponse:
         if digest := request.query.get("digest"):
             message, payload = await self._read_resumable_frame(request, digest)
         else:
@@ -63,7 +64,7 @@ class PeerRoutes:
             view = memoryview(content)
             if await asyncio.to_thread(compute_digest, view[:offset]) == prefix_digest:
                 reply, content = replace(reply, offset=offset), view[offset:]
-        return web.Response(body=encode_frame_header(reply) + content)
+        return await send_frame(request, encode_frame_header(reply), content)
 
     async def _post_blob_offset(self, request: web.Request) -> web.Response:
         digest, _ = await self._read_frame(request, str)

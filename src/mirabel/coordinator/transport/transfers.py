@@ -40,6 +40,7 @@ COLLECTION_TIMEOUT_S = 2.0
 UNDELIVERED_BYTES_MAX = 64 << 10
 # Linux doubles this. The result bounds what an upload moves per round trip.
 RECEIVE_BUFFER_BYTES = 256 << 10
+COPIED_BYTES_MAX = 16 << 20  # of a reply to a peer that is written at once
 WRITE_CHUNK_BYTES = 512 << 10
 # A download is cut if one chunk takes this long. The box resumes it.
 WRITE_TIMEOUT_S = 120.0
@@ -189,6 +190,22 @@ class Transfers:
                 async with asyncio.timeout(WRITE_TIMEOUT_S):
                     await response.write(view[offset : offset + WRITE_CHUNK_BYTES])
         return response
+
+
+async def send_frame(request: web.Request, prefix: bytes, content: Bytes) -> web.StreamResponse:
+    """Reply to a peer with `prefix` and `content`, and make no copy of a large `content`."""
+    if len(content) <= COPIED_BYTES_MAX:
+        return web.Response(body=prefix + content)
+    response = web.StreamResponse()
+    response.content_length = len(prefix) + len(content)
+    with abort_on_error(request):
+        await response.prepare(request)
+        await response.write(prefix)
+        for offset in range(0, len(content), WRITE_CHUNK_BYTES):
+            async with asyncio.timeout(WRITE_TIMEOUT_S):
+                await response.write(memoryview(content)[offset : offset + WRITE_CHUNK_BYTES])
+            await asyncio.sleep(0)  # `write` does not yield while the peer keeps up
+    return response
 
 
 @contextlib.contextmanager
