@@ -80,6 +80,8 @@ def create_model(sources: ModelSources, print_line: Callable[[str], None]) -> Cr
     weights = create_weights(sources, inputs, print_line)
     check_reproducibility(inputs.model, weights, inputs.data or inputs.validation)
     prepared = inputs.model.prepare(weights)
+    defects = acceptance.find_runtime_defects(prepared, inputs.data or inputs.validation)
+    acceptance.require_force(defects, sources.force)
     is_unchanged = acceptance.is_unchanged(inputs, weights)
     assessment = acceptance.assess_new_model(inputs, prepared)
     for line in _describe_result(prepared, inputs.validation, assessment):

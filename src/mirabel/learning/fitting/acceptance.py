@@ -1,5 +1,6 @@
 """The defects for which `init`, `up` and `fit` require `--force`."""
 
+import functools
 from collections.abc import Iterable, Iterator
 
 import numpy as np
@@ -7,12 +8,21 @@ import numpy as np
 from mirabel.common.errors import InputError
 from mirabel.common.progress import print_step
 from mirabel.learning.fitting.initial_model import ModelInputs
-from mirabel.learning.model.backbone import Weights
+from mirabel.learning.model.backbone import INT8_RANGES, PreparedBackbone, Weights
+from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.factories import create_probe_inputs
 from mirabel.learning.model.model import Model, PreparedModel
-from mirabel.learning.model.quality import CHANCE_LABEL_COUNT_MIN, Assessment, assess_model
+from mirabel.learning.model.quality import (
+    CHANCE_LABEL_COUNT_MIN,
+    Assessment,
+    assess_model,
+    count_changed_answers,
+)
 
 _LISTED_COUNT_MAX = 8
+_COMPARED_ROW_COUNT_MAX = 256
+_COMPARED_BYTES_MAX = 4 << 20
+_CHANGED_ANSWER_COUNT_MAX = 1  # a rounding error can decide a row on a class boundary
 
 
 def require_force(defects: Iterable[str], force: bool) -> None:
@@ -60,6 +70,25 @@ def find_training_defects(model: Model, weights: Weights) -> Iterator[str]:
         run_backward(np.ones_like(features))
     except RuntimeError as error:
         yield f"boxes cannot train {model.spec.factory}: {str(error)[:400]}"
+
+
+def find_runtime_defects(prepared: PreparedModel, data: LabelledData | None) -> Iterator[str]:
+    """Compare the exported graph with the module on real rows. A box has only its probe."""
+    if prepared.runtime != "onnxruntime" or not data:
+        return
+    model = prepared.model
+    weights = {name: tensor for name, tensor in prepared.weights.items() if name != INT8_RANGES}
+    if prepared.precision != "fp32":
+        prepared = model.prepare(weights)
+    module = PreparedBackbone(functools.partial(model.compute_features, weights), "pytorch")
+    row_count = min(_COMPARED_BYTES_MAX // model.spec.input_bytes + 2, _COMPARED_ROW_COUNT_MAX)
+    inputs = data.sample_rows(row_count, seed=0).inputs
+    changed_count = count_changed_answers(prepared, PreparedModel(model, weights, module), inputs)
+    if changed_count > _CHANGED_ANSWER_COUNT_MAX:
+        yield (
+            f"ONNX Runtime and PyTorch answer {changed_count} of {len(inputs)} rows differently, "
+            f"so an operator of {model.spec.factory} is exported wrongly for these inputs"
+        )
 
 
 def find_untrained_classes(inputs: ModelInputs) -> dict[str, list[int]]:

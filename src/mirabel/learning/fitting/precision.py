@@ -58,7 +58,7 @@ def choose_precision(
     gate_data = (gate_data or data).sample_rows(_COMPARED_ROW_COUNT_MAX, seed=0)
     float_model, float_accuracies = model.prepare(weights, 1), None
     reason = (
-        "the module has no convolution or dense layer to round"
+        "the module has no convolution or dense layer to round, or an activation is not finite"
         if float_model.runtime == "onnxruntime"
         else "ONNX Runtime cannot serve the module"
     )

@@ -64,6 +64,19 @@ def create_probe_inputs(spec: ModelSpec, row_count: int) -> Array:
     return (values * 255).astype(np.uint8) if spec.input_datatype == "UINT8" else values
 
 
+def create_varied_inputs(spec: ModelSpec, row_count: int) -> list[Array]:
+    """Return batches with what `create_probe_inputs` lacks: an offset, zeros and negative values.
+
+    They may be outside a model's domain, so that it raises an exception or returns NaN for them.
+    """
+    generator, shape = np.random.default_rng(1), (row_count, *spec.input_shape)
+    noise, is_zero = generator.random(shape, np.float32), generator.random(shape) < 0.5
+    batches = [0.5 + noise / 2, np.where(is_zero, 0, noise)]
+    if spec.input_datatype == "UINT8":
+        return [(batch * 255).astype(np.uint8) for batch in batches]
+    return [*batches, 8 * noise - 4, np.where(is_zero, 0, 4 - 8 * noise)]
+
+
 def are_features_close(actual: Array, expected: Array) -> bool:
     tolerance = _FEATURE_TOLERANCE * np.abs(np.nan_to_num(expected)).max()
     return actual.shape == expected.shape and np.allclose(actual, expected, 0, tolerance, True)

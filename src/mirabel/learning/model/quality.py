@@ -67,6 +67,15 @@ def assess_model(
     return assessment
 
 
+def count_changed_answers(prepared: PreparedModel, other: PreparedModel, inputs: Array) -> int:
+    """Return the most rows of `inputs` that the two answer differently in one of their tasks."""
+    answers, other_answers = _compute_answers(prepared, inputs), _compute_answers(other, inputs)
+    return max(
+        int(is_wrong(answers[task.name], other_answers[task.name], task.tolerance).sum())
+        for task in prepared.model.spec.tasks
+    )
+
+
 def _compute_answers(prepared: PreparedModel, inputs: Array) -> dict[str, Array]:
     model = prepared.model
     answers = np.empty((model.task_count, len(inputs)), np.int64)

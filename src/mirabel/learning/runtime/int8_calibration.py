@@ -36,6 +36,8 @@ def generate_candidates(
     if not names:
         return
     ranges, conditions = _choose_ranges(graph, weights, _vary_lighting(inputs))
+    if not conditions:
+        return
     batches = [condition[:_BATCH_SIZE] for condition in conditions]
     float_session = graph.create_session(weights, count_runtime_threads())
     expected = [float_session.compute_outputs(batch)[0] for batch in batches]
@@ -90,7 +92,7 @@ def _choose_ranges(
     """Return ranges that hold in the conditions, and those conditions. The first is typical.
 
     One in which the network diverges is left out: its answers are wrong in float32 too, and its
-    ranges would leave few levels for all other frames.
+    ranges would leave few levels for all other frames. All are left out if the first gives NaN.
     """
     names = sorted(Int8Graph(graph, None).range_names)
     proto = onnx.ModelProto()
@@ -111,6 +113,8 @@ def _choose_ranges(
         return np.asarray(np.mean(ranges, axis=0))
 
     ranges = np.stack(list(map(measure_condition, track_progress("Measuring ranges", conditions))))
+    if not np.isfinite(ranges[0]).all():
+        return {}, []
     mean, deviation = conditions[0].mean(), conditions[0].std()
     gains = np.array([np.sqrt(np.mean((inputs - mean) ** 2)) for inputs in conditions])
     magnitudes = np.abs(ranges).max(axis=2)

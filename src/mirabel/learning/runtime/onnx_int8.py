@@ -48,7 +48,7 @@ def create_int8_session(
 ) -> OnnxSession:
     """Raise `ValueError` if the calibration is that of another graph, or if this CPU's integer
     kernels do not compute the quantised model on `probe`."""
-    calibration = msgspec.json.decode(calibration_json, type=Calibration)
+    calibration = _rename_output(msgspec.json.decode(calibration_json, type=Calibration), graph)
     int8_graph = Int8Graph(graph, calibration.layers)
     if set(int8_graph.layer_names) != set(calibration.layers):
         raise ValueError("the INT8 ranges were measured with another module or PyTorch version")
@@ -59,6 +59,21 @@ def create_int8_session(
     if not error <= _KERNEL_ERROR_MAX:
         raise ValueError(f"the integer kernels differ from the quantised model by {error:.0%}")
     return session
+
+
+def _rename_output(calibration: Calibration, graph: OnnxGraph) -> Calibration:
+    """Only the output is named by a serial number, which each of `torch_operators` increments."""
+    output_name = graph.proto.graph.output[0].name
+    serial_numbers = set(filter(str.isdigit, [*calibration.layers, *calibration.ranges]))
+    serial_numbers -= {name for node in graph.proto.graph.node for name in node.output}
+    if len(serial_numbers) != 1 or not output_name.isdigit():
+        return calibration
+    names = dict.fromkeys(serial_numbers, output_name)
+    return msgspec.structs.replace(
+        calibration,
+        layers=[names.get(name, name) for name in calibration.layers],
+        ranges={names.get(name, name): limits for name, limits in calibration.ranges.items()},
+    )
 
 
 def compute_relative_error(actual: Array, expected: Array) -> float:

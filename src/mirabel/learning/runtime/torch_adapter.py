@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import logging
+import math
 import threading
 import weakref
 from collections.abc import Callable, Iterator, Sequence
@@ -20,7 +21,11 @@ from mirabel.learning.model.backbone import (
     PreparedBackbone,
     Weights,
 )
-from mirabel.learning.model.factories import are_features_close, create_probe_inputs
+from mirabel.learning.model.factories import (
+    are_features_close,
+    create_probe_inputs,
+    create_varied_inputs,
+)
 from mirabel.learning.model.scales import Anchoring, ScaledLayer, ScaledNetwork
 from mirabel.learning.model.spec import ModelSpec
 
@@ -45,6 +50,8 @@ logger = logging.getLogger(__name__)
 
 _ROUNDING_ERROR = 1e-5  # relative, after the sums of a few layers in float32
 _BLOCK_SIDE = 8
+_VARIED_VALUE_COUNT_MIN = 256  # input values in each batch of `create_varied_inputs`
+_VARIED_TOLERANCE = 1e-3  # relative to the largest feature of such a batch
 _PASS_VALUE_COUNT_MAX = 1 << 20  # input values; a larger pass is no faster per row
 
 
@@ -272,6 +279,9 @@ class TorchBackbone:
             )
             session = graph.create_session(weights, 1, is_optimized=False)
             self._check_session(session, weights, inputs)
+            row_count = math.ceil(_VARIED_VALUE_COUNT_MIN / inputs[0].size)
+            for batch in create_varied_inputs(self._spec, row_count):
+                self._check_session_in_domain(session, weights, batch)
             self._constant_digests = self._identify_constants(weights)
         except Exception as error:  # the exporter and the runtime share no narrower base class
             return _describe_error(error)
@@ -290,6 +300,22 @@ class TorchBackbone:
             is_close |= np.abs(actual - expected).max(1) <= np.abs(nudged - expected).max(1)
         if not is_close.all():
             raise ValueError("the exported graph computes other features than the module")
+
+    def _check_session_in_domain(
+        self, session: OnnxSession, weights: Weights, inputs: Array
+    ) -> None:
+        """As `_check_session`, for the rows of `inputs` on which the module is finite."""
+        try:
+            expected = self.compute_features(weights, inputs)
+        except Exception:  # the user's code may reject `inputs` in any way
+            return
+        is_finite = np.isfinite(expected).all(1)
+        if is_finite.any():
+            inputs, expected = inputs[is_finite], expected[is_finite]
+            errors = np.abs(self._run_session(session, inputs) - expected).max(1)
+            is_close = errors <= _VARIED_TOLERANCE * np.abs(expected).max()
+            if not is_close.all():
+                self._check_session(session, weights, inputs[~is_close])
 
     def _run_module(self, module: Any, inputs: Array) -> FloatArray:
         with torch.no_grad():

@@ -17,6 +17,7 @@ from mirabel.learning.runtime.onnx_runtime import INPUT_NAME, OnnxGraph
 from mirabel.learning.runtime.torch_aliases import has_aliased_write
 from mirabel.learning.runtime.torch_assignments import AssignmentDetector
 from mirabel.learning.runtime.torch_modules import SCRIPT_MODULE_TYPE, flatten_values, get_tensors
+from mirabel.learning.runtime.torch_operators import inline_corrections, register_corrections
 
 _ONNX_OPSET = 17
 # Their results are traced, or are the same for all inputs.
@@ -53,7 +54,12 @@ def export_module(module: Any, inputs: FloatArray, row_count_max: int = 1024) ->
                 child.register_buffer(name, buffer, persistent=True)
     output = io.BytesIO()
     detector = _ConversionDetector(module)
-    with _discard_stdout(), warnings.catch_warnings(record=True) as conversions, detector:
+    with (
+        register_corrections(_ONNX_OPSET),
+        _discard_stdout(),
+        warnings.catch_warnings(record=True) as conversions,
+        detector,
+    ):
         warnings.simplefilter("ignore")
         warnings.filterwarnings(
             "always", "Converting a tensor to|Using len|Iterating over a tensor"
@@ -70,7 +76,7 @@ def export_module(module: Any, inputs: FloatArray, row_count_max: int = 1024) ->
             do_constant_folding=False,
             dynamo=False,
         )
-    graph = OnnxGraph(output.getvalue())
+    graph = OnnxGraph(inline_corrections(output.getvalue(), _ONNX_OPSET))
     with AssignmentDetector(module) as assignments:
         if has_aliased_write(module, lambda: module(torch.tensor(inputs))):
             raise ValueError("the module writes to a tensor in place through a view")

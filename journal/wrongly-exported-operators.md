@@ -1,0 +1,32 @@
+# `//`, `%` and `atan2` were served wrongly
+
+**Found by** an independent test of the clients (a model). A comparison of about 90 expressions then added `%`,
+`div(rounding_mode="floor")` and the operators under point 2.
+
+**Symptom.** With `x // 0.5` on signed inputs, 128 of 300 answers differed from the module's. With `atan2` on integer
+readings 178 did, and with the default `--precision`, `up` ended with a traceback.
+
+**Cause.** PyTorch's exporter translates these operators wrongly for negative values or zeros. The probe had neither,
+and nothing compared the graph with the module on real rows. NaN ranges left INT8 calibration with no condition.
+
+**Fix.**
+
+1. `torch_operators.py` corrects the four operators, so their modules keep ONNX Runtime.
+2. Each export is also checked on noise with zeros, an offset and negative values. That sends `>>` and `softplus` with
+   a low threshold to PyTorch. Rows on which the module raises or is not finite are skipped. Constant rows are not
+   used, since a normalisation would amplify their rounding errors.
+3. `init`, `up` and `fit` compare the answers of both runtimes on up to 256 real rows.
+4. Activations that are not finite give no INT8 candidate.
+
+Stored INT8 ranges refer to the exporter's names, so its nodes stay in the graph. Only the output's name changes, and
+is mapped.
+
+**Cost.** Two more passes in each runtime at a process's first export, or four for FP32. For ResNet-18 at 64 px, the
+first `prepare` took 0.84 s of CPU time against 0.62 s (one run). Sixteen timm architectures kept their runtime and
+node names. A stored INT8 model in which one of the four operators feeds a rounded layer directly is served in float32
+until `fit --precision int8` measures it again.
+
+**What remains.** An operator that is wrong only outside the probes and the sampled rows goes unnoticed, such as
+`logsigmoid` far below 0.
+
+**Test.** tests/learning/test_exported_operators.py.

@@ -1,0 +1,145 @@
+"""Correct the operators that PyTorch's exporter translates wrongly for some operands.
+
+It truncates in `//`, rounds the quotient before it takes the floor in `%` and `div`, and has no
+case for zeros in `atan2`. Its nodes stay in the graph, each followed by a call of a function below:
+node names are numbered by operator, and stored INT8 ranges refer to those names.
+"""
+
+import contextlib
+import threading
+from collections.abc import Iterator
+from typing import Any
+
+import onnx
+import onnx.inliner
+import torch
+from torch.onnx import symbolic_opset9, symbolic_opset10, symbolic_opset11
+
+_DOMAIN = "mirabel"
+_FLOAT_TYPES = ("Half", "Float", "Double")
+_REGISTRY_LOCK = threading.Lock()
+
+# `exported` is the exporter's result, and has the datatype of the operator's.
+_FUNCTION_TEMPLATE = """
+    <domain: "{domain}", opset_import: ["": {opset}]>
+    {name} (exported, first, second) => (result) {{
+        left = CastLike(first, exported)
+        right = CastLike(second, exported)
+        integer_zero = Constant<value_int = 0>()
+        zero = CastLike(integer_zero, exported)
+        {body}
+    }}"""
+# Whether truncation rounded the quotient up, given its `remainder`.
+_IS_ROUNDED_UP = """
+    divisor_sign = Sign(right)
+    signed_remainder = Mul(remainder, divisor_sign)
+    is_rounded_up = Less(signed_remainder, zero)"""
+_FUNCTION_BODIES = {
+    "IntegerFloorDivide": f"""
+        product = Mul(exported, right)
+        remainder = Sub(left, product)
+        {_IS_ROUNDED_UP}
+        excess = CastLike(is_rounded_up, exported)
+        result = Sub(exported, excess)""",
+    "FloatFloorDivide": f"""
+        remainder = Mod<fmod = 1>(left, right)
+        {_IS_ROUNDED_UP}
+        excess = CastLike(is_rounded_up, exported)
+        product = Sub(left, remainder)
+        quotient = Div(product, right)
+        truncated = Round(quotient)
+        floored = Sub(truncated, excess)
+        is_divisor_zero = Equal(right, zero)
+        unrounded = Div(left, right)
+        result = Where(is_divisor_zero, unrounded, floored)""",
+    "FloatRemainder": f"""
+        remainder = Mod<fmod = 1>(left, right)
+        {_IS_ROUNDED_UP}
+        shifted = Add(remainder, right)
+        result = Where(is_rounded_up, shifted, remainder)""",
+    # `value + 1 / value` is negative if the sign bit of `value` is set, also for -0.0.
+    "Atan2": """
+        slope = Div(left, right)
+        magnitude = Abs(slope)
+        is_left_zero = Equal(left, zero)
+        tangent = Where(is_left_zero, zero, magnitude)
+        acute_angle = Atan(tangent)
+        float_pi = Constant<value_float = 3.14159265>()
+        pi = CastLike(float_pi, exported)
+        obtuse_angle = Sub(pi, acute_angle)
+        right_reciprocal = Reciprocal(right)
+        right_sum = Add(right, right_reciprocal)
+        is_right_negative = Less(right_sum, zero)
+        angle = Where(is_right_negative, obtuse_angle, acute_angle)
+        left_reciprocal = Reciprocal(left)
+        left_sum = Add(left, left_reciprocal)
+        is_left_negative = Less(left_sum, zero)
+        negated_angle = Neg(angle)
+        result = Where(is_left_negative, negated_angle, angle)""",
+}
+
+
+@contextlib.contextmanager
+def register_corrections(opset: int) -> Iterator[None]:
+    """Export in this context, and pass the graph to `inline_corrections`."""
+    translations = {
+        "aten::floor_divide": _translate_floor_divide,
+        "aten::div": _translate_divide,
+        "aten::remainder": _translate_remainder,
+        "aten::atan2": _translate_atan2,
+    }
+    with _REGISTRY_LOCK, contextlib.ExitStack() as stack:
+        for name, translate_operator in translations.items():
+            torch.onnx.register_custom_op_symbolic(name, translate_operator, opset)
+            stack.callback(torch.onnx.unregister_custom_op_symbolic, name, opset)
+        yield
+
+
+def inline_corrections(content: bytes, opset: int) -> bytes:
+    """Return the graph in `content` with only standard operators."""
+    proto = onnx.load_from_string(content)
+    if all(entry.domain != _DOMAIN for entry in proto.opset_import):
+        return content
+    for name, body in _FUNCTION_BODIES.items():
+        text = _FUNCTION_TEMPLATE.format(domain=_DOMAIN, opset=opset, name=name, body=body)
+        proto.functions.append(onnx.parser.parse_function(text))
+    return bytes(onnx.inliner.inline_local_functions(proto).SerializeToString())
+
+
+def _translate_floor_divide(graph: Any, left: Any, right: Any) -> Any:
+    exported = symbolic_opset9.floor_divide(graph, left, right)
+    if _has_float_type(left, right):
+        return _call_function(graph, "FloatFloorDivide", exported, left, right)
+    if exported.type().dim() == 0:  # a size, whose value the exporter needs to infer shapes
+        return exported
+    return _call_function(graph, "IntegerFloorDivide", exported, left, right)
+
+
+def _translate_divide(graph: Any, left: Any, right: Any, *rounding_mode: Any) -> Any:
+    exported = symbolic_opset10.div(graph, left, right, *rounding_mode)
+    modes = [item.node().s("value") for item in rounding_mode if not item.node().mustBeNone()]
+    if modes == ["floor"] and _has_float_type(left, right):
+        return _call_function(graph, "FloatFloorDivide", exported, left, right)
+    return exported
+
+
+def _translate_remainder(graph: Any, left: Any, right: Any) -> Any:
+    exported = symbolic_opset11.remainder(graph, left, right)
+    if _has_float_type(left, right):
+        return _call_function(graph, "FloatRemainder", exported, left, right)
+    return exported
+
+
+def _translate_atan2(graph: Any, left: Any, right: Any) -> Any:
+    return _call_function(graph, "Atan2", symbolic_opset9.atan2(graph, left, right), left, right)
+
+
+def _has_float_type(*values: Any) -> bool:
+    return any(
+        isinstance(value.type(), torch.TensorType) and value.type().scalarType() in _FLOAT_TYPES
+        for value in values
+    )
+
+
+def _call_function(graph: Any, name: str, exported: Any, left: Any, right: Any) -> Any:
+    return graph.op(f"{_DOMAIN}::{name}", exported, left, right).setType(exported.type())

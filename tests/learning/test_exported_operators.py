@@ -1,0 +1,104 @@
+"""A module is served as it is written, also for negative values and zeros."""
+
+import contextlib
+import itertools
+
+import numpy as np
+import pytest
+import torch
+
+from mirabel.common.errors import InputError
+from mirabel.learning.model.backbone import INT8_RANGES
+from mirabel.learning.model.spec import ModelSpec, TaskSpec
+from mirabel.learning.runtime import torch_export
+from mirabel.learning.runtime.torch_adapter import TorchBackbone
+from tests.support.commands import invoke_command
+
+SPEC = ModelSpec((TaskSpec("bump", 2),), input_shape=(2,), input_datatype="FP32")
+VALUES = (-3.0, -1.0, -0.7, -0.0, 0.0, 0.3, 1.0, 2.0)
+INPUTS = np.array(list(itertools.product(VALUES, repeat=2)), np.float32)
+
+
+def create_backbone(function, spec=SPEC):
+    class Module(torch.nn.Linear):
+        def forward(self, inputs):
+            return super().forward(function(inputs).float())
+
+    return TorchBackbone(lambda: Module(2, 8), spec)
+
+
+def create_saturating_backbone(spec):
+    """The exported `logsigmoid` is infinite at -200, far outside every probe."""
+    return create_backbone(torch.nn.functional.logsigmoid, spec)
+
+
+def assert_served_correctly(function, inputs, runtime):
+    backbone = create_backbone(function)
+    weights = backbone.initialize_weights(0)
+    prepared = backbone.prepare(weights, 1)
+    expected = backbone.compute_features(weights, inputs)
+    np.testing.assert_allclose(prepared.compute_features(inputs), expected, atol=1e-5)
+    assert prepared.runtime == runtime
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda x: x // 0.5,
+        lambda x: x // 0.1,
+        lambda x: x.long() // 2,
+        lambda x: x.long() // -2,
+        lambda x: x % 0.1,
+        lambda x: torch.div(x, 0.1, rounding_mode="floor"),
+        lambda x: torch.atan2(x, x.flip(1)),
+    ],
+)
+def test_corrected_operator_is_served_by_onnx_runtime(function):
+    assert_served_correctly(function, INPUTS, "onnxruntime")
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda x: x.long() >> 1,
+        lambda x: x * x.any(1, keepdim=True),
+        lambda x: torch.nn.functional.softplus(x, threshold=1),
+    ],
+)
+def test_operator_that_is_wrong_outside_0_to_1_is_served_by_pytorch(function):
+    assert_served_correctly(function, INPUTS, "pytorch")
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        torch.log,
+        lambda x: x.sqrt().relu(),
+        lambda x: x / x.sum(1, keepdim=True),
+        lambda x: torch.nn.functional.embedding(x.long(), torch.eye(3)).sum(1)[:, :2],
+    ],
+)
+def test_module_with_a_restricted_domain_keeps_its_runtime(function):
+    assert_served_correctly(function, INPUTS[INPUTS.min(1) > 0], "onnxruntime")
+
+
+def test_activations_that_are_not_finite_give_no_int8_candidate():
+    backbone = create_backbone(torch.sqrt)
+    assert not list(backbone.generate_int8_candidates(backbone.initialize_weights(0), INPUTS))
+
+
+def test_int8_ranges_of_an_export_without_corrections_stay_valid(monkeypatch):
+    earlier, current = (create_backbone(lambda x: 2 * (x.abs() // 0.5)) for _ in range(2))
+    weights = earlier.initialize_weights(0)
+    with monkeypatch.context() as patch:
+        patch.setattr(torch_export, "register_corrections", contextlib.nullcontext)
+        candidate = next(earlier.generate_int8_candidates(weights, abs(INPUTS)))
+    assert current.prepare({**weights, INT8_RANGES: candidate.ranges}, 1).precision == "int8"
+
+
+def test_fit_refuses_a_graph_that_differs_from_the_module_on_the_dataset(tmp_path):
+    labels = np.arange(40) % 2
+    np.savez(tmp_path / "data.npz", inputs=-200 * np.eye(2)[labels], labels_bump=labels)
+    options = ("--dataset", tmp_path / "data.npz", "--training-steps", 99, "-o", tmp_path / "model")
+    with pytest.raises(InputError, match="ONNX Runtime and PyTorch answer 20 of 40 rows"):
+        invoke_command("fit", "--model", f"{__name__}:create_saturating_backbone", *options)
