@@ -31,6 +31,26 @@ def create_shuffling_backbone(spec):
     return wrap_backbone(spec, lambda rows: rows[:, PERMUTATION])
 
 
+def create_minimum_backbone(spec):
+    return wrap_backbone(spec, lambda rows: rows - rows.min())
+
+
+def create_rescaling_backbone(spec):
+    return wrap_backbone(spec, lambda rows: rows / 255 if rows.max() > 100 else rows)
+
+
+@pytest.mark.parametrize(
+    ("factory", "dtype"),
+    [(create_minimum_backbone, np.uint8), (create_rescaling_backbone, np.float32)],
+)
+def test_dependence_on_the_extreme_values_of_a_batch_is_refused(tmp_path, factory, dtype):
+    inputs = np.arange(10, 170, 10, dtype).repeat(784).reshape(16, 784)
+    np.savez(tmp_path / "data.npz", inputs=inputs, labels_kind=np.arange(16) % 2)
+    options = ("--dataset", tmp_path / "data.npz", "--training-steps", 1, "-o", tmp_path / "model")
+    with pytest.raises(InputError, match="other rows of its batch"):
+        invoke_command("fit", "--model", f"{__name__}:{factory.__name__}", "--force", *options)
+
+
 @pytest.mark.parametrize(
     ("factory", "message"),
     [

@@ -112,6 +112,37 @@ def test_a_validation_directory_has_the_task_of_the_dataset(tmp_path):
     assert [len(inputs.validation.get_labelled_rows(index)) for index in (0, 1)] == [0, 12]
 
 
+def read_added_task(directory, datatype, **arrays):
+    model = load_model(ModelSpec((DOOR,), input_shape=(8, 8), input_datatype=datatype))
+    (directory / "model").write_bytes(model.serialize(model.initialize_weights(0)))
+    np.savez(directory / "data.npz", labels_ramp=np.arange(20) % 2, **arrays)
+    return read_model_inputs(
+        ModelSources(weights_file=directory / "model", dataset=directory / "data.npz")
+    )
+
+
+@pytest.mark.parametrize(("datatype", "dtype"), [("UINT8", np.int64), ("FP32", np.uint8)])
+def test_a_dataset_of_another_datatype_than_the_model_file_is_refused(tmp_path, datatype, dtype):
+    with pytest.raises(InputError, match=f"expected {datatype}"):
+        read_added_task(tmp_path, datatype, inputs=np.ones((20, 8, 8), dtype))
+
+
+def test_a_dataset_does_not_rename_the_input_of_a_model_file(tmp_path):
+    inputs = read_added_task(tmp_path, "UINT8", inputs=np.ones((20, 8, 8), np.uint8))
+    assert inputs.model.spec.input_name == "image"
+
+
+def test_multi_label_columns_of_an_archive_are_a_mask_and_never_class_numbers(tmp_path):
+    task = TaskSpec("routes", 3, kind="multi_label", class_names=("1", "2", "3"))
+    path, spec = tmp_path / "data.npz", ModelSpec((task,), input_shape=(8, 8))
+    np.savez(path, images=PIXELS[:1], multilabels_routes=[[0, 1, 1]])
+    (labels,) = read_dataset_for_model(path, spec).labels
+    assert labels.tolist() == [task.encode_label([False, True, True])]
+    np.savez(path, images=PIXELS[:1], multilabels_routes=[[1, 2]])
+    with pytest.raises(InputError, match="only 0 and 1"):
+        read_dataset_for_model(path, spec)
+
+
 @pytest.mark.parametrize(
     ("inputs", "door_labels"),
     [

@@ -17,6 +17,7 @@ from mirabel.learning.fitting.acceptance import require_force
 from mirabel.learning.fitting.anchoring import anchor_model_file
 from mirabel.learning.fitting.initial_model import ModelSources
 from mirabel.learning.fitting.initial_training import QUICK_INITIAL_STEP_COUNT
+from mirabel.learning.fitting.row_independence import check_row_independence
 from mirabel.learning.model.model import load_model
 from mirabel.learning.model.quality import assess_model
 from mirabel.learning.model.spec import ModelSpec
@@ -103,5 +104,6 @@ def _prepare_demonstration(
     model = load_model(assets.spec)
     prepared = model.prepare(model.deserialize(assets.initial_model_file.read_bytes()))
     validation = read_dataset_for_model(assets.validation_file, assets.spec)
+    check_row_independence(model, prepared.weights, validation)
     require_force(assess_model(prepared, validation).defects, sources.force)
     return assets.spec, assets.initial_model_file, assets.validation_file

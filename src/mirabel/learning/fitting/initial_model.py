@@ -27,6 +27,7 @@ from mirabel.learning.fitting.checkpoints import (
 from mirabel.learning.fitting.head_fitting import Head, concatenate_heads, fit_missing_heads
 from mirabel.learning.fitting.initial_training import INITIAL_STEP_COUNT, train_initial_model
 from mirabel.learning.fitting.precision import Precision, choose_precision
+from mirabel.learning.fitting.row_independence import check_row_independence
 from mirabel.learning.model.backbone import INT8_RANGES, Array, QuantizableBackbone, Weights
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.factories import (
@@ -171,6 +172,7 @@ def create_weights(
     # Initial weights can hide this, for example behind a scale that starts at zero.
     if defect := find_row_dependence(model.spec, model.backbone, weights):
         raise InputError(f"model {model.spec.factory!r}: {defect}")
+    check_row_independence(model, weights, inputs.data or inputs.validation)
     if inputs.precision is None:
         ranges = inputs.int8_ranges
         return weights if ranges is None else {**weights, INT8_RANGES: ranges}
@@ -197,6 +199,14 @@ def _read_spec_and_data(
     if sources.dataset is not None:
         spec, data = read_dataset(sources.dataset, options)
         try:
+            if description is not None and description.input is not None:
+                name, _, datatype = description.input
+                if spec.input_datatype != datatype:
+                    raise InputError(
+                        f"inputs are {spec.input_datatype}, expected {datatype} as in "
+                        f"{sources.weights_file}"
+                    )
+                spec = msgspec.structs.replace(spec, input_name=name)
             tasks = append_tasks(options.known_tasks, spec.tasks)
             data = align_labels(tasks, spec.tasks, data)
             return msgspec.convert(msgspec.structs.asdict(spec) | {"tasks": tasks}, ModelSpec), data
