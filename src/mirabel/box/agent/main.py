@@ -78,6 +78,7 @@ class Agent:
         loop.add_reader(self._channel.agent_socket, self._receive_messages)
         self._tasks.create_task(self._installer.run())
         self._tasks.create_task(self._reporter.run())
+        self._tasks.create_task(self._swaps.sync_periodically(self._context.disk))
         period_s = self._context.config.fleet.round_period_s
         interval_s = get_tick_interval_s(period_s)
         try:

@@ -1,21 +1,25 @@
 """Copies the server's model swaps from shared memory to the swap log."""
 
+import asyncio
 import math
 import time
 from collections import deque
 from pathlib import Path
 
+from mirabel.box.agent.concurrency import DiskThread
 from mirabel.box.agent.failure_log import FailureLog
 from mirabel.box.shared_state import SharedState, Swap
 from mirabel.box.storage.swap_log import (
     SwapEntry,
     append_swaps,
     read_provisional_ends,
+    sync_swap_log,
     write_provisional_end,
 )
 
 # A larger change of the wall clock is a correction, after which this boot's swaps are dated again.
 CLOCK_STEP_MIN_S = 1.0
+SYNC_INTERVAL_S = 30.0
 _UNWRITTEN_COUNT_MAX = 100_000  # as many as the log covers
 
 
@@ -62,6 +66,18 @@ class SwapRecorder:
             self._failures.record_failure(error)
         else:
             self._failures.record_success()
+
+    async def sync_periodically(self, disk: DiskThread) -> None:
+        """Bound what a power loss takes, whatever the kernel's writeback interval is."""
+        failures = FailureLog("swap_log_sync")
+        while True:
+            await asyncio.sleep(SYNC_INTERVAL_S)
+            try:
+                await disk.run(sync_swap_log, self._data_dir)
+            except OSError as error:
+                failures.record_failure(error)
+            else:
+                failures.record_success()
 
     def _record_suspend(self, clock_offset_s: float) -> None:
         """Log a suspend since the previous call as a gap that begins at that call."""

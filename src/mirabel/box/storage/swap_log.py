@@ -17,6 +17,8 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from mirabel.common.files import sync_directory
+
 # At least 100,000 swaps: 135 days with a new version every two minutes.
 FILE_BYTES_MAX = 12 << 20
 # A provisional end that is younger than this, two of the agent's ticks, is of a running box.
@@ -65,6 +67,13 @@ def write_provisional_end(data_dir: Path, entry: SwapEntry) -> None:
         os.write(descriptor, msgspec.json.encode(entry).ljust(_END_FILE_BYTES))
     finally:
         os.close(descriptor)
+
+
+def sync_swap_log(data_dir: Path) -> None:
+    for path in (*_get_paths(data_dir), data_dir / _END_FILE_NAME):
+        with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+            os.fsync(file.fileno())
+    sync_directory(data_dir)
 
 
 def read_provisional_ends(data_dir: Path) -> list[SwapEntry]:
