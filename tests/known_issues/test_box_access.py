@@ -1,6 +1,9 @@
 """What a new box can still read."""
 
+import asyncio
+
 from tests.coordinator.api.conftest import replica as replica
+from tests.coordinator.api.test_small_fleet_steps import commit_step, list_download_statuses
 from tests.support.known_issues import mark_known_issue
 
 
@@ -11,3 +14,12 @@ async def test_new_box_cannot_download_the_step_of_a_single_box(replica):
     path = f"/v1/models/{manifest.model_digest}"
     status, _ = await replica.send_request("GET", path, "second", "box")
     assert status != 200
+
+
+@mark_known_issue("every box must serve the current model, before and after a rollback")
+async def test_rollback_does_not_reveal_the_step_of_a_single_box(replica):
+    parent_digest, child_digest = [await commit_step(replica, "a") for _ in range(2)]
+    child_status, _ = await list_download_statuses(replica, "new", child_digest)
+    await asyncio.to_thread(replica.operator.roll_back, 2)
+    parent_status, _ = await list_download_statuses(replica, "new", parent_digest)
+    assert (child_status, parent_status) != (200, 200)

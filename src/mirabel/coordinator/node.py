@@ -363,5 +363,6 @@ class Node:
             get_unix_time=time.time,
             list_absences=self.monitor.list_absences,
             count_boxes_by_variant=self.monitor.count_boxes_by_variant,
+            has_box_reported=lambda box_id: box_id in self.monitor.telemetry.boxes,
         )
         return Replica(settings, environment)

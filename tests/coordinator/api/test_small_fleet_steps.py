@@ -6,6 +6,7 @@ import pytest
 
 from mirabel.common.files import compute_digest
 from mirabel.coordinator.protocol import rounds
+from tests.coordinator.api.test_inventory import send_report
 from tests.coordinator.api.test_publishing import (
     commit_updates,
     create_novel_update,
@@ -81,3 +82,14 @@ async def test_delta_of_a_variant_does_not_reveal_a_withheld_parent(replica):
     await commit_step(replica, "d")
     assert await list_download_statuses(replica, "new", variant.model_digest) == [200, 404]
     assert await list_download_statuses(replica, "d", variant.model_digest) == [200, 200]
+
+
+@pytest.mark.parametrize(
+    ("reporting_ids", "expected_reason"), [("abc", "too_few_contributors"), ("ab", None)]
+)
+async def test_revoked_box_counts_if_it_has_reported(replica, reporting_ids, expected_reason):
+    for box_id in reporting_ids:
+        await send_report(replica, box_id)
+    await asyncio.to_thread(replica.operator.revoke_box, "c")
+    await replica.send_upload(replica.create_upload("a"))
+    assert (await replica.decide_round(1)).reason == expected_reason

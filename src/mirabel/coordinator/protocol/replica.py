@@ -75,6 +75,7 @@ class Environment:
     get_unix_time: Callable[[], float]  # only for dates in manifests, and their expiry
     list_absences: ListAbsences
     count_boxes_by_variant: Callable[[], Mapping[int, int]]
+    has_box_reported: Callable[[str], bool]
 
 
 class Replica:
@@ -115,6 +116,7 @@ class Replica:
             get_unix_time=environment.get_unix_time,
             list_absences=environment.list_absences,
             count_boxes_by_variant=environment.count_boxes_by_variant,
+            has_box_reported=environment.has_box_reported,
         )
         parts = (self.replicas, self._receipts, self.versions, committer, aggregator)
         self.rounds, self.operations = Rounds(*parts), Operations(*parts)

@@ -92,6 +92,8 @@ class Rounds:
             )
             absent, _ = self.committer.list_absences(head.round, base.version, inventory.box_ids)
             absent_count = sum(len(ids) for reason, ids in absent.items() if reason != "revoked")
+            # A revoked box keeps its model, and gets the current one if it is enrolled again.
+            absent_count += sum(map(self.committer.has_box_reported, absent.get("revoked", ())))
             base = base._replace(
                 box_count=len(inventory.box_ids) + absent_count,
                 serving_counts=self.committer.count_boxes_by_variant(),
