@@ -18,7 +18,8 @@ until a majority has confirmed a received one, and `backup` can save it. That co
 fleet needs a restore. A copy at each start would cost space and miss the writes since then.
 
 **Cost.** Five replicas with two or more damaged databases wait for a silent replica once the first 64 MB segment of
-the log is purged. They also wait for the operator if only the longer of two intact logs can be continued. A received
+the log is purged, or if the damaged members have ever caught up by a snapshot, as a replaced member does.
+They also wait for the operator if only the longer of two intact logs can be continued. A received
 database takes its space twice until it is confirmed. A file system without hard links logs
 `etcd_database_not_retained`, and keeps no copy.
 

@@ -73,6 +73,13 @@ async def test_member_waits_if_a_peer_may_lack_purged_entries(tmp_path, last_ind
     assert await procedure.read_voting_position() == EMPTY_LOG
 
 
+async def test_wait_for_a_silent_peer_names_the_defect(tmp_path):
+    statuses = [DAMAGED, create_intact_status(39), create_intact_status(39)]
+    procedure, _, _ = create_damaged_member(tmp_path, statuses, first_index=18)
+    with pytest.raises(CannotJoinError, match="this disk is damaged; cannot prove that a rebuild"):
+        await procedure.prepare_member()
+
+
 async def test_member_waits_for_a_peer_that_is_checking_its_database(tmp_path):
     checking = replace(create_intact_status(39), is_checking_database=True)
     statuses = [DAMAGED, checking, create_intact_status(15)]

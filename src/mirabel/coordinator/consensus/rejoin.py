@@ -325,8 +325,11 @@ class JoinProcedure:
         if len(statuses) < len(self._config.peers):
             self._election_start_s = None
             errors = sorted(self._peers.errors.items())
+            reason = "cannot prove that the disk is current"
+            if defect := self.get_defect():
+                reason = f"this disk {defect}; cannot prove that a rebuild is safe"
             raise CannotJoinError(
-                "cannot prove that the disk is current without a reply from "
+                f"{reason} without a reply from "
                 + "; ".join(f"{replica_id} ({error})" for replica_id, error in errors)
             )
 
