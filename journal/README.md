@@ -133,6 +133,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Backup and restore crashed with an unset clock](bug-backup-unset-clock.md)
 - [One lost old file prevented every backup](bug-backup-with-lost-file.md)
 - [A published model's base file ignored the byte budget](bug-base-exceeds-budget.md)
+- [A backbone that subtracts its batch's minimum was accepted](bug-batch-minimum-accepted.md)
 - [A booting box replied late](bug-booting-box-replies-late.md)
 - [A canary moved untagged boxes back to a variant that they had left](bug-canary-returns-founders.md)
 - [A canary's requests were answered with the stable weights](bug-canary-with-stable-weights.md)
@@ -163,6 +164,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The dashboard cut off the last digit of a restored version](bug-dashboard-clips-version.md)
 - [The dashboard kept box ids on the page after a sign-in as the viewer](bug-dashboard-keeps-participants.md)
 - [A data row became the header of a CSV file](bug-data-row-becomes-header.md)
+- [A dataset replaced the input datatype of a model file](bug-dataset-replaced-input-datatype.md)
 - [After a replica's restart or pause, it listed dead boxes as serving](bug-dead-box-serves-after-an-outage.md)
 - [A dead box kept its rates, and was explained as making no attempt](bug-dead-box-still-counts.md)
 - [An upload waited on a dead connection or a hung replica](bug-dead-upload-connection.md)
@@ -200,6 +202,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Three minor faults of a box](bug-gzip-members-and-dual-stack.md)
 - [One box moved other boxes' clean cameras to a variant that nobody had measured](bug-harmless-with-no-evidence.md)
 - [A head was fitted at 224 px and served at 96](bug-head-fitted-at-another-size.md)
+- [A peer's hung database check kept an intact replica from starting](bug-hung-check-blocks-a-restart.md)
 - [A disk that hung for 100,000 requests emptied the stored frames](bug-hung-disk-empties-stored-frames.md)
 - [A replica with a hung disk leaked eight connections a second](bug-hung-disk-leaks-handlers.md)
 - [A member that hung on a damaged database was never replaced](bug-hung-member-never-replaced.md)
@@ -221,6 +224,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Labels from before an agent's first directive counted in no round](bug-labels-before-first-directive.md)
 - [Labels that waited for a full disk were lost](bug-labels-queued-for-full-disk-lost.md)
 - [Labels were read with the classes of a task that a restore had removed](bug-labels-read-for-replaced-task.md)
+- [A replica's catch-up took its peers to 4 GiB](bug-large-blob-copied-for-each-read.md)
 - [4 MiB of tags stopped every replica on etcd 3.4.16](bug-large-database-stops-fleet.md)
 - [A large first version ended training](bug-large-first-version.md)
 - [One or two boxes on a public variant never learned again](bug-last-boxes-of-a-variant.md)
@@ -246,6 +250,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Old copies with a bootstrap mark started a second cluster](bug-marked-copies-bootstrap-again.md)
 - [An assignment by a mask was exported to a graph that failed or answered wrongly](bug-masked-assignment-exported-wrongly.md)
 - [A publish or a rollback made valid multi-label masks invalid](bug-masks-refused-after-rollback.md)
+- [A member that was damaged before its first quorum overwrote the only intact database](bug-member-unchecked-before-first-quorum.md)
 - [Slow readers of metadata blocked a swap without limit](bug-metadata-readers-block-swap.md)
 - [`publish` committed a model that no box could download](bug-model-too-large-to-download.md)
 - [A module that wrote to a weight crashed the boxes](bug-module-writes-to-weights.md)
@@ -334,10 +339,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restored copy and its original adopted each other's state](bug-restored-peer-is-believed.md)
 - [A retried frame's label was accepted again](bug-retried-frame-labelled-again.md)
 - [Boxes that returned to one variant evicted the other unused variants](bug-returning-boxes-evict-variants.md)
+- [A box that was revoked and enrolled again got one other box's step](bug-revoked-box-derives-a-small-step.md)
 - [A replica with no quorum served a revoked credential](bug-revoked-credential-without-quorum.md)
 - [A rollback on the dashboard restored a canary without naming it](bug-rollback-hides-canary.md)
 - [After a rollback, the bad model's late labels moved every box to a variant](bug-rollback-raises-false-drift.md)
 - [A rollback after `gate-data` raised a drift alarm on every box](bug-rollback-restores-old-error-rates.md)
+- [A rollback gives a box that joined a small fleet the steps that it undoes (open)](bug-rollback-reveals-a-small-step.md)
 - [Requests that routing rejected leaked their bodies](bug-routing-errors-leak-bodies.md)
 - [A backbone that depends on the row's index was accepted](bug-row-index-dependence.md)
 - [A run with faults could end before any round had followed them](bug-run-ends-before-rounds-resume.md)
@@ -374,6 +381,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A suspend moved the dates of earlier swaps](bug-suspend-moves-swaps.md)
 - [A swap disconnected a client that read slowly](bug-swap-drops-slow-reader.md)
 - [A change of precision during a probe batch crashed the box](bug-swap-during-probe.md)
+- [`served` lost more than 40 s at a power cut](bug-swap-log-is-never-synced.md)
 - [The example units stopped a node for faults that it survives](bug-systemd-stops-node.md)
 - [The first round of a drift recorded task weights that no box used](bug-task-weights-after-recentering.md)
 - [A manifest's task weights included those of rejected updates](bug-task-weights-of-rejected-updates.md)
@@ -404,6 +412,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A cut upload resumed only if the link was back within 20 ms](bug-upload-restarts-after-outage.md)
 - [Two valid spellings of a label were refused](bug-valid-label-spellings-refused.md)
 - [The dashboard named a box to a viewer](bug-viewer-reads-witness-id.md)
+- [A damaged replica that waited for a silent one did not report its damage](bug-waiting-reason-omits-damage.md)
 - [One of a variant's last two boxes fell back to the stable model](bug-withdrawal-erases-signatures.md)
 - [With DNS down, a worker that had not yet copied an upload could not reach its peer](bug-worker-has-no-peer-address.md)
 - [A replica exited if it could not restart a worker](bug-worker-restart-exits-replica.md)
@@ -411,3 +420,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The served graph lost `|=` on a view, and an assignment to `.data`](bug-write-lost-by-the-tracer.md)
 - [After every replica restarted, one wrong clock shortened the round](bug-wrong-clock-after-full-restart.md)
 - [An unset or far advanced clock expired stored frames](bug-wrong-clock-expires-frames.md)
+- [`//`, `%` and `atan2` were served wrongly](bug-wrongly-exported-operators.md)
