@@ -49,8 +49,9 @@ class OnnxSession:
             options.add_session_config_entry("session.disable_prepacking", "1")
         options.intra_op_num_threads = thread_count
         options.log_severity_level = _LOG_FATAL_ONLY
-        # An idle worker that spins would take the CPU from the trainer and from other software.
-        options.add_session_config_entry("session.force_spinning_stop", "1")
+        # An idle worker would spin for about 50 ms. At real-time priority, that blocks any thread
+        # on its core that has a part of the batch, or that loads a model and holds the GIL.
+        options.add_session_config_entry("session.intra_op.allow_spinning", "0")
         if any(tensor.dtype == np.int8 for tensor in tensors.values()) and _check_saturation():
             options.add_session_config_entry("session.x64quantprecision", "1")
         # The tensors are passed by reference: protobuf would copy them while it holds the GIL.
