@@ -8,7 +8,7 @@
 
 **Fix.** A box counts by version and variant. A new last field of its report has the counts of earlier models, for 60 s after their last label. Older replicas ignore it.
 
-**Cost.** About 12 bytes of a report for each such model with three tasks.
+**Cost.** About 15 bytes of a report for each such model with three tasks.
 
 **Open.** A box keeps the counts of eight models, so a backlog of labels for more is counted in part. `MirabelModelWorse` compares
 the current version with the previous one, and cannot fire if every label is a whole round late.

@@ -5,13 +5,14 @@ import msgspec
 from mirabel.learning.model.spec import TASK_COUNT_MAX
 
 MODEL_COUNT_MAX = 8
-# Reports repeat an earlier model's counts for this long after its last label.
+# Reports repeat an earlier model's counts for this long after its last label or its swap.
 RETENTION_S = 60.0
 ENCODED_BYTES_MAX = MODEL_COUNT_MAX * (64 + 2 * 9 * TASK_COUNT_MAX)
 
 
 class LiveCounts(msgspec.Struct, array_like=True):
     key: tuple[int, int]  # version and variant
+    generation: int  # as in `EarlierModelCounts`
     label_time_s: float
     labelled: list[int]  # by task, up to the last that has a label
     wrong: list[int]
@@ -33,7 +34,8 @@ class LiveCountTable:
         }
 
     def add_label(self, key: tuple[int, int], task_index: int, is_wrong: bool) -> None:
-        counts = self.entries.pop(key, None) or LiveCounts(key, self._now_s, [], [])
+        generation = int(1000 * self._now_s) % (1 << 16)
+        counts = self.entries.pop(key, None) or LiveCounts(key, generation, self._now_s, [], [])
         if len(self.entries) >= MODEL_COUNT_MAX:
             del self.entries[next(item for item in self.entries if item != self._serving_key)]
         for values, increment in ((counts.labelled, 1), (counts.wrong, int(is_wrong))):
@@ -41,6 +43,11 @@ class LiveCountTable:
             values[task_index] += increment
         counts.label_time_s = self._now_s
         self.entries[key] = counts
+
+    def start_retention(self) -> None:
+        """Call this when the served model is replaced."""
+        if counts := self.entries.get(self._serving_key):
+            counts.label_time_s = self._now_s
 
     def encode_entries(self) -> bytes:
         return msgspec.msgpack.encode(list(self.entries.values()))

@@ -195,6 +195,7 @@ class SharedState:
 
         # The trainer writes these.
         self.trainer_read_failure_count = _allocate_counters(1)  # of model and base files
+        self.has_trainer_read_labels = _allocate_counters(1)  # 1 once any of this boot has
         self._training_us = _allocate_counters(1)
         self._heads = _Record(b"", _HEADS_FORMAT.size + HEAD_BYTES_MAX)
         self.heads_write_count = _allocate_counters(1)
@@ -387,7 +388,9 @@ class SharedState:
         """Record a swap to a model that has `task_count` tasks."""
         self._task_count[0] = max(self._task_count[0], task_count)
         # Reports have omitted expired counts, which would count twice if their model returned.
-        self._live_counts.write(self._read_live_counts().encode_entries())
+        table = self._read_live_counts()
+        table.start_retention()
+        self._live_counts.write(table.encode_entries())
         swaps = self._swaps.read() + _SWAP_FORMAT.pack(time.monotonic(), version, variant)
         self._swaps.write(swaps[-SWAP_COUNT_MAX * _SWAP_FORMAT.size :])
         self._serving_model[0], self._serving_model[1] = version, variant

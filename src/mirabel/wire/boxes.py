@@ -64,6 +64,7 @@ class EarlierModelCounts(Message, frozen=True, array_like=True):
 
     version: NonNegativeInt
     variant: NonNegativeInt
+    generation: NonNegativeInt  # it changes when the counts have expired, and start again
     labelled: Annotated[tuple[NonNegativeInt, ...], msgspec.Meta(max_length=TASK_COUNT_MAX)]
     wrong: Annotated[tuple[NonNegativeInt, ...], msgspec.Meta(max_length=TASK_COUNT_MAX)]
 

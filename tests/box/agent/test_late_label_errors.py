@@ -30,3 +30,19 @@ async def test_live_error_counts_each_label_once_for_the_model_that_answered(
         errors.observe_report(report, previous, 3)
     counts = [(e.version, e.labelled["b"], e.wrong["b"]) for e in errors.list_errors("abc")]
     assert counts == [(1, 21, 4), (2, 7, 1)]
+
+
+async def test_counts_that_expire_and_restart_between_two_reports_are_added(
+    box, fleet, monkeypatch
+):
+    await box.boot()
+    box.state.set_serving_version(2)
+    for _ in range(2):
+        with monkeypatch.context() as patch:
+            patch.setattr(live_counts, "RETENTION_S", 0.0)
+            box.state.record_label(bytes(fleet.model.spec.input_bytes), 0, 0, True, 1)
+        await box.wait_for_requests("/v1/reports", 3)
+    errors = LiveErrors()
+    for previous, report in zip([None, *fleet.reports], fleet.reports, strict=False):
+        errors.observe_report(report, previous, 2)
+    assert errors.get_error(1, 0, "a").wrong == {"a": 2}

@@ -10,7 +10,7 @@ import pytest
 
 from mirabel.box.serving import sealed_files
 from mirabel.box.shared_state import SharedState
-from mirabel.box.storage.label_log import LabelLogWriter, LabelRecord
+from mirabel.box.storage.label_log import LabelLogReader, LabelLogWriter, LabelRecord
 from mirabel.box.storage.models import ModelFile, ModelStore
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.device import NativeDevice
@@ -324,3 +324,28 @@ def test_labels_that_the_agent_counted_add_no_weight_to_the_next_round(
     append_labels(tmp_path, 3, 20)
     trainer.accept_job(msgspec.structs.replace(job, key=RoundKey(3, 1), counted_round=2), 0.0)
     assert collect_record(trainer, channel, [0, 100]).example_counts == (0, 20, 0)
+
+
+@pytest.mark.parametrize(("has_restarted", "expected_count"), [(False, 30), (True, 0)])
+def test_labels_of_this_boot_count_in_the_next_round_unless_an_earlier_trainer_had_them(
+    tmp_path, channel, job, has_restarted, expected_count
+):
+    def create_learner(model):
+        return VariantLearner(model, get_policy("lazy-fedavg"), ComputeCosts(), seed=1)
+
+    def flush_labels(time_s):
+        reader = LabelLogReader(tmp_path)
+        list(reader.read_records())
+        state.set_label_log_end(reader.position)
+        state.record_label_flush(time_s)
+
+    state = SharedState(MODEL)
+    flush_labels(-20.0)
+    state.label_round[0] = 3
+    append_labels(tmp_path, 3)
+    flush_labels(-10.0)
+    for round_number in (3, 4) if has_restarted else (4,):
+        trainer = Trainer(tmp_path, MODEL, create_learner, NativeDevice(), channel, state)
+        trainer.accept_job(msgspec.structs.replace(job, key=RoundKey(round_number, 1)), 0.0)
+    record = collect_record(trainer, channel, [0, 100])
+    assert (record.example_counts[1] if record else 0) == expected_count

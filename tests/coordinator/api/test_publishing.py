@@ -420,3 +420,18 @@ async def test_gate_data_takes_effect_although_each_transfer_outlasts_a_round(
     await run_command(replica, "gate-data", tmp_path / "gate.npz")
     assert len(dataset_keys) == 2
     await wait_until_async(has_new_error_rates)
+
+
+async def test_rollback_takes_effect_although_each_transfer_outlasts_a_round(replica, monkeypatch):
+    await commit_updates(replica, {"box-a": create_random_update(replica.model, 0)})
+    replicate_blobs, round_numbers = Archive.replicate_blobs, iter(range(2, 100))
+
+    async def replicate_slowly(archive, contents):
+        await replicate_blobs(archive, contents)
+        if any(key.kind == "model" for key in contents):
+            await replica.fence_round(next(round_numbers))
+
+    monkeypatch.setattr(Archive, "replicate_blobs", replicate_slowly)
+    await asyncio.to_thread(replica.operator.resume_fleet)
+    await run_command(replica, "rollback", 1)
+    assert (await read_directive(replica, "box-a")).model.version == 3

@@ -158,7 +158,9 @@ class Agent:
             drift=self._drift.create_status(time.monotonic()),
             hang_age_s=state.get_hang_age_s(),
             earlier_counts=tuple(
-                EarlierModelCounts(*item.key, tuple(item.labelled), tuple(item.wrong))
+                EarlierModelCounts(
+                    *item.key, item.generation, tuple(item.labelled), tuple(item.wrong)
+                )
                 for item in state.list_earlier_counts(swap)
             ),
         )

@@ -84,13 +84,18 @@ class TrainerCore:
         self.job = job
         return self._learner is not previous_learner
 
-    def add_labels(self, examples: Examples, time_s: float, round_number: int) -> None:
-        """Call this only while there is a `job`. `round_number` is as in `LabelRecord`."""
+    def add_labels(
+        self, examples: Examples, time_s: float, round_number: int, is_new: bool = False
+    ) -> None:
+        """Call this only while there is a `job`. `round_number` is as in `LabelRecord`.
+
+        `is_new` says that no earlier learner had these labels.
+        """
         if self._learner is None or self.job is None:
             raise RuntimeError("add_labels was called without a job")
         # A label adds weight to one round only, however often the log is read: its own, or the
         # next unless an earlier learner or the agent may have uploaded it.
-        is_new = round_number > self._first_round or time_s > self._creation_time_s
+        is_new |= round_number > self._first_round or time_s > self._creation_time_s
         last_round = round_number + (is_new and round_number != self.job.counted_round)
         is_counted = round_number > 0 and round_number - 1 <= self.job.key.round <= last_round
         self._learner.add_examples(examples, time_s, is_counted=is_counted, last_round=last_round)

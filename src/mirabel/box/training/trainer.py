@@ -115,6 +115,8 @@ class Trainer:
     def _read_labels(self, version: int, now_s: float) -> None:
         """Date labels as the agent did, since they are compared with the onsets of its alarms."""
         flushes = self._shared_state.list_label_flushes()
+        is_first_read = not self._shared_state.has_trainer_read_labels[0]
+        self._shared_state.has_trainer_read_labels[0] = 1
         # Only the wall clock spans a reboot.
         wall_time_s = time.time()
         end = flushes[0].end if flushes else LOG_POSITION_MAX
@@ -127,7 +129,9 @@ class Trainer:
             if end > self._label_log.position:
                 for record in self._read_records(version, end):
                     self._label_time_s = max(self._label_time_s, time_s)
-                    self._core.add_labels(record.examples, self._label_time_s, round_number)
+                    self._core.add_labels(
+                        record.examples, self._label_time_s, round_number, is_first_read
+                    )
 
     def _read_records(self, version: int, end: LogPosition) -> Iterator[LabelRecord]:
         """Yield the next labels that `version` may be trained on."""

@@ -23,6 +23,11 @@ class LiveErrors:
         previous_counts = {}
         if previous is not None and previous.demand.boot_id == report.demand.boot_id:
             previous_counts = _read_counts(previous)
+            generations = {(e.version, e.variant): e.generation for e in report.earlier_counts}
+            for item in previous.earlier_counts:
+                key = (item.version, item.variant)
+                if generations.get(key, item.generation) != item.generation:
+                    previous_counts.pop(key, None)
         for key, counts in _read_counts(report).items():
             self._add_counts(key, counts - previous_counts.get(key, 0.0), version)
 

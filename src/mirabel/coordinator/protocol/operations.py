@@ -32,6 +32,7 @@ from mirabel.coordinator.protocol.records import (
     VersionDetails,
 )
 from mirabel.coordinator.protocol.versions import VersionReader
+from mirabel.coordinator.storage.blobs import BlobKey
 from mirabel.learning.exchange.variants import STABLE
 from mirabel.learning.model.base_weights import ModelFiles
 from mirabel.learning.model.quality import Assessment
@@ -144,6 +145,7 @@ class Operations:
         check_change: CheckChange = _allow_change,
     ) -> None:
         """Commit the models of `old_version` under a new version."""
+        replicated_keys: set[BlobKey] = set()  # a transfer can outlast a round, and so an attempt
 
         async def plan_version(head: Head, _: NewBlobs) -> _NewVersion:
             archive = self.committer.archive
@@ -152,10 +154,12 @@ class Operations:
             if old is None:
                 raise UnknownVersionError(f"version {old_version} is not stored")
             keys = {key for item in old.models.values() for key in (item.model, item.base) if key}
+            keys -= replicated_keys
             for key in sorted(keys - {head.current.base}, key=lambda key: key.file_name):
                 content = await archive.read_blob(key)
                 self.aggregator.check_file_size(len(content))  # release 0.3.0 committed any size
                 await archive.replicate_blobs({key: content})  # also repairs copies that were lost
+                replicated_keys.add(key)
             details = await self.versions.read_details(old)
             current = await self.versions.read_details(head.current)
             table = restore_table(details.table, current.table, head.current.version + 1)
