@@ -9,4 +9,6 @@
 **Fix.** The first directive gives its round to that agent's flushes since the start of the previous round. The trainer has no job until
 then, so it has not read them. The records on the disk keep round 0: after a second restart before the upload, the labels are trained on, but add no weight.
 
+**Cost.** The agent cannot know of a freeze that ended before its first directive, so it counts up to two rounds of that freeze's labels.
+
 **Test.** `test_labels_before_the_first_directive_count_unless_they_are_two_rounds_old`.

@@ -10,7 +10,7 @@
 
 **Cost.** About 15 bytes of a report for each such model with three tasks.
 
-**Open.** A box keeps the counts of eight models, so a backlog of labels for more is counted in part. `MirabelModelWorse` compares
+**Open.** A box keeps the counts of eight models, so a backlog of labels for more is counted in part, and an outage of over 60 s loses those of earlier models. `MirabelModelWorse` compares
 the current version with the previous one, and cannot fire if every label is a whole round late.
 
 **Test.** `test_live_error_counts_each_label_once_for_the_model_that_answered`.

@@ -92,7 +92,10 @@ class Report(Message, frozen=True, array_like=True):
     drift: DriftStatus = DriftStatus()
     model_format: NonNegativeInt = 2  # the newest that the box loads, unless it runs 0.1.0
     hang_age_s: NonNegativeFloat | None = None  # since its server hung; 0 while it does
-    earlier_counts: Annotated[tuple[EarlierModelCounts, ...], msgspec.Meta(max_length=16)] = ()
+    # `None` if the box, or a replica that relayed the report, runs 0.3.0 or older.
+    earlier_counts: (
+        Annotated[tuple[EarlierModelCounts, ...], msgspec.Meta(max_length=16)] | None
+    ) = None
 
 
 class Directive(Message, frozen=True, array_like=True):

@@ -1,3 +1,5 @@
+import msgspec
+
 from mirabel.box import live_counts
 from mirabel.coordinator.monitoring.live_errors import LiveErrors
 
@@ -46,3 +48,17 @@ async def test_counts_that_expire_and_restart_between_two_reports_are_added(
     for previous, report in zip([None, *fleet.reports], fleet.reports, strict=False):
         errors.observe_report(report, previous, 2)
     assert errors.get_error(1, 0, "a").wrong == {"a": 2}
+
+
+async def test_report_that_an_older_replica_relayed_causes_no_second_count(box, fleet):
+    await box.boot()
+    box.state.set_serving_version(2)
+    box.state.record_label(bytes(fleet.model.spec.input_bytes), 0, 0, True, 1)
+    await box.wait_for_requests("/v1/reports", 3)
+    report = fleet.reports[-1]
+    fields = msgspec.msgpack.decode(msgspec.msgpack.encode(report))
+    relayed = msgspec.msgpack.decode(msgspec.msgpack.encode(fields[:-1]), type=type(report))
+    errors = LiveErrors()
+    for previous, current in ((None, report), (report, relayed), (relayed, report)):
+        errors.observe_report(current, previous, 2)
+    assert errors.get_error(1, 0, "a").wrong == {"a": 1}

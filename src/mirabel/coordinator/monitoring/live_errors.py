@@ -20,15 +20,21 @@ class LiveErrors:
 
     def observe_report(self, report: Report, previous: Report | None, version: int) -> None:
         """Add what `report` counts beyond `previous`. `version` is the fleet's current one."""
-        previous_counts = {}
+        current_counts, previous_counts = _read_counts(report), {}
         if previous is not None and previous.demand.boot_id == report.demand.boot_id:
             previous_counts = _read_counts(previous)
-            generations = {(e.version, e.variant): e.generation for e in report.earlier_counts}
-            for item in previous.earlier_counts:
+            generations = {
+                (e.version, e.variant): e.generation for e in report.earlier_counts or ()
+            }
+            if previous.earlier_counts is None:  # an earlier report may have had these counts
+                previous_counts = {
+                    key: current_counts[key] for key in generations.keys() & current_counts
+                } | previous_counts
+            for item in previous.earlier_counts or ():
                 key = (item.version, item.variant)
                 if generations.get(key, item.generation) != item.generation:
                     previous_counts.pop(key, None)
-        for key, counts in _read_counts(report).items():
+        for key, counts in current_counts.items():
             self._add_counts(key, counts - previous_counts.get(key, 0.0), version)
 
     def _add_counts(self, key: tuple[int, int], counts: Vector, version: int) -> None:
@@ -79,7 +85,7 @@ class LiveErrors:
 
 def _read_counts(report: Report) -> dict[tuple[int, int], Vector]:
     """Return the counts of each version and variant that has labels."""
-    models = {(e.version, e.variant): (e.labelled, e.wrong) for e in report.earlier_counts}
+    models = {(e.version, e.variant): (e.labelled, e.wrong) for e in report.earlier_counts or ()}
     serving_key = (report.serving_version, report.serving_variant)
     models[serving_key] = (report.model_labelled, report.model_wrong)
     return {
