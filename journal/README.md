@@ -222,6 +222,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A label was logged twice after a restart](bug-label-logged-twice-after-restart.md)
 - [Labels lost their weight after a round with no step](bug-labels-after-the-stop.md)
 - [Labels from before an agent's first directive counted in no round](bug-labels-before-first-directive.md)
+- [A booted box's labels counted in no round if its model arrived in the next](bug-labels-before-first-job.md)
 - [Labels that waited for a full disk were lost](bug-labels-queued-for-full-disk-lost.md)
 - [Labels were read with the classes of a task that a restore had removed](bug-labels-read-for-replaced-task.md)
 - [A replica's catch-up took its peers to 4 GiB](bug-large-blob-copied-for-each-read.md)
@@ -298,6 +299,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One read error made a replica forget an intact file](bug-read-error-forgets-blob.md)
 - [After a read-only interval, labels reached other frames](bug-read-only-disk-mismatches-labels.md)
 - [A temporary file on a read-only disk stopped every boot](bug-read-only-disk-stops-boot.md)
+- [An overloaded real-time box on one core loads no new version (open)](bug-real-time-loader-starves.md)
 - [A reboot moved a clean camera to its box's variant](bug-reboot-moves-clean-camera.md)
 - [A rebuild of five replicas overwrote both intact databases](bug-rebuild-overwrites-intact-databases.md)
 - [A single replica read its progress records only once](bug-record-read-once.md)
@@ -306,6 +308,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A refused `enroll` changed tags](bug-refused-enroll-tags.md)
 - [A refused frame's label was stored with another frame that had its id](bug-refused-frame-label-reaches-other-frame.md)
 - [An update that got `conflicting_update` was counted](bug-refused-update-counted.md)
+- [A live error counted labels twice beside older replicas](bug-relayed-report-repeats-live-counts.md)
 - [Releasing a module emptied a shared activation](bug-release-clears-shared-submodule.md)
 - [A repeated label was settled by a record that was only in the page cache](bug-repeat-confirmed-from-page-cache.md)
 - [Pipelined labels that were posted again got 504 indefinitely](bug-repeated-labels-livelock.md)
@@ -325,6 +328,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After a restart of the replicas, equal boxes got weights 25 times apart](bug-restart-skews-update-weights.md)
 - [A server's restart waited for the idle-priority trainer to exit](bug-restart-waits-for-trainer.md)
 - [One restarted replica's wrong clock ended the round early](bug-restarted-clock-shortens-round.md)
+- [A live error omitted labels that came 60 to 70 s after the previous ones](bug-restarted-live-counts-are-subtracted.md)
 - [After a restore, the rule of three ignored boxes that first reported after the backup](bug-restore-forgets-later-boxes.md)
 - [`versions --since` omitted a restore's commit](bug-restore-has-no-time.md)
 - [A restore discarded later tags](bug-restore-later-tags.md)
@@ -345,11 +349,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After a rollback, the bad model's late labels moved every box to a variant](bug-rollback-raises-false-drift.md)
 - [A rollback after `gate-data` raised a drift alarm on every box](bug-rollback-restores-old-error-rates.md)
 - [A rollback gives a box that joined a small fleet the steps that it undoes (open)](bug-rollback-reveals-a-small-step.md)
+- [A rollback always failed if replicating the old base outlasted a round](bug-rollback-transfer-outlasts-round.md)
 - [Requests that routing rejected leaked their bodies](bug-routing-errors-leak-bodies.md)
 - [A backbone that depends on the row's index was accepted](bug-row-index-dependence.md)
 - [A run with faults could end before any round had followed them](bug-run-ends-before-rounds-resume.md)
 - [A running damaged member overwrote the only intact database](bug-running-damaged-member-overwrites.md)
 - [One update erased the others' running statistics](bug-running-statistics-cancelled.md)
+- [A batch waited for the runtime's idle threads](bug-runtime-threads-spin.md)
 - [A box on a variant was not isolated when another of its cameras failed](bug-second-camera-never-isolated.md)
 - [etcd's log outgrew the documented 256 MB](bug-second-record-fills.md)
 - [A restore revived credentials that its backup showed as replaced](bug-second-restore-revives-credentials.md)

@@ -1,5 +1,7 @@
 """See journal/bug-live-error-omits-late-labels.md."""
 
+import time
+
 from prometheus_client.parser import text_string_to_metric_families
 
 from mirabel.box.shared_state import SharedState
@@ -25,7 +27,7 @@ def test_live_error_counts_a_backlog_of_labels_for_20_versions():
 async def test_model_worse_alert_has_two_versions_if_labels_are_a_round_late(fleet, client):
     fleet.send_status()  # version 5
     counts = tuple(
-        EarlierModelCounts(version, 0, (1000, 0), (wrong_count, 0))
+        EarlierModelCounts(version, 0, 0, (1000, 0), (wrong_count, 0))
         for version, wrong_count in ((3, 100), (4, 900))
     )
     fleet.send_report("box-0", 10, fields={"earlier_counts": counts})
@@ -37,3 +39,14 @@ async def test_model_worse_alert_has_two_versions_if_labels_are_a_round_late(fle
         if sample.name == "mirabel_model_labelled" and sample.value >= 500
     }
     assert periods == {"current", "previous"}
+
+
+@mark_known_issue("an earlier model's counts expire after 60 s, whether or not a replica got them")
+def test_counts_of_an_earlier_version_survive_an_outage_of_70_s(monkeypatch):
+    state = SharedState(load_model(SPEC))
+    state.set_serving_version(2)
+    state.record_label(bytes(SPEC.input_bytes), 0, 0, False, 1)
+    report_time_s = time.monotonic() + 70
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "monotonic", lambda: report_time_s)
+        assert state.list_earlier_counts(state.list_swaps()[-1])
