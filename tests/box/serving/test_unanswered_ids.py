@@ -1,11 +1,13 @@
 """The label of a frame that got no answer never reaches another frame with its id."""
 
 import gzip
+import itertools
 import json
 
 import pytest
 
 from mirabel.box.serving import batches
+from mirabel.box.serving.request_identity import identify_request
 from tests.box.storage.test_frames import ALL_PATH, post_labels, stop_server
 from tests.support.serving import (
     INFER_PATH,
@@ -98,3 +100,33 @@ def test_refusal_at_a_boot_protects_the_stored_frames_of_its_tasks(tmp_path):
         assert post_labels(server, ("b", None, 1)) == AMBIGUOUS
         assert post_labels(server, ("b", "crowding", 1)) == ACCEPTED
         assert post_labels(server, ("c", None, 1)) == ACCEPTED
+
+
+@pytest.mark.parametrize(
+    ("level", "fields"), [(0, {}), (9, {"parameters": {"camera": {"id": "front"}}})]
+)
+def test_refusal_of_a_compressed_body_allows_only_a_retry(tmp_path, level, fields):
+    def encode_frame(images, request_id):
+        text = json.dumps({**fields, "id": request_id, **create_json_body(images)})
+        body = gzip.compress(text.encode(), level)
+        return encode_request(INFER_PATH, body, ["Content-Encoding: gzip"])
+
+    first = create_images(1)
+    second = first[:, ::-1]  # its JSON has the same length
+    with run_server_process(tmp_path, version=0) as server:
+        for request_id in "ab":
+            assert server.send_request(encode_frame(second, request_id)).status == 503
+        server.serve_model(1)
+        for request_id, frame, expected in (("a", first, AMBIGUOUS), ("b", second, ACCEPTED)):
+            assert server.send_request(encode_frame(frame, request_id)).status == 200
+            assert post_labels(server, (request_id, None, 1)) == expected
+
+
+@pytest.mark.parametrize("keys", list(itertools.permutations(["id", "parameters", "inputs"])))
+def test_only_the_outermost_id_identifies_a_large_request(keys):
+    parameters = {"note": '}"}', "cameras": [{"id": "{"}, {"id": "}"}], "id": "front"}
+    fields = {"id": "a}", "parameters": parameters, "inputs": [{"data": [0] * 20_000}]}
+    request = {key: fields[key] for key in keys}
+    assert identify_request(json.dumps(request).encode(), None, False)[0] == "a}"
+    del request["id"]
+    assert identify_request(json.dumps(request).encode(), None, False)[0] == ""

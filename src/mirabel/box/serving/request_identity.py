@@ -10,7 +10,8 @@ from mirabel.box.serving.inputs import JSON_STEP_BYTES
 
 _SEARCHED_BYTES = 2048  # at each end of JSON that is not parsed
 _GZIP_HEADER_BYTES = 10  # it has a time, which a retry may change
-_ID_FIELD = re.compile(rb'"id"\s*+:\s*+("(?:[^"\\]++|\\.)*+")')
+_STRING = re.compile(rb'"(?:[^"\\]++|\\.)*+"')
+_ID_FIELD = re.compile(rb'"id"\s*+:\s*+(%b)' % _STRING.pattern)
 
 
 class _Input(msgspec.Struct, gc=False):
@@ -51,8 +52,36 @@ def identify_request(
 
 
 def _search_id(text: memoryview) -> str:
-    match = _ID_FIELD.search(text[:_SEARCHED_BYTES]) or _ID_FIELD.search(text[-_SEARCHED_BYTES:])
+    field = _search_prefix(text[:_SEARCHED_BYTES]) or _search_suffix(text[-_SEARCHED_BYTES:])
     try:
-        return _decode_string(match[1]) if match else ""
+        return _decode_string(field[1]) if field else ""
     except ValueError:
         return ""
+
+
+def _search_prefix(text: memoryview) -> re.Match[bytes] | None:
+    """Return the "id" field of the object that starts at the start of `text`."""
+    depth = start = 0
+    for field in _ID_FIELD.finditer(text):
+        depth += _compute_depth_change(text[start : field.start()])
+        if depth == 1:
+            return field
+        start = field.end()
+    return None
+
+
+def _search_suffix(text: memoryview) -> re.Match[bytes] | None:
+    """Return the "id" field of the object that ends at the end of `text`."""
+    depth, end = 0, len(text)
+    for field in reversed(list(_ID_FIELD.finditer(text))):
+        depth -= _compute_depth_change(text[field.end() : end])
+        if depth == 1:
+            return field
+        end = field.start()
+    return None
+
+
+def _compute_depth_change(text: memoryview) -> int:
+    """`text` must start and end outside JSON strings."""
+    structure = _STRING.sub(b"", text)
+    return structure.count(b"{") - structure.count(b"}")

@@ -3,7 +3,6 @@
 The answer to a binary tensor needs no entry, because its checksum follows from its rows.
 """
 
-import zlib
 from array import array
 from collections import deque
 from collections.abc import Collection, Sequence
@@ -27,14 +26,15 @@ _REQUEST_FLAG = 1 << 31
 
 
 def compute_checksum(content: bytes | bytearray | memoryview) -> int:
-    """Of more than `_BLOCK_COUNT_MAX` blocks, only evenly spaced ones and the length count."""
-    if len(content) <= _BLOCK_COUNT_MAX * _BLOCK_BYTES:
-        return zlib.crc32(content)
-    view, checksum = memoryview(content), len(content)
-    for index in range(_BLOCK_COUNT_MAX):
-        start = index * (len(view) - _BLOCK_BYTES) // (_BLOCK_COUNT_MAX - 1)
-        checksum = zlib.crc32(view[start : start + _BLOCK_BYTES], checksum)
-    return checksum
+    """Of more than `_BLOCK_COUNT_MAX` blocks, only evenly spaced ones and the length count.
+
+    It is valid only in this process. CRC-32 is constant for data that ends with its own CRC-32.
+    """
+    if (byte_count := len(content)) > _BLOCK_COUNT_MAX * _BLOCK_BYTES:
+        view, last_start = memoryview(content), byte_count - _BLOCK_BYTES
+        starts = (index * last_start // (_BLOCK_COUNT_MAX - 1) for index in range(_BLOCK_COUNT_MAX))
+        content = b"".join(view[start : start + _BLOCK_BYTES] for start in starts)
+    return (hash(bytes(content)) + byte_count) % 2**32
 
 
 class ChecksumEntries(NamedTuple):
