@@ -298,8 +298,9 @@ def test_ids_that_repeated_on_a_read_only_disk_are_recorded_later(tmp_path, monk
             assert queue.submit(lambda store: True).result() is None
     assert queue.submit(lambda store: True).result()
     store = open_store(tmp_path)
-    *repeats, _ = store.find_answers(["1"])["1"]
-    assert list(map(store.read_rows, repeats)) == [None] * 5  # so a label is `ambiguous`
+    # The frames differ, so a label is `ambiguous`.
+    expected = [(bytes(ROW_BYTES), [0])] * 5 + [(create_request(1).inputs, [1])]
+    assert list(map(store.read_rows, store.find_answers(["1"])["1"])) == expected
 
 
 @pytest.mark.parametrize("is_restarted_while_full", [False, True])

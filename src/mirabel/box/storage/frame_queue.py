@@ -177,8 +177,14 @@ class FrameQueue:
         self._must_mark_incomplete = False
 
     def _delete_all(self, store: FrameStore) -> None:
+        frameless_count, segment_count = self._frameless_count, store.count_segments()
         self._frameless_count = len(self._requests)  # these may repeat a deleted id
-        store.delete_all()
+        try:
+            store.delete_all()
+        except OSError as error:
+            if error.errno == errno.EROFS and store.count_segments() == segment_count:
+                self._frameless_count = frameless_count  # no id was deleted
+            raise
 
     def _write_requests(self, store: FrameStore, request_count: int) -> None:
         store.delete_segments()

@@ -177,6 +177,9 @@ class FrameStore:
     def count_bytes(self) -> int:
         return self._deleter.count_bytes() + sum(s.count_bytes() for s in self._segments)
 
+    def count_segments(self) -> int:
+        return len(self._segments)
+
     def add_requests(self, requests: Iterable[AnsweredRequest]) -> None:
         settings, now_s = self._settings, self._read_monotonic_clock()
         rate = settings.write_bytes_per_s_max
