@@ -126,3 +126,11 @@ def test_suspend_is_a_gap_and_moves_no_earlier_swap(tmp_path, monkeypatch, resta
         SwapRecorder(tmp_path, state).record_swaps(clock_offset_s + 9000)
     before, after = pytest.approx(NOON, abs=60), pytest.approx(NOON + 9000, abs=60)
     assert read_periods(tmp_path, NOON + 9000) == [(before, before, 4, 0), (after, None, 4, 0)]
+
+
+def test_entry_survives_an_append_that_a_power_loss_left_as_zeros(tmp_path):
+    append_swaps(tmp_path, [SwapEntry(1, 1, version, NOON, version, 0) for version in (1, 2)])
+    with (tmp_path / "swaps.jsonl").open("ab") as file:
+        file.write(bytes(100))
+    append_swaps(tmp_path, [SwapEntry(1, 2, 1, NOON + 60, 3, 0)])
+    assert [period.version for period in read_periods(tmp_path, NOON + 60)] == [1, 2, 3]

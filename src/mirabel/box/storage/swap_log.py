@@ -86,7 +86,8 @@ def _read_entries(path: Path) -> Iterator[SwapEntry]:
     with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
         for line in file:
             with contextlib.suppress(ValueError):
-                yield decode(line)
+                # After a power loss, zeros or stale bytes may replace the next entry's newline.
+                yield decode(line[: line.index(b"}") + 1])
 
 
 def read_periods(data_dir: Path, now: float) -> list[ServingPeriod]:
