@@ -35,6 +35,19 @@ def create_minimum_backbone(spec):
     return wrap_backbone(spec, lambda rows: rows - rows.min())
 
 
+def create_brightening_backbone(spec):
+    return wrap_backbone(spec, lambda rows: 8 * rows if rows.max() < -100 else rows)
+
+
+def test_dependence_that_affects_only_an_extreme_row_is_refused(tmp_path):
+    inputs = np.arange(-110, 50, 10, np.float32).repeat(784).reshape(16, 784)
+    np.savez(tmp_path / "data.npz", inputs=inputs, labels_kind=np.arange(16) % 2)
+    options = ("--dataset", tmp_path / "data.npz", "--training-steps", 1, "-o", tmp_path / "model")
+    factory = f"{__name__}:create_brightening_backbone"
+    with pytest.raises(InputError, match="other rows of its batch"):
+        invoke_command("fit", "--model", factory, "--force", *options)
+
+
 def create_rescaling_backbone(spec):
     return wrap_backbone(spec, lambda rows: rows / 255 if rows.max() > 100 else rows)
 

@@ -29,7 +29,9 @@ def check_row_independence(model: Model, weights: Weights, data: LabelledData | 
     if data:
         sample = data.sample_rows(_SAMPLE_ROW_COUNT, seed=0).inputs
         fixed_rows[0] = sample[0]
-        other_rows.extend(sample[sorted(set(_find_extreme_rows(sample)))])
+        extreme_rows = sample[sorted(set(_find_extreme_rows(sample)))]
+        fixed_rows.extend(extreme_rows)
+        other_rows.extend(extreme_rows)
     for row in fixed_rows:
         expected = _compute_first_features(model, weights, row, row)
         if expected is None or not np.isfinite(expected).all():
