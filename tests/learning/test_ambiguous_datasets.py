@@ -132,6 +132,14 @@ def test_a_dataset_does_not_rename_the_input_of_a_model_file(tmp_path):
     assert inputs.model.spec.input_name == "image"
 
 
+def test_a_model_file_with_another_input_name_gets_the_name_of_the_fleet():
+    tasks = (TaskSpec("door", 2, class_names=("closed", "open")),)
+    source, fleet = (load_model(ModelSpec(tasks, input_name=name)) for name in ("image", "input"))
+    weights = source.initialize_weights(0)
+    published = fleet.deserialize(source.serialize(weights))
+    assert fleet.serialize_version(published) == fleet.serialize_version(weights)
+
+
 def test_multi_label_columns_of_an_archive_are_a_mask_and_never_class_numbers(tmp_path):
     task = TaskSpec("routes", 3, kind="multi_label", class_names=("1", "2", "3"))
     path, spec = tmp_path / "data.npz", ModelSpec((task,), input_shape=(8, 8))

@@ -233,8 +233,6 @@ class Model(TaskHeads):
                     f"it is for inputs of {datatype} {list(shape)}, expected "
                     f"{self.spec.input_datatype} {list(self.spec.input_shape)}"
                 )
-            if expected.input not in (None, actual.input):
-                raise InvalidModelError(f"it is for {actual.input}, expected {expected.input}")
             weights = model_files.decode_tensors(buffer)
             if (base_digest := model_files.get_base_digest(weights)) is not None:
                 if read_base is None:
