@@ -278,7 +278,17 @@ class ReshapedActivation(Dense):
         return super().forward(centred.flatten(1).relu_().view_as(centred))
 
 
-@pytest.mark.parametrize("module_type", [UnpackedConstant, ReshapedActivation])
+class ConstantIndices(Dense):
+    def __init__(self):
+        super().__init__()
+        self.mask, self.width = torch.ones(4, dtype=torch.bool), torch.tensor(6)
+
+    def forward(self, images):
+        assert images.shape[1] == 4
+        return super().forward(images[:, self.mask].reshape((-1, 4, self.width)))
+
+
+@pytest.mark.parametrize("module_type", [UnpackedConstant, ReshapedActivation, ConstantIndices])
 def test_a_module_that_a_trace_represents_is_served_by_its_graph(load_model, module_type):
     model = load_model(module_type)
     weights = draw_weights(model, 1)

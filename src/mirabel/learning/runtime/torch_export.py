@@ -139,8 +139,11 @@ class _CallRecorder(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
         keywords = keywords or {}
         operands = flatten_values([*arguments, *keywords.values()])
         if len({item.is_meta for item in filter(torch.is_tensor, operands)}) > 1:
-            arguments = _move_to_meta(arguments)
-            keywords = {name: _move_to_meta(value) for name, value in keywords.items()}
+            with contextlib.suppress(RuntimeError, TypeError):
+                meta_keywords = {name: _move_to_meta(value) for name, value in keywords.items()}
+                return function(*_move_to_meta(arguments), **meta_keywords)
+            # The call may need the values of a mask or a size in a sequence or in `keywords`.
+            arguments = [item.to("meta") if torch.is_tensor(item) else item for item in arguments]
         return function(*arguments, **keywords)
 
 
