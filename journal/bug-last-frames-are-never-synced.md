@@ -10,6 +10,6 @@ drain, a kill, or the moment at which the disk became full.
 **Fix.** During a drain every operation syncs, and the drain starts one. A boot syncs the segments that it loads. An
 operation whose write fails still syncs the earlier writes.
 
-**Cost.** Two fsyncs in a drain, within its 2 s, and two per segment at a boot. No answer waits for them.
+**Cost.** Two fsyncs in a drain, within its 2 s, and two per segment after a boot. No answer waits for them.
 
 **Test.** The last three in tests/box/storage/test_frame_durability.py.

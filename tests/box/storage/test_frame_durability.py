@@ -117,3 +117,22 @@ def test_frames_before_a_failed_write_are_synced(tmp_path, monkeypatch, list_uns
         patch.setattr(frame_queue, "_SYNC_INTERVAL_S", 0.0)
         write_request(queue, 1)
     assert list_unsynced_files() == []
+
+
+def test_boot_defers_the_sync_of_older_segments(tmp_path, list_unsynced_files):
+    for number in range(6):
+        open_store(tmp_path).add_requests([create_request(number)])
+    os.truncate(tmp_path / "fsync.log", 0)
+    store = open_store(tmp_path)
+    assert {int(name[:12]) for name in list_unsynced_files()} == {1, 2, 3, 4}
+    for _ in range(4):
+        store.sync_files()
+    assert list_unsynced_files() == []
+
+
+def test_deletion_of_the_incomplete_marker_is_synced(tmp_path, monkeypatch):
+    store, listings = open_store(tmp_path), []
+    monkeypatch.setattr(frames, "sync_directory", lambda path: listings.append([*path.iterdir()]))
+    store.mark_incomplete()
+    store.sync_files()
+    assert listings == [[tmp_path / "frames/incomplete"], []]

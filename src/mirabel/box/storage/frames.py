@@ -81,6 +81,7 @@ class _Segment:
     is_from_earlier_boot: bool
     data_bytes: int = 0
     is_loaded: bool = True  # if False, the index was unreadable and `id_hashes` has only zeros
+    needs_initial_sync: bool = False  # its writer may have been killed
     unsynced_records: bytearray = field(default_factory=bytearray)  # a copy of the index's end
 
     @property
@@ -168,6 +169,7 @@ class FrameStore:
         self._sync_failed_at_s: float | None = None
         self._directory.mkdir(mode=0o700, exist_ok=True)
         self._load_segments()
+        self._sync_loaded_segments(2)
         if self._incomplete_path.exists():
             self.delete_all()
             self._incomplete_path.unlink()
@@ -342,7 +344,18 @@ class FrameStore:
         self._sync_segments()
         if self._incomplete_path.exists():  # `unlink` fails on a read-only disk in either case
             self._incomplete_path.unlink()
+            with contextlib.suppress(OSError):  # at worst, a power cut empties the store
+                sync_directory(self._directory)
         self.is_incomplete = False
+        self._sync_loaded_segments(1)
+
+    def _sync_loaded_segments(self, segment_count: int) -> None:
+        """Sync the newest `segment_count` that need it. No new id is written meanwhile."""
+        for segment in [s for s in self._segments if s.needs_initial_sync][-segment_count:]:
+            segment.needs_initial_sync = False
+            for path in (segment.index_path, segment.data_path):
+                with contextlib.suppress(OSError), path.open("rb") as file:
+                    os.fsync(file.fileno())
 
     def _mark_records_repeated(self, segment: _Segment, positions: Iterable[int]) -> None:
         if segment.unsynced_records:  # `retry_failed_sync` must never overwrite a mark
@@ -624,7 +637,5 @@ def _load_segment(index_path: Path, now_s: float) -> _Segment:
     segment = _Segment(index_path, started_at_s, now_s, id_hashes, is_from_earlier_boot=True)
     with contextlib.suppress(FileNotFoundError):
         segment.data_bytes = segment.data_path.stat().st_size
-    for path in (index_path, segment.data_path):  # their writer may have been killed
-        with contextlib.suppress(OSError), path.open("rb") as file:
-            os.fsync(file.fileno())
+    segment.needs_initial_sync = True
     return segment
