@@ -102,3 +102,38 @@ def test_fit_refuses_a_graph_that_differs_from_the_module_on_the_dataset(tmp_pat
     options = ("--dataset", tmp_path / "data.npz", "--training-steps", 99, "-o", tmp_path / "model")
     with pytest.raises(InputError, match="ONNX Runtime and PyTorch answer 20 of 40 rows"):
         invoke_command("fit", "--model", f"{__name__}:create_saturating_backbone", *options)
+
+
+class GradientDirections(torch.nn.Conv2d):
+    def forward(self, images):
+        kernel = torch.tensor([[1.0, 0, -1], [2, 0, -2], [1, 0, -1]]).expand(3, 1, 3, 3)
+        vertical, horizontal = (
+            torch.nn.functional.conv2d(images.permute(0, 3, 1, 2), weight, groups=3)
+            for weight in (kernel.transpose(2, 3), kernel)
+        )
+        return super().forward(torch.atan2(vertical, horizontal + 1e-6)).relu().mean((2, 3))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_atan2_of_rounding_errors_is_served_as_the_module_computes_it(seed):
+    spec = ModelSpec(SPEC.tasks, input_shape=(96, 96, 3))
+    backbone = TorchBackbone(lambda: GradientDirections(3, 8, 3), spec)
+    weights = backbone.initialize_weights(seed)
+    images = np.arange(5, 255, 25, np.uint8).repeat(96 * 96 * 3).reshape(-1, 96, 96, 3)
+    actual = backbone.prepare(weights, 1).compute_features(images)
+    np.testing.assert_allclose(actual, backbone.compute_features(weights, images), atol=1e-4)
+
+
+class RemainderLoop(torch.nn.Linear):
+    def forward(self, inputs):
+        for _ in range(inputs.size(1)):
+            inputs = (inputs * 1.5) % 1.0 / 2
+        return torch.nn.functional.linear(inputs, self.weight, self.bias)
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit.script:DeprecationWarning")
+def test_loop_that_reads_an_outer_constant_is_served_in_int8():
+    backbone = TorchBackbone(lambda: torch.jit.script(RemainderLoop(2, 8)), SPEC)
+    weights = backbone.initialize_weights(0)
+    candidate = next(backbone.generate_int8_candidates(weights, abs(INPUTS)))
+    assert backbone.prepare({**weights, INT8_RANGES: candidate.ranges}, 1).precision == "int8"

@@ -80,6 +80,12 @@ def compute_relative_error(actual: Array, expected: Array) -> float:
     return float(np.linalg.norm(actual - expected) / (np.linalg.norm(expected) or 1))
 
 
+def _list_input_names(node: onnx.NodeProto) -> list[str]:
+    """Include the names that the subgraph of a `Loop` or an `If` reads."""
+    inner_nodes = (inner for attribute in node.attribute for inner in attribute.g.node)
+    return [*node.input, *(name for inner in inner_nodes for name in _list_input_names(inner))]
+
+
 class Int8Graph:
     def __init__(self, graph: OnnxGraph, layer_names: Collection[str] | None) -> None:
         """Round the layers in `layer_names`, or all that can be."""
@@ -130,7 +136,7 @@ class Int8Graph:
         used_names, nodes = {source.output[0].name}, []
         for node in reversed(builder.nodes):
             if not used_names.isdisjoint(node.output):
-                used_names.update(node.input)
+                used_names.update(_list_input_names(node))
                 nodes.append(node)
         proto.graph.node.extend(reversed(nodes))
         proto.graph.initializer.extend(builder.constants)

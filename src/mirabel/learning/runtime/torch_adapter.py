@@ -38,6 +38,7 @@ try:
     from mirabel.learning.runtime.onnx_runtime import OnnxGraph, OnnxSession
     from mirabel.learning.runtime.torch_constants import compute_constant_digests
     from mirabel.learning.runtime.torch_export import export_module
+    from mirabel.learning.runtime.torch_operators import has_atan2
     from mirabel.learning.runtime.torch_training import (
         CALL_COUNT_PER_MODULE,
         count_multiply_adds,
@@ -256,7 +257,8 @@ class TorchBackbone:
             except Exception as error:
                 logger.warning("serving_in_fp32", extra={"reason": _describe_error(error)})
         float_session = graph.create_session(weights, thread_count, is_optimized=session is None)
-        self._check_session(float_session, weights, inputs)
+        # `atan2` amplifies rounding errors in every flat region, and real frames have those too.
+        self._check_session(float_session, weights, inputs, is_strict=has_atan2(graph.proto))
         run_session = functools.partial(self._run_session, session or float_session)
         return PreparedBackbone(
             functools.partial(_run_in_passes, run_session), "onnxruntime", precision
@@ -287,14 +289,16 @@ class TorchBackbone:
             return _describe_error(error)
         return graph
 
-    def _check_session(self, session: OnnxSession, weights: Weights, inputs: Array) -> None:
+    def _check_session(
+        self, session: OnnxSession, weights: Weights, inputs: Array, is_strict: bool = False
+    ) -> None:
         """Raise `ValueError` if a row differs from a fresh module's by more than rounding does."""
         actual, expected = (
             self._run_session(session, inputs),
             self.compute_features(weights, inputs),
         )
         is_close = np.array(list(map(are_features_close, actual, expected)))
-        if not is_close.all() and actual.shape == expected.shape:
+        if not is_strict and not is_close.all() and actual.shape == expected.shape:
             # On inputs unlike its data, a network can amplify a rounding error many thousand times.
             nudged = self.compute_features(weights, inputs * np.float32(1 + _ROUNDING_ERROR))
             is_close |= np.abs(actual - expected).max(1) <= np.abs(nudged - expected).max(1)

@@ -106,6 +106,12 @@ def inline_corrections(content: bytes, opset: int) -> bytes:
     return bytes(onnx.inliner.inline_local_functions(proto).SerializeToString())
 
 
+def has_atan2(proto: onnx.ModelProto) -> bool:
+    """`proto` is from `inline_corrections`, which only adds suffixes to a function's names."""
+    names = (node.output[0] for node in proto.graph.node if node.op_type == "Atan")
+    return any(name.startswith("acute_angle") for name in names)
+
+
 def _translate_floor_divide(graph: Any, left: Any, right: Any) -> Any:
     exported = symbolic_opset9.floor_divide(graph, left, right)
     if _has_float_type(left, right):
