@@ -26,6 +26,9 @@ Three real-time processes on six cores ran that stage's model for 60 s, with a s
 Another process had 206 `fsync` calls above 20 ms before, and none after. A model that PyTorch serves has another pool. Its
 longest batch in 40 s of that experiment took 24 ms, and 23 ms with `OMP_WAIT_POLICY=PASSIVE`, so that pool is unchanged.
 
+On six cores, the check then passed in all five runs, with 471 swaps: seed 9311 three times with `scales-int8` and once with
+`int8`, and seed 9313 with `scales-int8`. Two replies were late, both in a stall of the client.
+
 **Cost.** On four threads, a network of ResNet-18's size in FP32 takes 15.6 ms instead of 14.0 for one row, and 108 instead of
 105 for eight. The check's small model takes the same time. A spin of 0.5 ms (`spin_duration_us`) also removed the delays, at
 no measured cost, but a batch could then still wait that long in each operator.
