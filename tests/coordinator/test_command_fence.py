@@ -2,10 +2,12 @@
 
 import asyncio
 
+import msgspec
 import pytest
 
 from mirabel.coordinator import round_timer
-from mirabel.coordinator.protocol import operations
+from mirabel.coordinator.protocol import inventory, operations
+from mirabel.coordinator.protocol.messages import Fence
 from tests.support.coordinators import run_embedded_replica, run_embedded_replicas
 
 pytestmark = pytest.mark.cluster
@@ -49,3 +51,42 @@ async def test_round_of_a_cancelled_rollback_is_committed(tmp_path, monkeypatch)
         request.cancel()
         manifest = await replica.fence_round(1, waits_for_deadline=True)
         assert [item.box_id for item in manifest.updates] == ["box-a"]
+
+
+async def cancel_rollback_after_fence(replica, monkeypatch):
+    with monkeypatch.context() as patch:
+        is_fenced = delay_commands_after_fence(patch, 1000)
+        request = asyncio.create_task(replica.send_request("POST", "/v1/admin/rollback/1"))
+        await is_fenced.wait()
+        request.cancel()
+
+
+async def test_fence_of_a_retry_restarts_the_timeout(tmp_path, monkeypatch):
+    monkeypatch.setattr(round_timer, "COMMAND_SWAP_TIMEOUT_S", 6.0)
+    async with run_embedded_replica(tmp_path) as replica:
+        await asyncio.to_thread(replica.operator.resume_fleet)
+        await cancel_rollback_after_fence(replica, monkeypatch)
+        await asyncio.sleep(3.5)
+        delay_commands_after_fence(monkeypatch, 3.5)
+        await replica.send_request("POST", "/v1/admin/rollback/1")
+        manifests = await asyncio.to_thread(replica.operator.list_manifests, 0)
+        assert manifests[0].reason == "rollback"
+
+
+async def test_resume_does_not_restart_the_timeout(tmp_path, monkeypatch):
+    monkeypatch.setattr(round_timer, "COMMAND_SWAP_TIMEOUT_S", 5.0)
+    async with run_embedded_replica(tmp_path) as replica:
+        await cancel_rollback_after_fence(replica, monkeypatch)
+        await asyncio.sleep(5.0)
+        await asyncio.to_thread(replica.operator.resume_fleet)
+        async with asyncio.timeout(4.5):
+            while not await asyncio.to_thread(replica.operator.list_manifests, 0):
+                await asyncio.sleep(0.05)
+
+
+async def test_fence_of_release_0_3_0_starts_no_close(tmp_path, monkeypatch):
+    def create_old_fence(round_number, _):
+        return msgspec.convert({"type": "Fence", "round": round_number}, Fence)
+
+    monkeypatch.setattr(inventory, "Fence", create_old_fence)
+    await test_slow_rollback_skips_the_open_round(tmp_path, monkeypatch, replica_count=1)

@@ -103,6 +103,7 @@ class ScheduledNode:
             remaining_s=0.0,
             fenced_round=schedule.fenced_round,
             command_fenced_round=schedule.fenced_round,
+            command_fence_age_s=get_time_s() - schedule.command_fence_s,
             is_closing=False,
             has_uploads_in_flight=schedule.has_uploads_in_flight,
             guidance=None,
@@ -289,4 +290,4 @@ def test_round_waits_for_the_boxes_of_a_replica_that_dies_during_its_backlog():
 @pytest.mark.parametrize("replica_id", ["a", "b"])
 def test_round_that_a_command_fenced_closes_after_a_timeout(replica_id, fence_s):
     uploads = ScheduledUploads([math.inf], command_fence_s=fence_s)
-    assert 15 <= measure_close_delay_s(**{replica_id: uploads}) - fence_s < 16
+    assert 25 <= measure_close_delay_s(**{replica_id: uploads}) - fence_s < 26

@@ -85,7 +85,7 @@ class FleetAccess:
             return await asyncio.to_thread(self.operator.list_manifests, round_number - 1)
 
         if not waits_for_deadline:
-            frame = encode_frame_header(Fence(round_number))
+            frame = encode_frame_header(Fence(round_number, is_from_command=False))
             headers = create_peer_headers(self.config, read_secret(self.config.secret_file))
             await self.send_request("POST", CALL_PATH, headers=headers, data=frame)
         return (await wait_until_async(read_manifests, timeout_s))[0]

@@ -43,7 +43,9 @@ class BoxCommands:
 
         return await self._run_command(box_id, tags, plan_change)
 
-    async def revoke_box(self, box_id: str, precondition: Precondition) -> BoxSnapshot:
+    async def revoke_box(
+        self, box_id: str, precondition: Precondition, has_reported: bool = False
+    ) -> BoxSnapshot:
         """Replace the box's credential with one that nobody receives."""
 
         def plan_change(old: BoxSnapshot, revision: int) -> BoxSnapshot:
@@ -51,6 +53,8 @@ class BoxCommands:
             is_unknown = old.generation == 0 and old.entry == BoxEntry()
             is_only_revoked = old.entry.is_only_revoked or is_unknown
             entry = replace(old.entry, revoked=True, is_only_revoked=is_only_revoked)
+            if has_reported and number != old.generation:
+                entry = replace(entry, may_have_reported=True)
             return replace(old, generation=number, entry=entry)
 
         return await self._run_command(box_id, {}, plan_change)
@@ -73,6 +77,10 @@ class BoxCommands:
             new = plan_change(old, _select_revision(tags, *entries.values()))
             if new.generation != old.generation:
                 entry = replace(new.entry, restored_version=self._restored_version)
+                is_enrolled = entries[REGISTRY_PREFIX + box_id].revision and not old.entry.revoked
+                if is_enrolled and old.entry.restored_version != self._restored_version:
+                    # The restore lost every report that followed its backup.
+                    entry = replace(entry, may_have_reported=True)
                 new = replace(new, entry=entry)
             values = (b"%d" % new.generation, msgspec.json.encode(new.entry))
             changes = {

@@ -16,6 +16,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     remaining_s: float
     fenced_round: int
     command_fenced_round: int = 0  # as in `Acceptor`; release 0.3.0 sends none
+    command_fence_age_s: float = math.inf
     is_closing: bool
     has_uploads_in_flight: bool
     guidance: TaskGuidance | None  # only from the leader

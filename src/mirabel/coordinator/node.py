@@ -147,6 +147,10 @@ class Node:
     def get_disk_fault(self) -> str | None:
         return next(filter(None, (disk.get_fault() for disk in self.disks.values())), None)
 
+    def has_box_reported(self, box_id: str) -> bool:
+        entry = self.registry.entries.get(box_id)
+        return box_id in self.monitor.telemetry.boxes or bool(entry and entry.may_have_reported)
+
     def collect_heartbeats(self) -> Heartbeats:
         peers = {peer_id: state.heartbeat for peer_id, state in self.peers.states.items()}
         return {self.config.id: self.create_heartbeat()} | peers
@@ -188,6 +192,7 @@ class Node:
             remaining_s=self.replica.view.get_remaining_s(),
             fenced_round=self.replica.uploads.fenced_round,
             command_fenced_round=self.replica.acceptor.command_fenced_round,
+            command_fence_age_s=self.replica.acceptor.get_command_fence_age_s(),
             is_closing=self.is_closing,
             has_uploads_in_flight=self.ingest.has_uploads_in_flight,
             guidance=self.guidance.guidance if self.leader_id == self.config.id else None,
@@ -363,6 +368,6 @@ class Node:
             get_unix_time=time.time,
             list_absences=self.monitor.list_absences,
             count_boxes_by_variant=self.monitor.count_boxes_by_variant,
-            has_box_reported=lambda box_id: box_id in self.monitor.telemetry.boxes,
+            has_box_reported=self.has_box_reported,
         )
         return Replica(settings, environment)

@@ -10,6 +10,7 @@ from mirabel.coordinator.health import is_close_overdue, select_closer
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import Head
+from mirabel.wire.operator import LEASE_DURATION_S
 
 logger = logging.getLogger(__name__)
 
@@ -17,8 +18,9 @@ CHECK_INTERVAL_S = 0.25
 RETRY_INTERVAL_S = 0.05
 # A close that raised is likely to raise again, and its gate delays the operator's commands.
 ERROR_BACKOFF_RANGE_S = (1.0, 30.0)
-# A command has this long from its fence to its swap. Keep it below `UNCLOSED_DURATION_MAX_S`.
-COMMAND_SWAP_TIMEOUT_S = 15.0
+# A command has this long from its fence to its swap, or to the fence of its retry. Its client
+# waits for a silent replica until the lease expires. Keep it below `UNCLOSED_DURATION_MAX_S`.
+COMMAND_SWAP_TIMEOUT_S = LEASE_DURATION_S + 10.0
 
 
 class RoundTimer:
@@ -41,18 +43,16 @@ class RoundTimer:
 
     async def _close_when_due(self, head: Head) -> None:
         backoffs_s = generate_backoffs(*ERROR_BACKOFF_RANGE_S)
-        has_waited_for_command = False
         while not head.frozen:
             remaining_s = self._view.get_remaining_s()
             if remaining_s > 0 and not self._is_fenced(head):
                 await asyncio.sleep(min(remaining_s, CHECK_INTERVAL_S))
                 continue
-            if not has_waited_for_command and self._is_fenced_by_command(head):
-                await asyncio.sleep(COMMAND_SWAP_TIMEOUT_S)  # its swap cancels this task
-                has_waited_for_command = True
+            while (delay_s := self._get_command_delay_s(head)) > 0:
+                await asyncio.sleep(max(delay_s, RETRY_INTERVAL_S))  # its swap cancels this task
             if self._should_close():
                 await self._grace.wait_for_uploads(head.round, lambda: self._is_fenced(head))
-                if not has_waited_for_command and self._is_fenced_by_command(head):
+                if self._get_command_delay_s(head) > 0:
                     continue
                 if self._should_close():  # the leader may have changed during the grace period
                     try:
@@ -89,10 +89,15 @@ class RoundTimer:
         fenced_rounds = [heartbeat.fenced_round for heartbeat in heartbeats if heartbeat]
         return max([self._node.replica.uploads.fenced_round, *fenced_rounds]) >= head.round
 
-    def _is_fenced_by_command(self, head: Head) -> bool:
-        """A close would commit the updates that the command is about to reject."""
+    def _get_command_delay_s(self, head: Head) -> float:
+        """Return how long a close must wait for a command that is about to skip `head.round`."""
         heartbeats = self._node.collect_heartbeats().values()
-        return any(item and item.command_fenced_round >= head.round for item in heartbeats)
+        delays_s = (
+            COMMAND_SWAP_TIMEOUT_S - item.command_fence_age_s
+            for item in heartbeats
+            if item and item.command_fenced_round >= head.round
+        )
+        return max(delays_s, default=0.0)
 
     def _should_close(self) -> bool:
         node = self._node

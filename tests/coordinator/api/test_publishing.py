@@ -304,7 +304,7 @@ async def test_a_publish_that_outlasts_rounds_measures_its_model_once(replica, m
     async def close_rounds():
         for round_number in (1, 2):
             await replica.send_upload(replica.create_upload("box-a", round_number, round_number))
-            frame = encode_frame_header(Fence(round_number))
+            frame = encode_frame_header(Fence(round_number, is_from_command=False))
             await replica.send_request("POST", CALL_PATH, "peer", "replica", data=frame)
             list_manifests = functools.partial(replica.operator.list_manifests, round_number - 1)
             await wait_until_async(functools.partial(asyncio.to_thread, list_manifests))

@@ -1,10 +1,13 @@
 """What a box that joins a fleet of one or two can download."""
 
 import asyncio
+import json
 
 import pytest
 
+from mirabel.cluster.backups import write_backup
 from mirabel.common.files import compute_digest
+from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol import rounds
 from tests.coordinator.api.test_inventory import send_report
 from tests.coordinator.api.test_publishing import (
@@ -12,6 +15,7 @@ from tests.coordinator.api.test_publishing import (
     create_novel_update,
     replace_record,
 )
+from tests.support.coordinators import restore_replica, run_embedded_replicas
 
 
 async def test_new_box_gets_only_the_current_model_of_a_small_fleet(replica):
@@ -93,3 +97,32 @@ async def test_revoked_box_counts_if_it_has_reported(replica, reporting_ids, exp
     await asyncio.to_thread(replica.operator.revoke_box, "c")
     await replica.send_upload(replica.create_upload("a"))
     assert (await replica.decide_round(1)).reason == expected_reason
+
+
+@pytest.mark.parametrize("is_revoked_first", [True, False])
+async def test_revoked_box_counts_if_a_restore_lost_its_report(replica, tmp_path, is_revoked_first):
+    for box_id in "abc":
+        await asyncio.to_thread(replica.operator.tag_box, box_id, ["depot=north"])
+    await asyncio.to_thread(write_backup, replica.operator, tmp_path / "backup.zip")
+    await send_report(replica, "c")
+    if is_revoked_first:
+        await asyncio.to_thread(replica.operator.revoke_box, "c")
+    await restore_replica(replica, tmp_path / "backup.zip")
+    if not is_revoked_first:
+        await asyncio.to_thread(replica.operator.revoke_box, "c")
+    await asyncio.to_thread(replica.operator.resume_fleet)
+    number, version = await replica.get_open_round()
+    await replica.send_upload(replica.create_upload("a", number, version))
+    assert (await replica.decide_round(number)).reason == "too_few_contributors"
+
+
+async def test_revocation_records_a_report_that_only_a_peer_has(tmp_path, monkeypatch):
+    monkeypatch.setattr(Node, "_attach_reports", lambda _, heartbeat, peer_id: heartbeat)
+    monkeypatch.setattr(Node, "copy_last_reports", lambda *_: asyncio.sleep(0))
+    async with run_embedded_replicas(tmp_path, 3) as (replica, *_):
+        other_url, replica.urls = replica.urls[1], replica.urls[:1]
+        await send_report(replica, "a")
+        for box_id, is_expected in (("a", True), ("b", False)):
+            await replica.send_request("POST", f"/v1/admin/revoke/{box_id}", url=other_url)
+            _, body = await replica.send_request("GET", f"/v1/admin/generation/{box_id}?entry=true")
+            assert json.loads(body)["entry"]["may_have_reported"] == is_expected

@@ -269,7 +269,7 @@ async def test_an_upload_that_outlasts_its_round_is_refused_before_its_end(repli
 
 async def test_a_fenced_round_refuses_an_upload_without_reading_it(replica, monkeypatch):
     monkeypatch.setattr(ingest, "DECISION_TIMEOUT_S", 0.01)
-    frame = encode_frame_header(Fence(1))
+    frame = encode_frame_header(Fence(1, is_from_command=False))
     await replica.send_request("POST", CALL_PATH, "peer", "replica", data=frame)
     reader, writer = await start_upload(replica, replica.create_upload("box-a"), 100)
     assert b"round 1 is closing" in await asyncio.wait_for(reader.readuntil(b"}"), 5)

@@ -1,5 +1,6 @@
 """The operator's endpoints about boxes: the list, credentials, tags and missed rounds."""
 
+import asyncio
 import contextlib
 from datetime import UTC, datetime
 
@@ -26,6 +27,7 @@ from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.monitoring.box_states import BOX_STATES, summarize_box
 from mirabel.coordinator.monitoring.last_reports import LAST_REPORTS_PATH
 from mirabel.coordinator.node import Node
+from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import Head
 from mirabel.security.credentials import (
     VIEWER_NAME,
@@ -35,6 +37,8 @@ from mirabel.security.credentials import (
 )
 from mirabel.wire.manifest import Manifest
 from mirabel.wire.operator import BoxExplanation, BoxPage, BoxState, Enrollment, parse_tags
+
+PEER_REPORTS_TIMEOUT_S = 2.0
 
 
 class InventoryRoutes:
@@ -177,10 +181,23 @@ class InventoryRoutes:
 
     async def _post_revocation(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)
-        box_id = _parse_box_id(request)
-        snapshot = await self._commands.revoke_box(box_id, parse_precondition(request))
+        box_id, precondition = _parse_box_id(request), parse_precondition(request)
+        has_reported = self._node.has_box_reported(box_id) or any(
+            await asyncio.gather(
+                *(self._has_peer_report(peer_id, box_id) for peer_id in self._node.peers.states)
+            )
+        )
+        snapshot = await self._commands.revoke_box(box_id, precondition, has_reported)
         await self._revocations.wait_for_peers()
         return create_command_reply(request, None, snapshot)
+
+    async def _has_peer_report(self, peer_id: str, box_id: str) -> bool:
+        """A replica that was paused or partitioned lacks the reports of that time."""
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(PEER_REPORTS_TIMEOUT_S):
+                reports = await self._node.peers.fetch_last_reports(peer_id)
+                return any(item.report.box_id == box_id for item in reports)
+        return False
 
     async def _post_tags(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)

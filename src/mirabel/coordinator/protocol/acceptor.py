@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
@@ -48,6 +49,11 @@ class Acceptor:
         self.loaded = False  # the stores are indexed
         self.ready = False  # recovery is complete
         self.command_fenced_round = 0  # the newest that a command has fenced since the boot
+        self._command_fenced_at = -math.inf
+
+    def get_command_fence_age_s(self) -> float:
+        """Return the time since a command last fenced `command_fenced_round`."""
+        return asyncio.get_running_loop().time() - self._command_fenced_at
 
     def observe_incarnations(self, incarnations: Mapping[str, int]) -> None:
         for replica_id, incarnation in incarnations.items():
@@ -85,8 +91,10 @@ class Acceptor:
                     raise CorruptDataError(f"update {entry.digest} is not stored")
                 content = await asyncio.to_thread(self._uploads.read_upload, upload)
             case Fence(round_number, is_from_command):
-                if is_from_command:  # before the fence, so that no heartbeat has only the fence
-                    self.command_fenced_round = max(self.command_fenced_round, round_number)
+                # This precedes the fence, so that no heartbeat has only the fence.
+                if is_from_command and round_number >= self.command_fenced_round:
+                    self.command_fenced_round = round_number
+                    self._command_fenced_at = asyncio.get_running_loop().time()
                 await self._uploads.fence_round(round_number)
                 return self._list_round(round_number), b""
             case Sum():

@@ -33,7 +33,8 @@ class Fence(Message, frozen=True, tag=True):
     """Take no more uploads for the round, then list the ones that are stored."""
 
     round: PositiveInt
-    is_from_command: bool = False  # the sender will skip the round; release 0.3.0 ignores this
+    # The sender will skip the round. Release 0.3.0 omits this, and its fence may be a command's.
+    is_from_command: bool = True
 
 
 class SumTerm(Message, frozen=True, array_like=True):
