@@ -125,6 +125,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An in-place write through a view was missing from the served graph](bug-aliased-write-exported-away.md)
 - [A client with no credential pinned a coordinator's memory](bug-anonymous-client-pins-memory.md)
 - [A replica that refused a credential was shown as unreachable](bug-answering-replica-is-unreachable.md)
+- [An upgrade changed the answers of a module with `atan2`](bug-atan2-amplifies-rounding-errors.md)
 - [Requests that followed a pause got no reply for over a second](bug-backlog-after-pause-is-paced.md)
 - [A round closed before its limit while the replicas were still copying timely updates](bug-backlog-given-up-early.md)
 - [Timely updates missed their round when the replicas' backlog outlasted 20 s](bug-backlog-outlasts-grace.md)
@@ -133,7 +134,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Backup and restore crashed with an unset clock](bug-backup-unset-clock.md)
 - [One lost old file prevented every backup](bug-backup-with-lost-file.md)
 - [A published model's base file ignored the byte budget](bug-base-exceeds-budget.md)
+- [A backbone that brightens dark batches was accepted](bug-batch-maximum-accepted.md)
 - [A backbone that subtracts its batch's minimum was accepted](bug-batch-minimum-accepted.md)
+- [A boot's fsyncs kept new ids from the disk](bug-boot-syncs-delay-new-ids.md)
 - [A booting box replied late](bug-booting-box-replies-late.md)
 - [A canary moved untagged boxes back to a variant that they had left](bug-canary-returns-founders.md)
 - [A canary's requests were answered with the stable weights](bug-canary-with-stable-weights.md)
@@ -144,6 +147,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Class directories overwrote a model's only task](bug-class-directories-get-wrong-task.md)
 - [An outage left clean cameras on a variant](bug-clean-cameras-on-variant-in-outage.md)
 - [A clock that was days ahead at boot deleted the stored frames](bug-clock-ahead-expires-frames.md)
+- [A close overtook a rollback whose client was failing over](bug-close-overtakes-a-retried-command.md)
 - [An interrupted `rollback` took effect rounds later](bug-command-expiry.md)
 - [A rollback through a distant follower committed the round that it should skip](bug-command-fence-starts-a-close.md)
 - [`gate-data` always failed if its replication outlasted a round](bug-command-transfer-outlasts-round.md)
@@ -199,6 +203,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The gate's sample could hold one class](bug-gate-sample-has-one-class.md)
 - [The grace ended while another replica drained a backlog](bug-grace-counted-one-log.md)
 - [SIGTERM to a whole box lost the labels of its drain](bug-group-sigterm-loses-labels.md)
+- [Different gzip bodies had one checksum](bug-gzip-bodies-share-a-checksum.md)
 - [Three minor faults of a box](bug-gzip-members-and-dual-stack.md)
 - [One box moved other boxes' clean cameras to a variant that nobody had measured](bug-harmless-with-no-evidence.md)
 - [A head was fitted at 224 px and served at 96](bug-head-fitted-at-another-size.md)
@@ -209,6 +214,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A peer with a hung disk kept a restarted replica from recovering](bug-hung-peer-blocks-recovery.md)
 - [A hung server left no trace for the operator](bug-hung-server-leaves-no-trace.md)
 - [A revoked or dead box prevented a small fleet's early commit](bug-inactive-box-prevents-early-commit.md)
+- [A power cut after a disk's recovery emptied the frame store](bug-incomplete-marker-returns.md)
 - [Two damaged databases were not rebuilt from a lagging intact one](bug-intact-log-behind-snapshots.md)
 - [An intermittently full disk evicted the stored frames](bug-intermittently-full-disk-evicts-frames.md)
 - [An intermittently full disk evicted accepted labels](bug-intermittently-full-disk-evicts-labels.md)
@@ -257,12 +263,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A module that wrote to a weight crashed the boxes](bug-module-writes-to-weights.md)
 - [An exception in a replica's monitoring ended its process](bug-monitor-error-ends-replica.md)
 - [Two kinds of multi-label CSV file were misread with no error](bug-multi-label-csv-misread.md)
+- [A nested "id" key hid the id of a refused request](bug-nested-id-hides-refused-request.md)
 - [A box that joined a fleet of one or two could derive each of their steps (partly open)](bug-new-box-derives-small-steps.md)
 - [A camera whose first frame came during an outage got the variant](bug-new-camera-in-outage.md)
 - [An overloaded box left new connections unread for seconds](bug-new-connections-starve.md)
 - [A new variant raised no alarm](bug-no-alarm-on-new-variant.md)
 - [With no quorum, a valid credential got no dashboard](bug-no-figures-without-quorum.md)
 - [A box that is too old for the current version refuses everything after a reboot](bug-old-box-refuses-after-reboot.md)
+- [A rollback through a replica of 0.3.0 committed the round that it should skip](bug-old-command-fence-starts-a-close.md)
 - [A signature from a restore drill of 0.2.0 halted the original fleet](bug-old-drill-signature.md)
 - [An old, read-only floor lowered the version](bug-old-read-only-floor.md)
 - [A single replica never became ready with SQLite before 3.35](bug-old-sqlite-never-ready.md)
@@ -284,6 +292,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A request that pinned the current version got 404](bug-pinned-current-version.md)
 - [A periodically stopped box answered pipelined requests late, with 200](bug-pipeline-dated-after-stop.md)
 - [A pipelined connection got version n after version n + 1](bug-pipelined-version-order.md)
+- [A module that indexes with a plain mask lost its graph](bug-plain-mask-loses-the-graph.md)
 - [A power cut made a box forget its variant](bug-power-cut-forgets-variant.md)
 - [A box refused every request while it measured another precision](bug-precision-change-refuses.md)
 - [A mislabelling box stayed on a private variant with a healthy one](bug-private-variant-never-split.md)
@@ -291,12 +300,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`init` deleted files that were added after a killed attempt](bug-provisioning-deletes-later-files.md)
 - [`publish` silently changed the fleet's precision](bug-publish-changes-precision.md)
 - [`publish` did not check boxes that had not reported](bug-publish-ignores-unreported-boxes.md)
+- [`publish` refused a file for its input's name](bug-publish-refuses-another-input-name.md)
 - [`publish` removed tasks and classes, and reported a gain](bug-publish-removes-tasks.md)
 - [A branch on `torch.numel` or on the length of `unbind` was exported](bug-python-values-traced-away.md)
 - [Queued label requests timed out on a healthy disk](bug-queued-labels-time-out.md)
 - [A box's kernel cut an upload that waited for its turn](bug-queued-upload-timed-out.md)
 - [A loop over `range(x.shape[0])` was served with a fixed count](bug-range-loop-traced-away.md)
 - [One read error made a replica forget an intact file](bug-read-error-forgets-blob.md)
+- [One retry on a read-only disk discarded all waiting frames](bug-read-only-disk-discards-waiting-frames.md)
 - [After a read-only interval, labels reached other frames](bug-read-only-disk-mismatches-labels.md)
 - [A temporary file on a read-only disk stopped every boot](bug-read-only-disk-stops-boot.md)
 - [An overloaded real-time box on one core loads no new version (open)](bug-real-time-loader-starves.md)
@@ -344,6 +355,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A retried frame's label was accepted again](bug-retried-frame-labelled-again.md)
 - [Boxes that returned to one variant evicted the other unused variants](bug-returning-boxes-evict-variants.md)
 - [A box that was revoked and enrolled again got one other box's step](bug-revoked-box-derives-a-small-step.md)
+- [A revoked box left the rule of three if the closer lacked its report](bug-revoked-box-without-a-report.md)
 - [A replica with no quorum served a revoked credential](bug-revoked-credential-without-quorum.md)
 - [A rollback on the dashboard restored a canary without naming it](bug-rollback-hides-canary.md)
 - [After a rollback, the bad model's late labels moved every box to a variant](bug-rollback-raises-false-drift.md)
@@ -356,6 +368,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A running damaged member overwrote the only intact database](bug-running-damaged-member-overwrites.md)
 - [One update erased the others' running statistics](bug-running-statistics-cancelled.md)
 - [A batch waited for the runtime's idle threads](bug-runtime-threads-spin.md)
+- [`%` in a TorchScript loop lost INT8](bug-scripted-loop-loses-int8.md)
 - [A box on a variant was not isolated when another of its cameras failed](bug-second-camera-never-isolated.md)
 - [etcd's log outgrew the documented 256 MB](bug-second-record-fills.md)
 - [A restore revived credentials that its backup showed as replaced](bug-second-restore-revives-credentials.md)
@@ -395,6 +408,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Three more statements were exported to a graph that answers differently](bug-three-more-traces-differ.md)
 - [TLS input after close_notify was kept without limit](bug-tls-input-unbounded.md)
 - [One TLS connection could kill a box](bug-tls-write-kills-box.md)
+- [A power cut after a swap hid the previous entry](bug-torn-swap-hides-previous-entry.md)
 - [Two checks of a trace took the graph, and INT8, from modules that it represents](bug-traceable-module-loses-its-graph.md)
 - [The count of trained values included unnamed ones](bug-trained-value-count.md)
 - [The trainer trained from damaged weights](bug-trainer-corrupt-base.md)
