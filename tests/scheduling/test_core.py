@@ -240,6 +240,17 @@ def test_box_that_is_stopped_periodically_is_on_time_after_a_second(
     assert outcomes.get_refused_fraction(outcomes.arrivals_s > 62) < 0.005
 
 
+@pytest.mark.parametrize(("stop_s", "period_s"), [(0.03, 0.17), (0.045, 0.3), (0.06, 0.4)])
+@pytest.mark.parametrize("is_replaying", [False, True])
+def test_periodic_stops_leave_the_client_its_margin(stop_s, period_s, is_replaying):
+    outcomes = simulate_box(
+        *draw_arrivals((360, 8, 4), 30),
+        get_resume_time=stop_periodically(stop_s, period_s),
+        is_replaying=is_replaying,
+    )
+    assert outcomes.reply_delays_s[outcomes.arrivals_s > 2].max() < 0.14
+
+
 def test_replayed_device_works_while_its_server_is_stopped():
     outcomes = simulate_box(
         *draw_arrivals((250,), 10), get_resume_time=stop_periodically(0.075, 0.1)

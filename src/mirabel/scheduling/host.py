@@ -15,6 +15,7 @@ _MEMORY_S = 1.25  # covers a stall that recurs every second
 _GUARD_FRACTION = 0.04  # the margin exceeds the longest stall by this much
 _MARGIN_FRACTION_MAX = 0.75
 _LONG_STALL_FRACTION = 0.3
+_SPARSE_PERIOD_FRACTION = 0.75  # denser stops each add a guard, and leave no time for more
 _QUEUE_TAIL_FACTOR = 1.3  # the next wait in a run queue may well be longer than the last ones
 _CROWDING_TIME_CONSTANT_S = 0.5
 _CROWDING_MAX = 5.0  # of one sample, so that one stall refuses nothing
@@ -55,6 +56,7 @@ class HostModel:
         self._stalls = deque[_Stall]()
         self._was_queued = False
         self._period_s = math.inf
+        self._jitter_s = 0.0  # what ordinary delays add to a periodic stop, beyond `guard_s`
         self._running_until_s = -math.inf  # no stall is expected before this
 
     def record_stall(self, start_s: float, end_s: float) -> None:
@@ -94,8 +96,12 @@ class HostModel:
         margin_s = min(margin_s, margin_max_s, _MARGIN_FRACTION_MAX * deadline_s)
         self.margin_s = max(margin_s, self._margin_min_s)
         self._period_s, self._running_until_s = deadline_s, -math.inf
+        self._jitter_s = 0.0
         if len(recurred) > 1:
             period_s = statistics.median_low(item.end_s - item.previous_end_s for item in recurred)
+            if period_s > _SPARSE_PERIOD_FRACTION * deadline_s:
+                jitter_s = min(self._margin_min_s - self.guard_s, margin_max_s - self.margin_s)
+                self._jitter_s = max(0.0, jitter_s)
             # A burst of stalls that has ended is not periodic.
             period_min_s = max(self.margin_s + row_duration_s, now_s - stalls[-1].end_s)
             self._period_s = min(max(period_s, period_min_s), deadline_s)
@@ -113,7 +119,8 @@ class HostModel:
         period_count, remainder_s = divmod(exposed_s, self._period_s)
         stalled_s = period_count * self.margin_s + min(remainder_s, self.margin_s)
         # A replayed device works through stalls, so only one of them can delay a reply.
-        return max(min(stalled_s, self.margin_s) if is_replaying else stalled_s, self._margin_min_s)
+        margin_s = min(stalled_s, self.margin_s) if is_replaying else stalled_s
+        return max(margin_s + self._jitter_s, self._margin_min_s)
 
     def _read_queue_wait(self, start_s: float, now_s: float) -> float:
         """Return the run-queue time since the last reading before `start_s`."""
