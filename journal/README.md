@@ -175,6 +175,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Decoding was not limited to 30% of the server's time](bug-decoding-time-share.md)
 - [PNG files with many bytes per pixel took far longer than admission predicted](bug-deep-png-underpredicted.md)
 - [Bursts on several pipelined connections were refused late](bug-deferred-pipelines-late.md)
+- [A delayed report of a box's previous boot doubles the live error's counts (open)](bug-delayed-report-repeats-live-counts.md)
 - [A delayed attempt of `tag` overwrote a later one](bug-delayed-tag.md)
 - [A command's write could take effect at any time after the command had ended](bug-delayed-write-of-a-command.md)
 - [A running box lost later labels after its files were deleted](bug-deleted-files-of-a-running-box.md)
@@ -288,6 +289,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Intact webcam frames got 400](bug-padded-jpeg-rejected.md)
 - [A pause made an intact member look hung](bug-pause-counts-as-hang.md)
 - [After a pause, a replica with little spare CPU stayed out of the fleet](bug-paused-replica-stays-overloaded.md)
+- [Under periodic stops, replies left only 6 ms before their deadline](bug-periodic-stops-use-the-clients-margin.md)
 - [With a latency target, periodic stops made requests late](bug-periodic-stops-with-a-target.md)
 - [A request that pinned the current version got 404](bug-pinned-current-version.md)
 - [A periodically stopped box answered pipelined requests late, with 200](bug-pipeline-dated-after-stop.md)
@@ -340,6 +342,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A server's restart waited for the idle-priority trainer to exit](bug-restart-waits-for-trainer.md)
 - [One restarted replica's wrong clock ended the round early](bug-restarted-clock-shortens-round.md)
 - [A live error omitted labels that came 60 to 70 s after the previous ones](bug-restarted-live-counts-are-subtracted.md)
+- [After a restore, a box that another directory revoked leaves the rule of three (open)](bug-restore-forgets-a-revoked-box.md)
 - [After a restore, the rule of three ignored boxes that first reported after the backup](bug-restore-forgets-later-boxes.md)
 - [`versions --since` omitted a restore's commit](bug-restore-has-no-time.md)
 - [A restore discarded later tags](bug-restore-later-tags.md)
