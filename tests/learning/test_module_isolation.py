@@ -288,7 +288,14 @@ class ConstantIndices(Dense):
         return super().forward(images[:, self.mask].reshape((-1, 4, self.width)))
 
 
-@pytest.mark.parametrize("module_type", [UnpackedConstant, ReshapedActivation, ConstantIndices])
+class ConstantSize(ConstantIndices):
+    def forward(self, images):
+        return super().forward(images.reshape(-1, 4, self.width))
+
+
+@pytest.mark.parametrize(
+    "module_type", [UnpackedConstant, ReshapedActivation, ConstantIndices, ConstantSize]
+)
 def test_a_module_that_a_trace_represents_is_served_by_its_graph(load_model, module_type):
     model = load_model(module_type)
     weights = draw_weights(model, 1)

@@ -142,8 +142,11 @@ class _CallRecorder(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
             with contextlib.suppress(RuntimeError, TypeError):
                 meta_keywords = {name: _move_to_meta(value) for name, value in keywords.items()}
                 return function(*_move_to_meta(arguments), **meta_keywords)
-            # The call may need the values of a mask or a size in a sequence or in `keywords`.
-            arguments = [item.to("meta") if torch.is_tensor(item) else item for item in arguments]
+            # The call may need the values of a scalar, or of a mask in a sequence or in `keywords`.
+            arguments = [
+                item.to("meta") if torch.is_tensor(item) and item.ndim else item
+                for item in arguments
+            ]
         return function(*arguments, **keywords)
 
 
