@@ -5,6 +5,7 @@ import socket
 import threading
 import uuid
 from collections import Counter
+from types import SimpleNamespace
 
 import aiohttp
 import pytest
@@ -131,3 +132,17 @@ async def test_worker_knows_its_peers_addresses_before_its_first_copy(nameserver
     nameserver.blocked_names.add(name)
     async with create_session() as session, asyncio.timeout(5):
         assert (await session.get(url)).status == 200
+
+
+async def test_call_is_cancelled_as_its_lookup_ends(nameserver, monkeypatch):
+    name = nameserver.add_name()
+    await resolve_name(name)
+    lookup = asyncio.Future()
+    monkeypatch.setattr(asyncio, "wrap_future", lambda _: lookup)
+    monkeypatch.setattr("mirabel.wire.resolver.time", SimpleNamespace(monotonic=lambda: 0.0))
+    call = asyncio.create_task(LastAddressResolver().resolve(name))
+    await asyncio.sleep(0)
+    lookup.set_result(None)
+    call.cancel()
+    with pytest.raises(asyncio.CancelledError):
+        await call

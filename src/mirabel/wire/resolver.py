@@ -41,7 +41,8 @@ class _HostAddresses:
         lookup = self.start_lookup()
         timeout_s = self._refresh_deadline_s - time.monotonic() if self._addresses else None
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(asyncio.wrap_future(lookup), timeout_s)
+            async with asyncio.timeout(timeout_s):
+                await asyncio.wrap_future(lookup)
         if not (addresses := self._addresses):
             raise socket.gaierror(*self._error.args)
         return addresses

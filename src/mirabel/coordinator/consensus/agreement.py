@@ -149,7 +149,8 @@ class Agreement:
 
     async def wait_for_next_check(self) -> None:
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self._has_disagreed.wait(), DATABASE_CHECK_INTERVAL_S)
+            async with asyncio.timeout(DATABASE_CHECK_INTERVAL_S):
+                await self._has_disagreed.wait()
 
     async def record_log_periodically(self) -> None:
         """Cover the entries that nobody confirms, such as those of leases, forever."""

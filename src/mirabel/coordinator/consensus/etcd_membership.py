@@ -85,6 +85,7 @@ class EtcdMembership:
         self._seen_attempt_ids: dict[str, str] = {}
         self._is_excluded = False  # whether the member stayed outside the others' quorum
         self._supervisor: asyncio.Task[None] | None = None
+        self._is_stopping = False
         self._has_joined = asyncio.Event()
         self.waiting_reason: str | None = "starting"
         self.store = EtcdStore(self._gateway, self._confirm_result)
@@ -117,6 +118,7 @@ class EtcdMembership:
         return decode_entries(result)
 
     async def stop(self) -> None:
+        self._is_stopping = True
         if tasks := [task for task in (self._supervisor, self._copy_check) if task is not None]:
             for task in tasks:
                 task.cancel()
@@ -146,6 +148,8 @@ class EtcdMembership:
                 raise
             except Exception as error:  # such as a full disk, which the operator can fix
                 logger.exception("etcd_supervision_failed")
+                if self._is_stopping:  # `error` has replaced the cancellation
+                    raise asyncio.CancelledError from error
                 await self._process.kill()
                 self._set_waiting_reason(f"cannot run etcd: {error}")
             self._is_voter = False
@@ -275,7 +279,8 @@ class EtcdMembership:
         """Kill the member before a returning peer can receive a damaged database from it."""
         while True:
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._has_peer_started.wait(), CHECKSUM_INTERVAL_S)
+                async with asyncio.timeout(CHECKSUM_INTERVAL_S):
+                    await self._has_peer_started.wait()
             has_peer_started = self._has_peer_started.is_set()
             if not await self._check_running_database(has_peer_started):
                 break

@@ -144,7 +144,8 @@ class EtcdProcess:
         if self._process is not None:
             with contextlib.suppress(ProcessLookupError, TimeoutError):
                 self._process.terminate()
-                await asyncio.wait_for(self._process.communicate(), STOP_TIMEOUT_S)
+                async with asyncio.timeout(STOP_TIMEOUT_S):
+                    await self._process.communicate()
         await self.kill()
         for descriptor in self._descriptors:
             os.close(descriptor)

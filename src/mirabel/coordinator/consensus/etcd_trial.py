@@ -125,9 +125,9 @@ class MemberTrial:
             finally:
                 reading.cancel()
                 timer.cancel()
-                await process.kill()
-                result, timer_error, _ = await asyncio.gather(
-                    reading, timer, exiting, return_exceptions=True
+                # One await, so that a cancellation ends `exiting` before `close` reads stderr.
+                result, timer_error, _, _ = await asyncio.gather(
+                    reading, timer, exiting, process.kill(), return_exceptions=True
                 )
             if isinstance(result, BaseException):
                 reason = f"{result!r}; {exiting.result().reason}"

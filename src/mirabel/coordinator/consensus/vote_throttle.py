@@ -27,7 +27,8 @@ class VoteThrottle:
         if not (is_spare and self._request_counts[replica_id]):
             return True
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(has_majority.wait(), SPARE_VOTE_DELAY_S)
+            async with asyncio.timeout(SPARE_VOTE_DELAY_S):
+                await has_majority.wait()
         return not has_majority.is_set()
 
     @contextlib.contextmanager
