@@ -7,6 +7,9 @@ from types import SimpleNamespace
 import pytest
 
 from mirabel.cluster.ports import PortReservation
+from mirabel.coordinator.consensus import rejoin
+from mirabel.coordinator.consensus.etcd_process import format_peer_url
+from mirabel.coordinator.consensus.etcd_storage import MemberStorage
 from mirabel.coordinator.consensus.etcd_wal import LogPosition
 from mirabel.coordinator.consensus.log_record import LogRecord
 from mirabel.coordinator.consensus.peers import PeerError, PeerStatus
@@ -107,3 +110,41 @@ async def test_second_record_starts_only_a_log_that_reaches_the_log_record(
     storage = SimpleNamespace(read_position=lambda: LogPosition(3, 9))
     with contextlib.nullcontext() if may_start else pytest.raises(CannotJoinError):
         await JoinProcedure(config, peers, storage, progress, record).prepare_member()
+
+
+async def test_stalled_learner_is_removed_after_a_timeout_that_doubles(tmp_path, monkeypatch):
+    with PortReservation() as ports:
+        config = create_configs(tmp_path, ports, 5)[0]
+    owner = config.peers[0]
+    learner = {"isLearner": True, "peerURLs": [format_peer_url(owner)]}
+
+    async def poll_statuses(**_):
+        return {peer: create_status(None, True, has_quorum=peer != owner) for peer in config.peers}
+
+    async def call_member_api(peer, action, request):
+        if action == "list":
+            return {"members": [learner]}
+        raise PeerError(f"{action} {request['ID']}")
+
+    clock = SimpleNamespace(now_s=0.0)
+    monkeypatch.setattr(rejoin, "time", SimpleNamespace(monotonic=lambda: clock.now_s))
+    peers = SimpleNamespace(poll_statuses=poll_statuses, call_member_api=call_member_api)
+    progress = ProgressCounter(tmp_path, tmp_path / "second")
+    record = LogRecord(tmp_path / "record", config.id, progress)
+    procedure = JoinProcedure(config, peers, MemberStorage(tmp_path, None), progress, record)
+    # Learner 1 is gone before its timeout, so it does not lengthen the next one.
+    for member_id, elapsed_s, is_removed in [
+        ("1", 0, False),
+        ("2", 59, False),
+        ("2", 59, False),
+        ("2", 2, True),
+        ("2", 0, True),
+        ("3", 0, False),
+        ("3", 119, False),
+        ("3", 2, True),
+    ]:
+        learner["ID"] = member_id
+        clock.now_s += elapsed_s
+        message = f"remove {member_id}" if is_removed else f"{owner.id} to rejoin first"
+        with pytest.raises((CannotJoinError, PeerError), match=message):
+            await procedure.prepare_member()

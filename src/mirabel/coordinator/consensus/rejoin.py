@@ -48,6 +48,8 @@ BOOTSTRAP_TERM = 1  # etcd writes the initial membership in this term; no leader
 ELECTION_TIMEOUT_COUNT = 3
 # A peer that has been checking its database for this long is treated like a silent one.
 CHECK_TIMEOUT_S = 15.0
+# So is a peer whose member has been a learner for this long.
+LEARNER_TIMEOUT_S = 60.0
 
 Statuses = dict[ReplicaAddress, PeerStatus]
 
@@ -77,6 +79,8 @@ class JoinProcedure:
         self._election_start_s: float | None = None
         # For each peer that is checking its database: its attempt id, and when it first said so.
         self._check_starts: dict[ReplicaAddress, tuple[str, float]] = {}
+        self._learner_deadlines_s: dict[str, float] = {}  # by member id
+        self._expired_learner_ids: set[str] = set()
         self._stopped_position: LogPosition | None = None
         self._record = record
         # Whether the member may vote with no further check. The second record shows that `record`
@@ -257,7 +261,8 @@ class JoinProcedure:
         await self._check_successor(members)
         for member in members:
             if member.get("isLearner"):
-                if (owner_id := parse_replica_id(member["peerURLs"][0])) in rejoining_ids:
+                owner_id = parse_replica_id(member["peerURLs"][0])
+                if owner_id in rejoining_ids and not self._check_learner_expired(member["ID"]):
                     raise CannotJoinError(f"waiting for {owner_id} to rejoin first")
                 await call_member_api("remove", {"ID": member["ID"]})
         peer_url = format_peer_url(self._config.address, secrets.token_hex(4))
@@ -275,6 +280,14 @@ class JoinProcedure:
         self.defect, self.database_defect, self._is_vote_required = None, None, False
         self._read_defect, self.is_log_current = None, False
         return InitialCluster("existing", tuple(item["peerURLs"][0] for item in reply["members"]))
+
+    def _check_learner_expired(self, member_id: str) -> bool:
+        """Each expiry doubles the timeout, so slow learners cannot remove each other forever."""
+        now_s = time.monotonic()
+        timeout_s = LEARNER_TIMEOUT_S * 2 ** len(self._expired_learner_ids)
+        if now_s > self._learner_deadlines_s.setdefault(member_id, now_s + timeout_s):
+            self._expired_learner_ids.add(member_id)
+        return member_id in self._expired_learner_ids
 
     async def _check_successor(self, members: list[Json]) -> None:
         """Raise `ReplacedError` if this disk's member has a successor at another address."""
