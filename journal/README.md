@@ -125,6 +125,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An in-place write through a view was missing from the served graph](bug-aliased-write-exported-away.md)
 - [A client with no credential pinned a coordinator's memory](bug-anonymous-client-pins-memory.md)
 - [A replica that refused a credential was shown as unreachable](bug-answering-replica-is-unreachable.md)
+- [`atan2` after a downscale is served differently from the module (open)](bug-atan2-after-a-downscale.md)
 - [An upgrade changed the answers of a module with `atan2`](bug-atan2-amplifies-rounding-errors.md)
 - [Requests that followed a pause got no reply for over a second](bug-backlog-after-pause-is-paced.md)
 - [A round closed before its limit while the replicas were still copying timely updates](bug-backlog-given-up-early.md)
@@ -211,6 +212,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A peer's hung database check kept an intact replica from starting](bug-hung-check-blocks-a-restart.md)
 - [A disk that hung for 100,000 requests emptied the stored frames](bug-hung-disk-empties-stored-frames.md)
 - [A replica with a hung disk leaked eight connections a second](bug-hung-disk-leaks-handlers.md)
+- [A learner whose disk hung blocked the replacement of another replica](bug-hung-learner-blocks-a-replacement.md)
 - [A member that hung on a damaged database was never replaced](bug-hung-member-never-replaced.md)
 - [A peer with a hung disk kept a restarted replica from recovering](bug-hung-peer-blocks-recovery.md)
 - [A hung server left no trace for the operator](bug-hung-server-leaves-no-trace.md)
@@ -332,6 +334,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A replaced machine displaced its successor](bug-replaced-machine-returns.md)
 - [A replayed `enroll` returned the current credential](bug-replayed-enroll.md)
 - [The runbook's change of the replica count lost versions](bug-replica-count-loses-commits.md)
+- [A replica never exited if SIGTERM arrived as its database check ended](bug-replica-ignores-sigterm-after-a-check.md)
 - [The report added the weights of separate averages](bug-report-adds-separate-averages.md)
 - [The report named the wrong promise and box](bug-report-blames-wrong-promise-and-box.md)
 - [A request that crossed the close of its connection got no reply](bug-request-crosses-close.md)
@@ -371,6 +374,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A running damaged member overwrote the only intact database](bug-running-damaged-member-overwrites.md)
 - [One update erased the others' running statistics](bug-running-statistics-cancelled.md)
 - [A batch waited for the runtime's idle threads](bug-runtime-threads-spin.md)
+- [A scalar tensor as a size moved a module to PyTorch](bug-scalar-size-loses-graph.md)
 - [`%` in a TorchScript loop lost INT8](bug-scripted-loop-loses-int8.md)
 - [A box on a variant was not isolated when another of its cameras failed](bug-second-camera-never-isolated.md)
 - [etcd's log outgrew the documented 256 MB](bug-second-record-fills.md)
@@ -421,6 +425,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A surge of the whole fleet committed the unchanged model in every round](bug-unchanged-model-is-committed.md)
 - [One obsolete file that could not be deleted blocked every later version](bug-undeletable-file-blocks-updates.md)
 - [One undeletable segment stopped the stored frames](bug-undeletable-segment-stops-stored-frames.md)
+- [After a restore, revoking an undeployed box no longer makes a fleet small (open)](bug-undeployed-box-counts-after-a-restore.md)
 - [A clean camera that moved to a variant without labels stayed there](bug-unlabelled-camera-stays-on-variant.md)
 - [`publish` replaced a task with a wrong head, once the gate had no label for it](bug-unlabelled-task-is-replaced.md)
 - [Unread replies had no memory limit](bug-unread-replies-unbounded.md)
