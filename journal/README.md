@@ -156,6 +156,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A connection that was opened during a pause stayed unread after it](bug-connection-from-pause-unread.md)
 - [A replica's descriptors grew without a plateau](bug-connection-pools-never-shrink.md)
 - [A random constant differed in each process](bug-constant-differs-by-process.md)
+- [A crash of three coordinators stalled a box on the same machine](bug-coordinator-crash-stalls-a-box.md)
 - [The server answered from a damaged model file](bug-corrupt-model-served.md)
 - [A cut link made a replica discard its intact etcd log](bug-cut-link-discards-log.md)
 - [A cut link between two replicas hid boxes from the controller](bug-cut-link-hides-demand.md)
