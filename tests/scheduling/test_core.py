@@ -251,6 +251,14 @@ def test_periodic_stops_leave_the_client_its_margin(stop_s, period_s, is_replayi
     assert outcomes.reply_delays_s[outcomes.arrivals_s > 2].max() < 0.14
 
 
+def test_long_periodic_stops_leave_no_time_for_a_second_margin():
+    outcomes = simulate_box(
+        *draw_arrivals((30,), 30), get_resume_time=stop_periodically(0.09, 0.12), is_replaying=False
+    )
+    assert np.all(outcomes.list_late_arrivals() < 1)
+    assert outcomes.get_refused_fraction() < 0.25
+
+
 def test_replayed_device_works_while_its_server_is_stopped():
     outcomes = simulate_box(
         *draw_arrivals((250,), 10), get_resume_time=stop_periodically(0.075, 0.1)

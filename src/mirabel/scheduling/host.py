@@ -15,7 +15,7 @@ _MEMORY_S = 1.25  # covers a stall that recurs every second
 _GUARD_FRACTION = 0.04  # the margin exceeds the longest stall by this much
 _MARGIN_FRACTION_MAX = 0.75
 _LONG_STALL_FRACTION = 0.3
-_SPARSE_PERIOD_FRACTION = 0.75  # denser stops each add a guard, and leave no time for more
+_SPARSE_GAP_FRACTION = 0.75  # denser stops each add a guard, and leave no time for more
 _QUEUE_TAIL_FACTOR = 1.3  # the next wait in a run queue may well be longer than the last ones
 _CROWDING_TIME_CONSTANT_S = 0.5
 _CROWDING_MAX = 5.0  # of one sample, so that one stall refuses nothing
@@ -99,7 +99,7 @@ class HostModel:
         self._jitter_s = 0.0
         if len(recurred) > 1:
             period_s = statistics.median_low(item.end_s - item.previous_end_s for item in recurred)
-            if period_s > _SPARSE_PERIOD_FRACTION * deadline_s:
+            if period_s - stall_s > _SPARSE_GAP_FRACTION * deadline_s:
                 jitter_s = min(self._margin_min_s - self.guard_s, margin_max_s - self.margin_s)
                 self._jitter_s = max(0.0, jitter_s)
             # A burst of stalls that has ended is not periodic.
