@@ -155,3 +155,11 @@ def test_box_that_waits_for_a_coordinator_after_its_boot_is_not_compared(
     is_refused = (refusal_start_s <= TIMES_S) & (TIMES_S < 18)
     history.add_requests(TIMES_S, status=np.where(is_refused, 503, 200))
     assert len(get_finding(history).violations) == violation_count
+
+
+def test_coordinator_fault_that_blocks_no_boot_omits_no_box(history):
+    history.add_injection("crash", 1, 3, target="box")
+    history.add_injection("disk_full", 2, 16, target="coordinator")
+    history.add_injection("pause", 13, 18, target="trainer")
+    history.add_requests(TIMES_S, status=np.where(TIMES_S < 18, 503, 200))
+    assert len(get_finding(history).violations) == 1

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from mirabel.harness.checks.exemptions import CAUSES
 from mirabel.harness.checks.findings import Finding, collect_violations
+from mirabel.harness.checks.progress import BLOCKING_KINDS
 from mirabel.harness.history.events import ComputeSample, EventLog, Injection
 from mirabel.harness.history.requests import Outcome
 from mirabel.harness.history.run import RunInfo
@@ -109,12 +110,12 @@ def check_isolation(run: RunInfo, comparisons: dict[str, Comparison]) -> Finding
 def _find_boots_in_outages(injections: list[Injection], timeline: Timeline) -> Mask:
     """Mark the seconds in which a restarted box may still lack a coordinator to give it a model.
 
-    They are near a coordinator's fault, and end with the second of the box's first answer.
+    They are near a coordinator's outage, and end with the second of the box's first answer.
     """
     is_outage = np.zeros(timeline.second_count, np.bool_)
     is_booting = np.zeros((timeline.second_count, timeline.box_count), np.bool_)
     for injection in injections:
-        if injection.target == "coordinator":
+        if injection.target == "coordinator" and injection.kind in BLOCKING_KINDS:
             is_outage[select_seconds_touching(injection.time_s, injection.end_s + RECOVERY_S)] = (
                 True
             )
