@@ -16,3 +16,4 @@ those 10 s, as for a large `publish`, follows the commit like a command that was
 
 **Test.** `test_fence_of_a_retry_restarts_the_timeout`, `test_resume_does_not_restart_the_timeout`, and
 `test_round_that_a_command_fenced_closes_after_a_timeout`, which expected the faulty 15 to 16 s and now expects 25 to 26 s.
+`test_slow_retry_of_a_rollback_skips_the_open_round` shows what remains, and is expected to fail.

@@ -23,3 +23,4 @@ files take up to about 10 MB.
 
 **Test.** `test_damaged_databases_are_rebuilt_if_the_intact_log_ends_before_their_snapshots`, and
 `tests/coordinator/consensus/test_lagging_database.py`.
+`test_damaged_majority_rebuilds_although_its_logs_are_purged` shows what remains, and is expected to fail.

@@ -12,3 +12,4 @@
 that runs 0.3.0 still races, which no change to this release can prevent: `freeze` first.
 
 **Test.** `test_fence_of_release_0_3_0_starts_no_close`.
+`test_rollback_skips_the_open_round_with_a_closer_of_0_3_0` imitates that closer's timer, and is expected to fail.
