@@ -73,6 +73,7 @@ async def test_damaged_majority_rebuilds_although_its_logs_are_purged(tmp_path):
     """The only intact log ends at index 15, and this member's log begins at index 18."""
     statuses = [DAMAGED] * 3 + [create_intact_status(15)]
     procedure, _, _ = create_damaged_member(tmp_path, statuses, first_index=18)
+    procedure._progress.has_counted = True
     with contextlib.suppress(CannotJoinError):
         await procedure.prepare_member()
     assert await procedure.read_voting_position() != EMPTY_LOG
