@@ -93,6 +93,7 @@ class Int8Graph:
         self._selected_names = layer_names
         self._stored_names = set(graph.tensor_names)
         self._consumers: dict[str, list[onnx.NodeProto]] = defaultdict(list)
+        self._subgraph_input_names: set[str] = set()  # these are read without rounding
         self._transposed_names: dict[str, str] = {}  # stored matrices, by their transpose
         self._layers: dict[str, _Layer] = {}  # by the node's output
         # Each rounded activation, and the activation whose range it has.
@@ -100,6 +101,7 @@ class Int8Graph:
         for node in graph.proto.graph.node:
             for name in node.input:
                 self._consumers[name].append(node)
+            self._subgraph_input_names.update(_list_input_names(node)[len(node.input) :])
         for node in graph.proto.graph.node:
             self._plan_node(node)
 
@@ -126,7 +128,9 @@ class Int8Graph:
         }
         for node in source.node:
             if layer := self._layers.get(node.output[0]):
-                builder.add_layer(layer, self._skip_relu((layer.normalization or node).output[0]))
+                output = (layer.normalization or node).output[0]
+                keeps_float_output = output in self._subgraph_input_names
+                builder.add_layer(layer, None if keeps_float_output else self._skip_relu(output))
             elif node.output[0] not in folded:
                 builder.add_node(node)
         proto = onnx.ModelProto()
@@ -177,6 +181,8 @@ class Int8Graph:
         )
         if not is_layer or not self._stored_names.issuperset(node.input[1:]):
             return None
+        if node.output[0] in self._subgraph_input_names:  # folding would remove that value
+            return _Layer(node, node.input[1:])
         normalization = self._find_only_consumer(node.output[0], "BatchNormalization")
         if normalization and not self._stored_names.issuperset(normalization.input[1:]):
             normalization = None
@@ -220,8 +226,11 @@ class _GraphBuilder:
                 ),
             ]
 
-    def add_layer(self, layer: _Layer, rounded_name: str) -> None:
-        """`rounded_name` is the layer's output, or that of the ReLU that follows it."""
+    def add_layer(self, layer: _Layer, rounded_name: str | None) -> None:
+        """`rounded_name` is the layer's output, or that of the ReLU that follows it.
+
+        It is `None` if the output must not be clipped to that activation's range.
+        """
         node, tensor_names, normalization = layer
         kernel, *biases = (self._weights[name] for name in tensor_names)
         bias = biases[0] if biases else np.zeros(len(kernel), np.float32)
@@ -238,7 +247,8 @@ class _GraphBuilder:
         levels, scales = _round_kernel(kernel, gain, scales_min, self._diffuses_errors)
         output = (normalization or node).output[0]
         is_batched = (
-            levels.ndim == 4
+            rounded_name is not None
+            and levels.ndim == 4
             and levels.nbytes > _CACHED_KERNEL_BYTES_MAX
             and "pads" in _get_attributes(node)
         )
@@ -255,7 +265,7 @@ class _GraphBuilder:
         copy = onnx.NodeProto()
         copy.CopyFrom(node)
         copy.input[1:], copy.output[0] = operands, output
-        if is_batched:
+        if is_batched and rounded_name:
             self._add_batch_convolution(copy, rounded_name)
         else:
             self.add_node(copy)
