@@ -26,7 +26,17 @@ first `prepare` took 0.84 s of CPU time against 0.62 s (one run). Sixteen timm a
 node names. A stored INT8 model in which one of the four operators feeds a rounded layer directly is served in float32
 until `fit --precision int8` measures it again.
 
-**What remains.** An operator that is wrong only outside the probes and the sampled rows goes unnoticed, such as
-`logsigmoid` far below 0.
+**Outside the probes.** A later comparison of about 90 expressions, at magnitudes from 1e-8 to 1e8, led to these changes:
+
+| Operator | Error | Now |
+| --- | --- | --- |
+| `logsigmoid`, and any logarithm of a sigmoid | 0.8 at -17, and infinite at -200: ONNX Runtime approximates `Sigmoid` | `onnx_rewrites.py` uses `Softplus` |
+| `cosine_similarity` | Too small if the norms' product is under `eps` | Each norm is bounded, as in PyTorch |
+| `softplus` with a threshold under 8, `binary_cross_entropy_with_logits` | Wrong above the threshold, or for large logits | PyTorch serves the module, in float32 |
+
+The first two keep ONNX Runtime and their stored INT8 ranges.
+
+**What remains.** No probe covers all inputs. The known case is `>>` on a value that is negative only outside the
+probes and the sampled rows.
 
 **Test.** tests/learning/test_exported_operators.py.

@@ -28,8 +28,14 @@ def create_backbone(function, spec=SPEC):
 
 
 def create_saturating_backbone(spec):
-    """The exported `logsigmoid` is infinite at -200, far outside every probe."""
-    return create_backbone(torch.nn.functional.logsigmoid, spec)
+    """Its exported graph is infinite at -200, far outside every probe."""
+
+    def compute_log_sigmoid(inputs):
+        if torch.onnx.is_in_onnx_export():
+            return -(1 + (-inputs).exp()).log()
+        return torch.nn.functional.logsigmoid(inputs)
+
+    return create_backbone(compute_log_sigmoid, spec)
 
 
 def assert_served_correctly(function, inputs, runtime):
@@ -122,6 +128,67 @@ def test_atan2_of_rounding_errors_is_served_as_the_module_computes_it(seed):
     images = np.arange(5, 255, 25, np.uint8).repeat(96 * 96 * 3).reshape(-1, 96, 96, 3)
     actual = backbone.prepare(weights, 1).compute_features(images)
     np.testing.assert_allclose(actual, backbone.compute_features(weights, images), atol=1e-4)
+
+
+class DownscaledDirections(GradientDirections):
+    def forward(self, images):
+        downscaled = torch.nn.functional.avg_pool2d(images.permute(0, 3, 1, 2), 4)
+        return super().forward(downscaled.permute(0, 2, 3, 1))
+
+
+def test_atan2_after_a_downscale_is_served_as_the_module_computes_it():
+    spec = ModelSpec(SPEC.tasks, input_shape=(96, 96, 3))
+    images = np.arange(5, 255, 25, np.uint8).repeat(96 * 96 * 3).reshape(-1, 96, 96, 3)
+    for seed in range(4):
+        backbone = TorchBackbone(lambda: DownscaledDirections(3, 8, 3), spec)
+        weights = backbone.initialize_weights(seed)
+        actual = backbone.prepare(weights, 1).compute_features(images)
+        np.testing.assert_allclose(actual, backbone.compute_features(weights, images), atol=1e-4)
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        torch.nn.functional.logsigmoid,
+        lambda x: (x.sigmoid() + 1e-12).log(),
+        lambda x: x.sigmoid().clamp(min=1e-12).log10(),
+    ],
+)
+def test_logarithm_of_a_sigmoid_is_right_outside_the_probed_range(function):
+    inputs = np.array([[-200, 0], [-17, 17], [200, -25]], np.float32)
+    assert_served_correctly(lambda x: function(x) / 16, inputs, "onnxruntime")
+
+
+@pytest.mark.parametrize(
+    ("function", "runtime"),
+    [
+        (torch.nn.Softplus(), "onnxruntime"),
+        (torch.nn.Softplus(beta=2), "onnxruntime"),
+        (torch.nn.Softplus(threshold=5), "pytorch"),
+        (lambda x: torch.nn.BCEWithLogitsLoss(reduction="none")(x, 0 * x), "pytorch"),
+    ],
+)
+def test_saturating_operator_is_right_outside_the_probed_range(function, runtime):
+    assert_served_correctly(function, np.array([[5.5, -30], [0, 20]], np.float32), runtime)
+
+
+def compute_similarities(inputs):
+    return torch.cosine_similarity(inputs[:, None], 1e-4 * torch.eye(2), dim=-1)
+
+
+def test_cosine_similarity_of_small_vectors_is_served_by_onnx_runtime():
+    assert_served_correctly(compute_similarities, INPUTS / 1e5, "onnxruntime")
+
+
+@pytest.mark.parametrize("function", [torch.nn.functional.logsigmoid, compute_similarities])
+def test_int8_ranges_of_an_export_without_rewrites_stay_valid(monkeypatch, function):
+    earlier, current = (create_backbone(function) for _ in range(2))
+    weights = earlier.initialize_weights(0)
+    with monkeypatch.context() as patch:
+        patch.setattr(torch_export, "rewrite_sigmoid_logarithms", lambda graph: None)
+        patch.setattr(torch_export, "register_corrections", contextlib.nullcontext)
+        candidate = next(earlier.generate_int8_candidates(weights, INPUTS))
+    assert current.prepare({**weights, INT8_RANGES: candidate.ranges}, 1).precision == "int8"
 
 
 class RemainderLoop(torch.nn.Linear):

@@ -51,6 +51,7 @@ logger = logging.getLogger(__name__)
 
 _ROUNDING_ERROR = 1e-5  # relative, after the sums of a few layers in float32
 _BLOCK_SIDE = 8
+_FLAT_LEVELS = (29, 55, 105, 130, 171, 205, 235)
 _VARIED_VALUE_COUNT_MIN = 256  # input values in each batch of `create_varied_inputs`
 _VARIED_TOLERANCE = 1e-3  # relative to the largest feature of such a batch
 _PASS_VALUE_COUNT_MAX = 1 << 20  # input values; a larger pass is no faster per row
@@ -258,7 +259,9 @@ class TorchBackbone:
                 logger.warning("serving_in_fp32", extra={"reason": _describe_error(error)})
         float_session = graph.create_session(weights, thread_count, is_optimized=session is None)
         # `atan2` amplifies rounding errors in every flat region, and real frames have those too.
-        self._check_session(float_session, weights, inputs, is_strict=has_atan2(graph.proto))
+        is_strict = has_atan2(graph.proto)
+        for batch in (inputs, *(_create_flat_inputs(self._spec) if is_strict else ())):
+            self._check_session(float_session, weights, batch, is_strict)
         run_session = functools.partial(self._run_session, session or float_session)
         return PreparedBackbone(
             functools.partial(_run_in_passes, run_session), "onnxruntime", precision
@@ -368,6 +371,15 @@ def _create_block_inputs(spec: ModelSpec) -> Array:
         if size > _BLOCK_SIDE:
             inputs = inputs.take(np.arange(size) // _BLOCK_SIDE, axis)
     return inputs
+
+
+def _create_flat_inputs(spec: ModelSpec) -> Iterator[Array]:
+    """Yield batches of a constant row and a nearly constant one. Filters cancel at any scale."""
+    generator = np.random.default_rng(0)
+    for level in _FLAT_LEVELS:
+        batch = np.full((2, *spec.input_shape), level, np.uint8)
+        batch[1] += generator.random(spec.input_shape) < 1 / _BLOCK_SIDE
+        yield batch if spec.input_datatype == "UINT8" else batch / np.float32(255)
 
 
 def _perturb_weights(weights: Weights) -> Weights:

@@ -13,6 +13,7 @@ from typing import Any
 import torch
 
 from mirabel.learning.model.backbone import FloatArray
+from mirabel.learning.runtime.onnx_rewrites import rewrite_sigmoid_logarithms
 from mirabel.learning.runtime.onnx_runtime import INPUT_NAME, OnnxGraph
 from mirabel.learning.runtime.torch_aliases import has_aliased_write
 from mirabel.learning.runtime.torch_assignments import AssignmentDetector
@@ -77,6 +78,7 @@ def export_module(module: Any, inputs: FloatArray, row_count_max: int = 1024) ->
             dynamo=False,
         )
     graph = OnnxGraph(inline_corrections(output.getvalue(), _ONNX_OPSET))
+    rewrite_sigmoid_logarithms(graph.proto.graph)
     with AssignmentDetector(module) as assignments:
         if has_aliased_write(module, lambda: module(torch.tensor(inputs))):
             raise ValueError("the module writes to a tensor in place through a view")

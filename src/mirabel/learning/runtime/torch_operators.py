@@ -1,8 +1,9 @@
 """Correct the operators that PyTorch's exporter translates wrongly for some operands.
 
-It truncates in `//`, rounds the quotient before it takes the floor in `%` and `div`, and has no
-case for zeros in `atan2`. Its nodes stay in the graph, each followed by a call of a function below:
-node names are numbered by operator, and stored INT8 ranges refer to those names.
+It truncates in `//`, rounds the quotient before it takes the floor in `%` and `div`, has no case
+for zeros in `atan2`, and applies `eps` to the norms' product in `cosine_similarity`. Its nodes stay
+in the graph, each followed by a call of a function below: node names are numbered by operator, and
+stored INT8 ranges refer to those names.
 """
 
 import contextlib
@@ -15,8 +16,11 @@ import onnx.inliner
 import torch
 from torch.onnx import symbolic_opset9, symbolic_opset10, symbolic_opset11
 
+from mirabel.learning.runtime.onnx_rewrites import index_producers
+
 _DOMAIN = "mirabel"
 _FLOAT_TYPES = ("Half", "Float", "Double")
+_SOFTPLUS_THRESHOLD_MIN = 8  # the exporter ignores it, with a relative error of 4e-5 at this value
 _REGISTRY_LOCK = threading.Lock()
 
 # `exported` is the exporter's result, and has the datatype of the operator's.
@@ -57,6 +61,8 @@ _FUNCTION_BODIES = {
         {_IS_ROUNDED_UP}
         shifted = Add(remainder, right)
         result = Where(is_rounded_up, shifted, remainder)""",
+    "Maximum": "result = Max(left, right)",
+    "Product": "result = Mul(left, right)",
     # `value + 1 / value` is negative if the sign bit of `value` is set, also for -0.0.
     "Atan2": """
         slope = Div(left, right)
@@ -87,6 +93,9 @@ def register_corrections(opset: int) -> Iterator[None]:
         "aten::div": _translate_divide,
         "aten::remainder": _translate_remainder,
         "aten::atan2": _translate_atan2,
+        "aten::cosine_similarity": _translate_cosine_similarity,
+        "aten::softplus": _translate_softplus,
+        "aten::binary_cross_entropy_with_logits": _reject_cross_entropy,
     }
     with _REGISTRY_LOCK, contextlib.ExitStack() as stack:
         for name, translate_operator in translations.items():
@@ -107,9 +116,10 @@ def inline_corrections(content: bytes, opset: int) -> bytes:
 
 
 def has_atan2(proto: onnx.ModelProto) -> bool:
-    """`proto` is from `inline_corrections`, which only adds suffixes to a function's names."""
-    names = (node.output[0] for node in proto.graph.node if node.op_type == "Atan")
-    return any(name.startswith("acute_angle") for name in names)
+    """Return whether `proto` takes the arctangent of a quotient, as the exported `atan2` does."""
+    producers = index_producers(proto.graph)
+    names = (node.input[0] for node in producers.values() if node.op_type == "Atan")
+    return any(name in producers and producers[name].op_type == "Div" for name in names)
 
 
 def _translate_floor_divide(graph: Any, left: Any, right: Any) -> Any:
@@ -138,6 +148,27 @@ def _translate_remainder(graph: Any, left: Any, right: Any) -> Any:
 
 def _translate_atan2(graph: Any, left: Any, right: Any) -> Any:
     return _call_function(graph, "Atan2", symbolic_opset9.atan2(graph, left, right), left, right)
+
+
+def _translate_cosine_similarity(graph: Any, left: Any, right: Any, axis: Any, epsilon: Any) -> Any:
+    exported = symbolic_opset9.cosine_similarity(graph, left, right, axis, epsilon)
+    dividend, divisor = exported.node().inputs()
+    axes = [int(axis.node().t("value"))]
+    norms = (graph.op("ReduceL2", value, axes_i=axes, keepdims_i=0) for value in (left, right))
+    bounded = [_call_function(graph, "Maximum", divisor, norm, epsilon) for norm in norms]
+    # This `Div` gets the name of the exporter's, which nothing reads.
+    return graph.op("Div", dividend, _call_function(graph, "Product", divisor, *bounded))
+
+
+def _translate_softplus(graph: Any, value: Any, beta: Any, threshold: Any) -> Any:
+    node = threshold.node()
+    if node.kind() == "onnx::Constant" and node.t("value") < _SOFTPLUS_THRESHOLD_MIN:
+        raise ValueError(f"the export ignores a softplus threshold below {_SOFTPLUS_THRESHOLD_MIN}")
+    return symbolic_opset9.softplus(graph, value, beta, threshold)
+
+
+def _reject_cross_entropy(*_: Any) -> Any:
+    raise ValueError("the export of binary_cross_entropy_with_logits is wrong for large logits")
 
 
 def _has_float_type(*values: Any) -> bool:
