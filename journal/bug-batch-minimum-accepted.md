@@ -12,7 +12,12 @@ of a sample that have the extreme minimum, maximum and mean. The fixed row's fea
 
 **Cost.** At most 24 passes of two rows. Without data it took 0.5 s for ResNet-18 at 64 px (one run).
 
-**What remains.** Nodes keep the narrower check, so that every stored model loads. A fleet that an earlier release
-created with such a module serves as before, until the module is corrected.
+**Fleets of earlier releases.** Nodes must load every stored model, so they cannot refuse it. They pair a row near zero
+with extreme ones, and compare a batch with a single row: once with the initial weights, and for each version of a
+user's backbone. A model that fails is then run one row at a time, in the same runtime and precision, and loses the
+speed of batching. The check takes 7 rows in 4 passes, or 15 in 8 for FP32.
 
-**Test.** `test_dependence_on_the_extreme_values_of_a_batch_is_refused` in tests/cli/test_reproducible_features.py.
+**What remains.** Such a fleet still computes gradients in batches. A dependence that no probe triggers is not seen.
+
+**Test.** `test_dependence_on_the_extreme_values_of_a_batch_is_refused` in tests/cli/test_reproducible_features.py, and
+tests/learning/test_batch_dependence.py.

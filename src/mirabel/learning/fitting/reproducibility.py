@@ -5,6 +5,7 @@ import pickle
 import subprocess
 import sys
 import tempfile
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -23,10 +24,11 @@ def check_reproducibility(model: Model, weights: Weights, data: LabelledData | N
     inputs = create_probe_inputs(model.spec, 2)
     if data is not None and len(data) >= 2:  # on noise, a network can amplify rounding errors
         inputs = data.sample_rows(2, seed=0).inputs
-    expected = model.compute_features(weights, inputs)
+    compute_features = partial(model.backbone.compute_features, model.fold_weights(weights))
+    expected = compute_features(inputs)
     tolerance = _FEATURE_TOLERANCE * np.abs(expected).max()
     rows = [1, 0, 0, 1, 1]
-    if not np.allclose(model.compute_features(weights, inputs[rows]), expected[rows], 0, tolerance):
+    if not np.allclose(compute_features(inputs[rows]), expected[rows], 0, tolerance):
         raise InputError(
             f"model {model.spec.factory!r}: a row's features depend on its index in its batch, or "
             "on the batch's size; the first axis holds the frames of unrelated clients"

@@ -1,6 +1,6 @@
 """Check on varied and real rows that no row of a batch changes the features of another.
 
-`load_model` runs only the narrower `find_row_dependence`, since it must accept every stored model.
+`Model` runs a stored model with such a dependence row by row, so this calls its backbone.
 """
 
 from collections.abc import Iterator
@@ -22,6 +22,7 @@ _SAMPLE_ROW_COUNT = 256
 
 def check_row_independence(model: Model, weights: Weights, data: LabelledData | None) -> None:
     """Pair a fixed row with others. Its index and the batch size, and so its rounding, stay."""
+    weights = model.fold_weights(weights)
     probe = create_probe_inputs(model.spec, 1)[0]
     offset_row, *varied_rows = np.concatenate(create_varied_inputs(model.spec, 1))
     fixed_rows = [probe, offset_row]
@@ -56,6 +57,6 @@ def _compute_first_features(model: Model, weights: Weights, *rows: Array) -> Arr
     """Return `None` if one of `rows` is outside the model's domain."""
     try:
         with np.errstate(all="ignore"):
-            return np.asarray(model.compute_features(weights, np.stack(rows))[0])
+            return np.asarray(model.backbone.compute_features(weights, np.stack(rows))[0])
     except Exception:  # the user's code may reject a row in any way
         return None

@@ -164,7 +164,10 @@ class Model(TaskHeads):
         return weights if self.anchoring is None else scales.fold_scales(self.anchoring, weights)
 
     def compute_features(self, weights: Weights, inputs: Array) -> FloatArray:
-        return self.backbone.compute_features(self.fold_weights(weights), inputs)
+        compute = functools.partial(self.backbone.compute_features, self.fold_weights(weights))
+        if self._checked_backbone.is_batch_dependent:
+            return factories.compute_rows_separately(compute, inputs)
+        return compute(inputs)
 
     def predict(self, weights: Weights, inputs: Array, task_indices: Array) -> Prediction:
         """Answer row `i` of `inputs` for task `task_indices[i]`. `prepare` gives a faster way."""
@@ -180,7 +183,23 @@ class Model(TaskHeads):
         else:
             compute_features = functools.partial(backbone.compute_features, folded)
             prepared = PreparedBackbone(compute_features, "numpy")
+        if self._has_batch_dependence(prepared, folded):
+            compute_features = functools.partial(
+                factories.compute_rows_separately, prepared.compute_features
+            )
+            prepared = prepared._replace(compute_features=compute_features)
         return PreparedModel(self, weights, prepared)
+
+    def _has_batch_dependence(self, prepared: PreparedBackbone, folded: Weights) -> bool:
+        """Each version is checked, since a scale that starts at zero hides a dependence."""
+        if self._checked_backbone.is_batch_dependent:
+            return True
+        if self.spec.factory.startswith(_BUILT_IN_FACTORY_PREFIX):
+            return False
+        # INT8 can amplify rounding errors, so the slower backbone confirms a positive result.
+        confirm = functools.partial(self.backbone.compute_features, folded)
+        functions = (prepared.compute_features, confirm)
+        return all(factories.has_batch_dependence(self.spec, function) for function in functions)
 
     def flatten_parameters(self, weights: Weights) -> FloatArray:
         """Copy the parameters into one vector, in the order of `parameter_slices`."""
