@@ -10,7 +10,12 @@ are divided by 255, and FP32 inputs are not.
 
 **Fix.** Another datatype is an error, as it already was for `--validation`. The model keeps its input's name.
 
-**What remains.** A format 1 file that does not state its input has no datatype to compare.
+**A file that states no input.** A format 1 version has no datatype to compare. If one of its heads is kept, the command
+is refused unless `--image-size` declares UINT8 images, or the gate's rows have labels of a kept task. That task is then
+measured in both datatypes, and the command is refused if the other is better by three standard errors.
 
-**Test.** `test_a_dataset_of_another_datatype_than_the_model_file_is_refused` and the next one in
+**Cost.** Adding a task from an archive to such a file needs `--image-size`, or a `fit --validation` first, which
+writes a file that states its input.
+
+**Test.** `test_a_dataset_of_another_datatype_than_the_model_file_is_refused` and the next three in
 tests/learning/test_ambiguous_datasets.py.

@@ -104,6 +104,7 @@ def test_fit_appends_a_task_and_a_class_and_keeps_the_other_heads(tmp_path, mode
     with_new_class = np.where(DATA.labels[2] == 0, 2, DATA.labels[1])
     np.savez(dataset_file, images=DATA.inputs, counts_people=counts, labels_second=with_new_class)
     options = ("--weights", model_file, "--dataset", dataset_file, "--model", SMALL_SPEC.factory)
+    options += ("--image-size", "8x6x1")  # `model_file` does not state its input
     assert "Fitting heads for second, people" in invoke_command("fit", *options, "-o", output_file)
     base, content = load_small_model(), output_file.read_bytes()
     model = base.read_architecture(content)
@@ -134,6 +135,7 @@ def fit_labels(tmp_path, *options, **labels):
 def test_fit_needs_force_to_forget_classes_or_learn_nothing(
     tmp_path, model_file, labels, options, message
 ):
+    options += ("--image-size", "8x6x1")  # `model_file` does not state its input
     with pytest.raises(InputError, match=message):
         fit_labels(tmp_path, "--weights", model_file, *options, labels_first=labels)
     assert not (tmp_path / "next.safetensors").exists()

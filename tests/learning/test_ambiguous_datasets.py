@@ -127,6 +127,44 @@ def test_a_dataset_of_another_datatype_than_the_model_file_is_refused(tmp_path, 
         read_added_task(tmp_path, datatype, inputs=np.ones((20, 8, 8), dtype))
 
 
+def read_with_unstated_input(directory, datatype, dtype, task_name, image_shape=None):
+    """The labels are the answers of a format 1 version with inputs of `datatype`."""
+    spec = ModelSpec((TaskSpec("door", 4),), input_shape=(8, 8), input_datatype=datatype)
+    model = load_model(spec)
+    weights = model.initialize_weights(0)
+    (directory / "model").write_bytes(model.serialize_version(weights))
+    inputs = np.random.default_rng(0).integers(256, size=(200, 8, 8)).astype(model.input_dtype)
+    labels = model.predict(weights, inputs, np.zeros(200, int)).probabilities.argmax(1)
+    arrays = {"inputs": inputs.astype(dtype), f"labels_{task_name}": labels}
+    np.savez(directory / "data.npz", **arrays)
+    sources = ModelSources(
+        weights_file=directory / "model",
+        dataset=directory / "data.npz",
+        dataset_options=DatasetOptions(image_shape=image_shape),
+    )
+    return read_model_inputs(sources).model.spec.input_datatype
+
+
+@pytest.mark.parametrize("task_name", ["door", "ramp"])
+@pytest.mark.parametrize(
+    ("datatype", "dtype", "image_shape"),
+    [("UINT8", np.int64, None), ("UINT8", np.int64, (8, 8)), ("FP32", np.uint8, None)],
+)
+def test_dataset_does_not_replace_the_datatype_of_a_file_that_states_no_input(
+    tmp_path, datatype, dtype, image_shape, task_name
+):
+    with pytest.raises(InputError, match="does not state whether its input is UINT8"):
+        read_with_unstated_input(tmp_path, datatype, dtype, task_name, image_shape)
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [("UINT8", np.uint8, "door"), ("FP32", np.int64, "door"), ("UINT8", np.uint8, "ramp", (8, 8))],
+)
+def test_labels_or_an_image_size_confirm_an_unstated_datatype(tmp_path, arguments):
+    assert read_with_unstated_input(tmp_path, *arguments) == arguments[0]
+
+
 def test_a_dataset_does_not_rename_the_input_of_a_model_file(tmp_path):
     inputs = read_added_task(tmp_path, "UINT8", inputs=np.ones((20, 8, 8), np.uint8))
     assert inputs.model.spec.input_name == "image"

@@ -26,6 +26,7 @@ from mirabel.learning.fitting.checkpoints import (
 )
 from mirabel.learning.fitting.head_fitting import Head, concatenate_heads, fit_missing_heads
 from mirabel.learning.fitting.initial_training import INITIAL_STEP_COUNT, train_initial_model
+from mirabel.learning.fitting.input_datatype import check_input_datatype
 from mirabel.learning.fitting.precision import Precision, choose_precision
 from mirabel.learning.fitting.row_independence import check_row_independence
 from mirabel.learning.model.backbone import INT8_RANGES, Array, QuantizableBackbone, Weights
@@ -119,6 +120,10 @@ def read_model_inputs(sources: ModelSources) -> ModelInputs:
             )
     if sources.precision == "int8" and not isinstance(model.backbone, QuantizableBackbone):
         raise InputError(f"--precision int8 needs a TorchBackbone, and {model.spec.factory} is not")
+    description = checkpoint.description if checkpoint else None
+    if checkpoint and previous and description and not description.input and validation is not None:
+        has_image_size = sources.dataset_options.image_shape is not None
+        check_input_datatype(checkpoint.path, previous, heads, validation, has_image_size)
     int8_ranges = checkpoint.tensors.get(INT8_RANGES) if checkpoint else None
     precision = sources.precision or ("fp32" if checkpoint and checkpoint.is_fp32 else None)
     is_from_fleet = checkpoint and checkpoint.description and not sources.is_for_new_fleet
