@@ -212,3 +212,23 @@ def test_file_whose_fsync_always_fails_stops_the_store_for_a_minute(tmp_path, mo
     clock.advance(60)
     write_request(queue, 0)
     assert has_first_frame(queue)
+
+
+def test_full_store_continues_with_two_undeletable_segments(tmp_path, monkeypatch):
+    create_queue(tmp_path)
+    fail_unlinks(monkeypatch, (tmp_path / "frames").iterdir())
+    queue = frame_queue.FrameQueue(lambda: open_store(tmp_path, bytes_max=200_000), lambda: None)
+    queue.add_requests([create_request(number) for number in range(2, 200)])
+    assert queue.submit(lambda store: "199" in store.find_answers(["199"])).result()
+
+
+def test_store_with_many_undeletable_segments_keeps_its_newest_frames(tmp_path, monkeypatch):
+    store = open_store(tmp_path, bytes_max=200_000)
+    store.add_requests(map(create_request, range(60)))
+    fail_unlinks(monkeypatch, (tmp_path / "frames").iterdir())
+    for number in range(60, 500):
+        store.add_requests([create_request(number)])
+        assert count_file_bytes(tmp_path) <= 200_000
+    kept_numbers = list_kept_numbers(open_store(tmp_path, bytes_max=200_000), 500)
+    assert kept_numbers == list(range(kept_numbers[0], 500))
+    assert len(kept_numbers) >= 90

@@ -81,6 +81,7 @@ class _Segment:
     is_from_earlier_boot: bool
     data_bytes: int = 0
     is_loaded: bool = True  # if False, the index was unreadable and `id_hashes` has only zeros
+    is_data_evicted: bool = False  # only the index remains, since its ids may repeat older ones
     needs_initial_sync: bool = False  # its writer may have been killed
     unsynced_records: bytearray = field(default_factory=bytearray)  # a copy of the index's end
 
@@ -97,7 +98,9 @@ class _Segment:
         index_bytes = _HEADER.size + _RECORD.size * len(self.id_hashes) if self.id_hashes else 0
         try:
             return self.index_path.stat().st_size >= index_bytes and (
-                self.is_from_earlier_boot or self.data_path.stat().st_size >= self.data_bytes
+                self.is_from_earlier_boot
+                or self.is_data_evicted
+                or self.data_path.stat().st_size >= self.data_bytes
             )
         except FileNotFoundError:
             return False
@@ -437,7 +440,22 @@ class FrameStore:
 
     def _evict_oldest_segment(self) -> None:
         """A deferred deletion frees no byte, so deferring each one would empty the store."""
-        self._delete_oldest_segment(can_defer=not self._deleter.pending_bytes)
+        try:
+            self._delete_oldest_segment(can_defer=not self._deleter.pending_bytes)
+        except OSError:
+            if not self._evict_later_data():
+                raise
+            self._delete_oldest_segment()
+
+    def _evict_later_data(self) -> bool:
+        """Delete one data file between the oldest and the newest. Return False if none can be."""
+        for segment in self._segments[1:-1]:
+            if segment.data_bytes:
+                with contextlib.suppress(OSError):
+                    segment.data_path.unlink(missing_ok=True)
+                    segment.data_bytes, segment.is_data_evicted = 0, True
+                    return True
+        return False
 
     def _delete_oldest_segment(self, can_defer: bool = True) -> None:
         segment = self._segments[0]
