@@ -6,9 +6,17 @@
 
 **Cause.** An agent with no directive gave its flushes round 0, which the trainer never counts.
 
-**Fix.** The first directive gives its round to that agent's flushes since the start of the previous round. The trainer has no job until
-then, so it has not read them. The records on the disk keep round 0: after a second restart before the upload, the labels are trained on, but add no weight.
+**Fix.** Such labels have round -1, also on the disk. The first directive gives its round to those since the start of the previous
+round, across restarts of the agent or the box. The stored update records the log's end, so a later boot counts none twice. A directive
+lists the freezes that ended in the last two periods, and their labels get no round.
 
-**Cost.** The agent cannot know of a freeze that ended before its first directive, so it counts up to two rounds of that freeze's labels.
+**Cost.** The update file and the directive each have one more field, which earlier releases ignore. They give round -1 no weight.
 
-**Test.** `test_labels_before_the_first_directive_count_unless_they_are_two_rounds_old`.
+**What remains.** Only a replica that saw a freeze end can list it. If the first directive comes from one that started later, or
+from 0.3.0, up to two rounds of that freeze's labels count: `test_replica_that_starts_after_a_resume_reports_the_freeze`.
+One that started during the freeze does not know its start, so the labels before it add no weight.
+
+**Test.** `test_labels_before_the_first_directive_count_unless_they_are_two_rounds_old`,
+`test_labels_before_the_first_directive_count_after_a_second_restart`,
+`test_unassigned_labels_of_an_earlier_boot_count_unless_uploaded_old_or_frozen` and
+`test_labels_of_a_freeze_that_ends_before_the_first_directive_have_no_round`.

@@ -15,11 +15,13 @@ import zlib
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from mirabel.box.frame_samples import FrameSamples
 from mirabel.box.live_counts import ENCODED_BYTES_MAX, LiveCounts, LiveCountTable
-from mirabel.box.storage.label_log import LogPosition
+from mirabel.box.storage.label_log import UNASSIGNED_ROUND, LogPosition
+from mirabel.box.training.label_assignment import LabelAssignment
 from mirabel.learning.model.examples import Examples
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import TASK_COUNT_MAX
@@ -35,6 +37,7 @@ SWAP_COUNT_MAX = 32
 LABEL_FLUSH_COUNT_MAX = 128
 
 _PATH_BYTES_MAX = 4096
+_ASSIGNMENT_BYTES_MAX = 4000
 _RECORD_HEADER = struct.Struct("II")  # checksum and length
 _DEVICE_FORMAT = struct.Struct("dddd")
 _VERSION_FORMAT = struct.Struct("qqQ")  # version, variant and a mask of tasks; two paths follow
@@ -190,6 +193,7 @@ class SharedState:
         self.alarm_count = _allocate_counters(1)
         self.switch_counts = _allocate_counters(len(SWITCH_REASONS))
         self.label_round = _allocate_counters(1)  # the `round` of the next `LabelRecord`
+        self._boot_assignment = _Record(b"", _ASSIGNMENT_BYTES_MAX)
         self.counted_round = _allocate_counters(1)  # as in `TrainingJob`; it outlives an agent
         self._label_flushes = _Record(b"", LABEL_FLUSH_COUNT_MAX * _FLUSH_FORMAT.size)
 
@@ -348,14 +352,22 @@ class SharedState:
             )
             self._label_flushes.write(content[-LABEL_FLUSH_COUNT_MAX * _FLUSH_FORMAT.size :])
 
-    def assign_label_round(self, start_time_s: float, round_number: int) -> None:
-        """Set the round of the flushes since `start_time_s`, before the trainer gets a job."""
-        self._label_flushes.write(
-            b"".join(
-                _FLUSH_FORMAT.pack(time_s, *end, round_number if time_s >= start_time_s else old)
-                for time_s, end, old in self.list_label_flushes()
-            )
-        )
+    def assign_label_rounds(self, assignment: LabelAssignment) -> None:
+        """Replace `UNASSIGNED_ROUND`. Call this before the trainer gets a job."""
+        if not self._boot_assignment.read():
+            self._boot_assignment.write(msgspec.msgpack.encode(assignment))
+        content = b""
+        for time_s, end, old_round in self.list_label_flushes():
+            is_unassigned = old_round == UNASSIGNED_ROUND
+            new_round = assignment.get_label_round(time_s) if is_unassigned else old_round
+            content += _FLUSH_FORMAT.pack(time_s, *end, new_round)
+        self._label_flushes.write(content)
+
+    def read_boot_assignment(self) -> LabelAssignment:
+        """Return the first assignment of this boot, which applies to earlier boots' labels."""
+        if content := self._boot_assignment.read():
+            return msgspec.msgpack.decode(content, type=LabelAssignment)
+        return LabelAssignment()
 
     def list_label_flushes(self) -> list[LabelFlush]:
         """Return the latest that had new labels, oldest first. The boot is one."""

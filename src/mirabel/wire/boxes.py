@@ -109,6 +109,8 @@ class Directive(Message, frozen=True, array_like=True):
     guidance: TaskGuidance
     signature: Signature | None = None  # of `model`, if it is above the report's `witness_version`
     lacks_update: bool = False  # the replicas have lost the box's update for this round
+    # For each freeze that ended in the last two round periods, the times since its start and end.
+    freeze_ages_s: tuple[tuple[float, float], ...] = ()
 
 
 class Receipt(Message, frozen=True):

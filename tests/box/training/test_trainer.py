@@ -10,10 +10,16 @@ import pytest
 
 from mirabel.box.serving import sealed_files
 from mirabel.box.shared_state import SharedState
-from mirabel.box.storage.label_log import LabelLogReader, LabelLogWriter, LabelRecord
+from mirabel.box.storage.label_log import (
+    UNASSIGNED_ROUND,
+    LabelLogReader,
+    LabelLogWriter,
+    LabelRecord,
+)
 from mirabel.box.storage.models import ModelFile, ModelStore
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.box.training.device import NativeDevice
+from mirabel.box.training.label_assignment import LabelAssignment
 from mirabel.box.training.messages import RoundKey, TrainingJob
 from mirabel.box.training.trainer import Trainer
 from mirabel.common.files import compute_digest
@@ -221,6 +227,18 @@ def test_later_stop_time_resumes_training(trainer, channel, job):
     assert inspect_update(MODEL, checkpoint.payload).record.step_count == 2
 
 
+@pytest.mark.parametrize("restart_time_s", [85, 100])
+def test_restarted_agent_gets_the_newest_checkpoint(trainer, channel, job, restart_time_s):
+    trainer.accept_job(job, 0.0)
+    assert collect_checkpoints(trainer, channel, [0, restart_time_s])
+    job = msgspec.structs.replace(job, agent_start_time_s=restart_time_s)
+    trainer.accept_job(job, restart_time_s)
+    ((_, checkpoint),) = collect_checkpoints(trainer, channel, [restart_time_s])
+    assert inspect_update(MODEL, checkpoint.payload).record.example_counts == (200, 0, 0)
+    trainer.accept_job(job, restart_time_s)
+    assert not collect_checkpoints(trainer, channel, [restart_time_s])
+
+
 def test_trainer_maps_nothing_from_the_disk(tmp_path, trainer, channel, job):
     trainer.accept_job(job, 0.0)
     assert not [item for item in psutil.Process().memory_maps() if str(tmp_path) in item.path]
@@ -257,6 +275,25 @@ def test_base_takes_no_memory_if_it_is_served_and_else_one_copy(
             assert len(list_model_copies() - other_copies) == (0 if is_served else 1)
             assert collect_record(trainer, channel, [0, 100])
             assert len(list_model_copies() - other_copies) == (0 if is_served else 1)
+
+
+def test_unassigned_labels_of_an_earlier_boot_count_unless_uploaded_old_or_frozen(
+    tmp_path, channel, job
+):
+    def create_learner(model):
+        return VariantLearner(model, get_policy("lazy-fedavg"), ComputeCosts(), seed=1)
+
+    ends, weights = [], MODEL.initialize_weights(1)
+    with contextlib.closing(LabelLogWriter(tmp_path, 1 << 20)) as writer:
+        for count, age_s in ((1, 90), (2, 300), (4, 70), (8, 50), (16, 30)):
+            examples = serve_examples(MODEL, weights, create_data(count, seed=2), 1)
+            writer.append_record(LabelRecord(time.time() - age_s, examples, UNASSIGNED_ROUND))
+            ends.append(writer.end)
+    state = SharedState(MODEL)
+    state.assign_label_rounds(LabelAssignment(2, -200.0, ((-60.0, -40.0),), ends[0]))
+    trainer = Trainer(tmp_path, MODEL, create_learner, NativeDevice(), channel, state)
+    trainer.accept_job(msgspec.structs.replace(job, key=RoundKey(2, 1)), 0.0)
+    assert collect_record(trainer, channel, [0, 100]).example_counts == (0, 4 + 16, 0)
 
 
 def test_pruned_base_makes_the_trainer_wait(trainer, job):

@@ -23,6 +23,7 @@ from mirabel.box.agent.uploader import Uploader
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
+from mirabel.box.storage.label_log import UNASSIGNED_ROUND
 from mirabel.box.training.channel import TrainerChannel
 from mirabel.common.allocator import release_free_memory, release_large_blocks_on_free
 from mirabel.learning.model.model import Model
@@ -67,8 +68,8 @@ class Agent:
         self._selector = self._installer.planner.selector
         self._drift = DriftRecorder(self._selector, context.shared_state)
         self._flush_time_s = 0.0
-        # Until the first directive, the flushes since this time have no round.
-        self._unassigned_time_s: float | None = time.monotonic()
+        self._has_directive = False
+        context.shared_state.label_round[0] = UNASSIGNED_ROUND
         self._round_bytes: Counter[str] = Counter()
         self._usage_failures = FailureLog("traffic_file_write")
 
@@ -112,7 +113,8 @@ class Agent:
         """
         self._flush_time_s = now_s = time.monotonic()
         state = self._context.shared_state
-        state.label_round[0] = self._machine.get_label_round(now_s)
+        label_round = self._machine.get_label_round(now_s)
+        state.label_round[0] = label_round if self._has_directive else UNASSIGNED_ROUND
         self._observed_label_count = sum(state.labelled)
         state.record_label_flush(now_s)
         round_labels = self._uploader.get_round_labels(state.label_round[0], now_s)
@@ -174,15 +176,10 @@ class Agent:
             self._log_round_traffic(machine.key.round)
         now_s = time.monotonic()
         self._uploader.perform_effects(machine.accept_directive(directive, now_s))
-        if self._unassigned_time_s is not None:
-            # A label counts in the round of its arrival, or in the next.
-            age_max_s = 2 * self._context.config.fleet.round_period_s - max(
-                directive.remaining_s, 0
-            )
-            self._context.shared_state.assign_label_round(
-                max(self._unassigned_time_s, now_s - age_max_s), machine.get_label_round(now_s)
-            )
-            self._unassigned_time_s = None
+        if not self._has_directive:
+            self._has_directive = True
+            assignment = self._uploader.create_label_assignment(directive, now_s)
+            self._context.shared_state.assign_label_rounds(assignment)
         self._installer.review_plan()
         self._flush_state()
         return True

@@ -24,9 +24,11 @@ from mirabel.box.agent.round_machine import (
 )
 from mirabel.box.agent.zero_update import RoundLabels
 from mirabel.box.storage.outbox import Outbox
+from mirabel.box.training.label_assignment import LabelAssignment
 from mirabel.box.training.messages import Checkpoint, CheckpointHeader, RoundKey, TrainingJob
 from mirabel.common.files import Bytes, compute_digest
 from mirabel.learning.model.model import InvalidModelError
+from mirabel.wire.boxes import Directive
 from mirabel.wire.client import RefusedError, UnavailableError, Upload
 
 logger = logging.getLogger(__name__)
@@ -46,6 +48,7 @@ class Uploader:
         self._context = context
         self._tasks = tasks
         self._on_timer = on_timer
+        self._start_time_s = time.monotonic()
         self._outbox = Outbox(context.config.data_dir)
         self._timer: asyncio.TimerHandle | None = None
         self._send_task: asyncio.Task[None] | None = None
@@ -56,7 +59,20 @@ class Uploader:
     def get_job(self) -> TrainingJob | None:
         job = self.machine.get_job()
         counted_round = self._context.shared_state.counted_round[0]
-        return job and msgspec.structs.replace(job, counted_round=counted_round)
+        return job and msgspec.structs.replace(
+            job, counted_round=counted_round, agent_start_time_s=self._start_time_s
+        )
+
+    def create_label_assignment(self, directive: Directive, now_s: float) -> LabelAssignment:
+        """Call this after `machine` has accepted `directive` as its first."""
+        # A label counts in the round of its arrival, or in the next.
+        age_max_s = 2 * self._context.config.fleet.round_period_s - max(directive.remaining_s, 0)
+        return LabelAssignment(
+            self.machine.get_label_round(now_s),
+            now_s - age_max_s,
+            tuple((now_s - start_s, now_s - end_s) for start_s, end_s in directive.freeze_ages_s),
+            self._outbox.label_log_end,
+        )
 
     def get_round_labels(self, round_number: int, now_s: float) -> RoundLabels:
         """`round_number` is from `get_label_round`. The labels of closed rounds are dropped."""
@@ -120,11 +136,12 @@ class Uploader:
 
     async def _store_update(self, key: RoundKey, payload: Bytes) -> None:
         context = self._context
+        flushes = context.shared_state.list_label_flushes()
 
         def write_upload() -> Upload:
             digest = compute_digest(payload)
             upload = Upload(key.round, context.config.id, key.base_version, digest, payload)
-            self._outbox.write_upload(upload)
+            self._outbox.write_upload(upload, flushes[-1].end if flushes else None)
             return upload
 
         if not context.budget.allows_transfer(Priority.UPLOAD, int(OVERHEAD_FACTOR * len(payload))):

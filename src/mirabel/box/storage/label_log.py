@@ -25,6 +25,8 @@ FORMAT_VERSION = 3
 SEGMENT_COUNT = 8
 # Every restart opens a segment. This bounds the files without a few restarts evicting the log.
 SEGMENT_COUNT_MAX = 256
+# The `round` of a label that arrives while the agent has no directive. It adds no weight as such.
+UNASSIGNED_ROUND = -1
 
 _MERGED_BYTES_MAX = 4 << 20
 _MERGED_SPAN_MAX_S = 2.5
@@ -36,7 +38,7 @@ _NO_SPACE_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
 class LabelRecord(NamedTuple):
     wall_time_s: float
     examples: Examples
-    round: int = 0  # the round whose update counts these labels, or 0 for none
+    round: int = 0  # the round whose update counts these labels, 0 for none, or `UNASSIGNED_ROUND`
     keys: Sequence[int] = ()  # for each label, a hash of its id, task and inputs
 
 

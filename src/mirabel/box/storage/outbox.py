@@ -6,6 +6,7 @@ from typing import Literal
 
 import msgspec
 
+from mirabel.box.storage.label_log import LOG_POSITION_MAX, LogPosition
 from mirabel.common.files import compute_digest, write_atomically
 from mirabel.wire.client import Upload
 
@@ -19,6 +20,7 @@ class _Record(msgspec.Struct, frozen=True, kw_only=True):
     base_version: int
     digest: str
     header_checksum: str | None = None  # absent before 0.4.0
+    label_log_end: LogPosition | None = None  # absent before 0.4.0
     payload: memoryview
 
 
@@ -33,8 +35,10 @@ _decode_record = msgspec.msgpack.Decoder(_Record).decode
 class Outbox:
     def __init__(self, data_dir: Path) -> None:
         self._path = data_dir / "update"
+        # As of `read_upload`, no update has counted a label after this position.
+        self.label_log_end = LogPosition(0, 0)
 
-    def write_upload(self, upload: Upload) -> None:
+    def write_upload(self, upload: Upload, label_log_end: LogPosition | None = None) -> None:
         record = _Record(
             format_version=1,
             round=upload.round,
@@ -42,6 +46,7 @@ class Outbox:
             base_version=upload.base_version,
             digest=upload.digest,
             header_checksum=_compute_header_checksum(upload),
+            label_log_end=label_log_end,
             payload=memoryview(upload.payload),
         )
         write_atomically(self._path, msgspec.msgpack.encode(record), mode=0o600)
@@ -58,7 +63,9 @@ class Outbox:
             return None
         except (OSError, ValueError) as error:
             logger.error("update_file_corrupt", extra={"path": self._path, "error": str(error)})
+            self.label_log_end = LOG_POSITION_MAX
             return None
+        self.label_log_end = record.label_log_end or self.label_log_end
         return Upload(
             record.round, record.box_id, record.base_version, record.digest, record.payload
         )

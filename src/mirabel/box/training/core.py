@@ -62,6 +62,7 @@ class TrainerCore:
         self._step: AnyStep | None = None
         self._checkpoint_count = 0  # how many of the fractions have passed
         self._is_final_sent = False
+        self._agent_start_time_s = 0.0  # of the agent that got the checkpoints
         self._finished_trial: Trial | None = None
         self.job: TrainingJob | None = None
 
@@ -81,6 +82,9 @@ class TrainerCore:
         if self._learner is not None and self._model is not None:
             self._learner.set_guidance(resize_guidance(job.guidance, self._model.task_count))
             self._learner.set_focus(job.focus)
+        if job.agent_start_time_s != self._agent_start_time_s:
+            self._agent_start_time_s = job.agent_start_time_s
+            self._checkpoint_count, self._is_final_sent = 0, False
         self.job = job
         return self._learner is not previous_learner
 

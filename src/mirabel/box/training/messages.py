@@ -25,6 +25,7 @@ class TrainingJob(msgspec.Struct, frozen=True, array_like=True):
     guidance: TaskGuidance
     stop_time_s: float | None  # on the monotonic clock; `None` if the round takes no more updates
     counted_round: int = 0  # the last round whose labels the agent has counted in a zero update
+    agent_start_time_s: float = 0.0  # a restarted agent has none of the earlier checkpoints
 
 
 class CheckpointHeader(msgspec.Struct, frozen=True, array_like=True, tag=0):

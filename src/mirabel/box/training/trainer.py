@@ -16,6 +16,7 @@ from mirabel.box.hooks import BoxHooks
 from mirabel.box.shared_state import SharedState
 from mirabel.box.storage.label_log import (
     LOG_POSITION_MAX,
+    UNASSIGNED_ROUND,
     LabelLogReader,
     LabelRecord,
     LogPosition,
@@ -117,21 +118,32 @@ class Trainer:
         flushes = self._shared_state.list_label_flushes()
         is_first_read = not self._shared_state.has_trainer_read_labels[0]
         self._shared_state.has_trainer_read_labels[0] = 1
-        # Only the wall clock spans a reboot.
-        wall_time_s = time.time()
         end = flushes[0].end if flushes else LOG_POSITION_MAX
-        for record in self._read_records(version, end):
-            age_s = wall_time_s - record.wall_time_s
-            age_s = max(age_s, 0.0) if age_s > -CLOCK_STEP_MIN_S else UNKNOWN_AGE_S
-            self._label_time_s = max(self._label_time_s, now_s - age_s)
-            self._core.add_labels(record.examples, self._label_time_s, record.round)
+        self._read_earlier_labels(version, end, now_s, is_first_read)
         for time_s, end, round_number in flushes[1:]:
+            if round_number == UNASSIGNED_ROUND:  # the job is from an agent that has since exited
+                break
             if end > self._label_log.position:
                 for record in self._read_records(version, end):
                     self._label_time_s = max(self._label_time_s, time_s)
                     self._core.add_labels(
                         record.examples, self._label_time_s, round_number, is_first_read
                     )
+
+    def _read_earlier_labels(
+        self, version: int, end: LogPosition, now_s: float, is_first_read: bool
+    ) -> None:
+        """Read the labels before the oldest flush. Only the wall clock spans a reboot."""
+        wall_time_s, assignment = time.time(), self._shared_state.read_boot_assignment()
+        for part_end, is_uploaded in ((min(assignment.uploaded_end, end), True), (end, False)):
+            for record in self._read_records(version, part_end):
+                age_s = wall_time_s - record.wall_time_s
+                age_s = max(age_s, 0.0) if age_s > -CLOCK_STEP_MIN_S else UNKNOWN_AGE_S
+                self._label_time_s = max(self._label_time_s, now_s - age_s)
+                round_number, is_new = record.round, False
+                if round_number == UNASSIGNED_ROUND and not is_uploaded:
+                    round_number, is_new = assignment.get_label_round(now_s - age_s), is_first_read
+                self._core.add_labels(record.examples, self._label_time_s, round_number, is_new)
 
     def _read_records(self, version: int, end: LogPosition) -> Iterator[LabelRecord]:
         """Yield the next labels that `version` may be trained on."""

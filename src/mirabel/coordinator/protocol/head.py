@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import math
+from collections import deque
 
 import msgspec
 
@@ -11,6 +13,7 @@ from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.records import HEAD_KEY, Head
 
 SWAP_ATTEMPTS_MAX = 5
+FREEZE_COUNT_MAX = 16
 
 
 class HeadView:
@@ -22,6 +25,8 @@ class HeadView:
     def __init__(self) -> None:
         self.head: Head | None = None
         self._deadline = 0.0
+        self._frozen_at = -math.inf  # stays unknown if the first head is frozen
+        self._freeze_intervals: deque[tuple[float, float]] = deque(maxlen=FREEZE_COUNT_MAX)
         self._changed = asyncio.Event()
 
     def get_head(self) -> Head:
@@ -34,6 +39,12 @@ class HeadView:
             return self.head.remaining_s
         return self._deadline - asyncio.get_running_loop().time()
 
+    def list_freeze_ages_s(self, age_max_s: float) -> tuple[tuple[float, float], ...]:
+        """Return the ages of the start and the end of each freeze that ended within `age_max_s`."""
+        now = asyncio.get_running_loop().time()
+        ages_s = ((now - start, now - end) for start, end in self._freeze_intervals)
+        return tuple(item for item in ages_s if item[1] <= age_max_s)
+
     def observe_head(self, head: Head, remaining_s: float | None = None) -> None:
         """Adopt `head` if it is newer.
 
@@ -42,6 +53,11 @@ class HeadView:
         now = asyncio.get_running_loop().time()
         deadline = now + (head.remaining_s if remaining_s is None else remaining_s)
         if self.head is None or head.sequence > self.head.sequence:
+            if self.head is not None and head.frozen != self.head.frozen:
+                if head.frozen:
+                    self._frozen_at = now
+                else:
+                    self._freeze_intervals.append((self._frozen_at, deadline - head.remaining_s))
             self.head = head
             self._deadline = deadline
             self._changed.set()

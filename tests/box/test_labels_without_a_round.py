@@ -4,9 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from mirabel.box.config import DeviceSettings
+from mirabel.box.storage.label_log import LabelLogReader
+from mirabel.box.storage.outbox import Outbox
 from mirabel.learning.exchange.updates import inspect_update
 from tests.box import test_box_processes
-from tests.support.known_issues import mark_known_issue
 from tests.support.waiting import wait_until_async
 
 pytestmark = pytest.mark.cluster
@@ -20,7 +21,6 @@ async def restart_box(box):
     await box.start()
 
 
-@mark_known_issue("on the disk, such labels have round 0, like those of a freeze")
 async def test_labels_before_the_first_directive_count_after_a_second_restart(box, fleet, tmp_path):
     box.config = replace(
         box.config,
@@ -39,3 +39,7 @@ async def test_labels_before_the_first_directive_count_after_a_second_restart(bo
     await wait_until_async(lambda: fleet.uploads)
     record = inspect_update(test_box_processes.MODEL, fleet.uploads[0][1]).record
     assert record.example_counts == (40, 0, 0)
+    # The next boot must not count them again.
+    outbox, reader = Outbox(box.config.data_dir), LabelLogReader(box.config.data_dir)
+    outbox.read_upload()
+    assert sum(len(item.examples) for item in reader.read_records(outbox.label_log_end)) == 40

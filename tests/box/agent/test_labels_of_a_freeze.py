@@ -6,14 +6,10 @@ import time
 from msgspec.structs import replace
 
 from mirabel.box.storage.label_log import LogPosition
-from tests.box.agent.conftest import box as box
-from tests.box.agent.conftest import fleet as fleet
 from tests.coordinator.api.conftest import replica as replica
 from tests.coordinator.api.test_publishing import read_directive
-from tests.support.known_issues import mark_known_issue
 
 
-@mark_known_issue("a directive does not say when the last freeze ended")
 async def test_labels_of_a_freeze_that_ends_before_the_first_directive_have_no_round(
     box, fleet, replica, monkeypatch
 ):
@@ -24,16 +20,22 @@ async def test_labels_of_a_freeze_that_ends_before_the_first_directive_have_no_r
         box.state.record_label_flush(time.monotonic())
 
     def relay_directive(model, guidance, **_):
-        return replace(directive, model=model, guidance=guidance, signature=None)
+        delay_s = time.monotonic() - read_time_s
+        ages_s = tuple((start + delay_s, end + delay_s) for start, end in directive.freeze_ages_s)
+        return replace(
+            directive, model=model, guidance=guidance, signature=None, freeze_ages_s=ages_s
+        )
 
     await asyncio.to_thread(replica.operator.freeze_fleet)
     fleet.set_mode("unavailable")
     await box.boot(round_period_s=replica.config.fleet.round_period_s)
     flush_labels(0)  # the boot
     await box.wait_for_requests("/v1/reports", 1)
+    await asyncio.sleep(1.0)  # a directive's latency shifts the freeze's interval
     flush_labels(10)
     await asyncio.to_thread(replica.operator.resume_fleet)
     directive = await read_directive(replica, "box-a")
+    read_time_s = time.monotonic()
     monkeypatch.setattr("tests.support.fake_coordinator.Directive", relay_directive)
     fleet.set_mode("healthy")
     await box.receive_job()
