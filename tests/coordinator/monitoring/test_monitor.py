@@ -4,6 +4,7 @@ import pytest
 
 from mirabel.coordinator.monitoring.monitor import ROUND_COUNT_MAX, SAMPLE_COUNT_MAX
 from mirabel.coordinator.monitoring.telemetry import RETENTION_S, FleetTelemetry
+from mirabel.coordinator.registry import BoxEntry
 from mirabel.wire.boxes import DriftStatus
 from mirabel.wire.manifest import CountedUpdate, RejectedUpdate
 from tests.support.histories import create_manifest
@@ -224,3 +225,24 @@ def test_state_is_bounded(fleet):
     assert len(fleet.monitor.samples) == SAMPLE_COUNT_MAX
     assert len(fleet.monitor.rounds) == ROUND_COUNT_MAX
     assert fleet.monitor.get_last_report("box-0") is None
+
+
+@pytest.mark.parametrize("boot_ids", [(1, 2, 1, 2), (2, 1, 2), (1, 2, 3, 1, 2, 3)])
+def test_delayed_report_of_the_previous_boot_counts_no_label_twice(fleet, boot_ids):
+    fleet.send_status()
+    fields = {"model_labelled": (100, 0), "model_wrong": (0, 0), "late_count": 1}
+    fleet.send_report("box-0", 10, boot_id=9, fields=fields)
+    for index, boot_id in enumerate(boot_ids, 1):
+        fleet.send_report("box-0", 10 * index, boot_id=boot_id, fields=fields)
+    (error,) = fleet.monitor.live_errors.list_errors(fleet.monitor.task_names)
+    assert error.labelled["crowding"] == 100 + 100 * len(set(boot_ids))
+    assert fleet.monitor.telemetry.get_totals().late == len(set(boot_ids))
+
+
+async def test_revoked_box_is_not_counted_as_silent(fleet, client):
+    for box_id in ("parked", "retired"):
+        fleet.send_report(box_id, 10)
+    fleet.monitor.entries["retired"] = BoxEntry(revoked=True)
+    fleet.now_s += REPORT_AGE_MAX_S + 1
+    fleet.send_status()
+    assert (await read_metrics(client))["mirabel_fleet_boxes", "silent"] == 1

@@ -125,18 +125,18 @@ class FleetCollector(Collector):
     def _collect_boxes(self) -> Iterator[Metric]:
         monitor = self._monitor
         reporting_count = len(monitor.telemetry.list_reporting_boxes(monitor.clock()))
-        silent_count = len(monitor.telemetry.boxes) - reporting_count
+        state_counts = count_states(monitor.classify_boxes())
         yield create_family(
             "fleet_boxes",
             "Boxes that this replica has heard from.",
             "state",
-            (("reporting", reporting_count), ("silent", silent_count)),
+            (("reporting", reporting_count), ("silent", state_counts["silent"])),
         )
         yield create_family(
             "fleet_box_states",
             "Boxes by the state that `mirabel boxes` shows.",
             "state",
-            count_states(monitor.classify_boxes()).items(),
+            state_counts.items(),
         )
         yield _create_gauge(
             "fleet_unrecovered_boxes",

@@ -95,7 +95,7 @@ class FleetMonitor:
 
     def observe_report(self, report: Report) -> None:
         """Record a report that this replica received from a box or from another replica."""
-        previous = self.telemetry.boxes.get(report.box_id)
+        previous = self.telemetry.get_boot_record(report)
         self.inactive_box_ids.discard(report.box_id)
         if self.telemetry.observe_report(report, self.clock()):
             previous_report = previous.report if previous else None
@@ -249,8 +249,8 @@ class FleetMonitor:
         if reasons.count("too_few_contributors") == _SMALL_ROUND_COUNT:
             warnings.append(
                 f"the last {_SMALL_ROUND_COUNT} rounds were skipped, since a step of fewer than "
-                "three boxes would reveal their images. Start more boxes, revoke undeployed ones, "
-                "or set variants.shares_small_steps"
+                "three boxes would reveal their images. Start more boxes, revoke undeployed ones "
+                "with --undeployed, or set variants.shares_small_steps"
             )
         return tuple(warnings)
 

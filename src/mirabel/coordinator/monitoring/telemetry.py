@@ -16,6 +16,7 @@ from mirabel.wire.boxes import Report
 SILENCE_INTERVAL_COUNT = 2.5
 SILENCE_MIN_S = 5.0
 RETENTION_S = 45 * 86_400.0  # a silent box is forgotten after this long
+EARLIER_BOOT_COUNT_MAX = 3  # for each box, whose last records are kept
 COUNTER_INCREMENT_MAX = 1e12  # keeps every sum finite, whatever a faulty box reports
 
 # A vector of counters has three for the box, then four for each task.
@@ -71,6 +72,8 @@ class FleetTelemetry:
 
     def __init__(self, task_count: int, round_period_s: float) -> None:
         self.boxes: dict[str, BoxRecord] = {}
+        # By box id and boot id. Boot ids have no order, and a report can arrive after a reboot.
+        self._earlier_boots: dict[str, dict[int, BoxRecord]] = {}
         interval_s = get_report_interval_s(round_period_s)
         self._silence_s = max(SILENCE_INTERVAL_COUNT * interval_s, SILENCE_MIN_S)
         self._overdue_s = min(interval_s + SILENCE_MIN_S, self._silence_s)
@@ -87,8 +90,26 @@ class FleetTelemetry:
             record.counters = self._read_counters(record.report)
             record.rates = resize_counts(record.rates, length)
 
+    def get_boot_record(self, report: Report) -> BoxRecord | None:
+        """Return the last record of the boot that sent `report`."""
+        record, boot_id = self.boxes.get(report.box_id), report.demand.boot_id
+        if record is not None and record.report.demand.boot_id == boot_id:
+            return record
+        return self._earlier_boots.get(report.box_id, {}).get(boot_id)
+
+    def _store_record(self, record: BoxRecord) -> None:
+        box_id, boot_id = record.report.box_id, record.report.demand.boot_id
+        previous = self.boxes.get(box_id, record)
+        if previous.report.demand.boot_id != boot_id:
+            boots = self._earlier_boots.setdefault(box_id, {})
+            boots.pop(boot_id, None)
+            boots[previous.report.demand.boot_id] = previous
+            if len(boots) > EARLIER_BOOT_COUNT_MAX:
+                del boots[next(iter(boots))]
+        self.boxes[box_id] = record
+
     def observe_report(self, report: Report, now_s: float) -> bool:
-        """Return whether `report` is the box's newest."""
+        """Return whether `report` is the newest of its boot."""
         demand = report.demand
         counters = self._read_counters(report)
         record = BoxRecord(report, now_s, counters, np.zeros_like(counters))
@@ -100,7 +121,8 @@ class FleetTelemetry:
                 for number, result in previous.upload_results.items()
                 if report.upload_round - 1 <= number <= report.upload_round
             }
-        if previous is not None and previous.report.demand.boot_id == demand.boot_id:
+        if boot_record := self.get_boot_record(report):
+            previous = boot_record
             elapsed_s = demand.uptime_s - previous.report.demand.uptime_s
             if _get_order(report) < _get_order(previous.report):
                 return False
@@ -120,7 +142,7 @@ class FleetTelemetry:
             record.last_late_s = now_s
         if report.upload_result is not None:
             record.upload_results[report.upload_round] = report.upload_result
-        self.boxes[report.box_id] = record
+        self._store_record(record)
         return True
 
     def restore_report(self, aged: AgedReport, now_s: float) -> None:
@@ -130,7 +152,8 @@ class FleetTelemetry:
             report, now_s - aged.age_s, counters, np.zeros_like(counters), is_restored=True
         )
         known = self.boxes.get(report.box_id, restored)
-        record = self.boxes[report.box_id] = max(known, restored, key=lambda item: item.received_s)
+        record = max(known, restored, key=lambda item: item.received_s)
+        self._store_record(record)
         record.last_late_s = max(known.last_late_s, now_s - aged.late_age_s)
 
     def forget_old_boxes(self, now_s: float) -> None:
@@ -139,6 +162,8 @@ class FleetTelemetry:
             for box_id, record in self.boxes.items()
             if now_s - record.received_s < RETENTION_S
         }
+        for box_id in self._earlier_boots.keys() - self.boxes.keys():
+            del self._earlier_boots[box_id]
 
     def list_reporting_boxes(self, now_s: float) -> list[BoxRecord]:
         return [record for record in self.boxes.values() if self.is_reporting(record, now_s)]
