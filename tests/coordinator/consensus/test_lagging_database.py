@@ -195,3 +195,24 @@ def test_intact_database_can_be_saved_after_a_damaged_leader_has_overwritten_it(
         intact.start()
         wait_until(lambda: "cannot prove" in intact.get_waiting_reason(), 60)
         assert intact.call("read_unconfirmed_value", "version", timeout_s=60) == "value-20"
+
+
+def test_running_member_whose_files_cannot_be_copied_overwrites_no_database(tmp_path):
+    with create_replicas(tmp_path, has_progress_dir=True) as replicas:
+        stopped, running, intact = replicas
+        start_replicas(replicas)
+        intact.write_value("value-20")
+        intact.kill()
+        running.call("write_entries", 1100, 3, timeout_s=60)
+        restart_replicas([running, stopped])  # now they can send `intact` only a snapshot
+        stopped.kill()
+        [member], storage = running.list_members(), running.get_storage()
+        link = storage.data_directory / "link"
+        link.symlink_to("absent")  # copying it raises `OSError`, as a full disk does
+        intact.start()
+        wait_until(lambda: not is_alive(member) or intact.get_waiting_reason() is None, 60)
+        assert not is_alive(member)
+        assert not intact.get_storage().has_snapshot()
+        link.unlink()
+        wait_until_joined([running, intact], 60)
+        assert intact.read_value() == "value-20"

@@ -1,6 +1,8 @@
 """A replica refuses to start with settings that are unsafe or cannot work."""
 
+import asyncio
 import socket
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -8,6 +10,9 @@ from msgspec.structs import replace
 from mirabel.cluster.ports import PortReservation
 from mirabel.common.errors import InputError, OperationError
 from mirabel.coordinator.config import check_config
+from mirabel.coordinator.consensus.etcd_process import MemberExit
+from mirabel.coordinator.consensus.etcd_storage import MemberStorage
+from mirabel.coordinator.consensus.etcd_trial import MemberTrial
 from mirabel.coordinator.consensus.membership import Membership, bootstrap_replica
 from tests.support.replicas import create_configs
 
@@ -59,3 +64,25 @@ async def test_single_replica_needs_an_explicit_bootstrap(config):
     await membership.stop()
     with pytest.raises(OperationError, match="not empty"):
         bootstrap_replica(config)
+
+
+async def test_missing_restore_table_is_named(config):
+    (config.data_dir / "etcd-1800").mkdir(parents=True)
+    membership = Membership(config)
+    starting = asyncio.create_task(membership.start())
+    while membership.waiting_reason == "starting":
+        await asyncio.wait([starting], timeout=0.01)
+    starting.cancel()
+    await membership.stop()
+    assert "[restore] table with first_version = 1800" in membership.waiting_reason
+    (config.data_dir / "metadata-1900.sqlite").touch()
+    with pytest.raises(OperationError, match="first_version = 1900"):
+        Membership(replace(config, etcd=None, replicas=(config.address,)))
+
+
+async def test_copy_that_exits_on_a_full_disk_does_not_count_as_intact(config):
+    trial = MemberTrial(config, config.etcd, MemberStorage(config.data_dir, None))
+    member_exit = MemberExit("no space left", is_killed=False, may_be_damage=False, is_damage=False)
+    trial._run_alone = AsyncMock(return_value=member_exit)
+    with pytest.raises(OperationError, match="no space left"):
+        await trial.has_wrong_checksum()

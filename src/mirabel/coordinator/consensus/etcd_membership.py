@@ -312,12 +312,12 @@ class EtcdMembership:
                 return not await asyncio.shield(self._copy_check)
         except TimeoutError:
             logger.warning("etcd_copy_check_timed_out", extra={"timeout_s": COPY_CHECK_TIMEOUT_S})
-            return await self._has_quorum()
+        except (MetadataUnavailableError, OperationError, OSError) as error:
+            logger.warning("etcd_copy_not_checked", extra={"reason": str(error)})
+        return await self._has_quorum()
 
     async def _has_damaged_copy(self) -> bool:
-        with contextlib.suppress(MetadataUnavailableError, OperationError, OSError):
-            return await self._needs_copy_check() and await self._trial.has_wrong_checksum()
-        return False
+        return await self._needs_copy_check() and await self._trial.has_wrong_checksum()
 
     async def _verify_database(self) -> None:
         path = await asyncio.to_thread(self._storage.retain_database)

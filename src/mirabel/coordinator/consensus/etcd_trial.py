@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from mirabel.common.errors import OperationError
 from mirabel.common.files import copy_sparse_file, write_atomically
 from mirabel.coordinator.config import CoordinatorConfig, EtcdSettings
 from mirabel.coordinator.consensus.etcd_client import ALL_KEYS, EtcdGateway, RangeResult
@@ -54,8 +55,13 @@ class MemberTrial:
         self._directory_lock = asyncio.Lock()
 
     async def has_wrong_checksum(self) -> bool:
-        """A copy that does not run shows nothing. The member itself then shows whether it can."""
+        """Raise if a fault of the machine, such as a full disk, prevents the check.
+
+        Any other copy that does not run shows nothing. The member itself then shows whether it can.
+        """
         outcome = await self._run_alone(self._storage.data_directory, self._storage.wal_directory)
+        if isinstance(outcome, MemberExit) and not (outcome.may_be_damage or outcome.is_killed):
+            raise OperationError(f"cannot check a copy of the database: {outcome.reason}")
         return isinstance(outcome, _Database) and not outcome.has_valid_checksums
 
     async def do_files_cause_exit(self) -> bool:

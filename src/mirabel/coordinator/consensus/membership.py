@@ -20,7 +20,11 @@ from mirabel.coordinator.consensus.peers import (
     format_cluster_id,
 )
 from mirabel.coordinator.consensus.progress import ProgressCounter
-from mirabel.coordinator.consensus.rejoin import BOOTSTRAP_FILE_NAME, may_bootstrap
+from mirabel.coordinator.consensus.rejoin import (
+    BOOTSTRAP_FILE_NAME,
+    describe_missing_restore_table,
+    may_bootstrap,
+)
 from mirabel.coordinator.consensus.sqlite_store import DamagedStoreError, SqliteStore
 from mirabel.coordinator.metadata import Entry, MetadataStore, MetadataUnavailableError
 from mirabel.security.credentials import (
@@ -67,7 +71,8 @@ class _SqliteMembership:
         path = config.data_dir / f"metadata{config.cluster_suffix}.sqlite"
         if not path.exists() and not may_bootstrap(config):
             raise OperationError(
-                f"{config.data_dir} has no data; restore a backup or bootstrap a fleet"
+                describe_missing_restore_table(config)
+                or f"{config.data_dir} has no data; restore a backup or bootstrap a fleet"
             )
         self._bootstrap_path = config.data_dir / BOOTSTRAP_FILE_NAME
         self._is_trusted = False

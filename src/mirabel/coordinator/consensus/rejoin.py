@@ -20,6 +20,7 @@ import dataclasses
 import functools
 import logging
 import random
+import re
 import secrets
 import time
 from urllib.parse import urlsplit
@@ -313,6 +314,10 @@ class JoinProcedure:
     async def _join_without_quorum(
         self, first_statuses: Statuses, position: LogPosition
     ) -> InitialCluster:
+        if position == EMPTY_LOG and (
+            reason := await asyncio.to_thread(describe_missing_restore_table, self._config)
+        ):
+            raise CannotJoinError(reason)
         self._require_every_peer(first_statuses)
         statuses = await self._peers.poll_statuses(read_position=True)
         self._require_every_peer(statuses)
@@ -413,3 +418,15 @@ def get_restart_cluster(config: CoordinatorConfig) -> InitialCluster:
 
 def may_bootstrap(config: CoordinatorConfig) -> bool:
     return (config.data_dir / BOOTSTRAP_FILE_NAME).exists()
+
+
+def describe_missing_restore_table(config: CoordinatorConfig) -> str | None:
+    """Return the remedy if `data_dir` has the metadata of a later restore than `config` names."""
+    versions = [
+        int(match[1])
+        for path in config.data_dir.glob("*")
+        if (match := re.fullmatch(r"(?:etcd|metadata)-(\d+)(?:\.sqlite)?", path.name))
+    ]
+    if (version := max(versions, default=0)) <= config.restored_version:
+        return None
+    return f"the data in data_dir needs a [restore] table with first_version = {version}"
