@@ -1,4 +1,4 @@
-# After a restore, a box that another directory revoked leaves the rule of three (open)
+# After a restore, a box that another directory revoked leaves the rule of three
 
 **Found by.** An independent test of [the fix for revoked boxes](bug-revoked-box-without-a-report.md) (a model).
 
@@ -7,6 +7,10 @@ repeated both commands. One box then made a step alone, and the third, enrolled 
 
 **Cause.** The restored fleet has neither an entry nor a report of that box, so it looks like one that was never deployed.
 
-**Not fixed.** No fix has been tried. Every id that is enrolled between a restore and its first round could be assumed to have reported.
+**Fix.** Until a restored fleet is resumed and its first round ends, a command may repeat one that the restore lost. So a report is assumed
+for every id that is enrolled in that time, and for an unknown id that is revoked. Commands that are repeated later come
+[too late](bug-restore-forgets-later-boxes.md): the fleet has already trained without counting the box.
 
-**Test.** `test_revoked_box_of_another_directory_counts_after_a_restore` is expected to fail.
+**Cost.** An undeployed or mistyped id from that time counts until `revoke --undeployed`.
+
+**Test.** `test_revoked_box_of_another_directory_counts_after_a_restore`.

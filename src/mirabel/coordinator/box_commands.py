@@ -20,11 +20,14 @@ class BoxCommands:
         access: AccessControl,
         registry: BoxRegistry,
         restored_version: int = 0,
+        is_restore_recent: Callable[[], bool] = lambda: False,
     ) -> None:
+        """While `is_restore_recent()`, a command may repeat one that the restore lost."""
         self._store = store
         self._access = access
         self._registry = registry
         self._restored_version = restored_version
+        self._is_restore_recent = is_restore_recent
 
     async def read_snapshot(self, box_id: str) -> BoxSnapshot:
         return self._decode_snapshot(*(await self._read_entries(box_id)).values())
@@ -39,22 +42,31 @@ class BoxCommands:
             if number == old.generation:
                 return old
             entry = old.entry.update_tags(box_id, tags).mark_enrolled()
-            return replace(old, generation=number, entry=entry)
+            return replace(old, generation=number, entry=self._record_restore(old, entry))
 
         return await self._run_command(box_id, tags, plan_change)
 
     async def revoke_box(
-        self, box_id: str, precondition: Precondition, has_reported: bool = False
+        self,
+        box_id: str,
+        precondition: Precondition,
+        has_reported: bool = False,
+        is_undeployed: bool = False,
     ) -> BoxSnapshot:
-        """Replace the box's credential with one that nobody receives."""
+        """Replace the box's credential with one that nobody receives.
+
+        `is_undeployed` is the operator's statement. It overrides an assumed report, not a real one.
+        """
 
         def plan_change(old: BoxSnapshot, revision: int) -> BoxSnapshot:
             number = self._access.plan_generation("revoke", old.generation, revision, precondition)
             is_unknown = old.generation == 0 and old.entry == BoxEntry()
             is_only_revoked = old.entry.is_only_revoked or is_unknown
             entry = replace(old.entry, revoked=True, is_only_revoked=is_only_revoked)
-            if has_reported and number != old.generation:
-                entry = replace(entry, may_have_reported=True)
+            if number != old.generation:
+                entry = self._record_restore(old, entry)
+                if has_reported or (is_undeployed and entry.is_report_assumed):
+                    entry = replace(entry, may_have_reported=has_reported, is_report_assumed=False)
             return replace(old, generation=number, entry=entry)
 
         return await self._run_command(box_id, {}, plan_change)
@@ -68,6 +80,20 @@ class BoxCommands:
 
         return await self._run_command(box_id, tags, plan_change)
 
+    def _record_restore(self, old: BoxSnapshot, entry: BoxEntry) -> BoxEntry:
+        """Return `entry` for a new generation. A restore loses every report after its backup."""
+        has_entry = old.fleet_revision[1] > 0
+        if has_entry and not old.entry.revoked:
+            may_have_run = True
+        else:  # another directory may have enrolled the box after the backup
+            may_have_run = self._is_restore_recent() and not (old.entry.revoked and entry.revoked)
+        is_first_change = old.entry.restored_version != self._restored_version
+        # A `revoke` can precede the repeated `enroll`.
+        is_enrolled_again = old.entry.revoked and not entry.revoked
+        if may_have_run and (is_first_change or is_enrolled_again) and not entry.may_have_reported:
+            entry = replace(entry, may_have_reported=True, is_report_assumed=True)
+        return replace(entry, restored_version=self._restored_version)
+
     async def _run_command(
         self, box_id: str, tags: Tags, plan_change: Callable[[BoxSnapshot, int], BoxSnapshot]
     ) -> BoxSnapshot:
@@ -75,13 +101,6 @@ class BoxCommands:
             entries = await self._read_entries(box_id)
             old = self._decode_snapshot(*entries.values())
             new = plan_change(old, _select_revision(tags, *entries.values()))
-            if new.generation != old.generation:
-                entry = replace(new.entry, restored_version=self._restored_version)
-                is_enrolled = entries[REGISTRY_PREFIX + box_id].revision and not old.entry.revoked
-                if is_enrolled and old.entry.restored_version != self._restored_version:
-                    # The restore lost every report that followed its backup.
-                    entry = replace(entry, may_have_reported=True)
-                new = replace(new, entry=entry)
             values = (b"%d" % new.generation, msgspec.json.encode(new.entry))
             changes = {
                 key: Entry(value, entry.revision)

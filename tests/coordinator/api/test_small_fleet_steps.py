@@ -6,6 +6,7 @@ import json
 import pytest
 
 from mirabel.cluster.backups import write_backup
+from mirabel.common.errors import OperationError
 from mirabel.common.files import compute_digest
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol import rounds
@@ -126,3 +127,65 @@ async def test_revocation_records_a_report_that_only_a_peer_has(tmp_path, monkey
             await replica.send_request("POST", f"/v1/admin/revoke/{box_id}", url=other_url)
             _, body = await replica.send_request("GET", f"/v1/admin/generation/{box_id}?entry=true")
             assert json.loads(body)["entry"]["may_have_reported"] == is_expected
+
+
+async def back_up_fleet(replica, path, box_ids):
+    for box_id in box_ids:
+        await asyncio.to_thread(replica.operator.tag_box, box_id, ["depot=north"])
+    await asyncio.to_thread(write_backup, replica.operator, path)
+
+
+async def decide_single_step(replica):
+    """Return the reason for which a round with one update is skipped, or `None`."""
+    await asyncio.to_thread(replica.operator.resume_fleet)
+    number, version = await replica.get_open_round()
+    await replica.send_upload(replica.create_upload("a", number, version))
+    return (await replica.decide_round(number)).reason
+
+
+@pytest.mark.parametrize(
+    ("is_revoked_in_backup", "repeated_actions", "expected_reason"),
+    [
+        (False, ["enroll", "revoke"], "too_few_contributors"),
+        (False, ["revoke"], "too_few_contributors"),
+        (True, ["enroll", "revoke"], "too_few_contributors"),
+        (True, ["revoke", "enroll", "revoke"], "too_few_contributors"),
+        (True, ["revoke"], None),
+    ],
+)
+async def test_revoked_box_of_another_directory_counts_after_a_restore(
+    replica, tmp_path, is_revoked_in_backup, repeated_actions, expected_reason
+):
+    if is_revoked_in_backup:
+        await asyncio.to_thread(replica.operator.revoke_box, "c")
+    await back_up_fleet(replica, tmp_path / "backup.zip", "ab")
+    if expected_reason:
+        await replica.send_request("POST", "/v1/admin/enroll/c")
+        await replica.send_request("POST", "/v1/admin/revoke/c")
+    await restore_replica(replica, tmp_path / "backup.zip")
+    for action in repeated_actions:
+        await replica.send_request("POST", f"/v1/admin/{action}/c")
+    assert await decide_single_step(replica) == expected_reason
+
+
+async def test_undeployed_box_that_is_revoked_after_a_restore_does_not_count(replica, tmp_path):
+    await back_up_fleet(replica, tmp_path / "backup.zip", "abc")
+    await restore_replica(replica, tmp_path / "backup.zip")
+    await asyncio.to_thread(replica.operator.revoke_box, "c")
+    assert await decide_single_step(replica) == "too_few_contributors"
+    await asyncio.to_thread(replica.operator.revoke_box, "c", is_undeployed=True)
+    await asyncio.to_thread(replica.operator.enroll_box, "later")
+    await asyncio.to_thread(replica.operator.revoke_box, "later")
+    assert await decide_single_step(replica) is None
+
+
+async def test_box_with_a_recorded_report_cannot_be_declared_undeployed(replica, tmp_path):
+    await back_up_fleet(replica, tmp_path / "backup.zip", "abcd")
+    await send_report(replica, "c")
+    await asyncio.to_thread(replica.operator.revoke_box, "c")
+    await restore_replica(replica, tmp_path / "backup.zip")
+    await send_report(replica, "d")
+    for box_id in "cd":
+        with pytest.raises(OperationError, match="still counts"):
+            await asyncio.to_thread(replica.operator.revoke_box, box_id, is_undeployed=True)
+    assert await decide_single_step(replica) == "too_few_contributors"

@@ -47,8 +47,17 @@ class InventoryRoutes:
         self._monitor = node.monitor
         self._revocations = RevocationSync(node)
         self._commands = BoxCommands(
-            node.membership.store, node.access, node.registry, node.config.restored_version
+            node.membership.store,
+            node.access,
+            node.registry,
+            node.config.restored_version,
+            self._is_restore_recent,
         )
+
+    def _is_restore_recent(self) -> bool:
+        """Return whether a restored fleet awaits `resume`, or its first round is still open."""
+        head, version = self._node.replica.view.get_head(), self._node.config.restored_version
+        return version > 0 and (head.refuses_uploads or head.round == version + 1)
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -182,12 +191,16 @@ class InventoryRoutes:
     async def _post_revocation(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)
         box_id, precondition = _parse_box_id(request), parse_precondition(request)
-        has_reported = self._node.has_box_reported(box_id) or any(
+        text = request.query.get("undeployed", "false")
+        is_undeployed = parse_parameter("undeployed", text, bool)
+        has_reported = box_id in self._monitor.telemetry.boxes or any(
             await asyncio.gather(
                 *(self._has_peer_report(peer_id, box_id) for peer_id in self._node.peers.states)
             )
         )
-        snapshot = await self._commands.revoke_box(box_id, precondition, has_reported)
+        snapshot = await self._commands.revoke_box(
+            box_id, precondition, has_reported, is_undeployed
+        )
         await self._revocations.wait_for_peers()
         return create_command_reply(request, None, snapshot)
 
