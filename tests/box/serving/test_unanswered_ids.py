@@ -130,3 +130,25 @@ def test_only_the_outermost_id_identifies_a_large_request(keys):
     assert identify_request(json.dumps(request).encode(), None, False)[0] == "a}"
     del request["id"]
     assert identify_request(json.dumps(request).encode(), None, False)[0] == ""
+
+
+@pytest.mark.parametrize(("row_count", "is_compressed"), [(1, False), (100, False), (1, True)])
+def test_request_for_other_outputs_makes_no_label_ambiguous(tmp_path, row_count, is_compressed):
+    def encode_frames(images, request_id, task):
+        fields = create_json_body(images, id=request_id, outputs=[{"name": f"{task}.label"}])
+        if not is_compressed:
+            return encode_request(ALL_PATH, fields)
+        body = gzip.compress(json.dumps(fields).encode())
+        return encode_request(ALL_PATH, body, ["Content-Encoding: gzip"])
+
+    first, second = create_images(row_count), create_images(row_count, seed=1)
+    labels = [1] * row_count
+    with run_server_process(tmp_path, version=0, deadline_ms=2000) as server:
+        assert server.send_request(encode_frames(second, "b", "crowding")).status == 503
+        server.serve_model(1)
+        for request_id, images in (("a", first), ("b", second)):
+            assert server.send_request(encode_frames(first, request_id, "crowding")).status == 200
+            assert server.send_request(encode_frames(images, request_id, "doors")).status == 200
+        assert post_labels(server, ("a", "crowding", labels)) == ACCEPTED
+        assert post_labels(server, ("a", "doors", labels)) == ACCEPTED
+        assert post_labels(server, ("b", "crowding", labels)) == AMBIGUOUS

@@ -24,7 +24,7 @@ from mirabel.box.serving.protocol import (
     parse_request,
 )
 from mirabel.box.serving.refusals import LATE_REPLIES, REFUSAL_REPLIES
-from mirabel.box.serving.request_identity import identify_request
+from mirabel.box.serving.request_identity import identify_request, is_identified_by_whole_body
 from mirabel.box.storage.frame_queue import FrameQueue
 from mirabel.box.storage.recent_answers import AnsweredRequest, RecentAnswers
 from mirabel.box.storage.request_checksums import compute_checksum
@@ -276,6 +276,15 @@ class InferenceEndpoint:
         if request.id and checksum is None:
             checksum = self._record_request(route, received_body, request.id)
         layout = decoder.get_layout(request)
+        if (
+            route.model_name == ALL_TASKS
+            and request.id
+            and checksum is not None
+            and is_identified_by_whole_body(body, route.json_bytes, route.head.is_compressed)
+        ):
+            # No request with this checksum awaits an answer of the tasks that `outputs` omits.
+            omitted_tasks = [i for i in decoder.task_indices if i not in layout.task_indices]
+            self._answers.checksums.add_answer(request.id, omitted_tasks, checksum)
         if len(body) > 8 * JSON_STEP_BYTES:
             yield len(body) * 1e-9  # for the copies
         inputs = yield from decoder.decode_inputs(request, body[json_bytes:])

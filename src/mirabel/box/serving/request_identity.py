@@ -51,6 +51,11 @@ def identify_request(
     return _search_id(text), binary or view
 
 
+def is_identified_by_whole_body(body: Body, json_bytes: int | None, is_compressed: bool) -> bool:
+    """Whether `identify_request` returns a part of a valid request that includes `outputs`."""
+    return is_compressed or (json_bytes in (None, len(body)) and len(body) > JSON_STEP_BYTES)
+
+
 def _search_id(text: memoryview) -> str:
     field = _search_prefix(text[:_SEARCHED_BYTES]) or _search_suffix(text[-_SEARCHED_BYTES:])
     try:

@@ -1,0 +1,16 @@
+# Labels were `ambiguous` after two answered `_all` requests for one frame
+
+**Found by** an independent test of the clients (a model).
+
+**Symptom.** A client sent one frame and id to `_all` twice, with other tasks in `outputs`. With gzip, or JSON over
+32 KiB, 20 of 20 labels were `ambiguous`. 0.3.0 accepted them.
+
+**Cause.** A regression of the [record of unanswered requests](bug-refused-frame-label-reaches-other-frame.md). Such a
+body's checksum includes `outputs`, so the request for the other tasks looked like another frame without an answer.
+
+**Fix.** Once such a body is decoded, its checksum is settled for the tasks that it omits. A checksum of the frame alone
+is not, because a refused request for those tasks would share it.
+
+**Cost.** One entry per task of the model, in place of one per requested task.
+
+**Test.** `test_request_for_other_outputs_makes_no_label_ambiguous`.
