@@ -1,4 +1,4 @@
-# An overloaded real-time box on one core loads no new version (open)
+# An overloaded real-time box on one core loaded no new version
 
 **Found by.** An independent test of the fixes to serving (a model).
 
@@ -6,9 +6,18 @@
 After a `rollback` it answered with the replaced version for the remaining 19 s of the load (4 of 4 runs). The answers were on time,
 and named their true version. A native box, which is not real-time, swapped in 6.1 s.
 
-**Cause.** `lower_priority` puts the loader one real-time level below the server, and those levels are strict. Beside a thread that was
-busy for 1 s on the same core, such a worker got 3 ms of CPU time, against 102 ms under the normal policy (one run each).
+**Cause.** `lower_priority` puts the loader one real-time level below the server, and those levels are strict.
 
-**Not fixed.** No fix has been tried. A loader at the server's level would delay batches, so it needs a bounded share of the core.
+**Fix.** During a load, the server compares CPU times every 0.1 s. If the loader got under 5% of a core and the process over 40%,
+it leaves the device idle for 25 ms, in a reservation that admission counts. One of 30 servers on a core uses too little for that,
+and a replayed device does not monitor its loads.
 
-**Test.** `test_real_time_loader_can_run_on_a_core_that_batches_fill` is expected to fail.
+The same case now swaps in 2.5 s, or in 1.3 s without a change of precision. In three runs at 250 and 500 requests a second,
+all 18 rollbacks took effect, and none of 45,207 requests was late.
+
+**Cost.** Until the load ends, reservations take up to a quarter of such a box's time.
+
+**Limit.** An idle device does not help if other real-time processes, or refusals alone, fill the core. At 1,500 requests a second
+the box still swapped.
+
+**Test.** `tests/box/serving/test_loader_reservations.py`.

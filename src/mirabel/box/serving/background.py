@@ -4,6 +4,8 @@ import logging
 import logging.handlers
 import os
 import queue
+import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
@@ -19,12 +21,20 @@ class BackgroundWorker:
     def __init__(self, wake_descriptor: int, niceness: int = 0) -> None:
         """`niceness` is added to that of the calling thread."""
         self._wake_descriptor = wake_descriptor
-        self._executor = ThreadPoolExecutor(1, initializer=lower_priority, initargs=(niceness,))
+        self._cpu_clock_id: int | None = None
+        self._executor = ThreadPoolExecutor(1, "", self._initialize_thread, (niceness,))
 
     def submit(self, function: Callable[[], T]) -> Future[T]:
         future = self._executor.submit(function)
         future.add_done_callback(lambda _: os.eventfd_write(self._wake_descriptor, 1))
         return future
+
+    def read_cpu_time(self) -> float:
+        return 0.0 if self._cpu_clock_id is None else time.clock_gettime(self._cpu_clock_id)
+
+    def _initialize_thread(self, niceness: int) -> None:
+        self._cpu_clock_id = time.pthread_getcpuclockid(threading.get_ident())
+        lower_priority(niceness)
 
 
 class BackgroundLogging(logging.handlers.QueueHandler):

@@ -3,8 +3,10 @@
 import functools
 import logging
 import time
+from collections.abc import Callable
 from concurrent.futures import Future
 from pathlib import Path
+from typing import Any
 
 from mirabel.box.serving.adaptation import AdaptedModelReader
 from mirabel.box.serving.background import BackgroundWorker
@@ -41,6 +43,7 @@ class ModelLoader:
         )
         self._backbone: Future[Backbone] | None = None
         self.has_backbone = False  # set by the first `poll_model` after it is built
+        self.on_load_started: Callable[[BackgroundWorker, Future[Any]], None] = lambda *_: None
         self._attempt: tuple[Announcement, int] | None = None  # the latest, with the repair count
         self._backoffs = generate_backoffs(_RETRY_DELAY_MIN_S, _RETRY_DELAY_MAX_S)
         self._retry_time_s = 0.0
@@ -95,7 +98,10 @@ class ModelLoader:
         elif time.monotonic() < self._retry_time_s:
             return
         load = functools.partial(self._try_read_models, announcement)
-        self._loading = (announcement, self.select_worker(utilization).submit(load))
+        worker = self.select_worker(utilization)
+        future = worker.submit(load)
+        self._loading = (announcement, future)
+        self.on_load_started(worker, future)
 
     def _try_read_models(self, announcement: Announcement) -> LoadedModel | str:
         """Return an error as text: its traceback would keep the copies in a reference cycle."""

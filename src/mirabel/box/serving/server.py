@@ -12,6 +12,7 @@ import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
+from typing import Any
 
 from mirabel.box.config import BoxConfig
 from mirabel.box.hooks import BoxHooks
@@ -28,12 +29,13 @@ from mirabel.box.serving.priority import (
     SERVER_REAL_TIME_PRIORITY,
     compute_crowded_wait,
     generate_queue_waits,
+    is_real_time,
     lock_mapped_memory,
     raise_priority,
     shorten_time_slice,
 )
 from mirabel.box.serving.refusals import REFUSAL_ERRORS
-from mirabel.box.serving.reservations import InterleavedMeasurer
+from mirabel.box.serving.reservations import InterleavedMeasurer, wait_for_loader
 from mirabel.box.serving.settings import ServerSettings
 from mirabel.box.shared_state import SharedState
 from mirabel.common.allocator import keep_freed_memory
@@ -155,6 +157,7 @@ class _Server:
         self._loop = loop = EventLoop(clock.synchronize)
         self._worker = BackgroundWorker(self._wake_descriptor)
         self._loader = ModelLoader(model, shared_state)
+        self._loader.on_load_started = self._monitor_load
         self._device = Device(
             config.device,
             self._serving.serving_share,
@@ -253,6 +256,12 @@ class _Server:
             self._schedule_swap(loaded, None)
         elif loaded:
             self._start_calibration(loaded)
+
+    def _monitor_load(self, worker: BackgroundWorker, future: Future[Any]) -> None:
+        # The batches of a replay leave most of the CPU idle.
+        if is_real_time() and self._engine.core and not self._engine.core.is_replaying:
+            post_reservation = self._engine.post_reservation
+            self._worker.submit(lambda: wait_for_loader(worker, future, post_reservation))
 
     def _schedule_swap(self, loaded: LoadedModel, latency: LatencyModel | None) -> None:
         self._next_loaded, self._next_latency = loaded, latency
