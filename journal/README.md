@@ -125,7 +125,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An in-place write through a view was missing from the served graph](bug-aliased-write-exported-away.md)
 - [A client with no credential pinned a coordinator's memory](bug-anonymous-client-pins-memory.md)
 - [A replica that refused a credential was shown as unreachable](bug-answering-replica-is-unreachable.md)
-- [`atan2` after a downscale is served differently from the module (open)](bug-atan2-after-a-downscale.md)
+- [`atan2` after a downscale was served differently from the module](bug-atan2-after-a-downscale.md)
 - [An upgrade changed the answers of a module with `atan2`](bug-atan2-amplifies-rounding-errors.md)
 - [Requests that followed a pause got no reply for over a second](bug-backlog-after-pause-is-paced.md)
 - [A round closed before its limit while the replicas were still copying timely updates](bug-backlog-given-up-early.md)
@@ -177,7 +177,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Decoding was not limited to 30% of the server's time](bug-decoding-time-share.md)
 - [PNG files with many bytes per pixel took far longer than admission predicted](bug-deep-png-underpredicted.md)
 - [Bursts on several pipelined connections were refused late](bug-deferred-pipelines-late.md)
-- [A delayed report of a box's previous boot doubles the live error's counts (open)](bug-delayed-report-repeats-live-counts.md)
+- [A delayed report of a box's previous boot doubles the live error's counts](bug-delayed-report-repeats-live-counts.md)
 - [A delayed attempt of `tag` overwrote a later one](bug-delayed-tag.md)
 - [A command's write could take effect at any time after the command had ended](bug-delayed-write-of-a-command.md)
 - [A running box lost later labels after its files were deleted](bug-deleted-files-of-a-running-box.md)
@@ -187,6 +187,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A replaced machine with an emptied disk displaced its stopped successor](bug-emptied-machine-takes-over.md)
 - [A branch on `torch.equal` was served as one of its sides](bug-equal-branch-traced-away.md)
 - [A connection with unread replies was evicted as idle](bug-eviction-discards-replies.md)
+- [A database whose copy could not be checked counted as intact](bug-failed-copy-counts-as-intact.md)
 - [A box with a read-only disk downloaded a model in every round](bug-failed-disk-downloads.md)
 - [A failed ONNX export printed its graph](bug-failed-export-prints-graph.md)
 - [A failed fork stopped a serving box](bug-failed-fork.md)
@@ -219,6 +220,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A hung server left no trace for the operator](bug-hung-server-leaves-no-trace.md)
 - [A revoked or dead box prevented a small fleet's early commit](bug-inactive-box-prevents-early-commit.md)
 - [A power cut after a disk's recovery emptied the frame store](bug-incomplete-marker-returns.md)
+- [INT8 ignored what a TorchScript loop reads](bug-int8-ignores-subgraph-reads.md)
 - [Two damaged databases were not rebuilt from a lagging intact one](bug-intact-log-behind-snapshots.md)
 - [An intermittently full disk evicted the stored frames](bug-intermittently-full-disk-evicts-frames.md)
 - [An intermittently full disk evicted accepted labels](bug-intermittently-full-disk-evicts-labels.md)
@@ -263,6 +265,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A publish or a rollback made valid multi-label masks invalid](bug-masks-refused-after-rollback.md)
 - [A member that was damaged before its first quorum overwrote the only intact database](bug-member-unchecked-before-first-quorum.md)
 - [Slow readers of metadata blocked a swap without limit](bug-metadata-readers-block-swap.md)
+- [Without the `[restore]` table, `status` advised another restore](bug-missing-restore-table-advises-a-restore.md)
 - [`publish` committed a model that no box could download](bug-model-too-large-to-download.md)
 - [A module that wrote to a weight crashed the boxes](bug-module-writes-to-weights.md)
 - [An exception in a replica's monitoring ended its process](bug-monitor-error-ends-replica.md)
@@ -283,6 +286,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One replica with another secret stopped its boxes and every command](bug-one-replica-refuses-credentials.md)
 - [One box's odd counter outweighed a surge of 300 boxes](bug-one-report-sets-task-weights.md)
 - [The close ignored uploads on a replica that no peer could call](bug-one-way-cut-skips-the-grace.md)
+- [Labels were `ambiguous` after two answered `_all` requests for one frame](bug-other-outputs-make-labels-ambiguous.md)
 - [A replica's outage made running boxes silent](bug-outage-makes-boxes-silent.md)
 - [Admission ignored the cost of heads and replies](bug-output-cost-not-admitted.md)
 - [A box with no compute was no longer listed as `not_learning`](bug-overloaded-box-looks-healthy.md)
@@ -344,9 +348,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restarted replica counted old commits again](bug-restart-counts-old-commits.md)
 - [After a restart of the replicas, equal boxes got weights 25 times apart](bug-restart-skews-update-weights.md)
 - [A server's restart waited for the idle-priority trainer to exit](bug-restart-waits-for-trainer.md)
+- [An agent that restarted late in a round lost that round's update](bug-restarted-agent-loses-checkpoint.md)
 - [One restarted replica's wrong clock ended the round early](bug-restarted-clock-shortens-round.md)
 - [A live error omitted labels that came 60 to 70 s after the previous ones](bug-restarted-live-counts-are-subtracted.md)
-- [After a restore, a box that another directory revoked leaves the rule of three (open)](bug-restore-forgets-a-revoked-box.md)
+- [After a restore, a box that another directory revoked leaves the rule of three](bug-restore-forgets-a-revoked-box.md)
 - [After a restore, the rule of three ignored boxes that first reported after the backup](bug-restore-forgets-later-boxes.md)
 - [`versions --since` omitted a restore's commit](bug-restore-has-no-time.md)
 - [A restore discarded later tags](bug-restore-later-tags.md)
@@ -361,6 +366,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restored copy and its original adopted each other's state](bug-restored-peer-is-believed.md)
 - [A retried frame's label was accepted again](bug-retried-frame-labelled-again.md)
 - [Boxes that returned to one variant evicted the other unused variants](bug-returning-boxes-evict-variants.md)
+- [`fleet_boxes` counted revoked boxes as silent](bug-revoked-box-counted-as-silent.md)
 - [A box that was revoked and enrolled again got one other box's step](bug-revoked-box-derives-a-small-step.md)
 - [A revoked box left the rule of three if the closer lacked its report](bug-revoked-box-without-a-report.md)
 - [A replica with no quorum served a revoked credential](bug-revoked-credential-without-quorum.md)
@@ -426,7 +432,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A surge of the whole fleet committed the unchanged model in every round](bug-unchanged-model-is-committed.md)
 - [One obsolete file that could not be deleted blocked every later version](bug-undeletable-file-blocks-updates.md)
 - [One undeletable segment stopped the stored frames](bug-undeletable-segment-stops-stored-frames.md)
-- [After a restore, revoking an undeployed box no longer makes a fleet small (open)](bug-undeployed-box-counts-after-a-restore.md)
+- [After a restore, revoking an undeployed box no longer makes a fleet small](bug-undeployed-box-counts-after-a-restore.md)
 - [A clean camera that moved to a variant without labels stayed there](bug-unlabelled-camera-stays-on-variant.md)
 - [`publish` replaced a task with a wrong head, once the gate had no label for it](bug-unlabelled-task-is-replaced.md)
 - [Unread replies had no memory limit](bug-unread-replies-unbounded.md)
