@@ -20,4 +20,7 @@ all 18 rollbacks took effect, and none of 45,207 requests was late.
 **Limit.** An idle device does not help if other real-time processes, or refusals alone, fill the core. At 1,500 requests a second
 the box still swapped.
 
+**Open.** With two cores, that model and 500 requests a second, 35 to 114 of 15,566 requests were late in each of seven runs, many of them
+around swaps. That happens without this fix too, and without real-time priority. The box reports `slowdown`; the cause is not known.
+
 **Test.** `tests/box/serving/test_loader_reservations.py`.
