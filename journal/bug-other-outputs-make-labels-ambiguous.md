@@ -8,8 +8,9 @@
 **Cause.** A regression of the [record of unanswered requests](bug-refused-frame-label-reaches-other-frame.md). Such a
 body's checksum includes `outputs`, so the request for the other tasks looked like another frame without an answer.
 
-**Fix.** Once such a body is decoded, its checksum is settled for the tasks that it omits. A checksum of the frame alone
-is not, because a refused request for those tasks would share it.
+**Fix.** Once such a body is answered, its checksum is settled for the tasks that it omits. A checksum of the frame alone
+is not, because a refused request for those tasks would share it. A first version settled it at decoding, and an independent test
+of that fix (a model) showed that a refused frame's label with no `task` then reached another frame.
 
 **Cost.** One entry per task of the model, in place of one per requested task.
 

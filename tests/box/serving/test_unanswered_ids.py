@@ -144,8 +144,11 @@ def test_request_for_other_outputs_makes_no_label_ambiguous(tmp_path, row_count,
     first, second = create_images(row_count), create_images(row_count, seed=1)
     labels = [1] * row_count
     with run_server_process(tmp_path, version=0, deadline_ms=2000) as server:
-        assert server.send_request(encode_frames(second, "b", "crowding")).status == 503
+        for request_id in "bc":
+            assert server.send_request(encode_frames(second, request_id, "crowding")).status == 503
         server.serve_model(1)
+        assert server.send_request(encode_frames(first, "c", "doors")).status == 200
+        assert post_labels(server, ("c", None, labels)) == AMBIGUOUS
         for request_id, images in (("a", first), ("b", second)):
             assert server.send_request(encode_frames(first, request_id, "crowding")).status == 200
             assert server.send_request(encode_frames(images, request_id, "doors")).status == 200

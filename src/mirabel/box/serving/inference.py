@@ -54,6 +54,8 @@ class _Exchange(Inference, gc=False):
     model_name: str
     checksum: int | None  # None until `RequestChecksums` has the request
     content: bytes | None = None
+    # If `checksum` covers `outputs`, the answer also settles the route's tasks that they omit.
+    settled_task_indices: tuple[int, ...] = ()
 
 
 class InferenceEndpoint:
@@ -173,7 +175,9 @@ class InferenceEndpoint:
                         AnsweredRequest(request_id, tasks, rows, labels, version, variant)
                     )
                     if exchange.checksum is not None:
-                        self._answers.checksums.add_answer(request_id, tasks, exchange.checksum)
+                        self._answers.checksums.add_answer(
+                            request_id, exchange.settled_task_indices or tasks, exchange.checksum
+                        )
             if content is not answer:
                 self._record_failed_exchange(exchange)
             if not exchange.connection.send_reply(exchange, content):
@@ -276,15 +280,6 @@ class InferenceEndpoint:
         if request.id and checksum is None:
             checksum = self._record_request(route, received_body, request.id)
         layout = decoder.get_layout(request)
-        if (
-            route.model_name == ALL_TASKS
-            and request.id
-            and checksum is not None
-            and is_identified_by_whole_body(body, route.json_bytes, route.head.is_compressed)
-        ):
-            # No request with this checksum awaits an answer of the tasks that `outputs` omits.
-            omitted_tasks = [i for i in decoder.task_indices if i not in layout.task_indices]
-            self._answers.checksums.add_answer(request.id, omitted_tasks, checksum)
         if len(body) > 8 * JSON_STEP_BYTES:
             yield len(body) * 1e-9  # for the copies
         inputs = yield from decoder.decode_inputs(request, body[json_bytes:])
@@ -296,7 +291,12 @@ class InferenceEndpoint:
         if decoder.model is not self.get_model():  # a swap has changed the tasks
             layout = self._get_decoder(route.model_name).get_layout(request)
         decoded = (layout, request.id or "", request.timeout_s, inputs, images)
-        return self._submit(route, connection, decoded, arrival_s, time.monotonic(), checksum)
+        reply = self._submit(route, connection, decoded, arrival_s, time.monotonic(), checksum)
+        if isinstance(reply, _Exchange) and is_identified_by_whole_body(
+            body, route.json_bytes, route.head.is_compressed
+        ):
+            reply.settled_task_indices = self._get_decoder(route.model_name).task_indices
+        return reply
 
     def _open_images(self, files: list[bytes]) -> Steps[EncodedImages]:
         images = EncodedImages(self._model.spec.input_shape)
