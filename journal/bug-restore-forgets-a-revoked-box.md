@@ -11,6 +11,6 @@ repeated both commands. One box then made a step alone, and the third, enrolled 
 for every id that is enrolled in that time, and for an unknown id that is revoked. Commands that are repeated later come
 [too late](bug-restore-forgets-later-boxes.md): the fleet has already trained without counting the box.
 
-**Cost.** An undeployed or mistyped id from that time counts until `revoke --undeployed`.
+**Cost.** An undeployed or mistyped id from that time [counts too](bug-undeployed-box-counts-after-a-restore.md).
 
 **Test.** `test_revoked_box_of_another_directory_counts_after_a_restore`.

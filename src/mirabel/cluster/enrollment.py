@@ -89,13 +89,13 @@ def enroll_and_write_files(
     return config_file
 
 
-def revoke_and_check_id(client: OperatorClient, box_id: str, is_undeployed: bool = False) -> None:
+def revoke_and_check_id(client: OperatorClient, box_id: str) -> None:
     """Revoke `box_id`, and then raise `OperationError` if nothing shows that such a box exists.
 
     An unknown id is revoked anyway, because it may be a stolen box that has long been offline.
     """
     is_known = _is_known_box(client, box_id)
-    client.revoke_box(box_id, is_undeployed)
+    client.revoke_box(box_id)
     if not is_known:
         raise OperationError(f"revoked {box_id}, but {_UNKNOWN_BOX_MESSAGE}")
 

@@ -236,15 +236,8 @@ class OperatorClient:
             return record != 0
         return record.generation != 0 and not record.entry.is_only_revoked
 
-    def revoke_box(self, box_id: str, is_undeployed: bool = False) -> None:
-        """With `is_undeployed`, raise `OperationError` if the rule of three still counts it."""
-        self._change_box("revoke", box_id, (), "&undeployed=true" if is_undeployed else "")
-        record = self._read_box_record(box_id) if is_undeployed else None
-        if isinstance(record, BoxSnapshot) and record.entry.may_have_reported:
-            raise OperationError(
-                f"revoked {box_id}, but it is recorded as having reported, so it still counts "
-                "towards three boxes"
-            )
+    def revoke_box(self, box_id: str) -> None:
+        self._change_box("revoke", box_id, ())
 
     def publish_content(self, content: bytes, query: str) -> bytes:
         """Return the encoded `Publication`."""
@@ -256,11 +249,9 @@ class OperatorClient:
             self._records.write_tasks(tasks)
         return result
 
-    def _change_box(
-        self, action: str, box_id: str, tags: Sequence[str], query_suffix: str = ""
-    ) -> bytes:
+    def _change_box(self, action: str, box_id: str, tags: Sequence[str]) -> bytes:
         changed_tags = parse_tags(tags)
-        query = urlencode({"record": "true", "tag": tags}, doseq=True) + query_suffix
+        query = urlencode({"record": "true", "tag": tags}, doseq=True)
         path = f"/v1/admin/{action}/{validate_box_id(box_id)}?{query}"
         result, snapshot = _split_reply(self.send_with_failover("POST", path), BoxSnapshot)
         with _warn_if_unrecorded(box_id):

@@ -47,16 +47,9 @@ class BoxCommands:
         return await self._run_command(box_id, tags, plan_change)
 
     async def revoke_box(
-        self,
-        box_id: str,
-        precondition: Precondition,
-        has_reported: bool = False,
-        is_undeployed: bool = False,
+        self, box_id: str, precondition: Precondition, has_reported: bool = False
     ) -> BoxSnapshot:
-        """Replace the box's credential with one that nobody receives.
-
-        `is_undeployed` is the operator's statement. It overrides an assumed report, not a real one.
-        """
+        """Replace the box's credential with one that nobody receives."""
 
         def plan_change(old: BoxSnapshot, revision: int) -> BoxSnapshot:
             number = self._access.plan_generation("revoke", old.generation, revision, precondition)
@@ -65,8 +58,8 @@ class BoxCommands:
             entry = replace(old.entry, revoked=True, is_only_revoked=is_only_revoked)
             if number != old.generation:
                 entry = self._record_restore(old, entry)
-                if has_reported or (is_undeployed and entry.is_report_assumed):
-                    entry = replace(entry, may_have_reported=has_reported, is_report_assumed=False)
+                if has_reported:
+                    entry = replace(entry, may_have_reported=True)
             return replace(old, generation=number, entry=entry)
 
         return await self._run_command(box_id, {}, plan_change)
@@ -90,8 +83,8 @@ class BoxCommands:
         is_first_change = old.entry.restored_version != self._restored_version
         # A `revoke` can precede the repeated `enroll`.
         is_enrolled_again = old.entry.revoked and not entry.revoked
-        if may_have_run and (is_first_change or is_enrolled_again) and not entry.may_have_reported:
-            entry = replace(entry, may_have_reported=True, is_report_assumed=True)
+        if may_have_run and (is_first_change or is_enrolled_again):
+            entry = replace(entry, may_have_reported=True)
         return replace(entry, restored_version=self._restored_version)
 
     async def _run_command(

@@ -30,7 +30,6 @@ class BoxEntry(Message, frozen=True):
     last_command_id: int | None = None  # set if the last change was that of `tag`
     restored_version: int = 0  # of the last restore before the generation changed
     may_have_reported: bool = False  # before the generation changed; the rule of three counts it
-    is_report_assumed: bool = False  # only a restore, and no report, set `may_have_reported`
 
     def update_tags(self, box_id: str, tags: Mapping[str, str | None]) -> Self:
         """Set `tags`, remove those whose value is `None`, and keep the box's others."""

@@ -6,7 +6,6 @@ import json
 import pytest
 
 from mirabel.cluster.backups import write_backup
-from mirabel.common.errors import OperationError
 from mirabel.common.files import compute_digest
 from mirabel.coordinator.node import Node
 from mirabel.coordinator.protocol import rounds
@@ -168,24 +167,10 @@ async def test_revoked_box_of_another_directory_counts_after_a_restore(
     assert await decide_single_step(replica) == expected_reason
 
 
-async def test_undeployed_box_that_is_revoked_after_a_restore_does_not_count(replica, tmp_path):
-    await back_up_fleet(replica, tmp_path / "backup.zip", "abc")
+async def test_undeployed_box_from_after_a_restores_first_round_does_not_count(replica, tmp_path):
+    await back_up_fleet(replica, tmp_path / "backup.zip", "ab")
     await restore_replica(replica, tmp_path / "backup.zip")
-    await asyncio.to_thread(replica.operator.revoke_box, "c")
-    assert await decide_single_step(replica) == "too_few_contributors"
-    await asyncio.to_thread(replica.operator.revoke_box, "c", is_undeployed=True)
+    assert await decide_single_step(replica) is None
     await asyncio.to_thread(replica.operator.enroll_box, "later")
     await asyncio.to_thread(replica.operator.revoke_box, "later")
     assert await decide_single_step(replica) is None
-
-
-async def test_box_with_a_recorded_report_cannot_be_declared_undeployed(replica, tmp_path):
-    await back_up_fleet(replica, tmp_path / "backup.zip", "abcd")
-    await send_report(replica, "c")
-    await asyncio.to_thread(replica.operator.revoke_box, "c")
-    await restore_replica(replica, tmp_path / "backup.zip")
-    await send_report(replica, "d")
-    for box_id in "cd":
-        with pytest.raises(OperationError, match="still counts"):
-            await asyncio.to_thread(replica.operator.revoke_box, box_id, is_undeployed=True)
-    assert await decide_single_step(replica) == "too_few_contributors"

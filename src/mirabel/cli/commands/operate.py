@@ -219,14 +219,6 @@ def tag_box(
 @application.command("revoke", rich_help_panel=_PANEL)
 def revoke_box(
     box_id: BoxIdArgument,
-    is_undeployed: Annotated[
-        bool,
-        typer.Option(
-            "--undeployed",
-            help="State that the box never ran, which a restored fleet cannot know. "
-            "It then does not count towards three boxes.",
-        ),
-    ] = False,
     data_dir: FleetDirectoryOption = None,
     config: OperatorConfigOption = None,
     json: JsonOption = False,
@@ -234,7 +226,7 @@ def revoke_box(
     """Revoke a box's credential. The box keeps serving the version that it holds."""
     from mirabel.cluster.enrollment import revoke_and_check_id
 
-    revoke_and_check_id(create_operator_client(data_dir, config), box_id, is_undeployed)
+    revoke_and_check_id(create_operator_client(data_dir, config), box_id)
     if json:
         print_json({"box_id": box_id, "revoked": True})
     else:

@@ -191,16 +191,12 @@ class InventoryRoutes:
     async def _post_revocation(self, request: web.Request) -> web.Response:
         await self._node.authorize_change(request)
         box_id, precondition = _parse_box_id(request), parse_precondition(request)
-        text = request.query.get("undeployed", "false")
-        is_undeployed = parse_parameter("undeployed", text, bool)
-        has_reported = box_id in self._monitor.telemetry.boxes or any(
+        has_reported = self._node.has_box_reported(box_id) or any(
             await asyncio.gather(
                 *(self._has_peer_report(peer_id, box_id) for peer_id in self._node.peers.states)
             )
         )
-        snapshot = await self._commands.revoke_box(
-            box_id, precondition, has_reported, is_undeployed
-        )
+        snapshot = await self._commands.revoke_box(box_id, precondition, has_reported)
         await self._revocations.wait_for_peers()
         return create_command_reply(request, None, snapshot)
 
