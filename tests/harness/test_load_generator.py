@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 import time
 from unittest.mock import Mock
 
@@ -15,7 +16,7 @@ from mirabel.harness.data.pools import PoolKey, ScenePools
 from mirabel.harness.history.events import ComputeSample, read_events
 from mirabel.harness.history.requests import STATUS_NO_REPLY, list_request_files
 from mirabel.harness.history.run import create_history
-from mirabel.harness.load.generator import compute_tick_ns, start_shards
+from mirabel.harness.load.generator import _resolve_endpoint, compute_tick_ns, start_shards
 from mirabel.harness.load.schedule import Schedule
 from mirabel.harness.load.shard import Shard
 from mirabel.harness.results.summary import summarize_run
@@ -142,3 +143,12 @@ def test_unconfirmed_labels_are_posted_again(tmp_path, monkeypatch, replies, exp
         shard._send_due_labels(time.monotonic_ns() + second * 10**9)
     shard._recorder.close(0)
     assert messages == [messages[0]] * expected_count
+
+
+@pytest.mark.parametrize("hosts", [("127.0.0.2", "127.0.0.1"), ("127.0.0.1", "127.0.0.2")])
+def test_name_with_several_addresses_resolves_to_the_one_that_listens(monkeypatch, hosts):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = listener.getsockname()
+        entries = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (h, address[1])) for h in hosts]
+        monkeypatch.setattr(socket, "getaddrinfo", Mock(return_value=entries))
+        assert _resolve_endpoint(f"http://localhost:{address[1]}").address == address

@@ -1,5 +1,6 @@
 """Divides the boxes among shard processes."""
 
+import contextlib
 import functools
 import math
 import os
@@ -21,6 +22,7 @@ _SHARD_RATE_PER_S = 5_000
 _WAKEUPS_PER_CORE_PER_S = 200
 _TICK_NS_MIN = 1_500_000
 _TICK_NS_MAX = 5_000_000
+_PROBE_TIMEOUT_S = 1.0  # for each address of a name that has several
 
 
 def count_shards(workload: Workload, box_indices: Sequence[int]) -> int:
@@ -65,9 +67,15 @@ def _resolve_endpoint(url: str) -> Endpoint:
         parts = urlsplit(url)
         if parts.scheme != "http" or not parts.hostname or parts.port is None:
             raise ValueError("expected http://HOST:PORT")
-        family, *_, address = socket.getaddrinfo(
-            parts.hostname, parts.port, type=socket.SOCK_STREAM
-        )[0]
+        entries = socket.getaddrinfo(parts.hostname, parts.port, type=socket.SOCK_STREAM)
     except (OSError, ValueError) as error:
         raise InputError(f"box URL {url!r}: {error}") from None
+    if len(entries) > 1:
+        with (
+            contextlib.suppress(OSError),
+            socket.create_connection((parts.hostname, parts.port), _PROBE_TIMEOUT_S) as probe,
+        ):
+            return Endpoint(probe.family, probe.getpeername())
+    # A box that starts later listens on IPv4 by default.
+    family, *_, address = min(entries, key=lambda entry: entry[0] != socket.AF_INET)
     return Endpoint(family, address)
