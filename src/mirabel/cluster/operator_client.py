@@ -253,7 +253,14 @@ class OperatorClient:
         changed_tags = parse_tags(tags)
         query = urlencode({"record": "true", "tag": tags}, doseq=True)
         path = f"/v1/admin/{action}/{validate_box_id(box_id)}?{query}"
-        result, snapshot = _split_reply(self.send_with_failover("POST", path), BoxSnapshot)
+        has_ended = threading.Event()
+        threading.Thread(
+            target=self._poll_box_record, args=(box_id, has_ended), daemon=True
+        ).start()
+        try:
+            result, snapshot = _split_reply(self.send_with_failover("POST", path), BoxSnapshot)
+        finally:
+            has_ended.set()
         with _warn_if_unrecorded(box_id):
             record = snapshot or self._read_box_record(box_id)
             self._records.write_box(box_id, record)
@@ -261,6 +268,17 @@ class OperatorClient:
                 self._records.update_tags(box_id, changed_tags)
                 raise OperationError("a replica that runs 0.3.0 has answered; take a new backup")
         return result
+
+    def _poll_box_record(self, box_id: str, has_ended: threading.Event) -> None:
+        """Record a change before its reply, which waits for every peer and may be interrupted."""
+        recorded = None
+        while not has_ended.wait(_RETRY_INTERVAL_S):
+            with contextlib.suppress(OperationError, OSError, msgspec.DecodeError):
+                record = self._read_box_record(box_id)
+                is_changed = isinstance(record, BoxSnapshot) and record.generation != 0
+                if is_changed and record != recorded and not has_ended.is_set():
+                    self._records.write_box(box_id, record)
+                    recorded = record
 
     def _read_box_record(self, box_id: str) -> BoxSnapshot | int:
         path = f"/v1/admin/generation/{validate_box_id(box_id)}?entry=true"
