@@ -12,6 +12,9 @@ body's checksum includes `outputs`, so the request for the other tasks looked li
 is not, because a refused request for those tasks would share it. A first version settled it at decoding, and an independent test
 of that fix (a model) showed that a refused frame's label with no `task` then reached another frame.
 
-**Cost.** One entry per task of the model, in place of one per requested task.
+**What remains.** If such a request for another task is refused and never repeated, the label is `ambiguous`. A box cannot
+decompress or parse what it refuses, so it knows neither that request's tasks nor its frame.
 
-**Test.** `test_request_for_other_outputs_makes_no_label_ambiguous`.
+**Cost.** None. One entry settles every task; an entry for each lowered the limit of 255 repeats, as that test showed.
+
+**Test.** `test_request_for_other_outputs_makes_no_label_ambiguous`, `test_frame_can_repeat_in_200_different_compressed_bodies`.

@@ -155,3 +155,14 @@ def test_request_for_other_outputs_makes_no_label_ambiguous(tmp_path, row_count,
         assert post_labels(server, ("a", "crowding", labels)) == ACCEPTED
         assert post_labels(server, ("a", "doors", labels)) == ACCEPTED
         assert post_labels(server, ("b", "crowding", labels)) == AMBIGUOUS
+
+
+def test_frame_can_repeat_in_200_different_compressed_bodies(tmp_path):
+    fields = create_json_body(create_images(1), id="a", outputs=[{"name": "crowding.label"}])
+    with run_server_process(tmp_path, deadline_ms=2000) as server:
+        client = server.connect()
+        for index in range(200):
+            body = gzip.compress(json.dumps({**fields, "parameters": {"attempt": index}}).encode())
+            request = encode_request(ALL_PATH, body, ["Content-Encoding: gzip"])
+            assert client.send_request(request).status == 200
+        assert post_labels(server, ("a", "crowding", 1)) == ACCEPTED

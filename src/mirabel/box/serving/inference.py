@@ -27,7 +27,7 @@ from mirabel.box.serving.refusals import LATE_REPLIES, REFUSAL_REPLIES
 from mirabel.box.serving.request_identity import identify_request, is_identified_by_whole_body
 from mirabel.box.storage.frame_queue import FrameQueue
 from mirabel.box.storage.recent_answers import AnsweredRequest, RecentAnswers
-from mirabel.box.storage.request_checksums import compute_checksum
+from mirabel.box.storage.request_checksums import ANY_TASK_INDEX, compute_checksum
 from mirabel.common.errors import InputError
 from mirabel.learning.model.model import Model
 from mirabel.learning.model.spec import TaskSpec, find_task_conflict
@@ -54,8 +54,7 @@ class _Exchange(Inference, gc=False):
     model_name: str
     checksum: int | None  # None until `RequestChecksums` has the request
     content: bytes | None = None
-    # If `checksum` covers `outputs`, the answer also settles the route's tasks that they omit.
-    settled_task_indices: tuple[int, ...] = ()
+    settles_every_task: bool = False
 
 
 class InferenceEndpoint:
@@ -175,9 +174,8 @@ class InferenceEndpoint:
                         AnsweredRequest(request_id, tasks, rows, labels, version, variant)
                     )
                     if exchange.checksum is not None:
-                        self._answers.checksums.add_answer(
-                            request_id, exchange.settled_task_indices or tasks, exchange.checksum
-                        )
+                        indices = (ANY_TASK_INDEX,) if exchange.settles_every_task else tasks
+                        self._answers.checksums.add_answer(request_id, indices, exchange.checksum)
             if content is not answer:
                 self._record_failed_exchange(exchange)
             if not exchange.connection.send_reply(exchange, content):
@@ -292,10 +290,10 @@ class InferenceEndpoint:
             layout = self._get_decoder(route.model_name).get_layout(request)
         decoded = (layout, request.id or "", request.timeout_s, inputs, images)
         reply = self._submit(route, connection, decoded, arrival_s, time.monotonic(), checksum)
-        if isinstance(reply, _Exchange) and is_identified_by_whole_body(
-            body, route.json_bytes, route.head.is_compressed
-        ):
-            reply.settled_task_indices = self._get_decoder(route.model_name).task_indices
+        if isinstance(reply, _Exchange) and route.model_name == ALL_TASKS:
+            reply.settles_every_task = is_identified_by_whole_body(
+                body, route.json_bytes, route.head.is_compressed
+            )
         return reply
 
     def _open_images(self, files: list[bytes]) -> Steps[EncodedImages]:

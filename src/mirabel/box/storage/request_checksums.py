@@ -23,6 +23,8 @@ _BLOCK_BYTES = 4096
 # An entry's low 32 bits are the checksum. The others are an answered task's index, or this flag
 # and a hash of the requested model's name.
 _REQUEST_FLAG = 1 << 31
+# The task index of an answer to `_all` whose checksum covers `outputs`. It settles every task.
+ANY_TASK_INDEX = _REQUEST_FLAG - 1
 
 
 def compute_checksum(content: bytes | bytearray | memoryview) -> int:
@@ -46,7 +48,8 @@ class ChecksumEntries(NamedTuple):
         """Return those that were sent to any of `model_names` and have no entry of an answer."""
         scopes = set(map(_hash_model_name, model_names))
         requested = {entry % 2**32 for entry in self.entries if entry >> 32 in scopes}
-        return requested - {entry % 2**32 for entry in self.entries if entry >> 32 == task_index}
+        indices = (task_index, ANY_TASK_INDEX)
+        return requested - {entry % 2**32 for entry in self.entries if entry >> 32 in indices}
 
     def has_other_model(self, model_names: Collection[str]) -> bool:
         scopes = {entry >> 32 for entry in self.entries if entry >> 32 & _REQUEST_FLAG}
