@@ -12,6 +12,7 @@ from mirabel.learning.model.backbone import INT8_RANGES
 from mirabel.learning.model.spec import ModelSpec, TaskSpec
 from mirabel.learning.runtime import torch_export
 from mirabel.learning.runtime.torch_adapter import TorchBackbone
+from mirabel.learning.runtime.torch_operators import has_atan2
 from tests.support.commands import invoke_command
 
 SPEC = ModelSpec((TaskSpec("bump", 2),), input_shape=(2,), input_datatype="FP32")
@@ -170,6 +171,44 @@ def test_logarithm_of_a_sigmoid_is_right_outside_the_probed_range(function):
 )
 def test_saturating_operator_is_right_outside_the_probed_range(function, runtime):
     assert_served_correctly(function, np.array([[5.5, -30], [0, 20]], np.float32), runtime)
+
+
+@pytest.mark.parametrize(
+    ("function", "sigmoid_count"),
+    [
+        (lambda x: (x + torch.nn.functional.silu(x)).abs().log1p(), 1),
+        (lambda x: (x * x.mean(1, keepdim=True).sigmoid()).abs().log1p(), 1),
+        (lambda x: (x.sigmoid() * (-x).sigmoid()).log(), 0),
+    ],
+)
+def test_logarithm_keeps_the_sigmoids_of_activations_and_gates(function, sigmoid_count):
+    nodes = export_function(function).graph.node
+    assert [node.op_type for node in nodes].count("Sigmoid") == sigmoid_count
+
+
+def export_function(function):
+    backbone = create_backbone(function)
+    module = backbone.create_module(backbone.initialize_weights(0))
+    return torch_export.export_module(module, INPUTS[:2]).proto
+
+
+def test_arctangent_counts_as_atan2_only_with_a_variable_divisor():
+    assert not has_atan2(export_function(lambda x: (x / 2).atan()))
+    assert has_atan2(export_function(lambda x: (x / (x.flip(1) + 1e-6)).atan()))
+
+
+class StandardizedAngles(torch.nn.Conv2d):
+    def forward(self, images):
+        centered = images - images.mean((1, 2, 3), keepdim=True)
+        images = centered / (images.std((1, 2, 3), keepdim=True) + 1e-6)
+        features = super().forward(images.permute(0, 3, 1, 2)).relu().mean((2, 3))
+        return torch.atan2(features, 1 + features.flip(1))
+
+
+def test_atan2_of_features_after_a_standardization_keeps_onnx_runtime():
+    spec = ModelSpec(SPEC.tasks, input_shape=(96, 96, 3))
+    backbone = TorchBackbone(lambda: StandardizedAngles(3, 8, 3), spec)
+    assert backbone.prepare(backbone.initialize_weights(0), 1).runtime == "onnxruntime"
 
 
 def compute_similarities(inputs):

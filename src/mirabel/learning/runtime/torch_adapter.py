@@ -260,8 +260,15 @@ class TorchBackbone:
         float_session = graph.create_session(weights, thread_count, is_optimized=session is None)
         # `atan2` amplifies rounding errors in every flat region, and real frames have those too.
         is_strict = has_atan2(graph.proto)
-        for batch in (inputs, *(_create_flat_inputs(self._spec) if is_strict else ())):
-            self._check_session(float_session, weights, batch, is_strict)
+        self._check_session(float_session, weights, inputs, is_strict)
+        for batch in _create_flat_inputs(self._spec) if is_strict else ():
+            # A sum of equal values has a biased rounding error, which needs the wider tolerance.
+            expected = self.compute_features(weights, batch)
+            tolerance = _VARIED_TOLERANCE * np.abs(np.nan_to_num(expected)).max()
+            if not np.allclose(
+                self._run_session(float_session, batch), expected, 0, tolerance, True
+            ):
+                raise ValueError("the exported graph differs from the module on flat inputs")
         run_session = functools.partial(self._run_session, session or float_session)
         return PreparedBackbone(
             functools.partial(_run_in_passes, run_session), "onnxruntime", precision
@@ -374,10 +381,15 @@ def _create_block_inputs(spec: ModelSpec) -> Array:
 
 
 def _create_flat_inputs(spec: ModelSpec) -> Iterator[Array]:
-    """Yield batches of a constant row and a nearly constant one. Filters cancel at any scale."""
+    """Yield batches of a row of two constant regions, and a noisy copy. Filters cancel in those.
+
+    With one region, a division by the row's standard deviation would amplify rounding errors too.
+    """
     generator = np.random.default_rng(0)
+    longest_axis = 1 + int(np.argmax(spec.input_shape))
     for level in _FLAT_LEVELS:
         batch = np.full((2, *spec.input_shape), level, np.uint8)
+        batch.swapaxes(0, longest_axis)[: batch.shape[longest_axis] // 4] ^= 128
         batch[1] += generator.random(spec.input_shape) < 1 / _BLOCK_SIDE
         yield batch if spec.input_datatype == "UINT8" else batch / np.float32(255)
 

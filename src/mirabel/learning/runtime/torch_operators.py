@@ -16,7 +16,7 @@ import onnx.inliner
 import torch
 from torch.onnx import symbolic_opset9, symbolic_opset10, symbolic_opset11
 
-from mirabel.learning.runtime.onnx_rewrites import index_producers
+from mirabel.learning.runtime.onnx_rewrites import find_activations, index_producers
 
 _DOMAIN = "mirabel"
 _FLOAT_TYPES = ("Half", "Float", "Double")
@@ -116,10 +116,12 @@ def inline_corrections(content: bytes, opset: int) -> bytes:
 
 
 def has_atan2(proto: onnx.ModelProto) -> bool:
-    """Return whether `proto` takes the arctangent of a quotient, as the exported `atan2` does."""
+    """Return whether `proto` takes the arctangent of a quotient whose divisor is not constant."""
     producers = index_producers(proto.graph)
     names = (node.input[0] for node in producers.values() if node.op_type == "Atan")
-    return any(name in producers and producers[name].op_type == "Div" for name in names)
+    operands = (producers[name] for name in names if name in producers)
+    divisor_names = {node.input[1] for node in operands if node.op_type == "Div"}
+    return bool(divisor_names and divisor_names & find_activations(proto.graph))
 
 
 def _translate_floor_divide(graph: Any, left: Any, right: Any) -> Any:
