@@ -11,8 +11,9 @@ are divided by 255, and FP32 inputs are not.
 **Fix.** Another datatype is an error, as it already was for `--validation`. The model keeps its input's name.
 
 **A file that states no input.** A format 1 version has no datatype to compare. If one of its heads is kept, the command
-is refused unless `--image-size` declares UINT8 images, or the gate's rows have labels of a kept task. That task is then
+is refused unless `--image-size` declares UINT8 images, or the data has labels of a kept task. That task is then
 measured in both datatypes, and the command is refused if the other is better by three standard errors.
+[A tie confirms nothing](bug-tie-confirmed-input-datatype.md).
 
 **Cost.** Adding a task from an archive to such a file needs `--image-size`, or a `fit --validation` first, which
 writes a file that states its input.

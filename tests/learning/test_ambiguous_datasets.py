@@ -13,6 +13,7 @@ from mirabel.learning.datasets.datasets import (
 )
 from mirabel.learning.fitting.initial_model import ModelSources, read_model_inputs
 from mirabel.learning.model.examples import LabelledData
+from mirabel.learning.model.heads import HEAD_BIAS
 from mirabel.learning.model.model import load_model
 from mirabel.learning.model.spec import ModelSpec, TaskSpec
 
@@ -163,6 +164,36 @@ def test_dataset_does_not_replace_the_datatype_of_a_file_that_states_no_input(
 )
 def test_labels_or_an_image_size_confirm_an_unstated_datatype(tmp_path, arguments):
     assert read_with_unstated_input(tmp_path, *arguments) == arguments[0]
+
+
+def read_with_scale_invariant_task(directory, datatype, dtype, label_counts, force=False):
+    """The version's answers to `door` are equal in both datatypes, and those to `light` differ."""
+    tasks = (TaskSpec("door", 2), TaskSpec("light", 4))
+    model = load_model(ModelSpec(tasks, input_shape=(8, 8), input_datatype=datatype))
+    weights = model.initialize_weights(0)
+    weights = {**weights, HEAD_BIAS: np.array([0, 1e9, 0, 0, 0, 0], np.float32)}
+    (directory / "model").write_bytes(model.serialize_version(weights))
+    inputs = np.random.default_rng(0).integers(256, size=(600, 8, 8)).astype(model.input_dtype)
+    rows = np.arange(600)
+    arrays = {"inputs": inputs.astype(dtype), "labels_ramp": rows % 2}
+    for index, label_count in enumerate(label_counts):
+        labels = model.predict(weights, inputs, np.full(600, index)).probabilities.argmax(1)
+        arrays[f"labels_{tasks[index].name}"] = np.where(rows < label_count, labels, -1)
+    np.savez(dataset := directory / "data.npz", **arrays)
+    sources = ModelSources(weights_file=directory / "model", dataset=dataset, force=force)
+    return read_model_inputs(sources).model.spec.input_datatype
+
+
+@pytest.mark.parametrize("label_counts", [(600,), (600, 150)])
+@pytest.mark.parametrize(("datatype", "dtype"), [("UINT8", np.float32), ("FP32", np.uint8)])
+def test_scale_invariant_task_does_not_confirm_a_datatype(tmp_path, datatype, dtype, label_counts):
+    with pytest.raises(InputError, match="does not state whether its input is UINT8"):
+        read_with_scale_invariant_task(tmp_path, datatype, dtype, label_counts)
+
+
+@pytest.mark.parametrize("arguments", [((100, 100), False), ((100,), True)])
+def test_labels_outside_the_gate_confirm_a_datatype(tmp_path, arguments):
+    assert read_with_scale_invariant_task(tmp_path, "UINT8", np.uint8, *arguments) == "UINT8"
 
 
 def test_a_dataset_does_not_rename_the_input_of_a_model_file(tmp_path):

@@ -121,9 +121,10 @@ def read_model_inputs(sources: ModelSources) -> ModelInputs:
     if sources.precision == "int8" and not isinstance(model.backbone, QuantizableBackbone):
         raise InputError(f"--precision int8 needs a TorchBackbone, and {model.spec.factory} is not")
     description = checkpoint.description if checkpoint else None
-    if checkpoint and previous and description and not description.input and validation is not None:
+    rows = validation if sources.validation else data  # a kept head is fitted on none of them
+    if checkpoint and previous and description and not description.input and rows is not None:
         has_image_size = sources.dataset_options.image_shape is not None
-        check_input_datatype(checkpoint.path, previous, heads, validation, has_image_size)
+        check_input_datatype(checkpoint.path, previous, heads, rows, has_image_size, sources.force)
     int8_ranges = checkpoint.tensors.get(INT8_RANGES) if checkpoint else None
     precision = sources.precision or ("fp32" if checkpoint and checkpoint.is_fp32 else None)
     is_from_fleet = checkpoint and checkpoint.description and not sources.is_for_new_fleet

@@ -17,62 +17,94 @@ from mirabel.learning.model.quality import CHANCE_LABEL_COUNT_MIN, assess_model
 
 _SAMPLE_ROW_COUNT_MAX = 400
 _SAMPLE_BYTES = 16 << 20
+_REMEDY = (
+    "pass --image-size if it is a model of UINT8 images, or first write a file that states its "
+    "input: `mirabel fit --weights FILE --validation DATA -o OUTPUT`, with data of the file's own "
+    "tasks"
+)
 
 
 def check_input_datatype(
     weights_file: Path,
     previous: tuple[Model, Weights],
     kept_task_names: Collection[str],
-    validation: LabelledData,
+    data: LabelledData,
     has_image_size: bool,
+    accepts_tie: bool,
 ) -> None:
-    """`previous` is the model in `weights_file`, with the datatype of `validation`."""
+    """`previous` is the model in `weights_file`, with the datatype of `data`."""
     model, weights = previous
     datatype = model.spec.input_datatype
     if not kept_task_names or (has_image_size and datatype == "UINT8"):
         return
-    indices = [model.spec.task_names.index(name) for name in kept_task_names]
-    index = max(indices, key=lambda index: len(validation.get_labelled_rows(index)))
-    data = LabelledData(validation.inputs, validation.labels[: model.task_count])
-    data = data.select_rows(data.labels[index] >= 0)
-    name = model.spec.task_names[index]
     cause = f"{weights_file} does not state whether its input is UINT8, which is scaled, or FP32"
-    if len(data) < min(CHANCE_LABEL_COUNT_MIN, max(len(validation), 1)):
-        raise InputError(
-            f"{cause}, and the gate's {datatype} rows have too few labels of {name} to test that; "
-            "pass --image-size if it is a model of UINT8 images, or first write a file that states "
-            "its input: `mirabel fit --weights FILE --validation DATA -o OUTPUT`, with data of "
-            "the file's own tasks"
-        )
-    row_count = max(_SAMPLE_BYTES // model.spec.input_bytes, CHANCE_LABEL_COUNT_MIN)
-    data = data.sample_rows(min(row_count, _SAMPLE_ROW_COUNT_MAX), seed=0)
-    accuracy = assess_model(model.prepare(weights), data).accuracies[name]
-    other_accuracy = _measure_other_datatype(model, weights, data, name)
-    variance = (accuracy * (1 - accuracy) + other_accuracy * (1 - other_accuracy)) / len(data)
-    if other_accuracy - accuracy > 3 * np.sqrt(variance) + 1 / len(data):
-        raise InputError(
-            f"{cause}, and {name} is {accuracy:.1%} right on these {datatype} inputs, but "
-            f"{other_accuracy:.1%} once they are converted to the other datatype; save them in that"
-        )
+    indices = {name: model.spec.task_names.index(name) for name in kept_task_names}
+    label_count_min = min(CHANCE_LABEL_COUNT_MIN, max(len(data), 1))
+    tested = {
+        name: index
+        for name, index in indices.items()
+        if len(data.get_labelled_rows(index)) >= label_count_min
+    }
+    untested_names = ", ".join(name for name in indices if name not in tested)
+    shortage = f"{cause}, and the {datatype} rows have too few labels of {untested_names}"
+    if not tested:
+        raise InputError(f"{shortage} to test that; {_REMEDY}")
+    data = _sample_labelled_rows(model, data, tested.values())
+    accuracies = assess_model(model.prepare(weights), data).accuracies
+    for others in _measure_other_datatype(model, weights, data):
+        gains = {
+            name: _compute_gain(accuracies[name], others[name], len(data.get_labelled_rows(index)))
+            for name, index in tested.items()
+        }
+        name, gain = max(gains.items(), key=lambda item: abs(item[1]))
+        if gain > 1:
+            raise InputError(
+                f"{cause}, and {name} is {accuracies[name]:.1%} right on these {datatype} inputs, "
+                f"but {others[name]:.1%} once they are converted to the other datatype; save them "
+                "in that"
+            )
+        # A task can be invariant to the input's scale, so a tie says nothing about the others.
+        if gain >= -1 and untested_names and not accepts_tie:
+            raise InputError(
+                f"{shortage}, while {name} is about as accurate in both; pass --force if the "
+                f"input is {datatype}, or {_REMEDY}"
+            )
+
+
+def _sample_labelled_rows(
+    model: Model, data: LabelledData, task_indices: Collection[int]
+) -> LabelledData:
+    row_count = _SAMPLE_BYTES // (model.spec.input_bytes * len(task_indices))
+    row_count = min(max(row_count, CHANCE_LABEL_COUNT_MIN), _SAMPLE_ROW_COUNT_MAX)
+    order = np.random.default_rng(0).permutation(len(data))
+    rows = [order[data.labels[index][order] >= 0][:row_count] for index in task_indices]
+    data = LabelledData(data.inputs, data.labels[: model.task_count])
+    return data.select_rows(np.unique(np.concatenate(rows)))
+
+
+def _compute_gain(accuracy: float, other_accuracy: float, label_count: int) -> float:
+    """Return `other_accuracy - accuracy`, in units of three standard errors plus one row."""
+    variance = (accuracy * (1 - accuracy) + other_accuracy * (1 - other_accuracy)) / label_count
+    return float((other_accuracy - accuracy) / (3 * np.sqrt(variance) + 1 / label_count))
 
 
 def _measure_other_datatype(
-    model: Model, weights: Weights, data: LabelledData, task_name: str
-) -> float:
-    """Return the best accuracy of `data` in the other datatype, or 0 if that is excluded."""
+    model: Model, weights: Weights, data: LabelledData
+) -> list[dict[str, float]]:
+    """Return the accuracies by task for each possible conversion to the other datatype."""
     if is_uint8 := model.spec.input_datatype == "UINT8":
         conversions = [data.inputs / np.float32(divisor) for divisor in (1, 255)]
     elif 0 <= data.inputs.min() <= data.inputs.max() <= 255:
         scale = 255 if data.inputs.max() <= 1 else 1
         conversions = [np.rint(scale * data.inputs).astype(np.uint8)]
     else:
-        return 0
+        return []
     spec = msgspec.structs.replace(model.spec, input_datatype="FP32" if is_uint8 else "UINT8")
     try:
         prepared = load_model(spec).prepare(weights)
-        return max(
-            assess_model(prepared, LabelledData(inputs, data.labels)).accuracies[task_name]
+        return [
+            assess_model(prepared, LabelledData(inputs, data.labels)).accuracies
             for inputs in conversions
-        )
+        ]
     except Exception:  # the user's code may reject `spec` in any way
-        return 0
+        return []
