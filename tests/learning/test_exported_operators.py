@@ -151,6 +151,8 @@ def test_atan2_after_a_downscale_is_served_as_the_module_computes_it():
     "function",
     [
         torch.nn.functional.logsigmoid,
+        lambda x: torch.nn.functional.logsigmoid(x.double()),
+        lambda x: (1 - (-x).double().sigmoid() + 1e-9).log(),
         lambda x: (x.sigmoid() + 1e-12).log(),
         lambda x: x.sigmoid().clamp(min=1e-12).log10(),
     ],

@@ -76,10 +76,13 @@ def rewrite_sigmoid_logarithms(graph: onnx.GraphProto) -> None:
 
 
 def _create_log_sigmoid(source: str, output: str) -> list[onnx.NodeProto]:
+    """ONNX Runtime has no float64 `Softplus`, so these nodes compute it in float32."""
     return [
-        make_node("Neg", [source], [f"{output}/negated"]),
+        make_node("Cast", [source], [f"{output}/float32"], to=onnx.TensorProto.FLOAT),
+        make_node("Neg", [f"{output}/float32"], [f"{output}/negated"]),
         make_node("Softplus", [f"{output}/negated"], [f"{output}/softplus"]),
-        make_node("Neg", [f"{output}/softplus"], [output]),
+        make_node("CastLike", [f"{output}/softplus", source], [f"{output}/converted"]),
+        make_node("Neg", [f"{output}/converted"], [output]),
     ]
 
 
