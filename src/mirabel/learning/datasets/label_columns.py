@@ -25,6 +25,7 @@ from mirabel.learning.model.spec import (
 
 _EMPTY_SET_VALUES = frozenset(["", "none"])
 _MASK_VALUES = {"0": False, "1": True, "false": False, "true": True}
+_BOOLEAN_WORDS = ({"true", "false"}, {"yes", "no"})
 # pandas writes the integers of a column with gaps as 3.0, and NumPy writes 3.000e+00.
 # "1.000" could also mean a thousand.
 _INTEGER_PATTERN = re.compile(
@@ -36,6 +37,7 @@ _COLLECTION_PATTERN = re.compile(
     r"""\[.*\]|\{.*\}|\((?:['"]|[0-9.]+,|np\.).*\)|(?:set)?\(\)""", re.DOTALL
 )
 _QUOTED_ITEM_PATTERN = re.compile(r"""(?:np\.str_\()?(?:'([^']*)'|"([^"]*)")\)?""")
+_NUMPY_SCALAR_PATTERN = re.compile(r"np\.(?:(?:u?int|float)[0-9]+\(([^()]*)\)|(True|False)_)")
 _DAMAGED_CELL_PATTERN = re.compile(r"[\x00-\x1f\x7f]|^#[A-Za-z/0]+[!?]$")
 _NOT_A_LIST = "is not a list of classes, such as pram;dog"
 # Below this many labels, a column of distinct values may still be a task.
@@ -104,6 +106,8 @@ class _Column:
                 continue
             with self._describe_errors(cell):
                 classes = self._find_known_class(cell) or _split_cell(cell, is_set)
+                if is_set and self._is_missing_mask(classes):
+                    continue
                 if len(classes) > 1 and not is_set:
                     raise ValueError(f"has {len(classes)} classes; {self._suggest_multi_label()}")
             if classes or is_set:
@@ -111,6 +115,16 @@ class _Column:
         if not any(items):
             raise self._create_error("has no label; select the tasks with --task")
         return items
+
+    def _is_missing_mask(self, classes: list[str]) -> bool:
+        """Return whether every value is missing. Raise if only some values of a mask are."""
+        known, values = self._known_task, set(classes)
+        missing = values & self._table.missing_values
+        if not missing or (known and None not in map(known.find_class_name, missing)):
+            return False
+        if values != missing and values - missing <= _MASK_VALUES.keys():
+            raise ValueError("is a mask with a missing value; label every class, or write NA")
+        return values == missing
 
     def _find_known_class(self, cell: str) -> list[str]:
         """A model's class may have a name that looks like a list or a number."""
@@ -179,10 +193,8 @@ class _Column:
                     raise ValueError(
                         f"looks like a list; {self._suggest_multi_label()} or --task {name}"
                     )
-        for cell, cell_items in items.items():
-            if len(cell_items) > 1 and set(cell_items) <= {"true", "false"}:
-                with self._describe_errors(cell):
-                    raise ValueError("is a mask, but other cells are not masks of the same length")
+        if not is_numeric:
+            self._refuse_masks(items, classes)
         if kind == "multi_label" and max(map(len, items.values())) < 2:
             words = set(classes)
             for phrase in (item for item in classes if " " in item and words >= {*item.split()}):
@@ -197,6 +209,22 @@ class _Column:
                 )
             if self._known_task is None:
                 raise self._create_error(f"has only the class {classes[0][:80]!r}")
+
+    def _refuse_masks(self, items: _Items, classes: list[str]) -> None:
+        """Refuse a column whose class names would be the values of its masks."""
+        known = self._known_task
+        has_known_names = known and None not in map(known.find_class_name, classes)
+        has_one_length = len(set(map(len, items.values())) - {0}) == 1
+        for cell, cell_items in items.items():
+            values = set(cell_items)
+            is_boolean = len(cell_items) > 1 and any(values <= words for words in _BOOLEAN_WORDS)
+            may_be_mask = not has_known_names and (has_one_length or values <= _MASK_VALUES.keys())
+            if is_boolean or (may_be_mask and len(values) < len(cell_items)):
+                with self._describe_errors(cell):
+                    raise ValueError(
+                        "is a mask, but other cells are not masks of the same length, or a value "
+                        "is not 0, 1, true or false"
+                    )
 
     def _create_task(self, class_count: int, class_names: Sequence[str]) -> TaskSpec:
         fields = {"name": self._name, "class_count": class_count, "class_names": class_names}
@@ -247,8 +275,9 @@ def _split_collection(cell: str) -> list[str]:
     rest = _QUOTED_ITEM_PATTERN.sub("", content)
     if re.search(r"[^\s,]" if quoted else r"""[][{}:'"]""", rest):
         raise ValueError(_NOT_A_LIST)
-    words = rest.replace(",", " ").split()
-    if all(_NUMBER_PATTERN.fullmatch(word) or word.lower() in _MASK_VALUES for word in words):
+    rest = _NUMPY_SCALAR_PATTERN.sub(r"\1\2", rest)
+    words, literals = rest.replace(",", " ").split(), {*_MASK_VALUES, "nan"}
+    if all(_NUMBER_PATTERN.fullmatch(word) or word.lower() in literals for word in words):
         return quoted + words
     return _SEPARATOR_PATTERN.split(rest)
 

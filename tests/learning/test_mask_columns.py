@@ -1,0 +1,62 @@
+"""The values of a mask never become class names."""
+
+import csv
+
+import pytest
+from PIL import Image
+
+from mirabel.common.errors import InputError
+from mirabel.learning.datasets.datasets import DatasetOptions, read_dataset
+from mirabel.learning.model.spec import NO_LABEL
+
+
+def read_column(directory, *cells):
+    rows = [(f"{index}.png", cell) for index, cell in enumerate(cells)]
+    for name, _ in rows:
+        Image.new("L", (2, 2)).save(directory / name)
+    with (directory / "labels.csv").open("w", newline="") as file:
+        csv.writer(file).writerows([("file", "objects"), *rows])
+    options = DatasetOptions(image_shape=(2, 2), task_kinds={"objects": "multi_label"})
+    spec, data = read_dataset(directory, options)
+    return spec.tasks[0].class_names, [label for label in data.labels[0] if label != NO_LABEL]
+
+
+@pytest.mark.parametrize(
+    ("one", "zero"),
+    [
+        ("np.int64(1)", "np.int64(0)"),
+        ("np.uint8(1)", "np.uint8(0)"),
+        ("np.float32(1.0)", "np.float32(0.0)"),
+        ("np.True_", "np.False_"),
+    ],
+)
+def test_numpy_scalars_are_read_as_their_values(tmp_path, one, zero):
+    cells = f"[{one}, {zero}, {zero}]", f"({zero}, {one}, {one})"
+    assert read_column(tmp_path, *cells) == ((), [0b001, 0b110])
+
+
+@pytest.mark.parametrize(
+    "cell", ["[nan, nan, nan]", "[nan nan nan]", "NA;NA;NA", "[np.float64(nan)]"]
+)
+def test_a_list_of_missing_values_is_no_label(tmp_path, cell):
+    assert read_column(tmp_path, "[1, 0, 0]", "[0, 1, 1]", cell) == ((), [0b001, 0b110])
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        ("1;0;NA", "0;1;NA"),
+        ("[1, 0]", "[0, 1]", "[1, nan]"),
+        ("[1, 0, 0]", "[0, 1, 1]", "unknown"),
+        ("yes;no", "no;yes"),
+        ("y;n;n", "n;y;n", ""),
+        ("[tensor(1), tensor(0), tensor(0)]", "[tensor(0), tensor(1), tensor(0)]"),
+    ],
+)
+def test_an_unreadable_column_of_masks_is_refused(tmp_path, cells):
+    with pytest.raises(InputError, match="mask"):
+        read_column(tmp_path, *cells)
+
+
+def test_lists_of_names_may_repeat_a_name_or_have_the_name_na(tmp_path):
+    assert read_column(tmp_path, "eu;eu;na", "eu") == (("eu", "na"), [0b11, 0b01])
