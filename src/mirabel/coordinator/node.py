@@ -342,7 +342,10 @@ class Node:
                 self.guidance.update_bytes = self.aggregator.estimate_update_bytes(
                     details.architecture
                 )
-                for key in (await archive.read_catalog(head)).manifests[-ROUND_COUNT_MAX:]:
+                catalog = await archive.read_catalog(head)
+                tasks = catalog.known_tasks or self.guidance.tasks
+                self.monitor.known_task_names = tuple(task.name for task in tasks)
+                for key in catalog.manifests[-ROUND_COUNT_MAX:]:
                     last = self.monitor.last_manifest
                     if last is None or key.round > last.round:
                         self.monitor.observe_manifest(await archive.read_manifest(key))

@@ -111,7 +111,7 @@ class InventoryRoutes:
                 BOX_STATES[state_index],
                 monitor.telemetry,
                 registry.entries.get(box_id),
-                monitor.task_names,
+                monitor.known_task_names,
                 now_s,
                 wall_time,
             )

@@ -154,7 +154,7 @@ class FleetCollector(Collector):
         monitor = self._monitor
         version = monitor.get_version()
         errors = [
-            (period, monitor.live_errors.get_error(number, variant, monitor.task_names))
+            (period, monitor.live_errors.get_error(number, variant, monitor.known_task_names))
             for period, number in (("current", version), ("previous", version - 1))
             for variant in range(VARIANT_COUNT_MAX + 1)
         ]

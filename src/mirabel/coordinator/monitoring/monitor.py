@@ -76,6 +76,7 @@ class FleetMonitor:
         self.clock = clock
         self.entries = entries  # the registry's cache
         self.task_names = fleet.model.task_names
+        self.known_task_names = self.task_names  # also of canaries and earlier versions
         self.telemetry = FleetTelemetry(len(self.task_names), fleet.round_period_s)
         self.live_errors = LiveErrors()
         self.last_ready_s: float | None = None
@@ -263,7 +264,7 @@ class FleetMonitor:
         status = self.get_status()
         if status is None or status.fleet is None:
             return []
-        return self.live_errors.compare_variants(status.fleet.model, self.task_names)
+        return self.live_errors.compare_variants(status.fleet.model, self.known_task_names)
 
     def list_absences(
         self, round_number: int, base_version: int, uploader_ids: Collection[str]

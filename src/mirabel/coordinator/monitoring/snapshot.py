@@ -50,7 +50,7 @@ def build_snapshot(monitor: FleetMonitor) -> dict[str, Any]:
             asdict(item) | {"age_s": None if item.decided_s is None else now_s - item.decided_s}
             for item in monitor.rounds
         ],
-        "live_errors": monitor.live_errors.list_errors(monitor.task_names),
+        "live_errors": monitor.live_errors.list_errors(monitor.known_task_names),
         "variant_errors": monitor.compare_variants(),
     }
 

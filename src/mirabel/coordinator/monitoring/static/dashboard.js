@@ -137,8 +137,9 @@ function drawModels({ state, task_names, variant_errors, box_counts_by_variant }
     const isCanary = state.model.variants.some((item) => item.variant === variant && item.canary);
     return variant ? `${isCanary ? "canary" : "variant"} ${variant}` : "stable";
   };
+  const labelledTasks = variant_errors.flatMap(({ labelled }) => Object.keys(labelled).filter((task) => labelled[task]));
   const rows = [
-    ...task_names.map((task) => [task, ...variant_errors.map(({ wrong, labelled }) => formatError(wrong[task], labelled[task]))]),
+    ...[...new Set([...task_names, ...labelledTasks])].map((task) => [task, ...variant_errors.map(({ wrong, labelled }) => formatError(wrong[task], labelled[task]))]),
     ["Boxes", ...variant_errors.map(({ variant }) => formatCount(box_counts_by_variant[variant] ?? 0))],
     ["Since version", ...variant_errors.map(({ version }) => `${version}`)],
   ];
