@@ -97,23 +97,22 @@ class InferenceEngine:
     def check_arrival(
         self, task_indices: tuple[int, ...], arrival_s: float, now_s: float
     ) -> str | None:
-        """Refuse a request that is not worth decoding. Call this before each `submit`."""
+        """Refuse a request that is not worth decoding. Call this before each `submit`.
+
+        The caller counts the refusal.
+        """
         if self.core and self.core.is_replaying and self._running is None:
             self._run_device(self.core, now_s, arrival_s)
         if not self.core:
             return None
-        reason = self.core.check_arrival(arrival_s, now_s) or self.core.check_overload(task_indices)
-        return self.count_refusal(reason, task_indices, 1) if reason else None
+        return self.core.check_arrival(arrival_s, now_s) or self.core.check_overload(task_indices)
 
-    def check_decoding(
-        self, task_indices: tuple[int, ...], arrival_s: float, now_s: float
-    ) -> str | None:
-        """Refuse a request whose decoding has taken too long."""
-        age_s = now_s - arrival_s
-        if self.core and (reason := self.core.check_decoding(arrival_s, now_s)):
-            return self.count_refusal(reason, task_indices, 1)
-        if not self.core and age_s > self._saturated_s:
-            return self.count_refusal(self.closed_reason or "no_model", task_indices, 1)
+    def check_decoding(self, arrival_s: float, now_s: float) -> str | None:
+        """Refuse a request whose decoding has taken too long. The caller counts the refusal."""
+        if self.core:
+            return self.core.check_decoding(arrival_s, now_s)
+        if now_s - arrival_s > self._saturated_s:
+            return self.closed_reason or "no_model"
         return None
 
     def submit(self, request: Inference, now_s: float, output_s: float = 0.0) -> str | None:

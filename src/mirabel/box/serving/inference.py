@@ -24,7 +24,11 @@ from mirabel.box.serving.protocol import (
     parse_request,
 )
 from mirabel.box.serving.refusals import LATE_REPLIES, REFUSAL_REPLIES
-from mirabel.box.serving.request_identity import identify_request, is_identified_by_whole_body
+from mirabel.box.serving.request_identity import (
+    find_row_count,
+    identify_request,
+    is_identified_by_whole_body,
+)
 from mirabel.box.storage.frame_queue import FrameQueue
 from mirabel.box.storage.recent_answers import AnsweredRequest, RecentAnswers
 from mirabel.box.storage.request_checksums import ANY_TASK_INDEX, compute_checksum
@@ -44,6 +48,10 @@ class InferenceRoute(msgspec.Struct):
     json_bytes: int | None
     version: str | None
     template: RequestTemplate | None = None  # of its last request with a binary tensor
+
+
+# The last item is `arrival_s`.
+_UndecodedRequest = tuple[InferenceRoute, Connection, RequestDecoder, Body, float]
 
 
 class _Exchange(Inference, gc=False):
@@ -128,7 +136,7 @@ class InferenceEndpoint:
             decoder = self._get_decoder(route.model_name)
         if reason := engine.check_arrival(decoder.task_indices, arrival_s, now_s):
             self._record_request(route, body)
-            return self._create_refusal(reason, connection, arrival_s, decoder.task_indices)
+            return self._refuse_undecoded(reason, (route, connection, decoder, body, arrival_s))
         template = route.template
         try:
             if template and template.decoder is decoder and (request := template.match_body(body)):
@@ -141,8 +149,9 @@ class InferenceEndpoint:
             raise
         checksum = self._record_request(route, body)  # now, because a job can end at any step
         steps = self._decode_request(route, connection, decoder, body, arrival_s, checksum)
-        check_deadline = functools.partial(self._check_arrival, connection, decoder, arrival_s)
-        check_expiry = functools.partial(self._check_decoding, connection, decoder, arrival_s)
+        undecoded = (route, connection, decoder, body, arrival_s)
+        check_deadline = functools.partial(self._check_arrival, undecoded)
+        check_expiry = functools.partial(self._check_decoding, undecoded)
         return Job(steps, len(body), check_deadline, check_expiry=check_expiry)
 
     def send_answers(self, exchanges: Sequence[Any], result: BatchResult | None) -> None:
@@ -242,19 +251,23 @@ class InferenceEndpoint:
         if now_s - arrival_s > self._deadline_s:
             self._engine.record_late_request(now_s, "pipeline")
 
-    def _check_arrival(
-        self, connection: Connection, decoder: RequestDecoder, arrival_s: float, now_s: float
-    ) -> bytes | None:
-        if reason := self._engine.check_arrival(decoder.task_indices, arrival_s, now_s):
-            return self._create_refusal(reason, connection, arrival_s, decoder.task_indices)
-        return None
+    def _refuse_undecoded(self, reason: str, request: _UndecodedRequest) -> bytes:
+        route, connection, decoder, body, arrival_s = request
+        row_count = find_row_count(body, route.json_bytes, route.head.is_compressed)
+        if not 1 <= row_count <= self.row_count_max:
+            row_count = 1
+        self._engine.count_refusal(reason, decoder.task_indices, row_count)
+        return self._create_refusal(reason, connection, arrival_s, decoder.task_indices, row_count)
 
-    def _check_decoding(
-        self, connection: Connection, decoder: RequestDecoder, arrival_s: float, now_s: float
-    ) -> bytes | None:
-        if reason := self._engine.check_decoding(decoder.task_indices, arrival_s, now_s):
-            return self._create_refusal(reason, connection, arrival_s, decoder.task_indices)
-        return None
+    def _check_arrival(self, request: _UndecodedRequest, now_s: float) -> bytes | None:
+        _, _, decoder, _, arrival_s = request
+        reason = self._engine.check_arrival(decoder.task_indices, arrival_s, now_s)
+        return self._refuse_undecoded(reason, request) if reason else None
+
+    def _check_decoding(self, request: _UndecodedRequest, now_s: float) -> bytes | None:
+        *_, arrival_s = request
+        reason = self._engine.check_decoding(arrival_s, now_s)
+        return self._refuse_undecoded(reason, request) if reason else None
 
     def _decode_request(
         self,

@@ -1,4 +1,4 @@
-"""Find a request's id and the bytes of its frame, in a time that does not grow with its size."""
+"""Find a request's id, row count and frame, in a time that does not grow with its size."""
 
 import re
 import zlib
@@ -12,6 +12,7 @@ _SEARCHED_BYTES = 2048  # at each end of JSON that is not parsed
 _GZIP_HEADER_BYTES = 10  # it has a time, which a retry may change
 _STRING = re.compile(rb'"(?:[^"\\]++|\\.)*+"')
 _ID_FIELD = re.compile(rb'"id"\s*+:\s*+(%b)' % _STRING.pattern)
+_SHAPE_FIELD = re.compile(rb'"shape"\s*+:\s*+\[\s*+([0-9]{1,9})')
 
 
 class _Input(msgspec.Struct, gc=False):
@@ -33,12 +34,8 @@ def identify_request(
     """Return the id, or "" if none is found, and a part of `body` that contains the frame."""
     view = memoryview(body)
     if is_compressed:
-        decompressor = zlib.decompressobj(zlib.MAX_WBITS | 32)
-        try:
-            prefix = decompressor.decompress(view[:JSON_STEP_BYTES], JSON_STEP_BYTES)
-        except zlib.error:
-            prefix = b""
-        return _search_id(memoryview(prefix)[:json_bytes]), view[_GZIP_HEADER_BYTES:]
+        prefix = _decompress_prefix(view, JSON_STEP_BYTES)
+        return _search_id(prefix[:json_bytes]), view[_GZIP_HEADER_BYTES:]
     text = view[:json_bytes]
     binary = view[len(text) :]
     if 0 < len(text) <= JSON_STEP_BYTES:
@@ -54,6 +51,23 @@ def identify_request(
 def is_identified_by_whole_body(body: Body, json_bytes: int | None, is_compressed: bool) -> bool:
     """Whether `identify_request` returns a part of a valid request that includes `outputs`."""
     return is_compressed or (json_bytes in (None, len(body)) and len(body) > JSON_STEP_BYTES)
+
+
+def find_row_count(body: Body, json_bytes: int | None, is_compressed: bool) -> int:
+    """Return the first dimension of a "shape" near either end of the JSON, or else 1."""
+    view = memoryview(body)
+    text = (_decompress_prefix(view, _SEARCHED_BYTES) if is_compressed else view)[:json_bytes]
+    search = _SHAPE_FIELD.search
+    field = search(text, 0, _SEARCHED_BYTES) or search(text[-_SEARCHED_BYTES:])
+    return int(field[1]) if field else 1
+
+
+def _decompress_prefix(body: memoryview, byte_count: int) -> memoryview:
+    decompressor = zlib.decompressobj(zlib.MAX_WBITS | 32)
+    try:
+        return memoryview(decompressor.decompress(body[:byte_count], byte_count))
+    except zlib.error:
+        return memoryview(b"")
 
 
 def _search_id(text: memoryview) -> str:

@@ -1,0 +1,59 @@
+"""A request that is refused before it is decoded counts with all its rows."""
+
+import gzip
+import json
+import time
+from unittest.mock import Mock
+
+import pytest
+
+from mirabel.box.serving.engine import InferenceEngine
+from mirabel.box.serving.inference import InferenceEndpoint, InferenceRoute
+from mirabel.box.shared_state import SharedState
+from mirabel.learning.model.model import load_model
+from tests.support.serving import SPEC
+
+
+def encode_body(**tensor):
+    return json.dumps({"inputs": [tensor]}).encode()
+
+
+DATA = [0] * 8 * 28 * 28
+BODY = encode_body(shape=[8, 28, 28], data=DATA)
+HEADER = encode_body(shape=[8])
+
+
+def count_refused_rows(body, json_bytes=None, is_compressed=False, check_name=None):
+    model = load_model(SPEC)
+    state = SharedState(model)
+    engine = InferenceEngine(Mock(), state, 600.0)
+    engine.core = Mock(is_replaying=False)
+    engine.core.check_overload.return_value = None
+    engine.core.check_arrival.side_effect = [None, "stale"] if check_name else ["stale"]
+    engine.core.check_decoding.return_value = "stale"
+    endpoint = InferenceEndpoint(model, engine, Mock(), None, 600.0, 256)
+    route = InferenceRoute(Mock(is_compressed=is_compressed), "crowding", json_bytes, None)
+    connection, now_s = Mock(**{"watch_reply.return_value": False}), time.monotonic()
+    job = endpoint.handle_request(route, connection, body, now_s, now_s)
+    if check_name:
+        getattr(job, check_name)(now_s)
+    assert (state.offered[0], engine.counters.refusals["stale"]) == (state.refused[0], 1)
+    return state.refused[0]
+
+
+@pytest.mark.parametrize("check_name", [None, "check_deadline", "check_expiry"])
+def test_refusal_at_each_stage_counts_every_row(check_name):
+    assert count_refused_rows(BODY, check_name=check_name) == 8
+
+
+def test_rows_are_counted_in_each_encoding():
+    assert count_refused_rows(encode_body(data=DATA, shape=[8, 28, 28])) == 8
+    assert count_refused_rows(HEADER + bytes(9000), len(HEADER)) == 8
+    assert count_refused_rows(gzip.compress(BODY), is_compressed=True) == 8
+
+
+def test_raw_or_invalid_request_counts_as_one_row():
+    assert count_refused_rows(HEADER, json_bytes=0) == 1
+    assert count_refused_rows(BODY, is_compressed=True) == 1
+    for row_count in (0, -1, 257, 10**30):
+        assert count_refused_rows(encode_body(shape=[row_count])) == 1
