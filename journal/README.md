@@ -125,6 +125,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An in-place write through a view was missing from the served graph](bug-aliased-write-exported-away.md)
 - [A client with no credential pinned a coordinator's memory](bug-anonymous-client-pins-memory.md)
 - [A replica that refused a credential was shown as unreachable](bug-answering-replica-is-unreachable.md)
+- [A module with `atan(x / 2)` lost ONNX Runtime and INT8](bug-arctangent-lost-int8.md)
 - [`atan2` after a downscale was served differently from the module](bug-atan2-after-a-downscale.md)
 - [An upgrade changed the answers of a module with `atan2`](bug-atan2-amplifies-rounding-errors.md)
 - [Requests that followed a pause got no reply for over a second](bug-backlog-after-pause-is-paced.md)
@@ -140,6 +141,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A boot's fsyncs kept new ids from the disk](bug-boot-syncs-delay-new-ids.md)
 - [A booting box replied late](bug-booting-box-replies-late.md)
 - [A canary moved untagged boxes back to a variant that they had left](bug-canary-returns-founders.md)
+- [A canary's new task had no live error](bug-canary-task-has-no-live-error.md)
 - [A canary's requests were answered with the stable weights](bug-canary-with-stable-weights.md)
 - [A cancelled call to a peer kept its upload in memory](bug-cancelled-call-keeps-payload.md)
 - [The second chaos test committed nothing in half of its runs](bug-chaos-test-commits-nothing.md)
@@ -171,6 +173,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The dashboard kept box ids on the page after a sign-in as the viewer](bug-dashboard-keeps-participants.md)
 - [A data row became the header of a CSV file](bug-data-row-becomes-header.md)
 - [A dataset replaced the input datatype of a model file](bug-dataset-replaced-input-datatype.md)
+- [`fit` refused a dataset with 150 labels of a kept task](bug-datatype-check-counted-only-gate-rows.md)
 - [After a replica's restart or pause, it listed dead boxes as serving](bug-dead-box-serves-after-an-outage.md)
 - [A dead box kept its rates, and was explained as making no attempt](bug-dead-box-still-counts.md)
 - [An upload waited on a dead connection or a hung replica](bug-dead-upload-connection.md)
@@ -182,6 +185,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A command's write could take effect at any time after the command had ended](bug-delayed-write-of-a-command.md)
 - [A running box lost later labels after its files were deleted](bug-deleted-files-of-a-running-box.md)
 - [A slow download started again at each version](bug-download-restarts.md)
+- [A request that was refused before its decoding counted as one row](bug-early-refusal-counts-one-row.md)
 - [A quiet box reported `nothing_new` in an early round](bug-early-round-is-nothing-new.md)
 - [An election in etcd used up the grace](bug-election-ended-the-grace.md)
 - [A replaced machine with an emptied disk displaced its stopped successor](bug-emptied-machine-takes-over.md)
@@ -198,7 +202,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A valid FP32 model could never commit](bug-finiteness-probe-out-of-range.md)
 - [After a gap in coverage, one box's alarm ended the fleet's round](bug-first-box-is-the-whole-fleet.md)
 - [Float images with a maximum just above 1 became black](bug-float-images-become-black.md)
+- [`logsigmoid` in float64 lost ONNX Runtime and INT8](bug-float64-logsigmoid-lost-int8.md)
 - [Temporary files stayed on the floor's storage](bug-floor-temporary-files.md)
+- [Labels from before a freeze add no weight if the box first connects during it (open)](bug-freeze-discards-unassigned-labels.md)
 - [One failed write emptied the stored frames](bug-full-disk-empties-stored-frames.md)
 - [Full disks and a restart deadlocked the fleet](bug-full-disks-deadlock-recovery.md)
 - [A box that heard late of a rollback uploaded nothing for a round](bug-full-round-taken-for-early.md)
@@ -225,6 +231,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An intermittently full disk evicted the stored frames](bug-intermittently-full-disk-evicts-frames.md)
 - [An intermittently full disk evicted accepted labels](bug-intermittently-full-disk-evicts-labels.md)
 - [Ctrl-C during `publish` did not stop it](bug-interrupted-publish.md)
+- [A restore revived a credential whose `revoke` was interrupted](bug-interrupted-revoke-is-not-recorded.md)
 - [`explain` told operators to check the labels and cameras of healthy boxes](bug-isolated-box-is-blamed.md)
 - [An isolated replica said that rounds had stopped](bug-isolated-replica-says-rounds-stopped.md)
 - [A tiny JPEG blocked the device for 300 ms](bug-jpeg-cost-at-full-size.md)
@@ -257,10 +264,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Real-time servers waited behind a model's load](bug-load-blocks-real-time-server.md)
 - [The project's load clients did not post labels again](bug-load-clients-do-not-repeat-labels.md)
 - [On several cores, a model's load starved the event loop](bug-load-starves-event-loop.md)
+- [`load` reached no box whose name also had an IPv6 address](bug-load-tries-one-address.md)
+- [One logarithm made a SiLU network four times slower](bug-logarithm-slowed-silu-network.md)
 - [A box with a round trip of 2.4 s had no update counted](bug-long-round-trip-counts-no-update.md)
 - [A lossless JPEG killed a box that had Pillow before 13](bug-lossless-jpeg-kills-box.md)
 - [A round whose updates were all corrupt was skipped for `no_updates`](bug-lost-updates-reported-as-none.md)
 - [Old copies with a bootstrap mark started a second cluster](bug-marked-copies-bootstrap-again.md)
+- [The values of CSV masks became class names](bug-mask-values-become-class-names.md)
 - [An assignment by a mask was exported to a graph that failed or answered wrongly](bug-masked-assignment-exported-wrongly.md)
 - [A publish or a rollback made valid multi-label masks invalid](bug-masks-refused-after-rollback.md)
 - [A member that was damaged before its first quorum overwrote the only intact database](bug-member-unchecked-before-first-quorum.md)
@@ -319,7 +329,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One retry on a read-only disk discarded all waiting frames](bug-read-only-disk-discards-waiting-frames.md)
 - [After a read-only interval, labels reached other frames](bug-read-only-disk-mismatches-labels.md)
 - [A temporary file on a read-only disk stopped every boot](bug-read-only-disk-stops-boot.md)
-- [An overloaded real-time box on one core loads no new version (open)](bug-real-time-loader-starves.md)
+- [An overloaded real-time box on one core loaded no new version](bug-real-time-loader-starves.md)
 - [A reboot moved a clean camera to its box's variant](bug-reboot-moves-clean-camera.md)
 - [A rebuild of five replicas overwrote both intact databases](bug-rebuild-overwrites-intact-databases.md)
 - [A single replica read its progress records only once](bug-record-read-once.md)
@@ -420,6 +430,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A manifest's task weights included those of rejected updates](bug-task-weights-of-rejected-updates.md)
 - [Serving threads inherited the loader's niceness](bug-thread-pool-niceness.md)
 - [Three more statements were exported to a graph that answers differently](bug-three-more-traces-differ.md)
+- [A task that ignores the input's scale confirmed a wrong datatype](bug-tie-confirmed-input-datatype.md)
 - [TLS input after close_notify was kept without limit](bug-tls-input-unbounded.md)
 - [One TLS connection could kill a box](bug-tls-write-kills-box.md)
 - [A power cut after a swap hid the previous entry](bug-torn-swap-hides-previous-entry.md)
@@ -429,10 +440,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Under a CPU quota, requests waited on training](bug-trainer-spends-cpu-quota.md)
 - [A transient read error on two disks stopped the fleet](bug-transient-read-error-stops-fleet.md)
 - [The dashboard gave two reasons for one absence](bug-two-reasons-for-one-absence.md)
+- [Labels from before the first directive can count in two rounds (open)](bug-unassigned-labels-count-twice.md)
 - [A surge of the whole fleet committed the unchanged model in every round](bug-unchanged-model-is-committed.md)
 - [One obsolete file that could not be deleted blocked every later version](bug-undeletable-file-blocks-updates.md)
 - [One undeletable segment stopped the stored frames](bug-undeletable-segment-stops-stored-frames.md)
-- [After a restore, revoking an undeployed box no longer makes a fleet small](bug-undeployed-box-counts-after-a-restore.md)
+- [After a restore, revoking an undeployed box no longer makes a fleet small (open)](bug-undeployed-box-counts-after-a-restore.md)
 - [A clean camera that moved to a variant without labels stayed there](bug-unlabelled-camera-stays-on-variant.md)
 - [`publish` replaced a task with a wrong head, once the gate had no label for it](bug-unlabelled-task-is-replaced.md)
 - [Unread replies had no memory limit](bug-unread-replies-unbounded.md)

@@ -14,7 +14,9 @@ the next boot loads the old one without the record that its ids repeated.
 Skipping a segment frees no byte, so a moment in which every deletion fails could empty a full store. It therefore skips
 a second or later one only after it has deleted a newer segment's data file. That segment's index stays until its turn.
 
-**What remains.** The store stops if undeletable files and the newest segment fill `bytes_max`.
+**What remains.** The store stops if undeletable files and the newest segment fill `bytes_max`. An independent test of this fix (a model)
+showed that it also stops, at 39% of `bytes_max`, if nearly all segments are undeletable: no later data file is left to delete.
+`test_undeletable_segments_stop_no_store_that_is_half_empty` is expected to fail. No fix for that has been tried.
 
 **Cost.** An earlier release ignores `.deleted` files. If one exists, empty `frames/` before a downgrade.
 
