@@ -20,7 +20,11 @@ all 18 rollbacks took effect, and none of 45,207 requests was late.
 **Limit.** An idle device does not help if other real-time processes, or refusals alone, fill the core. At 1,500 requests a second
 the box still swapped.
 
-**Open.** With two cores, that model and 500 requests a second, 35 to 114 of 15,566 requests were late in each of seven runs, many of them
-around swaps. That happens without this fix too, and without real-time priority. The box reports `slowdown`; the cause is not known.
+**Open.** Two such boxes on one core still starve a loader, since one takes the time that the other leaves idle. In each of three runs,
+a box served the replaced version until the load ended, 14 to 22 s after the `rollback`. In two of them the other box sent over 100 refusals
+late, after up to 0.9 s, while it loaded. Probably its loader was preempted while it held the GIL; before this fix, a box was late for 14 s.
+With three servers, none reaches 40%: `test_starved_loader_is_detected_on_a_core_that_three_servers_fill` is expected to fail.
+
+Late requests on two cores have [another cause](bug-metered-calibration-mixes-limits.md).
 
 **Test.** `tests/box/serving/test_loader_reservations.py`.

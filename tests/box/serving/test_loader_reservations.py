@@ -77,3 +77,18 @@ def test_worker_reports_the_cpu_time_of_its_own_thread():
     assert worker.read_cpu_time() == 0
     before_s = worker.submit(time.thread_time).result()
     assert before_s <= worker.read_cpu_time() <= worker.submit(time.thread_time).result()
+
+
+def test_reservation_leaves_the_device_idle_while_the_loader_runs(monkeypatch):
+    monkeypatch.setattr(reservations, "is_real_time", lambda: True)
+    monkeypatch.setattr(time, "process_time", time.monotonic)
+    future, post_times_s = Future(), []
+
+    def post_reservation(reservation):
+        post_times_s.append(time.monotonic())
+        reservation.started.set()
+        if reservation.is_finished:
+            future.set_result(None)
+
+    reservations.wait_for_loader(Mock(read_cpu_time=lambda: 0.0), future, post_reservation)
+    assert post_times_s[1] - post_times_s[0] >= 0.02
