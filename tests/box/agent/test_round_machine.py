@@ -200,3 +200,25 @@ def test_update_that_the_replicas_lost_is_sent_again_once(machine):
     assert [effect.upload for effect in machine.accept_directive(directive, 111.0)] == [UPLOAD]
     machine.finish_upload(UPLOAD, UploadOutcome.RECEIPT, 1.0)
     assert machine.accept_directive(directive, 112.0) == []
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_stored_update_is_resent_to_a_round_that_is_open_after_its_end(machine, is_restarted):
+    start_upload(machine)
+    assert machine.handle_timer(142.0) == [CancelUpload(UPLOAD)]
+    machine.finish_upload(UPLOAD, UploadOutcome.UNREACHABLE, 34.0)
+    if is_restarted:
+        machine = RoundMachine(120.0, ModelPlanner([BASE], BASE, VariantSelector(3)), UPLOAD)
+    assert machine.handle_timer(143.0) == []
+    (effect,) = machine.accept_directive(create_directive(-27.0), 147.0)
+    assert (type(effect), effect.upload) == (SendUpload, UPLOAD)
+    assert machine.handle_timer(169.0) == [CancelUpload(UPLOAD)]
+    assert machine.accept_directive(create_directive(-61.0), 181.0) == []
+
+
+@pytest.mark.parametrize("outcome", [UploadOutcome.REFUSED, UploadOutcome.TOO_LATE])
+def test_refused_update_is_not_resent_to_a_round_that_is_open_after_its_end(machine, outcome):
+    start_upload(machine)
+    machine.finish_upload(UPLOAD, outcome, 1.0)
+    directive = replace(create_directive(-27.0), lacks_update=True)
+    assert machine.accept_directive(directive, 147.0) == []

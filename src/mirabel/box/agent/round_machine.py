@@ -188,10 +188,11 @@ class RoundMachine:
                 return [CancelUpload(upload)]
             self.wake_time_s = self._get_upload_deadline_s()
         # A resume, or a new leader, may still give a frozen or overdue round a later end.
-        elif directive is not None and not directive.frozen and now_s <= self._end_time_s:
-            if self._phase is _Phase.TRAINING:
+        elif directive is not None and not directive.frozen:
+            if self._phase is _Phase.TRAINING and now_s <= self._end_time_s:
                 return self._choose_update(directive, now_s)
-            if upload is not None and self._phase is _Phase.SUSPENDED:
+            is_open = now_s < self._get_upload_deadline_s() - RECEIPT_TIMEOUT_S
+            if upload is not None and self._phase is _Phase.SUSPENDED and is_open:
                 return self._start_sending(upload)
         return []
 
