@@ -8,8 +8,8 @@ rejected, and they stayed at 43% wrong with no alarm.
 **Cause.** A public variant needs three contributors, and only an alarm led to a private one. A variant that takes no
 step never gets the error rate that an alarm needs.
 
-**Fix.** The contributors continue in a private variant with that parent, at once if under three boxes serve it, and
-otherwise after two rounds with no step, so that one missed upload splits nothing. They never take the parent's
+**Fix.** The contributors continue in a private variant with that parent, at once if under three boxes serve it
+([since restricted](bug-short-absence-splits-variant.md)), and otherwise after two rounds with no step, so that one missed upload splits nothing. They never take the parent's
 number, since the next night needs it. The parent's contributor count becomes 0, or the routine trial would take them
 back to it as the larger variant. With no free number they get `no_free_variant`, which `boxes` shows as
 `not_learning`.

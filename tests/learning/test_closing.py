@@ -523,7 +523,7 @@ def test_it_takes_two_boxes_to_add_a_task_to_a_shared_variant(count, expected):
 @pytest.mark.parametrize(
     ("changes", "is_forked"),
     [
-        ({"serving_counts": {1: 2}}, True),
+        ({"serving_counts": {1: 2}, "skipped_round_count": 2}, True),
         ({"version": 11}, True),
         ({"skipped_round_count": 2}, True),
         ({"version": 10}, False),
@@ -541,6 +541,22 @@ def test_the_last_boxes_of_a_public_variant_continue_it_in_private(changes, is_f
         assert (private.private_box_ids, private.task_indices) == ({"pair0", "pair1"}, (1,))
         # Otherwise they would return to it as the variant of more boxes.
         assert public.contributor_count < private.contributor_count
+
+
+@pytest.mark.parametrize("changes", [{}, {"version": 10}, {"skipped_round_count": 1}])
+def test_a_box_that_is_absent_for_up_to_two_rounds_does_not_split_its_variant(changes):
+    base = create_base({"contributor_count": 3})
+    base = base._replace(box_count=3, serving_counts={1: 2}, **changes)
+    result = close_round(CLOSER, base, create_updates("pair", 2, 1))
+    assert result.skip_reason == "too_few_contributors"
+
+
+def test_the_last_box_of_a_variant_learns_after_a_commit_of_its_zero_update():
+    counts = {"box_count": 6, "serving_counts": {0: 5, 1: 1}}
+    base = create_base({"contributor_count": 3})._replace(**counts)
+    payloads = create_updates("last", 1, 1, scale=0) | create_updates("stable", 5)
+    base = advance_version(base, close_round(CLOSER, base, payloads))._replace(**counts)
+    assert close_round(CLOSER, base, create_updates("last", 1, 1)).counted["last0"].variant == 2
 
 
 def test_the_last_boxes_of_a_public_variant_do_not_take_its_number():

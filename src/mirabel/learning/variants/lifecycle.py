@@ -82,9 +82,7 @@ def route_updates(
         rejected |= _assign_number(variants, groups, fork)
     for number, variant in variants.items():
         if can_fork and variant.private_box_ids is None and not groups[number].is_new:
-            for fork in _fork_stalled_group(
-                groups[number], updates, version - variant.trained_version
-            ):
+            for fork in _fork_stalled_group(groups[number], updates, variant, version):
                 rejected |= _assign_number(variants, groups, fork)
     routes = {}
     for number, group in groups.items():
@@ -144,14 +142,20 @@ def _split_group(
     return _remove_forks(group, forks)
 
 
-def _fork_stalled_group(group: _Group, updates: RoundUpdates, version_gap: int) -> list[_Group]:
+def _fork_stalled_group(
+    group: _Group, updates: RoundUpdates, variant: Variant, version: int
+) -> list[_Group]:
     """Remove from `group`, and return, contributors too few to ever move their public variant.
 
-    `version_gap` is from the variant's last step to the version that this round would commit.
+    `version` is the one that this round would commit.
     """
     box_ids = [key for key in group.box_ids if key in updates.contributor_ids]
+    version_gap = version - variant.trained_version
     is_stalled = version_gap + updates.skipped_round_count > _STALLED_ROUND_COUNT
-    is_stalled |= 0 < updates.serving_counts.get(group.parent, 0) < PUBLIC_CONTRIBUTOR_COUNT_MIN
+    # A commit of zero updates resets `version_gap`. After a step of enough contributors, a low
+    # serving count may only mean that a box is restarting, and a fork cannot be undone.
+    if variant.contributor_count < PUBLIC_CONTRIBUTOR_COUNT_MIN:
+        is_stalled |= 0 < updates.serving_counts.get(group.parent, 0) < PUBLIC_CONTRIBUTOR_COUNT_MIN
     if not (is_stalled and _is_private_step(box_ids, updates)):
         return []
     return _remove_forks(group, [_Group(group.parent, box_ids, True, is_continuation=True)])
