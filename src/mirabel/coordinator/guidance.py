@@ -85,6 +85,10 @@ class GuidanceService:
 
     def advance_controller(self, is_leader: bool) -> None:
         now_s = asyncio.get_running_loop().time()
+        self._early_commits.add_known_boxes(self._monitor.telemetry.boxes)
+        self._early_commits.add_known_boxes(
+            box_id for box_id, entry in self._monitor.entries.items() if not entry.revoked
+        )
         self._early_commits.exclude_boxes(self._monitor.inactive_box_ids, now_s)
         if self._controller is not None:
             guidance = self._controller.advance(now_s)

@@ -187,3 +187,23 @@ async def test_resumed_replica_asks_a_peer_which_boxes_are_silent(fleet):
     await asyncio.wait_for(has_asked.wait(), 30)
     task.cancel()
     assert fleet.monitor.classify_boxes() == {"alive": "serving", "dead": "silent"}
+
+
+@pytest.mark.parametrize("source", ["last_reports", "registry"])
+@pytest.mark.parametrize(("box_count", "alarm_count_min"), [(1, 1), (3, 3), (6, 3), (500, 10)])
+async def test_early_commits_count_the_known_boxes_after_a_restart(
+    fleet, source, box_count, alarm_count_min
+):
+    monitor = type(fleet)().monitor
+    guidance = GuidanceService(monitor.fleet, get_policy("dpp"), monitor, ())
+    for index in range(box_count):
+        fleet.send_report(f"box-{index}", 1, alarm_task_indices=(0,))
+    if source == "registry":
+        monitor.entries.update(dict.fromkeys(fleet.monitor.telemetry.boxes, BoxEntry()))
+    else:
+        monitor.restore_reports(fleet.monitor.list_reports(), elapsed_s=1)
+    guidance.advance_controller(is_leader=True)
+    for index in range(alarm_count_min):
+        assert guidance.limit_remaining_s(100) == pytest.approx(100)
+        guidance.observe_report(fleet.monitor.get_last_report(f"box-{index}")[0])
+    assert guidance.limit_remaining_s(100) < 50

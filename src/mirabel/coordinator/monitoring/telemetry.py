@@ -18,6 +18,7 @@ SILENCE_MIN_S = 5.0
 RETENTION_S = 45 * 86_400.0  # a silent box is forgotten after this long
 EARLIER_BOOT_COUNT_MAX = 3  # for each box, whose last records are kept
 COUNTER_INCREMENT_MAX = 1e12  # keeps every sum finite, whatever a faulty box reports
+UNKNOWN_BOOT_ID = 2**63 - 1  # marks a report whose counters are no baseline for the next one
 
 # A vector of counters has three for the box, then four for each task.
 _BOX_COUNTER_COUNT = 3
@@ -136,7 +137,7 @@ class FleetTelemetry:
                 record.rates = increments / elapsed_s
             if report.late_count > previous.report.late_count:
                 record.last_late_s = now_s
-        elif previous is not None and report.late_count:
+        elif previous and previous.report.demand.boot_id != UNKNOWN_BOOT_ID and report.late_count:
             # The late requests of a new boot are new too.
             self._totals[_LATE_INDEX] += min(report.late_count, COUNTER_INCREMENT_MAX)
             record.last_late_s = now_s

@@ -2,7 +2,7 @@
 
 import math
 from collections import OrderedDict
-from collections.abc import Set
+from collections.abc import Iterable, Set
 from typing import Annotated
 
 import msgspec
@@ -45,6 +45,7 @@ class EarlyCommitRule:
         self._round_fraction = settings.round_fraction
         self._known_box_ids: set[str] = set()
         self._box_ids: set[str] = set()  # those that are not excluded
+        self._expected_box_ids: set[str] = set()  # with no report yet, until `_return_end_s`
         self._return_end_s: float | None = None  # set while the boxes are expected to return
         self.alarmed_box_ids: set[str] = set()
         self._alarm_times_s: OrderedDict[str, float] = OrderedDict()  # by box, oldest first
@@ -58,10 +59,18 @@ class EarlyCommitRule:
             return self._settings.enabled
         return trains_scales or self._period_s >= _WHOLE_MODEL_PERIOD_MIN_S
 
+    def add_known_boxes(self, box_ids: Iterable[str]) -> None:
+        """Expect `box_ids` to return after a start, although none may have reported since."""
+        new_ids = set(box_ids) - self._known_box_ids
+        self._known_box_ids |= new_ids
+        if self._return_end_s is not None or not self._box_ids:
+            self._expected_box_ids |= new_ids
+
     def observe_alarm(self, box_id: str, has_alarm: bool, now_s: float) -> None:
         """Call this for every report."""
         self._known_box_ids.add(box_id)
         self._box_ids.add(box_id)
+        self._expected_box_ids.discard(box_id)
         if not has_alarm:
             self.alarmed_box_ids.discard(box_id)
         elif box_id not in self.alarmed_box_ids:
@@ -74,12 +83,14 @@ class EarlyCommitRule:
         """Count none of `box_ids` as a part of the fleet until its next report."""
         excluded_ids = self._box_ids & box_ids
         self._box_ids -= excluded_ids
+        self._expected_box_ids.difference_update(box_ids)
         for box_id in excluded_ids:
             self._alarm_times_s.pop(box_id, None)
         if not self._box_ids:
             self._return_end_s = now_s + _RETURN_PERIODS * self._period_s
         elif self._return_end_s is not None and now_s >= self._return_end_s:
             self._return_end_s = None
+            self._expected_box_ids.clear()
             self._detect_onset(now_s)
         elif excluded_ids:
             self._detect_onset(now_s)
@@ -98,7 +109,7 @@ class EarlyCommitRule:
         window_start_s = now_s - _ONSET_WINDOW_PERIODS * self._period_s
         while times_s and next(iter(times_s.values())) < window_start_s:
             times_s.popitem(last=False)
-        count_min = _compute_alarm_count_min(len(self._box_ids))
+        count_min = _compute_alarm_count_min(len(self._box_ids) + len(self._expected_box_ids))
         if self._return_end_s is not None and 2 * len(self._box_ids) <= known_count:
             count_min = _compute_alarm_count_min(known_count)
         is_allowed = now_s - self._onset_s >= self._settings.onset_interval_periods * self._period_s

@@ -1,0 +1,29 @@
+"""The reports that a restored replica reads from its backup."""
+
+import time
+from unittest.mock import MagicMock
+
+import pytest
+
+from mirabel.coordinator.monitoring import last_reports
+
+
+@pytest.mark.parametrize("boot_id", [1, 2])
+@pytest.mark.parametrize(("backup_age_s", "expected_count"), [(60, 1), (600, 0)])
+def test_late_requests_since_an_old_backup_are_not_new(
+    fleet, tmp_path, monkeypatch, boot_id, backup_age_s, expected_count
+):
+    fleet.send_report("box-0", 10)
+    reader, config, path = MagicMock(), MagicMock(), tmp_path / "last-reports"
+    reader().__enter__().index.last_reports = last_reports.encode_last_reports(fleet.monitor)
+    monkeypatch.setattr(last_reports, "BackupReader", reader)
+    monkeypatch.setattr(last_reports, "time", MagicMock(time=lambda: time.time() + backup_age_s))
+    for _ in range(2):  # the restore, and a restart before the box reports
+        fleet = type(fleet)()
+        fleet.monitor.restore_reports(last_reports._read_saved_reports(config, path).reports)
+        path.write_bytes(last_reports.encode_last_reports(fleet.monitor))
+    fleet.send_report("box-0", 700, boot_id=boot_id, fields={"late_count": 1})
+    assert fleet.monitor.telemetry.get_totals().late == expected_count
+    assert (fleet.monitor.classify_boxes()["box-0"] == "late") == bool(expected_count)
+    fleet.send_report("box-0", 710, boot_id=boot_id, fields={"late_count": 2})
+    assert fleet.monitor.telemetry.get_totals().late == expected_count + 1
