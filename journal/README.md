@@ -358,6 +358,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restarted replica counted old commits again](bug-restart-counts-old-commits.md)
 - [After a restart of the replicas, equal boxes got weights 25 times apart](bug-restart-skews-update-weights.md)
 - [A server's restart waited for the idle-priority trainer to exit](bug-restart-waits-for-trainer.md)
+- [A slow first directive gave weight to a freeze's first labels](bug-reply-latency-shifts-freeze.md)
 - [An agent that restarted late in a round lost that round's update](bug-restarted-agent-loses-checkpoint.md)
 - [One restarted replica's wrong clock ended the round early](bug-restarted-clock-shortens-round.md)
 - [A live error omitted labels that came 60 to 70 s after the previous ones](bug-restarted-live-counts-are-subtracted.md)
@@ -440,7 +441,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Under a CPU quota, requests waited on training](bug-trainer-spends-cpu-quota.md)
 - [A transient read error on two disks stopped the fleet](bug-transient-read-error-stops-fleet.md)
 - [The dashboard gave two reasons for one absence](bug-two-reasons-for-one-absence.md)
-- [Labels from before the first directive can count in two rounds (open)](bug-unassigned-labels-count-twice.md)
+- [Labels from before the first directive counted in two rounds](bug-unassigned-labels-count-twice.md)
 - [A surge of the whole fleet committed the unchanged model in every round](bug-unchanged-model-is-committed.md)
 - [One obsolete file that could not be deleted blocked every later version](bug-undeletable-file-blocks-updates.md)
 - [One undeletable segment stopped the stored frames](bug-undeletable-segment-stops-stored-frames.md)

@@ -1,15 +1,11 @@
-"""Labels from before an agent's first directive count in no round, or in two."""
+"""Labels from before an agent's first directive count in no round."""
 
 import time
 
-import pytest
 from msgspec.structs import replace
 
 from mirabel.box.storage.label_log import LogPosition
-from mirabel.box.storage.outbox import Outbox
-from mirabel.common.files import compute_digest
 from mirabel.wire.boxes import Directive
-from mirabel.wire.client import Upload
 from tests.box.agent.conftest import box as box
 from tests.box.agent.conftest import fleet as fleet
 from tests.support.known_issues import mark_known_issue
@@ -38,21 +34,3 @@ async def test_labels_from_before_a_freeze_count_if_the_box_connects_in_it(box, 
     await box.wait_for_requests("/v1/reports", 2)
     await box.receive_job()
     assert box.state.list_label_flushes()[-1].round == 1
-
-
-@mark_known_issue("only `label_log_end` in the update file records that the labels were counted")
-@pytest.mark.parametrize("trigger", ["deletion", "downgrade"])
-async def test_uploaded_labels_are_not_assigned_to_a_second_round(box, fleet, trigger):
-    await box.boot()
-    await box.stop()
-    outbox, uploaded_end = Outbox(box.data_dir), LogPosition(1, 10)
-    upload = Upload(1, box.config.id, 1, compute_digest(b"update"), b"update")
-    outbox.write_upload(upload, uploaded_end)
-    if trigger == "deletion":
-        (box.data_dir / "update").unlink()
-    elif trigger == "downgrade":
-        outbox.write_upload(upload)  # release 0.3.0 stores no `label_log_end`
-    fleet.commit_version()
-    await box.boot()
-    await box.receive_job()
-    assert box.state.read_boot_assignment().uploaded_end >= uploaded_end

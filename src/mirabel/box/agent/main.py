@@ -167,7 +167,7 @@ class Agent:
             ),
         )
 
-    def _accept_directive(self, directive: Directive) -> bool:
+    def _accept_directive(self, directive: Directive, request_time_s: float) -> bool:
         machine = self._machine
         if machine.is_stale(directive):
             self._installer.offer_newer_pointer(directive.model)
@@ -178,7 +178,7 @@ class Agent:
         self._uploader.perform_effects(machine.accept_directive(directive, now_s))
         if not self._has_directive:
             self._has_directive = True
-            assignment = self._uploader.create_label_assignment(directive, now_s)
+            assignment = self._uploader.create_label_assignment(directive, request_time_s, now_s)
             self._context.shared_state.assign_label_rounds(assignment)
         self._installer.review_plan()
         self._flush_state()

@@ -54,6 +54,8 @@ class Uploader:
         self._send_task: asyncio.Task[None] | None = None
         period_s = context.config.fleet.round_period_s
         self.machine = RoundMachine(period_s, models, self._outbox.read_upload())
+        if flushes := context.shared_state.list_label_flushes():
+            self._outbox.initialize_label_log_end(flushes[-1].end)
         self._labels_by_round: dict[int, RoundLabels] = {}
 
     def get_job(self) -> TrainingJob | None:
@@ -63,14 +65,20 @@ class Uploader:
             job, counted_round=counted_round, agent_start_time_s=self._start_time_s
         )
 
-    def create_label_assignment(self, directive: Directive, now_s: float) -> LabelAssignment:
+    def create_label_assignment(
+        self, directive: Directive, request_time_s: float, now_s: float
+    ) -> LabelAssignment:
         """Call this after `machine` has accepted `directive` as its first."""
         # A label counts in the round of its arrival, or in the next.
         age_max_s = 2 * self._context.config.fleet.round_period_s - max(directive.remaining_s, 0)
+        # The replica measured the ages between `request_time_s` and `now_s`.
+        freeze_intervals_s = tuple(
+            (request_time_s - start_s, now_s - end_s) for start_s, end_s in directive.freeze_ages_s
+        )
         return LabelAssignment(
             self.machine.get_label_round(now_s),
             now_s - age_max_s,
-            tuple((now_s - start_s, now_s - end_s) for start_s, end_s in directive.freeze_ages_s),
+            freeze_intervals_s,
             self._outbox.label_log_end,
         )
 

@@ -1,5 +1,6 @@
 """The box's latest update. It is durable before it is sent, so every retry has the same bytes."""
 
+import contextlib
 import logging
 from pathlib import Path
 from typing import Literal
@@ -7,7 +8,7 @@ from typing import Literal
 import msgspec
 
 from mirabel.box.storage.label_log import LOG_POSITION_MAX, LogPosition
-from mirabel.common.files import compute_digest, write_atomically
+from mirabel.common.files import compute_digest, remove_obsolete_file, write_atomically
 from mirabel.wire.client import Upload
 
 logger = logging.getLogger(__name__)
@@ -35,8 +36,25 @@ _decode_record = msgspec.msgpack.Decoder(_Record).decode
 class Outbox:
     def __init__(self, data_dir: Path) -> None:
         self._path = data_dir / "update"
+        self._position_path = data_dir / "label_position.json"
         # As of `read_upload`, no update has counted a label after this position.
-        self.label_log_end = LogPosition(0, 0)
+        self.label_log_end = LOG_POSITION_MAX
+
+    def initialize_label_log_end(self, flushed_end: LogPosition) -> None:
+        """Set `label_log_end` if `read_upload` found none.
+
+        A lost update may have counted every label before `flushed_end`. Only the position file
+        proves otherwise, because `write_upload` deletes it.
+        """
+        if self.label_log_end != LOG_POSITION_MAX:
+            return
+        try:
+            content = self._position_path.read_bytes()
+            self.label_log_end = msgspec.json.decode(content, type=LogPosition)
+        except (OSError, ValueError):
+            self.label_log_end, content = flushed_end, msgspec.json.encode(flushed_end)
+            with contextlib.suppress(OSError):  # without the file, the next boot counts fewer
+                write_atomically(self._position_path, content, durable=False)
 
     def write_upload(self, upload: Upload, label_log_end: LogPosition | None = None) -> None:
         record = _Record(
@@ -49,6 +67,7 @@ class Outbox:
             label_log_end=label_log_end,
             payload=memoryview(upload.payload),
         )
+        remove_obsolete_file(self._position_path)  # the next line fsyncs its directory
         write_atomically(self._path, msgspec.msgpack.encode(record), mode=0o600)
 
     def read_upload(self) -> Upload | None:
@@ -63,9 +82,8 @@ class Outbox:
             return None
         except (OSError, ValueError) as error:
             logger.error("update_file_corrupt", extra={"path": self._path, "error": str(error)})
-            self.label_log_end = LOG_POSITION_MAX
             return None
-        self.label_log_end = record.label_log_end or self.label_log_end
+        self.label_log_end = record.label_log_end or LOG_POSITION_MAX
         return Upload(
             record.round, record.box_id, record.base_version, record.digest, record.payload
         )
