@@ -184,6 +184,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A delayed attempt of `tag` overwrote a later one](bug-delayed-tag.md)
 - [A command's write could take effect at any time after the command had ended](bug-delayed-write-of-a-command.md)
 - [A running box lost later labels after its files were deleted](bug-deleted-files-of-a-running-box.md)
+- [An overloaded host of many boxes collapses at a lower load than with 0.3.0 (open)](bug-dense-host-collapses-sooner.md)
 - [A slow download started again at each version](bug-download-restarts.md)
 - [A request that was refused before its decoding counted as one row](bug-early-refusal-counts-one-row.md)
 - [A quiet box reported `nothing_new` in an early round](bug-early-round-is-nothing-new.md)
@@ -275,6 +276,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A publish or a rollback made valid multi-label masks invalid](bug-masks-refused-after-rollback.md)
 - [A member that was damaged before its first quorum overwrote the only intact database](bug-member-unchecked-before-first-quorum.md)
 - [Slow readers of metadata blocked a swap without limit](bug-metadata-readers-block-swap.md)
+- [A metered box underestimated its CPU-bound batches (partly open)](bug-metered-calibration-mixes-limits.md)
 - [Without the `[restore]` table, `status` advised another restore](bug-missing-restore-table-advises-a-restore.md)
 - [`publish` committed a model that no box could download](bug-model-too-large-to-download.md)
 - [A module that wrote to a weight crashed the boxes](bug-module-writes-to-weights.md)
@@ -289,8 +291,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A box that is too old for the current version refuses everything after a reboot](bug-old-box-refuses-after-reboot.md)
 - [A rollback through a replica of 0.3.0 committed the round that it should skip](bug-old-command-fence-starts-a-close.md)
 - [A signature from a restore drill of 0.2.0 halted the original fleet](bug-old-drill-signature.md)
+- [After a restore, old late requests were reported as new](bug-old-late-requests-after-restore.md)
 - [An old, read-only floor lowered the version](bug-old-read-only-floor.md)
 - [A single replica never became ready with SQLite before 3.35](bug-old-sqlite-never-ready.md)
+- [After the replicas restarted, one box's alarm started early commits](bug-one-alarm-after-restart.md)
 - [A step of three boxes could be one box's update](bug-one-box-dominates-a-shared-step.md)
 - [Healthy boxes with one drift were split into private variants](bug-one-drift-split-into-private-variants.md)
 - [One replica with another secret stopped its boxes and every command](bug-one-replica-refuses-credentials.md)
@@ -350,6 +354,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A replayed `enroll` returned the current credential](bug-replayed-enroll.md)
 - [The runbook's change of the replica count lost versions](bug-replica-count-loses-commits.md)
 - [A replica never exited if SIGTERM arrived as its database check ended](bug-replica-ignores-sigterm-after-a-check.md)
+- [A slow first directive gave weight to a freeze's first labels](bug-reply-latency-shifts-freeze.md)
 - [The report added the weights of separate averages](bug-report-adds-separate-averages.md)
 - [The report named the wrong promise and box](bug-report-blames-wrong-promise-and-box.md)
 - [A request that crossed the close of its connection got no reply](bug-request-crosses-close.md)
@@ -358,7 +363,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restarted replica counted old commits again](bug-restart-counts-old-commits.md)
 - [After a restart of the replicas, equal boxes got weights 25 times apart](bug-restart-skews-update-weights.md)
 - [A server's restart waited for the idle-priority trainer to exit](bug-restart-waits-for-trainer.md)
-- [A slow first directive gave weight to a freeze's first labels](bug-reply-latency-shifts-freeze.md)
 - [An agent that restarted late in a round lost that round's update](bug-restarted-agent-loses-checkpoint.md)
 - [One restarted replica's wrong clock ended the round early](bug-restarted-clock-shortens-round.md)
 - [A live error omitted labels that came 60 to 70 s after the previous ones](bug-restarted-live-counts-are-subtracted.md)
@@ -400,6 +404,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`Model.serialize` stated no input for numbered classes](bug-serialized-model-states-no-input.md)
 - [`mirabel served` named a version for all times since 1970](bug-served-spans-decades.md)
 - [With a latency target, throughput collapses beside busy processes](bug-shedding-beside-other-work.md)
+- [One box's short absence split a variant of three boxes](bug-short-absence-splits-variant.md)
 - [A fleet with no running box looked healthy](bug-silent-fleet-looks-healthy.md)
 - [A replica that died silently lost its boxes' updates](bug-silent-replica-drops-uploads.md)
 - [Two databases that differed in one revision waited for a third](bug-slightly-raised-revision.md)
@@ -456,6 +461,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`images.data` and `torch.tensor([tensor])` became constants of the exported graph](bug-untraced-copy-becomes-constant.md)
 - [One flipped bit in the stored update pinned a box's version](bug-update-header-pins-version.md)
 - [An update with a receipt that every disk has lost is not counted (partly open)](bug-update-lost-on-every-disk.md)
+- [A stored update was not resent to a round that was held open](bug-update-not-resent-after-round-end.md)
 - [An upgrade keeps three kinds of faulty state that 0.2.0 stored](bug-upgrade-keeps-faulty-state.md)
 - [A cut upload resumed only if the link was back within 20 ms](bug-upload-restarts-after-outage.md)
 - [Two valid spellings of a label were refused](bug-valid-label-spellings-refused.md)
