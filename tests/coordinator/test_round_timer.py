@@ -8,11 +8,13 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from mirabel.coordinator.failovers import FailoverTracker
 from mirabel.coordinator.health import is_close_overdue
 from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.one_way_peers import OneWayPeers
+from mirabel.coordinator.protocol.failures import FailureTracker
 from mirabel.coordinator.protocol.head import HeadView
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.round_timer import RoundTimer
@@ -41,6 +43,7 @@ class ScheduledUploads:
     receiving_s: tuple = NEVER  # a peer forwards updates to it
     silence_s: tuple = NEVER  # the closer gets no heartbeat
     calling_s: tuple = NEVER  # it calls the closer during `silence_s`, and `c` cannot call it
+    arriving_box_ids: tuple = ()  # while uploads are in flight
     worker_failure_s: float = math.inf
     command_fence_s: float = math.inf
 
@@ -69,6 +72,7 @@ class ScheduledNode:
         self.config = SimpleNamespace(id="a", fleet=SimpleNamespace(round_period_s=PERIOD_S))
         self.ingest = self._schedules["a"]
         self.failovers = FailoverTracker("a")
+        self.close_failures = FailureTracker()
         self.one_way_peers = OneWayPeers()
         self.replica = SimpleNamespace(
             view=HeadView(), uploads=self.ingest, rounds=self, count_receipts=self.count_receipts
@@ -111,6 +115,7 @@ class ScheduledNode:
             is_receiving_updates=is_within(schedule.receiving_s),
             uploading_peer_ids=() if replica_id == "a" else tuple(uploading_ids - {replica_id}),
             failure_age_s=age_s,
+            arriving_box_ids=schedule.arriving_box_ids if schedule.has_uploads_in_flight else (),
         )
 
     def collect_heartbeats(self):
@@ -142,9 +147,9 @@ class ScheduledNode:
             await asyncio.sleep(0.25)
 
 
-def measure_close_delay_s(**options):
+def measure_close_delay_s(node_type=ScheduledNode, **options):
     async def run_timer():
-        node = ScheduledNode(**options)
+        node = node_type(**options)
         head = SimpleNamespace(sequence=1, round=1, frozen=False, remaining_s=PERIOD_S)
         node.replica.view.observe_head(head)
         coroutines = (RoundTimer(node).close_rounds(), *map(node.send_heartbeats, "bc"))
@@ -291,3 +296,59 @@ def test_round_waits_for_the_boxes_of_a_replica_that_dies_during_its_backlog():
 def test_round_that_a_command_fenced_closes_after_a_timeout(replica_id, fence_s):
     uploads = ScheduledUploads([math.inf], command_fence_s=fence_s)
     assert 25 <= measure_close_delay_s(**{replica_id: uploads}) - fence_s < 26
+
+
+@pytest.mark.parametrize(
+    ("receipt_count", "box_count", "stored_s", "expected_s"),
+    [
+        pytest.param(0, 30, 16, 16, id="within the grace limit"),
+        pytest.param(0, 30, 45, 45, id="within the backlog limit"),
+        pytest.param(0, 30, math.inf, 60, id="beyond the backlog limit"),
+        pytest.param(7000, 64, 16, 16, id="truncated list"),
+        pytest.param(0, 1, 16, 2, id="one box on two replicas"),
+        pytest.param(1000, 10, 16, 2, id="1% of the updates"),
+    ],
+)
+def test_round_waits_for_bodies_that_share_a_link(receipt_count, box_count, stored_s, expected_s):
+    box_ids = tuple(f"box-{index}" for index in range(box_count))
+    uploads = ScheduledUploads([stored_s] * box_count, arriving_box_ids=box_ids)
+    delay_s = measure_close_delay_s(a=ScheduledUploads([-1] * receipt_count), b=uploads, c=uploads)
+    assert delay_s == pytest.approx(expected_s, abs=0.1)
+
+
+class NodeWithOutage(ScheduledNode):
+    """No replica is ready during `outage_s`, and their metadata faults clear 1 s after it."""
+
+    def __init__(self, outage_s, **options):
+        super().__init__(**options)
+        self._outage_s = outage_s
+
+    @property
+    def waiting_reason(self):
+        return "no majority" if is_within(self._outage_s) else None
+
+    def create_heartbeat(self, replica_id):
+        reason, (start_s, end_s) = self.waiting_reason, self._outage_s
+        fault = "no leader" if is_within((start_s, end_s + 1)) else None
+        return replace(
+            super().create_heartbeat(replica_id),
+            status=SimpleNamespace(ready=reason is None, waiting_reason=reason, fault=fault),
+            remaining_s=-get_time_s(),
+        )
+
+
+@pytest.mark.parametrize("start_s", [-8, -math.inf], ids=["partition", "restart"])
+@pytest.mark.parametrize("end_s", [10.1, 25.1])
+def test_round_waits_for_retries_after_a_quorum_returns(start_s, end_s):
+    retries = ScheduledUploads([end_s + 6] * 6, start_s=end_s + 5)
+    delay_s = measure_close_delay_s(NodeWithOutage, outage_s=(start_s, end_s), b=retries)
+    assert 6 <= delay_s - end_s < 10
+
+
+def test_round_waits_for_retries_after_an_election_beyond_the_grace_limit():
+    assert 31 <= measure_close_delay_s(election_s=(-1, 25), read_timeout_s=6) < 35
+
+
+def test_repeated_failures_delay_a_round_only_to_the_backlog_limit(monkeypatch):
+    monkeypatch.setattr(FailoverTracker, "get_age_s", lambda self: 0.0)
+    assert measure_close_delay_s() == pytest.approx(60, abs=0.1)

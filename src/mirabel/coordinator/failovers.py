@@ -24,6 +24,7 @@ class FailoverTracker:
         self._one_way_ids: set[str] = set()
         self._observed_at: float | None = None  # `None` until this replica first accepts uploads
         self._failed_at = -math.inf
+        self._is_ready = False
 
     def get_age_s(self) -> float:
         """Return the time since the latest failure, which is infinite if there was none."""
@@ -43,6 +44,13 @@ class FailoverTracker:
         previous_one_way_ids, self._one_way_ids = self._one_way_ids, set(one_way_ids)
         if (previous_ids | (previous_one_way_ids - self._one_way_ids)) - self._accepting_ids:
             self.record_failure()
+        if own := heartbeats[self._own_id]:
+            # A ready replica may close the round before the outage's `fault` has cleared. One that
+            # starts after the round's end may be the one that restores the quorum.
+            was_ready, self._is_ready = self._is_ready, own.status.ready
+            may_end_outage = self._observed_at is not None or own.remaining_s < 0
+            if self._is_ready and not was_ready and may_end_outage:
+                self.record_failure()
         if self._own_id in self._accepting_ids:
             # If no other replica could serve them either, boxes are waiting for their next probe.
             if self._observed_at is not None and (

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Callable
 
+from mirabel.coordinator.api.upload_progress import LISTED_BOX_COUNT_MAX
 from mirabel.coordinator.failovers import PAUSE_DURATION_MAX_S, accepts_uploads
 from mirabel.coordinator.heartbeat import Heartbeat
 from mirabel.coordinator.node import Node
@@ -30,10 +31,10 @@ class Grace:
         self._period_s = node.config.fleet.round_period_s
 
     async def wait_for_uploads(self, round_number: int, is_fenced: Callable[[], bool]) -> None:
-        """Wait for a backlog or a failover, but only one grace period for boxes' slow links."""
+        """Wait for a backlog or a failover, but only one grace period for a few slow links."""
         remaining_s = self._view.get_remaining_s() + get_grace_limit_s(self._period_s)
         # Another closer may have been waiting, and the backlog may have been its own.
-        if _has_backlog(self._collect_heartbeats()) or self._is_failover_running():
+        if self.should_wait_for_failover() or _has_backlog(self._collect_heartbeats(), 0):
             remaining_s = max(remaining_s, self._get_backlog_timeout_s())
         if remaining_s <= 0 or is_fenced():
             return
@@ -43,13 +44,16 @@ class Grace:
             async with asyncio.timeout_at(deadline) as timeout:
                 count = await self._count_receipts(round_number)
                 while not is_fenced():
-                    is_idle, had_backlog = await self._wait_until_idle(is_fenced)
+                    is_idle, had_backlog = await self._wait_until_idle(is_fenced, count)
                     if is_idle:
                         return
                     previous_count, count = count, await self._count_receipts(round_number)
-                    # Updates that share a slow link between replicas all get their receipts late.
-                    has_progress = count > previous_count or any(
-                        item.is_receiving_updates for item in self._collect_heartbeats().values()
+                    # Updates that share a slow link all get their receipts late.
+                    heartbeats = self._collect_heartbeats()
+                    has_progress = (
+                        count > previous_count
+                        or any(item.is_receiving_updates for item in heartbeats.values())
+                        or _has_arriving_backlog(heartbeats, count)
                     )
                     is_extended = (had_backlog and has_progress) or self._is_failover_running()
                     if is_extended and not timeout.expired():
@@ -61,6 +65,15 @@ class Grace:
                     had_failure = self._get_failure_time_s() > -self._period_s
                     if not (has_gain or had_backlog or had_failure):
                         return
+
+    def should_wait_for_failover(self) -> bool:
+        """Include an outage or a pause that ended after the last periodic observation."""
+        self._observe_failures()
+        return self._is_failover_running() and self._get_backlog_timeout_s() > 0
+
+    def _observe_failures(self) -> None:
+        one_way_ids = self._node.one_way_peers.get_heartbeats()
+        self._node.failovers.observe_heartbeats(self._node.collect_heartbeats(), one_way_ids)
 
     def _get_backlog_timeout_s(self) -> float:
         remaining_s = self._view.get_remaining_s() + get_backlog_limit_s(self._period_s)
@@ -81,7 +94,9 @@ class Grace:
                 self._node.failovers.record_failure()
             return count
 
-    async def _wait_until_idle(self, is_fenced: Callable[[], bool]) -> tuple[bool, bool]:
+    async def _wait_until_idle(
+        self, is_fenced: Callable[[], bool], receipt_count: int
+    ) -> tuple[bool, bool]:
         """Wait one grace period at most.
 
         Return whether no upload remains to wait for, and whether any replica had a backlog.
@@ -94,7 +109,7 @@ class Grace:
                 return False, had_backlog
             heartbeats = await self._refresh_heartbeats()
             is_prompt = loop.time() - started_at <= PROMPT_REPLY_DURATION_MAX_S
-            had_backlog |= _has_backlog(heartbeats)
+            had_backlog |= _has_backlog(heartbeats, receipt_count)
             is_idle = not (_has_uploads_in_flight(heartbeats) or self._is_failover_running())
             if is_idle and (is_prompt or was_idle):
                 break
@@ -109,8 +124,7 @@ class Grace:
         await asyncio.gather(
             node.one_way_peers.wait_for_requests(), *map(node.exchange_heartbeats, peer_ids)
         )
-        one_way_ids = node.one_way_peers.get_heartbeats()
-        node.failovers.observe_heartbeats(node.collect_heartbeats(), one_way_ids)
+        self._observe_failures()
         return self._collect_heartbeats()
 
     def _collect_heartbeats(self) -> dict[str, Heartbeat]:
@@ -131,8 +145,18 @@ class Grace:
         return -self._view.get_remaining_s() < report_time_s + BOX_FAILOVER_S
 
 
-def _has_backlog(heartbeats: dict[str, Heartbeat]) -> bool:
-    return any(item.has_upload_backlog and accepts_uploads(item) for item in heartbeats.values())
+def _has_backlog(heartbeats: dict[str, Heartbeat], receipt_count: int) -> bool:
+    return _has_arriving_backlog(heartbeats, receipt_count) or any(
+        item.has_upload_backlog and accepts_uploads(item) for item in heartbeats.values()
+    )
+
+
+def _has_arriving_backlog(heartbeats: dict[str, Heartbeat], receipt_count: int) -> bool:
+    """Whether the bodies that can still arrive in time are a gain. Those of one box never are."""
+    accepting = filter(accepts_uploads, heartbeats.values())
+    box_count = len({box_id for item in accepting for box_id in item.arriving_box_ids})
+    is_gain = box_count > max(1, GRACE_GAIN_FRACTION_MIN * receipt_count)
+    return is_gain or box_count >= LISTED_BOX_COUNT_MAX
 
 
 def _has_uploads_in_flight(heartbeats: dict[str, Heartbeat]) -> bool:

@@ -32,3 +32,4 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     cluster_id: str | None = None  # release 0.3.0 sends none
     unreachable_ids: tuple[str, ...] = ()  # the receiver forwards `reports` to these peers
     forwarded_reports: tuple[Report, ...] = ()  # another replica's, which go no further
+    arriving_box_ids: tuple[str, ...] = ()  # some whose bodies will arrive within the backlog limit

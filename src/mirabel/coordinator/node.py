@@ -33,6 +33,7 @@ from mirabel.coordinator.storage.monitored_disk import MonitoredDisk
 from mirabel.coordinator.storage.spool import UploadSpool
 from mirabel.coordinator.transport.frontend import Frontend
 from mirabel.coordinator.witness import WitnessCheck
+from mirabel.scheduling.upload_timing import get_backlog_limit_s
 from mirabel.security.credentials import Identity, Role, read_secret
 from mirabel.security.tls import is_loopback
 from mirabel.wire.operator import FleetState, ReplicaStatus
@@ -206,6 +207,10 @@ class Node:
             cluster_id=format_cluster_id(self.config.cluster_suffix),
             has_upload_backlog=self.ingest.has_backlog,
             is_receiving_updates=self.ingest.is_receiving_from_peers,
+            arriving_box_ids=self.ingest.progress.list_arriving_box_ids(
+                self.replica.view.get_remaining_s()
+                + get_backlog_limit_s(self.config.fleet.round_period_s)
+            ),
             uploading_peer_ids=tuple(
                 peer_id
                 for peer_id, state in self.peers.states.items()

@@ -55,6 +55,9 @@ class RoundTimer:
                 if self._get_command_delay_s(head) > 0:
                     continue
                 if self._should_close():  # the leader may have changed during the grace period
+                    if not self._is_fenced(head) and self._grace.should_wait_for_failover():
+                        await asyncio.sleep(RETRY_INTERVAL_S)
+                        continue
                     try:
                         await self._close_round(head)
                     except Exception as error:  # a close may stop anywhere, so nothing is corrupt

@@ -19,6 +19,7 @@ from mirabel.common.files import compute_digest
 from mirabel.coordinator.aggregation import ModelAggregator
 from mirabel.coordinator.api.peer_client import forward_from_file
 from mirabel.coordinator.api.replies import RequestError
+from mirabel.coordinator.api.upload_progress import UploadProgress
 from mirabel.coordinator.metadata import MetadataUnavailableError
 from mirabel.coordinator.protocol.messages import UnavailableError
 from mirabel.coordinator.protocol.quorum import NoQuorumError
@@ -58,6 +59,7 @@ class Ingest:
         self._replica = replica
         self._aggregator = aggregator
         self.spool = spool
+        self.progress = UploadProgress(spool)
         self._frontend = frontend
         self._peer_transfer_count = 0
         self._executor = ThreadPoolExecutor(VERIFICATION_THREAD_COUNT, "verify")
@@ -177,7 +179,10 @@ class Ingest:
                 raise RequestError(416, "wrong_offset", message)
             try:
                 if offset < claim.size:
-                    with self._change_processing_count(-1):
+                    with (
+                        self._change_processing_count(-1),
+                        self.progress.track_transfer(file, offset, claim.size),
+                    ):
                         await self._frontend.save_body(request, file.path, offset, is_from_box=True)
             except OSError as error:
                 if not isinstance(error, ConnectionError | TimeoutError):

@@ -9,7 +9,7 @@ import contextlib
 import itertools
 import os
 import shutil
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -90,6 +90,18 @@ class UploadSpool:
             return (await asyncio.wrap_future(self._executor.submit(file.path.stat))).st_size
         except FileNotFoundError:
             return 0
+
+    async def read_file_sizes(self, files: Sequence[SpoolFile]) -> list[int]:
+        """Return 0 for a file that is missing or unreadable."""
+
+        def read_size(file: SpoolFile) -> int:
+            try:
+                return file.path.stat().st_size
+            except OSError:
+                return 0
+
+        # In `_executor`, thousands of files would delay the boxes' requests for their offsets.
+        return await asyncio.to_thread(lambda: [read_size(file) for file in files])
 
     def _remove_file(self, path: Path) -> None:
         self._executor.submit(path.unlink, missing_ok=True)
