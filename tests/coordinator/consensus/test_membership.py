@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from mirabel.cluster.ports import PortReservation
 from mirabel.common.errors import InputError, OperationError
 from mirabel.coordinator.config import check_config
+from mirabel.coordinator.consensus import etcd_trial
 from mirabel.coordinator.consensus.etcd_process import MemberExit
 from mirabel.coordinator.consensus.etcd_storage import MemberStorage
 from mirabel.coordinator.consensus.etcd_trial import MemberTrial
@@ -86,3 +87,15 @@ async def test_copy_that_exits_on_a_full_disk_does_not_count_as_intact(config):
     trial._run_alone = AsyncMock(return_value=member_exit)
     with pytest.raises(OperationError, match="no space left"):
         await trial.has_wrong_checksum()
+
+
+async def test_copy_that_is_killed_does_not_count_as_intact(config, monkeypatch):
+    async def fail_probe(_):
+        raise OSError("no space left")
+
+    monkeypatch.setattr(etcd_trial, "_wait_for_hang_timeout", fail_probe)
+    storage = MemberStorage(config.data_dir, None)
+    storage.create_directories()
+    storage.wal_directory.mkdir(parents=True, exist_ok=True)
+    with pytest.raises(OperationError, match="cannot check a copy"):
+        await MemberTrial(config, config.etcd, storage).has_wrong_checksum()

@@ -55,12 +55,12 @@ class MemberTrial:
         self._directory_lock = asyncio.Lock()
 
     async def has_wrong_checksum(self) -> bool:
-        """Raise if a fault of the machine, such as a full disk, prevents the check.
+        """Raise if a fault of the machine, such as a full disk or a kill, prevents the check.
 
         Any other copy that does not run shows nothing. The member itself then shows whether it can.
         """
         outcome = await self._run_alone(self._storage.data_directory, self._storage.wal_directory)
-        if isinstance(outcome, MemberExit) and not (outcome.may_be_damage or outcome.is_killed):
+        if isinstance(outcome, MemberExit) and not outcome.may_be_damage:
             raise OperationError(f"cannot check a copy of the database: {outcome.reason}")
         return isinstance(outcome, _Database) and not outcome.has_valid_checksums
 
