@@ -1,4 +1,4 @@
-# A metered box underestimated its CPU-bound batches (partly open)
+# A metered box underestimated its CPU-bound batches (open)
 
 **Found by.** The developer of [the fix to a starved loader](bug-real-time-loader-starves.md). An independent test of that fix (a model) traced it.
 
@@ -9,13 +9,14 @@ with `slowdown`. With 0.3.0, 77 were, in one run.
 at one row and the CPU at four, and fitted 5.4 ms of overhead and 3.2 ms a row. That line underestimates large batches, and its overhead
 made the plan prefer them: 15 rows, predicted at 71 ms, took 91. On one core the CPU limits both measurements.
 
-**Fix.** Calibration also fits the CPU times alone, and uses the line with the steeper slope. In three pairs of simultaneous runs on a busy host,
+**Failed attempt.** Calibration also fitted the CPU times alone, and used the line with the steeper slope. In three pairs of simultaneous runs on a busy host,
 the late requests fell from 106, 71 and 35 to 24, 47 and 15, with no fewer answers in total. Nine other runs with the fix had 0 to 47.
 
-**Cost.** Such a box runs smaller batches. In an overload, a swap to the slower precision can wait 2 s, and then refuse requests until the queue has room.
+That was undone. An independent test of it (a model) showed that one-row batches, which the meter limits, then looked like a lasting
+slowdown: an idle box refused all 55 requests of 20 rows, in three runs. No single line fits both ends. The maximum of two has not been tried.
 
-**Open.** A CPU-bound batch varies by more than the margin, and one beside a load took 112 ms instead of 43. Admission learns
+**A second cause.** A CPU-bound batch varies by more than the margin, and one beside a load took 112 ms instead of 43. Admission learns
 of a slowdown only afterwards: `test_no_request_is_late_in_the_first_second_of_a_slowdown` is expected to fail.
 In one of those twelve runs, the last two rollbacks were not served before the load ended. It kept no logs, and the cause is not known.
 
-**Test.** `tests/box/serving/test_metered_calibration.py`.
+**Test.** `tests/known_issues/test_metered_calibration.py` is expected to fail.

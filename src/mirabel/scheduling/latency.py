@@ -69,10 +69,6 @@ def calibrate_latency(
         if row_count > 1 and durations_s[-1] > _CALIBRATION_BATCH_S:
             break
         row_count = min(4 * row_count, batch_rows_max)
-    return fit_latency(row_counts, durations_s)
-
-
-def fit_latency(row_counts: list[int], durations_s: list[float]) -> LatencyModel:
     if len(row_counts) == 1:
         return LatencyModel(0.0, durations_s[0])
     # Noise can flatten the slope, and a slope of zero would admit any number of rows.

@@ -19,7 +19,6 @@ from mirabel.box.serving.batches import (
     decode_images,
 )
 from mirabel.box.shared_state import SharedState
-from mirabel.scheduling.latency import LatencyModel, fit_latency
 from mirabel.scheduling.meter import IdleAccount, Meter
 
 # Longer arithmetic runs in a thread, so that the event loop can refuse requests meanwhile. Each
@@ -63,7 +62,6 @@ class Device:
         self.can_replay = False  # judged by the last batch
         # The shortest measured batch, without the time in which other processes had the CPU.
         self.duration_min_s = math.inf
-        self.cpu_times_s: dict[int, float] = {}  # the shortest measured one, by row count
         self._native_busy_s = 0.0
         self._future: Future[Completion] | None = None
         self._completion: Completion | None = None
@@ -74,22 +72,10 @@ class Device:
         now_s, cpu_before_s = time.monotonic(), time.thread_time()
         metered_s = self._start_meter(row_count, now_s)
         completion = self._compute_batch(loaded, requests, now_s, metered_s)
-        cpu_s = time.thread_time() - cpu_before_s
-        self.cpu_times_s[row_count] = min(cpu_s, self.cpu_times_s.get(row_count, math.inf))
-        self.duration_min_s = min(self.duration_min_s, max(metered_s or 0.0, cpu_s))
+        unloaded_s = max(metered_s or 0.0, time.thread_time() - cpu_before_s)
+        self.duration_min_s = min(self.duration_min_s, unloaded_s)
         time.sleep(max(0.0, completion.completed_at_s - time.monotonic()))
         return completion.duration_s
-
-    def select_latency(self, latency: LatencyModel) -> LatencyModel:
-        """Return the calibrated `latency`, or the fit to `cpu_times_s` if its slope is steeper.
-
-        If the meter limits small batches and the CPU large ones, `latency` underestimates large
-        batches, and has an overhead that makes the plan prefer them.
-        """
-        if not (self.is_metered and self.cpu_times_s):
-            return latency
-        cpu_latency = fit_latency(list(self.cpu_times_s), list(self.cpu_times_s.values()))
-        return max(latency, cpu_latency, key=lambda fit: fit.row_s)
 
     def start_batch(
         self,

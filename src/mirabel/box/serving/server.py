@@ -285,7 +285,6 @@ class _Server:
 
     def _start_calibration(self, loaded: LoadedModel) -> None:
         engine, self._device.duration_min_s = self._engine, math.inf
-        self._device.cpu_times_s.clear()
         measure_batch: Callable[[int], float]
         if core := engine.core:
             worker = self._loader.select_worker(core.utilization)
@@ -308,7 +307,7 @@ class _Server:
             calibrate_latency(measure_batch, self._deadline_s, self._serving.batch_rows_max)
             for _ in range(1 if self._device.is_metered else _NATIVE_CALIBRATION_COUNT)
         ]
-        latency = self._device.select_latency(min(fits, key=lambda fit: fit.overhead_s))
+        latency = min(fits, key=lambda fit: fit.overhead_s)
         # A busy CPU is no reason to exit: the box refuses requests until it gets enough time.
         row_ms = 1000 * self._device.duration_min_s
         margin_ms = min(self._serving.safety_margin_ms, 1000 * self._deadline_s / 3)
