@@ -158,6 +158,8 @@ async def test_revoked_box_of_another_directory_counts_after_a_restore(
     if is_revoked_in_backup:
         await asyncio.to_thread(replica.operator.revoke_box, "c")
     await back_up_fleet(replica, tmp_path / "backup.zip", "ab")
+    if not is_revoked_in_backup:
+        await send_report(replica, "c")
     if expected_reason:
         await replica.send_request("POST", "/v1/admin/enroll/c")
         await replica.send_request("POST", "/v1/admin/revoke/c")

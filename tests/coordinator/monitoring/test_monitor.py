@@ -246,3 +246,12 @@ async def test_revoked_box_is_not_counted_as_silent(fleet, client):
     fleet.now_s += REPORT_AGE_MAX_S + 1
     fleet.send_status()
     assert (await read_metrics(client))["mirabel_fleet_boxes", "silent"] == 1
+
+
+def test_each_boot_is_compared_with_its_own_label_count(fleet):
+    fleet.send_status()
+    for boot_id, uptime_s, label_count in ((1, 10, 200), (2, 10, 100), (1, 20, 200), (2, 20, 100)):
+        fields = {"model_labelled": (label_count, 0), "model_wrong": (0, 0)}
+        fleet.send_report("box-0", uptime_s, boot_id=boot_id, fields=fields)
+    (error,) = fleet.monitor.live_errors.list_errors(fleet.monitor.task_names)
+    assert error.labelled["crowding"] == 300
