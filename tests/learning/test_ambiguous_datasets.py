@@ -166,7 +166,7 @@ def test_labels_or_an_image_size_confirm_an_unstated_datatype(tmp_path, argument
     assert read_with_unstated_input(tmp_path, *arguments) == arguments[0]
 
 
-def read_with_scale_invariant_task(directory, datatype, dtype, label_counts, force=False):
+def read_with_scale_invariant_task(directory, datatype, dtype, label_counts, force=False, offset=0):
     """The version's answers to `door` are equal in both datatypes, and those to `light` differ."""
     tasks = (TaskSpec("door", 2), TaskSpec("light", 4))
     model = load_model(ModelSpec(tasks, input_shape=(8, 8), input_datatype=datatype))
@@ -175,7 +175,7 @@ def read_with_scale_invariant_task(directory, datatype, dtype, label_counts, for
     (directory / "model").write_bytes(model.serialize_version(weights))
     inputs = np.random.default_rng(0).integers(256, size=(600, 8, 8)).astype(model.input_dtype)
     rows = np.arange(600)
-    arrays = {"inputs": inputs.astype(dtype), "labels_ramp": rows % 2}
+    arrays = {"inputs": inputs.astype(dtype) + offset, "labels_ramp": rows % 2}
     for index, label_count in enumerate(label_counts):
         labels = model.predict(weights, inputs, np.full(600, index)).probabilities.argmax(1)
         arrays[f"labels_{tasks[index].name}"] = np.where(rows < label_count, labels, -1)
@@ -189,6 +189,13 @@ def read_with_scale_invariant_task(directory, datatype, dtype, label_counts, for
 def test_scale_invariant_task_does_not_confirm_a_datatype(tmp_path, datatype, dtype, label_counts):
     with pytest.raises(InputError, match="does not state whether its input is UINT8"):
         read_with_scale_invariant_task(tmp_path, datatype, dtype, label_counts)
+
+
+@pytest.mark.parametrize("offset", [-0.4, 0.001])
+@pytest.mark.parametrize("label_counts", [(600,), (600, 150)])
+def test_out_of_range_pixels_do_not_confirm_a_datatype(tmp_path, offset, label_counts):
+    with pytest.raises(InputError, match="does not state whether its input is UINT8"):
+        read_with_scale_invariant_task(tmp_path, "UINT8", np.float32, label_counts, offset=offset)
 
 
 @pytest.mark.parametrize("arguments", [((100, 100), False), ((100,), True)])

@@ -94,11 +94,13 @@ def _measure_other_datatype(
     """Return the accuracies by task for each possible conversion to the other datatype."""
     if is_uint8 := model.spec.input_datatype == "UINT8":
         conversions = [data.inputs / np.float32(divisor) for divisor in (1, 255)]
-    elif 0 <= data.inputs.min() <= data.inputs.max() <= 255:
-        scale = 255 if data.inputs.max() <= 1 else 1
-        conversions = [np.rint(scale * data.inputs).astype(np.uint8)]
     else:
-        return []
+        # Rounding errors, noise or resampling can move pixels outside 0 to 1, or 0 to 255.
+        maximum = data.inputs.max()
+        scales = [255] if maximum <= 1 else [1, 255] if maximum < 2 else [1]
+        conversions = [
+            np.rint(scale * data.inputs).clip(0, 255).astype(np.uint8) for scale in scales
+        ]
     spec = msgspec.structs.replace(model.spec, input_datatype="FP32" if is_uint8 else "UINT8")
     try:
         prepared = load_model(spec).prepare(weights)
