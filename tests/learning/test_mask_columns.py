@@ -7,16 +7,18 @@ from PIL import Image
 
 from mirabel.common.errors import InputError
 from mirabel.learning.datasets.datasets import DatasetOptions, read_dataset
-from mirabel.learning.model.spec import NO_LABEL
+from mirabel.learning.model.spec import NO_LABEL, TaskSpec
 
 
-def read_column(directory, *cells):
+def read_column(directory, *cells, known_tasks=()):
     rows = [(f"{index}.png", cell) for index, cell in enumerate(cells)]
     for name, _ in rows:
         Image.new("L", (2, 2)).save(directory / name)
     with (directory / "labels.csv").open("w", newline="") as file:
         csv.writer(file).writerows([("file", "objects"), *rows])
-    options = DatasetOptions(image_shape=(2, 2), task_kinds={"objects": "multi_label"})
+    options = DatasetOptions(
+        image_shape=(2, 2), task_kinds={"objects": "multi_label"}, known_tasks=known_tasks
+    )
     spec, data = read_dataset(directory, options)
     return spec.tasks[0].class_names, [label for label in data.labels[0] if label != NO_LABEL]
 
@@ -60,3 +62,28 @@ def test_an_unreadable_column_of_masks_is_refused(tmp_path, cells):
 
 def test_lists_of_names_may_repeat_a_name_or_have_the_name_na(tmp_path):
     assert read_column(tmp_path, "eu;eu;na", "eu") == (("eu", "na"), [0b11, 0b01])
+
+
+@pytest.mark.parametrize(
+    "cells", [("['bike', 'dog']", "[nan]"), ("[2, 3]", "[-1]"), ("dog;NA", "NA;NA")]
+)
+def test_a_list_of_missing_values_among_classes_is_refused(tmp_path, cells):
+    with pytest.raises(InputError, match=r"line 3: .* no class or no label"):
+        read_column(tmp_path, *cells)
+
+
+@pytest.mark.parametrize("cell", ["[None, None, None]", "[None]", ";;", "1;;0;0"])
+def test_a_mask_with_empty_values_is_refused(tmp_path, cell):
+    with pytest.raises(InputError, match=r"line 4: .* None or an empty value"):
+        read_column(tmp_path, "[1, 0, 0]", "[0, 1, 1]", cell)
+
+
+def test_padded_lists_of_names_are_not_masks(tmp_path):
+    assert read_column(tmp_path, "dog;-;-", "dog;pram;-") == (("-", "dog", "pram"), [0b011, 0b111])
+
+
+def test_numpy_scalars_match_the_class_names_of_a_model(tmp_path):
+    names = tuple(sorted(f"np.int64({index})" for index in range(12)))
+    task = TaskSpec("objects", 12, kind="multi_label", class_names=names)
+    cells = "[np.int64(2)]", "[np.int64(0), np.int64(10)]"
+    assert read_column(tmp_path, *cells, known_tasks=(task,)) == (names, [0b10000, 0b101])

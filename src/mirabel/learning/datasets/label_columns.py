@@ -83,9 +83,13 @@ class _Column:
     def convert(self) -> tuple[TaskSpec, Array]:
         if self._kind is None:
             self._refuse_identifiers()
-        items = self._split_cells()
+        items = self._split_cells(unwraps_scalars=True)
+        known_names = self._known_task.class_names if self._known_task else ()
         if self._kind == "multi_label" and _has_only_masks(items):
             task, labels = self._convert_masks(items)
+        elif any(map(_NUMPY_SCALAR_PATTERN.fullmatch, known_names)):
+            # Version 0.3.0 read np.int64(2) as a class name, which need not have the index 2.
+            task, labels = self._convert_classes(self._split_cells(unwraps_scalars=False))
         else:
             task, labels = self._convert_classes(items)
         return task, np.array([labels.get(cell, NO_LABEL) for cell in self._cells], np.int64)
@@ -99,14 +103,16 @@ class _Column:
                 "classes; select the tasks with --task"
             )
 
-    def _split_cells(self) -> _Items:
+    def _split_cells(self, unwraps_scalars: bool) -> _Items:
         items, is_set = {}, self._kind == "multi_label"
+        missing_cells = []
         for cell in dict.fromkeys(self._cells):
             if normalize_class_name(cell) in self._table.missing_values:
                 continue
             with self._describe_errors(cell):
-                classes = self._find_known_class(cell) or _split_cell(cell, is_set)
+                classes = self._find_known_class(cell) or _split_cell(cell, is_set, unwraps_scalars)
                 if is_set and self._is_missing_mask(classes):
+                    missing_cells.append(cell)
                     continue
                 if len(classes) > 1 and not is_set:
                     raise ValueError(f"has {len(classes)} classes; {self._suggest_multi_label()}")
@@ -114,6 +120,9 @@ class _Column:
                 items[cell] = classes
         if not any(items):
             raise self._create_error("has no label; select the tasks with --task")
+        if missing_cells and not _has_only_masks(items):
+            with self._describe_errors(missing_cells[0]):
+                raise ValueError("could mean no class or no label; write [] or NA, respectively")
         return items
 
     def _is_missing_mask(self, classes: list[str]) -> bool:
@@ -134,6 +143,12 @@ class _Column:
         return [] if index is None else [self._known_task.class_names[index]]
 
     def _convert_masks(self, items: _Items) -> tuple[TaskSpec, dict[str, int]]:
+        for cell in filter(_has_empty_mask_value, items):
+            with self._describe_errors(cell):
+                raise ValueError(
+                    "is a mask with None or an empty value; write 0 for an absent class, or NA "
+                    "as the whole cell for no label"
+                )
         class_count, known = max(map(len, items.values())), self._known_task
         if known and known.class_count != class_count:
             raise self._create_error(
@@ -219,7 +234,9 @@ class _Column:
             values = set(cell_items)
             is_boolean = len(cell_items) > 1 and any(values <= words for words in _BOOLEAN_WORDS)
             may_be_mask = not has_known_names and (has_one_length or values <= _MASK_VALUES.keys())
-            if is_boolean or (may_be_mask and len(values) < len(cell_items)):
+            # Repeated missing values are padding, as in dog;NA;NA.
+            names = [item for item in cell_items if item not in self._table.missing_values]
+            if is_boolean or (may_be_mask and len(set(names)) < len(names)):
                 with self._describe_errors(cell):
                     raise ValueError(
                         "is a mask, but other cells are not masks of the same length, or a value "
@@ -249,10 +266,26 @@ class _Column:
             raise InputError(f"{description}: {error}") from None
 
 
-def _split_cell(cell: str, is_set: bool) -> list[str]:
-    """Return the normalized classes. Brackets make a list in a column of any kind."""
+def _split_cell(cell: str, is_set: bool, unwraps_scalars: bool) -> list[str]:
+    """Return the normalized classes."""
+    names = _split_values(cell, is_set, unwraps_scalars)
+    return [name for name in names if name and not (is_set and name in _EMPTY_SET_VALUES)]
+
+
+def _has_empty_mask_value(cell: str) -> bool:
+    """An empty cell, a bare `none` and separators after the last value do not count."""
+    values = _split_values(cell, is_set=True, unwraps_scalars=True)
+    if len(values) == 1 and not _COLLECTION_PATTERN.fullmatch(cell):
+        return False
+    while any(values) and not values[-1]:
+        values.pop()
+    return not _EMPTY_SET_VALUES.isdisjoint(values)
+
+
+def _split_values(cell: str, is_set: bool, unwraps_scalars: bool) -> list[str]:
+    """Return the normalized values. Brackets make a list in a column of any kind."""
     if _COLLECTION_PATTERN.fullmatch(cell):
-        items = _split_collection(cell)
+        items = _split_collection(cell, unwraps_scalars)
     elif is_set:
         items = [item.strip(" '\"") for item in _SEPARATOR_PATTERN.split(cell)]
         if any(sum(map(item.count, "([{")) != sum(map(item.count, ")]}")) for item in items):
@@ -261,11 +294,10 @@ def _split_cell(cell: str, is_set: bool) -> list[str]:
         items = [cell]
     if any(_DAMAGED_CELL_PATTERN.search(item.strip()) for item in items):
         raise ValueError("has a control character or a formula's error")
-    names = map(_normalize_item, items)
-    return [name for name in names if name and not (is_set and name in _EMPTY_SET_VALUES)]
+    return list(map(_normalize_item, items))
 
 
-def _split_collection(cell: str) -> list[str]:
+def _split_collection(cell: str, unwraps_scalars: bool) -> list[str]:
     """Read JSON, or a list, set, tuple or array as Python prints it."""
     with contextlib.suppress(msgspec.MsgspecError):
         value = _JSON_DECODER.decode(cell)
@@ -275,7 +307,8 @@ def _split_collection(cell: str) -> list[str]:
     rest = _QUOTED_ITEM_PATTERN.sub("", content)
     if re.search(r"[^\s,]" if quoted else r"""[][{}:'"]""", rest):
         raise ValueError(_NOT_A_LIST)
-    rest = _NUMPY_SCALAR_PATTERN.sub(r"\1\2", rest)
+    if unwraps_scalars:
+        rest = _NUMPY_SCALAR_PATTERN.sub(r"\1\2", rest)
     words, literals = rest.replace(",", " ").split(), {*_MASK_VALUES, "nan"}
     if all(_NUMBER_PATTERN.fullmatch(word) or word.lower() in literals for word in words):
         return quoted + words
