@@ -213,6 +213,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [New gate data made every box alarm](bug-gate-data-raises-false-drift.md)
 - [The gate's sample could hold one class](bug-gate-sample-has-one-class.md)
 - [The grace ended while another replica drained a backlog](bug-grace-counted-one-log.md)
+- [A flood through a shared uplink was dropped 3 s after the round's end](bug-grace-ignores-arriving-uploads.md)
 - [SIGTERM to a whole box lost the labels of its drain](bug-group-sigterm-loses-labels.md)
 - [Different gzip bodies had one checksum](bug-gzip-bodies-share-a-checksum.md)
 - [Three minor faults of a box](bug-gzip-members-and-dual-stack.md)
@@ -238,6 +239,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A tiny JPEG blocked the device for 300 ms](bug-jpeg-cost-at-full-size.md)
 - [Two valid forms of JPEG were refused or misread](bug-jpeg-fill-and-xmp-quotes.md)
 - [JSON frames were refused after their deadline during a surge](bug-json-refused-late.md)
+- [A database whose check was killed counted as intact](bug-killed-check-counts-as-intact.md)
 - [A killed `init` or `up` left files that it then refused](bug-killed-provisioning.md)
 - [A label was logged twice after a restart](bug-label-logged-twice-after-restart.md)
 - [Labels lost their weight after a round with no step](bug-labels-after-the-stop.md)
@@ -277,6 +279,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A member that was damaged before its first quorum overwrote the only intact database](bug-member-unchecked-before-first-quorum.md)
 - [Slow readers of metadata blocked a swap without limit](bug-metadata-readers-block-swap.md)
 - [A metered box underestimated its CPU-bound batches (open)](bug-metered-calibration-mixes-limits.md)
+- [`[nan]` among lists of classes dropped negative images](bug-missing-list-dropped-negative-images.md)
 - [Without the `[restore]` table, `status` advised another restore](bug-missing-restore-table-advises-a-restore.md)
 - [`publish` committed a model that no box could download](bug-model-too-large-to-download.md)
 - [A module that wrote to a weight crashed the boxes](bug-module-writes-to-weights.md)
@@ -288,6 +291,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An overloaded box left new connections unread for seconds](bug-new-connections-starve.md)
 - [A new variant raised no alarm](bug-no-alarm-on-new-variant.md)
 - [With no quorum, a valid credential got no dashboard](bug-no-figures-without-quorum.md)
+- [`[None, None, None]` among masks was read as no class](bug-none-mask-read-as-no-class.md)
+- [An upgrade permuted classes that were NumPy scalars](bug-numpy-class-ids-permuted.md)
 - [A box that is too old for the current version refuses everything after a reboot](bug-old-box-refuses-after-reboot.md)
 - [A rollback through a replica of 0.3.0 committed the round that it should skip](bug-old-command-fence-starts-a-close.md)
 - [A signature from a restore drill of 0.2.0 halted the original fleet](bug-old-drill-signature.md)
@@ -301,6 +306,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One box's odd counter outweighed a surge of 300 boxes](bug-one-report-sets-task-weights.md)
 - [The close ignored uploads on a replica that no peer could call](bug-one-way-cut-skips-the-grace.md)
 - [Labels were `ambiguous` after two answered `_all` requests for one frame](bug-other-outputs-make-labels-ambiguous.md)
+- [One float outside 0 to 255 skipped the datatype check](bug-out-of-range-floats-skipped-datatype-check.md)
 - [A replica's outage made running boxes silent](bug-outage-makes-boxes-silent.md)
 - [Admission ignored the cost of heads and replies](bug-output-cost-not-admitted.md)
 - [A box with no compute was no longer listed as `not_learning`](bug-overloaded-box-looks-healthy.md)
@@ -361,6 +367,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A request whose client had given up was answered, and not counted as late](bug-request-dated-by-fin.md)
 - [No round closed after a restore that reserved a later task](bug-reserved-task-blocks-gate.md)
 - [A restarted replica counted old commits again](bug-restart-counts-old-commits.md)
+- [A restarted agent resends a refused update, which then counts (open)](bug-restart-resends-refused-update.md)
 - [After a restart of the replicas, equal boxes got weights 25 times apart](bug-restart-skews-update-weights.md)
 - [A server's restart waited for the idle-priority trainer to exit](bug-restart-waits-for-trainer.md)
 - [An agent that restarted late in a round lost that round's update](bug-restarted-agent-loses-checkpoint.md)
@@ -390,6 +397,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A rollback after `gate-data` raised a drift alarm on every box](bug-rollback-restores-old-error-rates.md)
 - [A rollback gives a box that joined a small fleet the steps that it undoes (open)](bug-rollback-reveals-a-small-step.md)
 - [A rollback always failed if replicating the old base outlasted a round](bug-rollback-transfer-outlasts-round.md)
+- [A round closed as soon as a quorum returned, while the boxes were retrying](bug-round-closes-as-quorum-returns.md)
 - [Requests that routing rejected leaked their bodies](bug-routing-errors-leak-bodies.md)
 - [A backbone that depends on the row's index was accepted](bug-row-index-dependence.md)
 - [A run with faults could end before any round had followed them](bug-run-ends-before-rounds-resume.md)

@@ -12,3 +12,7 @@ unchecked database. The test makes the copy fail with a dangling link; no disk w
 **Cost.** Such a replica waits, with `cannot run etcd`, until the fault ends or its peers have a quorum.
 
 **Test.** `test_running_member_whose_files_cannot_be_copied_overwrites_no_database` and `test_copy_that_exits_on_a_full_disk_does_not_count_as_intact`.
+
+**What remains.** An independent test of this fix (a model) measured that cost. With one replica down and 50 MB free on another, a restart of the
+third ended the quorum until space was freed (2 of 2 runs). Before the fix, writes resumed after 3.6 s. The copy's etcd preallocates a 64 MB log.
+No fix has been tried. `test_quorum_returns_beside_a_member_whose_files_cannot_be_copied` is expected to fail.
