@@ -2,12 +2,15 @@ import errno
 import os
 import time
 from importlib import metadata
+from unittest.mock import AsyncMock
 
 import pytest
 
 from mirabel.box.storage.outbox import Outbox
 from mirabel.learning.exchange.updates import inspect_update
 from mirabel.scheduling.meter import IdleAccount
+from mirabel.wire.boxes import ErrorReply
+from mirabel.wire.client import RefusedError
 from tests.support.waiting import wait_until_async
 
 
@@ -49,6 +52,24 @@ async def test_restart_sends_the_stored_bytes_and_assigns_no_more_training(box, 
     assert set(fleet.uploads) == {(1, b"first")}
     assert box.channel.wait_for_job(1.0)
     assert box.channel.receive_job().stop_time_s is None
+
+
+async def test_refused_update_is_not_sent_after_a_restart(box, fleet, monkeypatch):
+    with monkeypatch.context() as patch:
+        refuse_upload = AsyncMock(
+            side_effect=RefusedError(401, ErrorReply(code="unauthorized", error=""))
+        )
+        patch.setattr("mirabel.wire.client.CoordinatorClient.upload_update", refuse_upload)
+        await box.boot()
+        await box.send_checkpoint(b"first")
+        await box.wait_for_result(1, "refused")
+        await box.wait_for_requests("/v1/reports", 2)
+    await box.boot()
+    await box.wait_for_requests("/v1/reports", 3)
+    assert not fleet.uploads
+    await box.wait_for_version(fleet.commit_version().version)
+    await box.send_checkpoint(b"second")
+    await box.wait_for_result(2, "uploaded")
 
 
 async def test_stale_directive_after_a_restart_does_not_discard_the_stored_update(box, fleet):

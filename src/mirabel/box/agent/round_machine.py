@@ -90,13 +90,19 @@ class _Phase(Enum):
 
 
 class RoundMachine:
-    def __init__(self, round_period_s: float, models: ModelPlanner, stored: Upload | None) -> None:
+    def __init__(
+        self,
+        round_period_s: float,
+        models: ModelPlanner,
+        stored: Upload | None,
+        was_refused: bool = False,
+    ) -> None:
         """`stored` is the update on disk, which an earlier agent may or may not have sent."""
         self._round_period_s = round_period_s
         self._models = models
         self._planner = UploadPlanner(round_period_s)
         self._pending_upload = stored  # until the box knows whether it was accepted
-        self._phase = _Phase.FINISHED if stored is None else _Phase.SUSPENDED
+        self._phase = _Phase.FINISHED if stored is None or was_refused else _Phase.SUSPENDED
         self._confirmed_upload: Upload | None = None  # of this round; the replicas may lose it
         self._has_resent = False
         self._directive: Directive | None = None

@@ -53,7 +53,9 @@ class Uploader:
         self._timer: asyncio.TimerHandle | None = None
         self._send_task: asyncio.Task[None] | None = None
         period_s = context.config.fleet.round_period_s
-        self.machine = RoundMachine(period_s, models, self._outbox.read_upload())
+        stored = self._outbox.read_upload()
+        was_refused = stored is not None and self._outbox.was_refused(stored)
+        self.machine = RoundMachine(period_s, models, stored, was_refused)
         if flushes := context.shared_state.list_label_flushes():
             self._outbox.initialize_label_log_end(flushes[-1].end)
         self._labels_by_round: dict[int, RoundLabels] = {}
@@ -172,8 +174,15 @@ class Uploader:
             self._finish_upload(
                 upload, UploadOutcome.TOO_LATE if is_late else UploadOutcome.REFUSED
             )
+            await self._record_refusal(upload)
         else:
             self._finish_upload(upload, UploadOutcome.RECEIPT)
+
+    async def _record_refusal(self, upload: Upload) -> None:
+        try:
+            await self._context.disk.run(self._outbox.record_refusal, upload)
+        except OSError as error:
+            logger.error("update_write_failed", extra={"error": str(error)})
 
     def _cancel_upload(self, upload: Upload) -> None:
         if self._send_task is not None:

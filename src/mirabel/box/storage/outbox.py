@@ -37,6 +37,7 @@ class Outbox:
     def __init__(self, data_dir: Path) -> None:
         self._path = data_dir / "update"
         self._position_path = data_dir / "label_position.json"
+        self._refusal_path = data_dir / "refused_update"
         # As of `read_upload`, no update has counted a label after this position.
         self.label_log_end = LOG_POSITION_MAX
 
@@ -69,6 +70,14 @@ class Outbox:
         )
         remove_obsolete_file(self._position_path)  # the next line fsyncs its directory
         write_atomically(self._path, msgspec.msgpack.encode(record), mode=0o600)
+
+    def record_refusal(self, upload: Upload) -> None:
+        write_atomically(self._refusal_path, _compute_header_checksum(upload).encode())
+
+    def was_refused(self, upload: Upload) -> bool:
+        with contextlib.suppress(OSError):
+            return self._refusal_path.read_bytes() == _compute_header_checksum(upload).encode()
+        return False
 
     def read_upload(self) -> Upload | None:
         """Return the stored update, or `None` if there is none or it is corrupt."""
