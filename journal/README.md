@@ -348,6 +348,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A refused `enroll` changed tags](bug-refused-enroll-tags.md)
 - [A refused frame's label was stored with another frame that had its id](bug-refused-frame-label-reaches-other-frame.md)
 - [An update that got `conflicting_update` was counted](bug-refused-update-counted.md)
+- [A restarted agent sent a refused update again](bug-refused-update-resent-after-a-restart.md)
 - [A live error counted labels twice beside older replicas](bug-relayed-report-repeats-live-counts.md)
 - [Releasing a module emptied a shared activation](bug-release-clears-shared-submodule.md)
 - [A repeated label was settled by a record that was only in the page cache](bug-repeat-confirmed-from-page-cache.md)
@@ -367,7 +368,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A request whose client had given up was answered, and not counted as late](bug-request-dated-by-fin.md)
 - [No round closed after a restore that reserved a later task](bug-reserved-task-blocks-gate.md)
 - [A restarted replica counted old commits again](bug-restart-counts-old-commits.md)
-- [A restarted agent resends a refused update, which then counts (open)](bug-restart-resends-refused-update.md)
 - [After a restart of the replicas, equal boxes got weights 25 times apart](bug-restart-skews-update-weights.md)
 - [A server's restart waited for the idle-priority trainer to exit](bug-restart-waits-for-trainer.md)
 - [An agent that restarted late in a round lost that round's update](bug-restarted-agent-loses-checkpoint.md)
