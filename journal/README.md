@@ -315,6 +315,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The checker blamed a paused trainer for a box that had no model](bug-p5-blames-trainer-for-boot.md)
 - [Intact webcam frames got 400](bug-padded-jpeg-rejected.md)
 - [A pause made an intact member look hung](bug-pause-counts-as-hang.md)
+- [A database whose check is paused counts as intact (open)](bug-paused-check-counts-as-intact.md)
 - [After a pause, a replica with little spare CPU stayed out of the fleet](bug-paused-replica-stays-overloaded.md)
 - [Under periodic stops, replies left only 6 ms before their deadline](bug-periodic-stops-use-the-clients-margin.md)
 - [With a latency target, periodic stops made requests late](bug-periodic-stops-with-a-target.md)
@@ -397,6 +398,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A rollback after `gate-data` raised a drift alarm on every box](bug-rollback-restores-old-error-rates.md)
 - [A rollback gives a box that joined a small fleet the steps that it undoes (open)](bug-rollback-reveals-a-small-step.md)
 - [A rollback always failed if replicating the old base outlasted a round](bug-rollback-transfer-outlasts-round.md)
+- [A rolling restart splits a variant of three boxes (open)](bug-rolling-restart-splits-variant.md)
 - [A round closed as soon as a quorum returned, while the boxes were retrying](bug-round-closes-as-quorum-returns.md)
 - [Requests that routing rejected leaked their bodies](bug-routing-errors-leak-bodies.md)
 - [A backbone that depends on the row's index was accepted](bug-row-index-dependence.md)
@@ -416,6 +418,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A fleet with no running box looked healthy](bug-silent-fleet-looks-healthy.md)
 - [A replica that died silently lost its boxes' updates](bug-silent-replica-drops-uploads.md)
 - [Two databases that differed in one revision waited for a third](bug-slightly-raised-revision.md)
+- [Two slow boxes keep a round open for over 15 s (open)](bug-slow-boxes-delay-a-round.md)
 - [A slow command erased the record of a later revocation](bug-slow-command-erases-record.md)
 - [A replica with a slow disk kept uploads in memory without a bound](bug-slow-disk-queues-uploads.md)
 - [With stored frames, a slow disk made the box refuse every request](bug-slow-disk-refuses-inference.md)

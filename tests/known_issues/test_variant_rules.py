@@ -67,3 +67,15 @@ def test_six_boxes_with_one_drift_and_different_class_mixes_form_one_group():
         rows = (np.random.default_rng(seed).dirichlet([1] * 5, 6) - 0.16) @ class_vectors
         rows /= np.linalg.norm(rows, axis=1, keepdims=True)
         assert len(cluster_sketches(rows, np.arange(len(rows)))) == 1
+
+
+@mark_known_issue("every round with no step counts toward a fork, whichever box was absent")
+def test_rolling_restart_does_not_split_a_variant_of_three_boxes():
+    base = create_base({"contributor_count": 3})._replace(box_count=3, serving_counts={1: 2})
+    skip_reasons = []
+    for index in range(3):
+        payloads = create_updates("member", 3, 1)
+        del payloads[f"member{index}"]
+        result = close_round(CLOSER, base._replace(skipped_round_count=index), payloads)
+        skip_reasons.append(result.skip_reason)
+    assert skip_reasons == ["too_few_contributors"] * 3
