@@ -190,3 +190,24 @@ async def test_box_keeps_its_weight_if_serving_starves_the_trainer(box, fleet, s
     fleet.commit_version()
     await box.restart_agent()
     assert (await box.receive_job()).counted_round == (1 if serving_s else 0)
+
+
+async def test_suspended_upload_does_not_wait_for_a_routine_report(box, fleet, monkeypatch, caplog):
+    caplog.set_level("INFO")
+    monkeypatch.setattr("mirabel.box.agent.round_machine.get_backlog_limit_s", lambda _: 60.0)
+    monkeypatch.setattr("mirabel.box.agent.reporter.ReportPlanner.is_report_due", lambda *_: False)
+    monkeypatch.setattr("mirabel.box.agent.reporter.PollPlanner.record_failure", lambda *_: None)
+    fleet.accepts_uploads, healthy_mode = False, fleet.replicas[0].mode
+    await box.boot()
+    await box.send_checkpoint(b"update")
+    await wait_until_async(lambda: fleet.uploads)
+    await box.stop()
+    fleet.set_remaining_s(0)
+    fleet.uploads.clear()
+    await box.boot()
+    await wait_until_async(lambda: fleet.uploads)
+    fleet.set_mode("unavailable")
+    await wait_until_async(lambda: "upload_ended" in caplog.messages)
+    fleet.set_mode(healthy_mode)
+    fleet.accepts_uploads = True
+    await wait_until_async(lambda: box.receipts)

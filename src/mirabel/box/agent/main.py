@@ -95,7 +95,7 @@ class Agent:
                     self._review_choice(time.monotonic())
                 self._installer.review_read_failures()
                 self._record_swaps()
-                self._reporter.sample_demand()
+                self._reporter.sample_demand(self._machine.is_awaiting_directive(time.monotonic()))
                 await self._save_usage()
                 await asyncio.sleep(interval_s)
         finally:

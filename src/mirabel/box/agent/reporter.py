@@ -56,8 +56,8 @@ class Reporter:
         self._demand = self._read_demand()  # the counters that the next report carries
         self._planner.record_report(self._demand)
 
-    def sample_demand(self) -> None:
-        """Call once per tick."""
+    def sample_demand(self, needs_directive: bool) -> None:
+        """Call once per tick. A round waits for less than a report interval after an outage."""
         demand = self._read_demand()
         report = self._create_report(demand)
         # The round's manifest keeps only a result that arrives before the decision.
@@ -65,7 +65,7 @@ class Reporter:
             report.upload_round != self._reported_round
             and report.upload_result not in _DEFERRED_RESULTS
         )
-        if self._planner.is_report_due(demand, has_new_result):
+        if self._planner.is_report_due(demand, has_new_result) or needs_directive:
             self._submit_demand(demand)
 
     async def run(self) -> None:

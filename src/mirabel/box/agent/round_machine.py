@@ -120,6 +120,12 @@ class RoundMachine:
         """Whether the box has an alarm, and this round was shortened to answer such alarms."""
         return self._is_shortened and bool(self._models.selector.alarms.list_tasks())
 
+    def is_awaiting_directive(self, now_s: float) -> bool:
+        """Whether a directive could still resume a suspended upload after the round's end."""
+        is_overdue = 0 < now_s - self._end_time_s < get_backlog_limit_s(self._round_period_s)
+        is_frozen = self._directive is not None and self._directive.frozen
+        return self._phase is _Phase.SUSPENDED and is_overdue and not is_frozen
+
     def is_stale(self, directive: Directive) -> bool:
         """A stale directive must not replace the stored update, or its round could get a second."""
         return (directive.model.version, directive.round) < (self.key.base_version, self.key.round)
