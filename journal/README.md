@@ -100,6 +100,7 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 
 ## Runs and reviews
 
+- [The recorded cases of late requests, repeated](late-cases-repeated.md)
 - [Fitting 1,000 boxes on 32 cores](full-size-runs.md)
 - [The whole fleet: 6,000 real boxes](whole-fleet.md)
 - [Faults on separate machines, and what the chaos runs found](machine-faults.md)
@@ -278,6 +279,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A publish or a rollback made valid multi-label masks invalid](bug-masks-refused-after-rollback.md)
 - [A member that was damaged before its first quorum overwrote the only intact database](bug-member-unchecked-before-first-quorum.md)
 - [Slow readers of metadata blocked a swap without limit](bug-metadata-readers-block-swap.md)
+- [With 1,000 boxes on one machine, many servers stall together (open)](bug-page-migration-stalls-boxes.md)
+- [With 1,000 boxes on one full machine, updates miss their round (open)](bug-full-host-drops-updates.md)
+- [A network with `LogSigmoid` activations is three times slower](bug-logsigmoid-activations-are-slower.md)
 - [A metered box underestimated its CPU-bound batches (open)](bug-metered-calibration-mixes-limits.md)
 - [`[nan]` among lists of classes dropped negative images](bug-missing-list-dropped-negative-images.md)
 - [Without the `[restore]` table, `status` advised another restore](bug-missing-restore-table-advises-a-restore.md)
