@@ -1,5 +1,7 @@
 """`fit` refuses a backbone whose features depend on anything but the weights and the row."""
 
+import os
+
 import numpy as np
 import pytest
 
@@ -77,3 +79,21 @@ def test_features_that_boxes_would_not_reproduce_are_refused(tmp_path, factory, 
     options = ("--dataset", tmp_path / "data.npz", "--training-steps", 1, "-o", tmp_path / "model")
     with pytest.raises(InputError, match=message):
         invoke_command("fit", "--model", f"{__name__}:{factory.__name__}", "--force", *options)
+
+
+def create_process_dependent_backbone(spec):
+    """Negates the rows in every process but the test's. A black row hides that."""
+    sign = 1 if os.environ["TEST_PROCESS_ID"] == str(os.getpid()) else -1
+    return wrap_backbone(spec, lambda rows: sign * rows)
+
+
+@pytest.mark.parametrize("row_index", [0, 7, 15])
+def test_constant_that_affects_one_row_of_the_dataset_is_refused(tmp_path, monkeypatch, row_index):
+    monkeypatch.setenv("TEST_PROCESS_ID", str(os.getpid()))
+    inputs = np.zeros((16, 16))
+    inputs[row_index] = np.arange(16) / 16
+    np.savez(tmp_path / "data.npz", inputs=inputs, labels_kind=np.arange(16) % 2)
+    options = ("--dataset", tmp_path / "data.npz", "--training-steps", 1, "-o", tmp_path / "model")
+    factory = f"{__name__}:create_process_dependent_backbone"
+    with pytest.raises(InputError, match="another process computes other features"):
+        invoke_command("fit", "--model", factory, "--force", *options)

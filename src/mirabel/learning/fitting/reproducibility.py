@@ -18,6 +18,8 @@ from mirabel.learning.model.model import Model, load_model
 
 # Relative to the largest feature. Batch sizes and thread counts change the order of sums.
 _FEATURE_TOLERANCE = 1e-3
+# A black or sparse row can have the same features with any value of a constant.
+_COMPARED_ROW_COUNT = 64
 
 
 def check_reproducibility(model: Model, weights: Weights, data: LabelledData | None) -> None:
@@ -33,11 +35,22 @@ def check_reproducibility(model: Model, weights: Weights, data: LabelledData | N
             f"model {model.spec.factory!r}: a row's features depend on its index in its batch, or "
             "on the batch's size; the first axis holds the frames of unrelated clients"
         )
-    if not np.allclose(_compute_in_new_process(model, weights, inputs), expected, 0, tolerance):
+    if data is not None and len(data) >= 2:
+        inputs = data.sample_rows(_COMPARED_ROW_COUNT, seed=0).inputs
+    expected = _compute_in_pairs(model, weights, inputs)
+    tolerance = _FEATURE_TOLERANCE * np.abs(expected[np.isfinite(expected)]).max(initial=0)
+    actual = _compute_in_new_process(model, weights, inputs)
+    if not np.allclose(actual, expected, 0, tolerance, equal_nan=True):
         raise InputError(
             f"model {model.spec.factory!r}: with the same weights, another process computes other "
             "features; register each random constant as a buffer, so that the model file has it"
         )
+
+
+def _compute_in_pairs(model: Model, weights: Weights, inputs: Array) -> Array:
+    """Small batches bound the memory for activations."""
+    pairs = np.split(inputs, range(2, len(inputs), 2))
+    return np.concatenate([model.compute_features(weights, pair) for pair in pairs])
 
 
 def _compute_in_new_process(model: Model, weights: Weights, inputs: Array) -> Array:
@@ -61,7 +74,7 @@ def _compute_in_new_process(model: Model, weights: Weights, inputs: Array) -> Ar
 
 def _write_features() -> None:
     spec, weights, inputs = pickle.load(sys.stdin.buffer)  # from the parent process only
-    np.save(sys.argv[1], load_model(spec).compute_features(weights, inputs))
+    np.save(sys.argv[1], _compute_in_pairs(load_model(spec), weights, inputs))
 
 
 if __name__ == "__main__":
