@@ -203,12 +203,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [With no free number, a mislabelling box counted in a shared variant](bug-faulty-box-with-no-free-variant.md)
 - [A valid FP32 model could never commit](bug-finiteness-probe-out-of-range.md)
 - [After a gap in coverage, one box's alarm ended the fleet's round](bug-first-box-is-the-whole-fleet.md)
+- [Some fixes narrowed promises of 0.3.0 (open)](bug-fixes-narrow-promises.md)
 - [Float images with a maximum just above 1 became black](bug-float-images-become-black.md)
 - [`logsigmoid` in float64 lost ONNX Runtime and INT8](bug-float64-logsigmoid-lost-int8.md)
 - [Temporary files stayed on the floor's storage](bug-floor-temporary-files.md)
 - [Labels from before a freeze add no weight if the box first connects during it (open)](bug-freeze-discards-unassigned-labels.md)
 - [One failed write emptied the stored frames](bug-full-disk-empties-stored-frames.md)
 - [Full disks and a restart deadlocked the fleet](bug-full-disks-deadlock-recovery.md)
+- [With 1,000 boxes on one full machine, updates miss their round (open)](bug-full-host-drops-updates.md)
 - [A box that heard late of a rollback uploaded nothing for a round](bug-full-round-taken-for-early.md)
 - [Boxes kept the old error rates after new gate data](bug-gate-data-keeps-error-rates.md)
 - [New gate data made every box alarm](bug-gate-data-raises-false-drift.md)
@@ -270,6 +272,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [On several cores, a model's load starved the event loop](bug-load-starves-event-loop.md)
 - [`load` reached no box whose name also had an IPv6 address](bug-load-tries-one-address.md)
 - [One logarithm made a SiLU network four times slower](bug-logarithm-slowed-silu-network.md)
+- [A network with `LogSigmoid` activations is three times slower than with 0.3.0](bug-logsigmoid-activations-are-slower.md)
 - [A box with a round trip of 2.4 s had no update counted](bug-long-round-trip-counts-no-update.md)
 - [A lossless JPEG killed a box that had Pillow before 13](bug-lossless-jpeg-kills-box.md)
 - [A round whose updates were all corrupt was skipped for `no_updates`](bug-lost-updates-reported-as-none.md)
@@ -279,9 +282,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A publish or a rollback made valid multi-label masks invalid](bug-masks-refused-after-rollback.md)
 - [A member that was damaged before its first quorum overwrote the only intact database](bug-member-unchecked-before-first-quorum.md)
 - [Slow readers of metadata blocked a swap without limit](bug-metadata-readers-block-swap.md)
-- [With 1,000 boxes on one machine, many servers stall together (open)](bug-page-migration-stalls-boxes.md)
-- [With 1,000 boxes on one full machine, updates miss their round (open)](bug-full-host-drops-updates.md)
-- [A network with `LogSigmoid` activations is three times slower](bug-logsigmoid-activations-are-slower.md)
 - [A metered box underestimated its CPU-bound batches (open)](bug-metered-calibration-mixes-limits.md)
 - [`[nan]` among lists of classes dropped negative images](bug-missing-list-dropped-negative-images.md)
 - [Without the `[restore]` table, `status` advised another restore](bug-missing-restore-table-advises-a-restore.md)
@@ -318,6 +318,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The gate file that `fit` wrote was refused](bug-own-gate-file-refused.md)
 - [The checker blamed a paused trainer for a box that had no model](bug-p5-blames-trainer-for-boot.md)
 - [Intact webcam frames got 400](bug-padded-jpeg-rejected.md)
+- [With 1,000 boxes on one machine, many servers stall together (open)](bug-page-migration-stalls-boxes.md)
 - [A pause made an intact member look hung](bug-pause-counts-as-hang.md)
 - [A database whose check is paused counts as intact (open)](bug-paused-check-counts-as-intact.md)
 - [After a pause, a replica with little spare CPU stayed out of the fleet](bug-paused-replica-stays-overloaded.md)
@@ -461,6 +462,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Under a CPU quota, requests waited on training](bug-trainer-spends-cpu-quota.md)
 - [A transient read error on two disks stopped the fleet](bug-transient-read-error-stops-fleet.md)
 - [The dashboard gave two reasons for one absence](bug-two-reasons-for-one-absence.md)
+- [Two sparse rows hid a constant that differed in each process](bug-two-rows-hide-a-random-constant.md)
 - [Labels from before the first directive counted in two rounds](bug-unassigned-labels-count-twice.md)
 - [A surge of the whole fleet committed the unchanged model in every round](bug-unchanged-model-is-committed.md)
 - [One obsolete file that could not be deleted blocked every later version](bug-undeletable-file-blocks-updates.md)

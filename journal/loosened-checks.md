@@ -16,6 +16,9 @@ A model that had made none of these changes reviewed them. Each existing test ke
 | A run with faults waits for one more round | `test_stable_commits.py` requires a commit after the faults and before the traffic ends |
 | `write_entries` retried timeouts for every test | Only the new tests of long logs retry |
 | A camera's first frame in an outage only had to be among the stable tasks | The exact tasks are required |
+| `no_model` was allowed at a change of precision | `test_box_answers_through_a_change_of_precision` allows none |
+| A client that never reads no longer had to be disconnected | It must be |
+| Reads beside a damaged log were checked only once its replica had started | They are checked while it starts, too |
 
 ## Stricter forms that fail
 
@@ -23,10 +26,12 @@ A model that had made none of these changes reviewed them. Each existing test ke
 | --- | --- |
 | A moving class mix may alarm, if not with certainty | `test_drift_alarms.py`: 2.7% against 0.1% |
 | P1 exempts a slowdown's first second, and stops were tested without a latency target | `test_late_replies.py` |
-| `no_model` is allowed at a change of precision | `test_unanswered_requests.py` |
 | The default codec's error bound | `test_original_bounds.py`: 0.77 of a Gaussian vector against 0.5 |
 | 50 idle units a second, on one seed | The same file: 39 on the worst of ten |
 | The trainer's base is resident only while it is read | The same file: it keeps one verified copy, unless it shares the server's |
+| A box downloads only the deltas of the variant that it serves | The same file: 5 deltas against 2, unless the variant is harmless |
+| Two boxes that alarm stay in their variant if no number is free | The same file: that now takes three |
+| The expiry of frames with a doubtful time, a round's deadline after a reboot, labels in a disk stall, and connections to a booting box | `test_narrowed_promises.py`: [each is the cost of a fix](bug-fixes-narrow-promises.md) |
 
 ## Changes that stand
 

@@ -6,6 +6,9 @@ from mirabel.box.serving import sealed_files
 from mirabel.learning.exchange.quantization import dequantize_vector, quantize_vector
 from mirabel.learning.model.model import load_model
 from mirabel.learning.policy.policies import get_policy
+from tests.box.agent.conftest import box as box
+from tests.box.agent.conftest import fleet as fleet
+from tests.box.agent.test_variants import count_downloads
 from tests.box.training.test_trainer import (  # noqa: F401
     channel,
     collect_checkpoints,
@@ -13,9 +16,11 @@ from tests.box.training.test_trainer import (  # noqa: F401
     list_model_copies,
     trainer,
 )
+from tests.learning.test_closing import CLOSER, create_base, create_members, create_updates
 from tests.learning.test_codec import REFERENCE_SPEC
 from tests.scheduling.test_core import SURGE
 from tests.support.known_issues import mark_known_issue
+from tests.support.learning import close_round
 from tests.support.scheduling import draw_arrivals, simulate_box
 
 
@@ -44,3 +49,22 @@ def test_trainers_base_is_resident_only_while_it_is_read(tmp_path, monkeypatch, 
     assert list_model_copies() <= unrelated_copies
     assert collect_checkpoints(box_trainer, request.getfixturevalue("channel"), [0, 100])
     assert list_model_copies() <= unrelated_copies
+
+
+@mark_known_issue("a box also holds the stable model, for a camera that may appear in an outage")
+async def test_box_with_no_clean_camera_downloads_only_its_variants_deltas(box, fleet):
+    await box.boot()
+    await box.wait_for_version(1)
+    fleet.commit_version({0: 0, 1: 0, 2: 0}, assigned_variant=2)
+    await box.wait_for_version(2, variant=2)
+    fleet.commit_version({0: 0, 1: 1, 2: 2})
+    await box.wait_for_version(3, variant=2)
+    fleet.commit_version({0: 0})
+    await box.wait_for_version(4, variant=2)
+    assert count_downloads(fleet) == (2, 0)
+
+
+@mark_known_issue("with no free number, a group of under three boxes is rejected")
+def test_two_boxes_with_a_second_drift_count_although_every_number_is_in_use():
+    payloads = create_members((7, 6, 5, 4)) | create_updates("rain", 2, 1, score=20)
+    assert close_round(CLOSER, create_base({}, {}, {}, {}), payloads).rejected == {}

@@ -207,9 +207,12 @@ def test_metadata_that_could_prolong_a_blocked_swap_is_refused(tmp_path):
 
 def test_client_that_never_reads_delays_a_swap_only_until_its_transfer_timeout(tmp_path):
     with run_server_process(tmp_path, transfer_timeout_s=3) as server:
+        client = server.connect()
         with suppress(ConnectionError):  # on a slow host, the timeout comes first
-            send_until_blocked(server, server.connect(), LARGE_REPLY_REQUEST)
+            send_until_blocked(server, client, LARGE_REPLY_REQUEST)
         server.serve_model(2)
+        with pytest.raises(ConnectionError):
+            client.socket.sendall(LARGE_REPLY_REQUEST * 1000)
         assert server.send_request(encode_inference(IMAGE)).document["model_version"] == "2"
 
 

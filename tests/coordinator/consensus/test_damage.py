@@ -61,6 +61,7 @@ def test_log_that_lost_an_acknowledged_write_waits_despite_the_second_record(tmp
         intact_directory = holder.get_storage().data_directory
         for replica in (damaged, lagging):
             replica.start()
+        assert_no_other_value_is_read([damaged, lagging], "value-20", duration_s=1.5)
         wait_until(lambda: damaged.get_waiting_reason() not in ("unreachable", "starting"))
         assert_no_other_value_is_read([damaged, lagging], "value-20", duration_s=1.5)
         assert f"without a reply from {holder.config.id}" in damaged.get_waiting_reason()

@@ -1,0 +1,113 @@
+"""Promises of 0.3.0 that a fix narrowed. See journal/bug-fixes-narrow-promises.md."""
+
+import asyncio
+import contextlib
+import json
+import math
+import os
+import select
+import threading
+import time
+from pathlib import Path
+
+import pytest
+
+from mirabel.coordinator import access, node
+from mirabel.coordinator.consensus.sqlite_store import SqliteStore
+from mirabel.coordinator.health import is_close_overdue
+from mirabel.coordinator.metadata import MetadataUnavailableError
+from mirabel.learning.model.model import Model
+from mirabel.learning.model.spec import ModelSpec
+from tests.box.serving.test_boot import is_listening
+from tests.box.serving.test_label_durability import LabelDisk, encode_label
+from tests.box.storage.test_frames import Clock, create_request, list_kept_numbers, open_store
+from tests.coordinator.test_round_timer import ScheduledNode, ScheduledUploads
+from tests.support.coordinators import run_embedded_replica
+from tests.support.known_issues import mark_known_issue
+from tests.support.serving import (
+    SPEC,
+    ServerProcess,
+    create_config,
+    create_images,
+    encode_inference,
+    run_server_process,
+)
+from tests.support.waiting import wait_until, wait_until_async
+
+
+@mark_known_issue("a time over 90 days past expiry_s is attributed to a wrong clock")
+def test_frames_of_a_box_that_was_off_for_100_days_have_expired(tmp_path):
+    clock = Clock()
+    open_store(tmp_path, clock).add_requests([create_request(0)])
+    clock.wall_s += 100 * 86_400
+    store = open_store(tmp_path, clock)
+    clock.advance(12 * 3600)
+    store.delete_segments()
+    assert list_kept_numbers(store, 1) == []
+
+
+@mark_known_issue("after a reboot, no trusted clock gives the duration of the outage")
+async def test_round_ends_on_time_after_a_reboot_of_every_machine(tmp_path, monkeypatch):
+    async with run_embedded_replica(tmp_path, round_period_s=1000.0) as replica:
+        path = replica.config.data_dir / "deadline"
+        await asyncio.to_thread(replica.operator.resume_fleet)
+        await wait_until_async(lambda: path.exists() and b'"sequence":2' in path.read_bytes())
+        await replica.stop()
+        saved = json.dumps(json.loads(path.read_text()) | {"boot_id": "earlier"})
+        path.write_text(saved)
+        monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 + 700)
+        await replica.start()
+        await wait_until_async(lambda: path.read_text() != saved)
+        status = await asyncio.to_thread(replica.operator.get_replica_status, replica.urls[0])
+        assert status.fleet.remaining_s <= 300
+
+
+@mark_known_issue("a round with uploads in flight is overdue only after 70 s")
+async def test_stuck_round_with_an_upload_in_flight_is_reported_after_30_s():
+    heartbeats = ScheduledNode(a=ScheduledUploads([math.inf])).collect_heartbeats()
+    assert is_close_overdue(heartbeats, remaining_s=-31)
+
+
+@mark_known_issue("without a quorum, a replica cannot tell whether a credential was replaced")
+async def test_replica_without_a_quorum_serves_the_dashboards_figures(tmp_path, monkeypatch):
+    async def fail_operation(*_):
+        raise MetadataUnavailableError("no quorum")
+
+    async with run_embedded_replica(tmp_path) as replica:
+        with monkeypatch.context() as patch:
+            patch.setattr(node, "is_loopback", lambda _: False)
+            if (status := (await replica.send_request("GET", "/dashboard/data.json"))[0]) != 200:
+                pytest.fail(f"status with a quorum = {status}, expected 200")
+            patch.setattr(SqliteStore, "_execute", fail_operation)
+            patch.setattr(access, "CACHE_AGE_MAX_S", 0.0)
+            assert (await replica.send_request("GET", "/dashboard/data.json"))[0] == 200
+
+
+@mark_known_issue("a label request gets 504 once the disk has made no progress for 2 s")
+def test_disk_that_stalls_for_9_s_only_delays_a_label(tmp_path, monkeypatch):
+    disk = LabelDisk(monkeypatch)
+    with run_server_process(tmp_path) as server:
+        request = encode_inference(create_images(1), id="a")
+        wait_until(lambda: server.send_request(request).status == 200)
+        disk.state["is_hung"] = True
+        client = server.connect()
+        client.socket.sendall(encode_label("a"))
+        select.select([client.socket], [], [], 9)
+        disk.state["is_hung"] = False
+        assert client.read_reply().status == 200
+
+
+def create_unfinished_backbone(spec):
+    Path(os.environ["FACTORY_MARKER"]).touch()
+    threading.Event().wait()
+
+
+@mark_known_issue("a server listens only after its model factory has returned")
+def test_booting_box_accepts_connections_while_it_builds_its_model(tmp_path, monkeypatch):
+    monkeypatch.setenv("FACTORY_MARKER", str(tmp_path / "building"))
+    monkeypatch.setattr("tests.support.serving.load_model", Model)
+    spec = ModelSpec(SPEC.tasks, f"{__name__}:create_unfinished_backbone")
+    config = create_config(tmp_path, spec=spec)
+    with contextlib.closing(ServerProcess(config, listens_at_once=False)) as server:
+        wait_until((tmp_path / "building").exists)
+        assert is_listening(server.port)
