@@ -1,6 +1,7 @@
 """A replica refuses to start with settings that are unsafe or cannot work."""
 
 import asyncio
+import shutil
 import socket
 from unittest.mock import AsyncMock
 
@@ -99,3 +100,30 @@ async def test_copy_that_is_killed_does_not_count_as_intact(config, monkeypatch)
     storage.wal_directory.mkdir(parents=True, exist_ok=True)
     with pytest.raises(OperationError, match="cannot check a copy"):
         await MemberTrial(config, config.etcd, storage).has_wrong_checksum()
+
+
+async def test_copy_whose_etcd_is_paused_does_not_count_as_intact(config, monkeypatch):
+    monkeypatch.setattr(etcd_trial, "HANG_TIMEOUT_S", 0)
+    monkeypatch.setattr(etcd_trial, "_read_all_keys", lambda _: asyncio.Event().wait())
+    storage = MemberStorage(config.data_dir, None)
+    storage.create_directories()
+    storage.wal_directory.mkdir(parents=True, exist_ok=True)
+    with pytest.raises(OperationError, match="no answer"):
+        await MemberTrial(config, config.etcd, storage).has_wrong_checksum()
+
+
+async def test_copy_whose_etcd_is_paused_does_not_count_as_damaged(config, tmp_path):
+    """The wrapper stops itself on a copy of the data directory, and runs on an empty one."""
+    wrapper = tmp_path / "etcd-wrapper"
+    wrapper.write_text(
+        '#!/bin/sh\nfor flag; do [ -e "${flag#--data-dir=}/pause" ] && kill -STOP $$; done\n'
+        f'exec {shutil.which("etcd")} "$@"\n'
+    )
+    wrapper.chmod(0o755)
+    storage = MemberStorage(config.data_dir, None)
+    storage.create_directories()
+    storage.wal_directory.mkdir(parents=True, exist_ok=True)
+    (storage.data_directory / "pause").touch()
+    trial = MemberTrial(config, replace(config.etcd, executable=str(wrapper)), storage)
+    assert not await trial.do_files_cause_hang()
+    assert not await trial.do_files_cause_exit()

@@ -13,6 +13,7 @@ import subprocess
 import tempfile
 from dataclasses import dataclass
 from functools import partial
+from pathlib import Path
 from typing import Literal
 from urllib.parse import urlsplit
 
@@ -31,6 +32,7 @@ TESTED_VERSIONS = ((3, 4, 16), (3, 5, 16))
 FAST_FAILOVER_VERSION_MIN = (3, 4, 20)
 # A leadership transfer takes a few round trips. After it, etcd only waits for its connections.
 STOP_TIMEOUT_S = 0.3
+STATE_POLL_INTERVAL_S = 1.0
 # The Raft log stays in memory until a snapshot, by default for 100,000 entries.
 SNAPSHOT_ENTRY_COUNT = 1000
 # A member can reload its log only from a snapshot file. These outlast a 64 MB segment of the log.
@@ -132,6 +134,16 @@ class EtcdProcess:
         may_be_damage = status >= 0 and not is_environment_error
         is_damage = status == 0 or (may_be_damage and has_panicked)
         return MemberExit(reason, status < 0, may_be_damage, is_damage)
+
+    async def wait_until_stopped(self) -> None:
+        """Return once a signal such as SIGSTOP has stopped the member."""
+        while True:
+            with contextlib.suppress(OSError):
+                if self._process is not None and self.is_running:
+                    status = Path(f"/proc/{self._process.pid}/status").read_bytes()
+                    if b"\nState:\tT" in status:
+                        return
+            await asyncio.sleep(STATE_POLL_INTERVAL_S)
 
     async def kill(self) -> None:
         if self._process is not None:

@@ -55,11 +55,15 @@ class MemberTrial:
         self._directory_lock = asyncio.Lock()
 
     async def has_wrong_checksum(self) -> bool:
-        """Raise if a fault of the machine, such as a full disk or a kill, prevents the check.
+        """Raise after a timeout, or a fault of the machine such as a full disk or a kill.
 
-        Any other copy that does not run shows nothing. The member itself then shows whether it can.
+        Any other exit of the copy shows nothing. The member itself then shows whether it can run.
         """
         outcome = await self._run_alone(self._storage.data_directory, self._storage.wal_directory)
+        if outcome is None:
+            raise OperationError(
+                f"cannot check a copy of the database: etcd gave no answer in {HANG_TIMEOUT_S} s"
+            )
         if isinstance(outcome, MemberExit) and not outcome.may_be_damage:
             raise OperationError(f"cannot check a copy of the database: {outcome.reason}")
         return isinstance(outcome, _Database) and not outcome.has_valid_checksums
@@ -94,6 +98,7 @@ class MemberTrial:
 
         A new member is empty, or has a copy of `database_path`.
         Return `None` if the member neither exits nor answers within `HANG_TIMEOUT_S`.
+        A member that a signal stops is killed, because its silence says nothing about its files.
         """
         config, directory = self._config, self._directory
         async with self._directory_lock, contextlib.AsyncExitStack() as stack:
@@ -126,14 +131,17 @@ class MemberTrial:
             reading = asyncio.create_task(_read_all_keys(gateway))
             timer = asyncio.create_task(_wait_for_hang_timeout(directory / "probe"))
             exiting = asyncio.create_task(process.wait_for_exit())
+            stopping = asyncio.create_task(process.wait_until_stopped())
+            tasks = (reading, timer, exiting, stopping)
             try:
-                await asyncio.wait([reading, exiting, timer], return_when=asyncio.FIRST_COMPLETED)
+                await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             finally:
                 reading.cancel()
                 timer.cancel()
+                stopping.cancel()
                 # One await, so that a cancellation ends `exiting` before `close` reads stderr.
-                result, timer_error, _, _ = await asyncio.gather(
-                    reading, timer, exiting, process.kill(), return_exceptions=True
+                result, timer_error, _, _, _ = await asyncio.gather(
+                    reading, timer, exiting, stopping, process.kill(), return_exceptions=True
                 )
             if isinstance(result, BaseException):
                 reason = f"{result!r}; {exiting.result().reason}"
