@@ -7,7 +7,9 @@ import pytest
 
 from mirabel.coordinator import round_timer
 from mirabel.coordinator.protocol import inventory, operations
+from mirabel.coordinator.protocol.command_blobs import CommandBlobs
 from mirabel.coordinator.protocol.messages import Fence
+from mirabel.wire.operator import LEASE_BODY_PATH, LEASE_HEADER
 from tests.support.coordinators import run_embedded_replica, run_embedded_replicas
 
 pytestmark = pytest.mark.cluster
@@ -71,6 +73,38 @@ async def test_fence_of_a_retry_restarts_the_timeout(tmp_path, monkeypatch):
         await replica.send_request("POST", "/v1/admin/rollback/1")
         manifests = await asyncio.to_thread(replica.operator.list_manifests, 0)
         assert manifests[0].reason == "rollback"
+
+
+async def test_slow_retry_of_a_rollback_skips_the_open_round(tmp_path, monkeypatch):
+    replicate_blobs = CommandBlobs.replicate_blobs
+
+    async def replicate_and_sleep(*arguments):
+        await replicate_blobs(*arguments)
+        await asyncio.sleep(10.0)
+
+    monkeypatch.setattr(round_timer, "COMMAND_SWAP_TIMEOUT_S", 5.0)
+    async with run_embedded_replica(tmp_path) as replica:
+        await asyncio.to_thread(replica.operator.resume_fleet)
+        await replica.send_upload(replica.create_upload("box-a"))
+        await cancel_rollback_after_fence(replica, monkeypatch)
+        monkeypatch.setattr(CommandBlobs, "replicate_blobs", replicate_and_sleep)
+        status, _ = await replica.send_request("POST", "/v1/admin/rollback/1")
+        manifests = await asyncio.to_thread(replica.operator.list_manifests, 0)
+        assert (status, manifests[0].reason, manifests[0].updates) == (200, "rollback", ())
+
+
+async def test_round_stays_undecided_while_the_body_of_a_retry_arrives(tmp_path, monkeypatch):
+    async with run_embedded_replica(tmp_path) as replica:
+        await cancel_rollback_after_fence(replica, monkeypatch)
+        monkeypatch.setattr(round_timer, "COMMAND_SWAP_TIMEOUT_S", 0.0)
+        headers = {"Authorization": f"Bearer {replica.issue_credential('operator', 'operator')}"}
+        url = f"{replica.urls[0]}/v1/admin/publish"
+        async with replica.session.get(url, headers=headers) as response:
+            headers[LEASE_HEADER] = response.headers[LEASE_HEADER]
+        await replica.send_request("POST", LEASE_BODY_PATH, headers=headers, data=b"part")
+        await asyncio.to_thread(replica.operator.resume_fleet)
+        await asyncio.sleep(8 * round_timer.CHECK_INTERVAL_S)
+        assert not await asyncio.to_thread(replica.operator.list_manifests, 0)
 
 
 async def test_resume_does_not_restart_the_timeout(tmp_path, monkeypatch):

@@ -46,6 +46,8 @@ class ScheduledUploads:
     arriving_box_ids: tuple = ()  # while uploads are in flight
     worker_failure_s: float = math.inf
     command_fence_s: float = math.inf
+    command_s: tuple = NEVER  # it runs a command that will skip the round
+    disk_fault: str | None = None
 
     @property
     def fenced_round(self):
@@ -108,6 +110,8 @@ class ScheduledNode:
             fenced_round=schedule.fenced_round,
             command_fenced_round=schedule.fenced_round,
             command_fence_age_s=get_time_s() - schedule.command_fence_s,
+            has_version_command=is_within(schedule.command_s),
+            disk_fault=schedule.disk_fault,
             is_closing=False,
             has_uploads_in_flight=schedule.has_uploads_in_flight,
             guidance=None,
@@ -296,6 +300,26 @@ def test_round_waits_for_the_boxes_of_a_replica_that_dies_during_its_backlog():
 def test_round_that_a_command_fenced_closes_after_a_timeout(replica_id, fence_s):
     uploads = ScheduledUploads([math.inf], command_fence_s=fence_s)
     assert 25 <= measure_close_delay_s(**{replica_id: uploads}) - fence_s < 26
+
+
+@pytest.mark.parametrize(
+    ("fence_s", "command_s", "disk_fault", "expected_s"),
+    [
+        pytest.param(-10, (5, 60), None, 60, id="a retry ends without a swap"),
+        pytest.param(-10, (5, math.inf), None, 90, id="a retry never ends"),
+        pytest.param(-10, (5, math.inf), "hung", 15, id="its replica has a disk fault"),
+        pytest.param(math.inf, (-10, 60), None, 0, id="no command has fenced the round"),
+    ],
+)
+def test_fenced_round_waits_for_a_running_command(
+    monkeypatch, fence_s, command_s, disk_fault, expected_s
+):
+    monkeypatch.setattr("mirabel.coordinator.round_timer.RUNNING_COMMAND_TIMEOUT_S", 100.0)
+    delay_s = measure_close_delay_s(
+        a=ScheduledUploads(command_fence_s=fence_s),
+        b=ScheduledUploads(command_s=command_s, disk_fault=disk_fault),
+    )
+    assert expected_s <= delay_s < expected_s + 1
 
 
 @pytest.mark.parametrize(

@@ -7,8 +7,6 @@ import pytest
 
 from mirabel.coordinator import round_timer
 from mirabel.coordinator.protocol import operations
-from mirabel.coordinator.protocol.command_blobs import CommandBlobs
-from tests.coordinator.test_command_fence import cancel_rollback_after_fence
 from tests.support.coordinators import run_embedded_replica
 from tests.support.known_issues import mark_known_issue
 
@@ -51,12 +49,4 @@ async def test_rollback_skips_the_open_round_with_a_closer_of_0_3_0(replica, mon
     """The patched timer, like that of 0.3.0, does not read the heartbeats' command fence."""
     monkeypatch.setattr(round_timer.RoundTimer, "_get_command_delay_s", lambda *_: 0.0)
     delay_result_until_close(replica, monkeypatch, operations, "collect_inventory")
-    await assert_rollback_skips_open_round(replica)
-
-
-@mark_known_issue("only a retry's fence restarts COMMAND_SWAP_TIMEOUT_S, and its arrival does not")
-async def test_slow_retry_of_a_rollback_skips_the_open_round(replica, monkeypatch):
-    monkeypatch.setattr(round_timer, "COMMAND_SWAP_TIMEOUT_S", 1.0)
-    await cancel_rollback_after_fence(replica, monkeypatch)
-    delay_result_until_close(replica, monkeypatch, CommandBlobs, "replicate_blobs")
     await assert_rollback_skips_open_round(replica)

@@ -17,6 +17,7 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     fenced_round: int
     command_fenced_round: int = 0  # as in `Acceptor`; release 0.3.0 sends none
     command_fence_age_s: float = math.inf
+    has_version_command: bool = False  # it receives or runs a `rollback`, `publish` or `promote`
     is_closing: bool
     has_uploads_in_flight: bool
     guidance: TaskGuidance | None  # only from the leader

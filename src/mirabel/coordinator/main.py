@@ -15,7 +15,6 @@ from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import open_data_directory
 from mirabel.common.processes import raise_open_file_limit
 from mirabel.coordinator.api.box_routes import BoxRoutes
-from mirabel.coordinator.api.command_leases import CommandLeases
 from mirabel.coordinator.api.inventory_routes import InventoryRoutes
 from mirabel.coordinator.api.maintenance_routes import MaintenanceRoutes
 from mirabel.coordinator.api.operator_routes import OperatorRoutes
@@ -141,7 +140,7 @@ async def _restore_fleet(node: Node, replicated_keys: set[BlobKey]) -> None:
 
 
 def _create_application(node: Node) -> web.Application:
-    leases = CommandLeases(node.secret)
+    leases = node.command_leases
     application = web.Application(middlewares=[convert_errors, leases.expire_commands])
     for routes in (
         leases,

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from mirabel import __version__
 from mirabel.coordinator.access import AccessControl, InvalidGenerationError
 from mirabel.coordinator.aggregation import ModelAggregator
+from mirabel.coordinator.api.command_leases import CommandLeases
 from mirabel.coordinator.api.ingest import Ingest
 from mirabel.coordinator.api.peer_client import HEARTBEAT_TIMEOUT_S, PeerClient
 from mirabel.coordinator.config import CoordinatorConfig
@@ -82,6 +83,8 @@ class Node:
         )
         self.leader_id: str | None = None
         self.is_closing = False
+        self.command_leases = CommandLeases(self.secret)
+        self.version_command_count = 0  # running commands that will skip the open round
         self._heartbeat_request_times_s: dict[str, float] = {}
         self.close_failures = FailureTracker()
         self._blocked_reason: str | None = None
@@ -194,6 +197,8 @@ class Node:
             fenced_round=self.replica.uploads.fenced_round,
             command_fenced_round=self.replica.acceptor.command_fenced_round,
             command_fence_age_s=self.replica.acceptor.get_command_fence_age_s(),
+            has_version_command=self.version_command_count > 0
+            or self.command_leases.has_body_parts,
             is_closing=self.is_closing,
             has_uploads_in_flight=self.ingest.has_uploads_in_flight,
             guidance=self.guidance.guidance if self.leader_id == self.config.id else None,

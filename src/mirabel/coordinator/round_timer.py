@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 
 from mirabel.common.backoff import generate_backoffs
 from mirabel.common.errors import InputError
@@ -18,9 +19,11 @@ CHECK_INTERVAL_S = 0.25
 RETRY_INTERVAL_S = 0.05
 # A close that raised is likely to raise again, and its gate delays the operator's commands.
 ERROR_BACKOFF_RANGE_S = (1.0, 30.0)
-# A command has this long from its fence to its swap, or to the fence of its retry. Its client
+# A command has this long from its fence to its swap, or to the start of its retry. Its client
 # waits for a silent replica until the lease expires. Keep it below `UNCLOSED_DURATION_MAX_S`.
 COMMAND_SWAP_TIMEOUT_S = LEASE_DURATION_S + 10.0
+# This replaces it while the command or its retry runs. A client waits as long for a reply.
+RUNNING_COMMAND_TIMEOUT_S = 600.0
 
 
 class RoundTimer:
@@ -94,13 +97,13 @@ class RoundTimer:
 
     def _get_command_delay_s(self, head: Head) -> float:
         """Return how long a close must wait for a command that is about to skip `head.round`."""
-        heartbeats = self._node.collect_heartbeats().values()
-        delays_s = (
-            COMMAND_SWAP_TIMEOUT_S - item.command_fence_age_s
-            for item in heartbeats
-            if item and item.command_fenced_round >= head.round
+        heartbeats = [item for item in self._node.collect_heartbeats().values() if item]
+        fenced = (item for item in heartbeats if item.command_fenced_round >= head.round)
+        age_s = min((item.command_fence_age_s for item in fenced), default=math.inf)
+        is_running = age_s < RUNNING_COMMAND_TIMEOUT_S and any(
+            item.has_version_command and not item.disk_fault for item in heartbeats
         )
-        return max(delays_s, default=0.0)
+        return max(COMMAND_SWAP_TIMEOUT_S - age_s, CHECK_INTERVAL_S if is_running else 0.0)
 
     def _should_close(self) -> bool:
         node = self._node
