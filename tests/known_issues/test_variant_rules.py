@@ -5,6 +5,7 @@ import numpy as np
 from mirabel.learning.exchange.sketches import SKETCH_BYTES
 from mirabel.learning.exchange.updates import decode_update, encode_update
 from mirabel.learning.variants.clustering import cluster_sketches
+from mirabel.learning.variants.lifecycle import record_rejections
 from tests.learning.test_closing import CLOSER, MODEL, create_base, create_updates, draw_vectors
 from tests.support.known_issues import mark_known_issue
 from tests.support.learning import advance_version, close_round
@@ -69,13 +70,13 @@ def test_six_boxes_with_one_drift_and_different_class_mixes_form_one_group():
         assert len(cluster_sketches(rows, np.arange(len(rows)))) == 1
 
 
-@mark_known_issue("every round with no step counts toward a fork, whichever box was absent")
-def test_rolling_restart_does_not_split_a_variant_of_three_boxes():
+@mark_known_issue("a box that misses three rounds cannot be distinguished from one that has left")
+def test_absence_of_three_rounds_does_not_split_a_variant_of_three_boxes():
     base = create_base({"contributor_count": 3})._replace(box_count=3, serving_counts={1: 2})
-    skip_reasons = []
+    rejected_versions, skip_reasons = {}, []
     for index in range(3):
-        payloads = create_updates("member", 3, 1)
-        del payloads[f"member{index}"]
-        result = close_round(CLOSER, base._replace(skipped_round_count=index), payloads)
+        base = base._replace(skipped_round_count=index, rejected_versions=rejected_versions)
+        result = close_round(CLOSER, base, create_updates("member", 2, 1))
+        record_rejections(rejected_versions, base.version, result.rejected)
         skip_reasons.append(result.skip_reason)
     assert skip_reasons == ["too_few_contributors"] * 3

@@ -59,9 +59,16 @@ class Lifecycle(RuleBasedStateMachine):
             assert {summaries[key].record.variant for key in route.box_ids} == {route.parent}
         canaries = {item.variant for item in self.table.variants if item.canary_tag}
         assert canaries.isdisjoint({*routes, *(route.parent for route in routes.values())})
-        if "no_free_variant" in rejected.values():
-            used = {summary.record.variant for summary in summaries.values()}
-            assert {*routes, *canaries, *used} >= set(range(1, VARIANT_COUNT_MAX + 1))
+        used = {summary.record.variant for summary in summaries.values()}
+        unused = set(range(1, VARIANT_COUNT_MAX + 1)) - {*routes, *canaries, *used}
+        records = [summaries[key].record for key in rejected if rejected[key] == "no_free_variant"]
+        if records and unused:
+            # Only a public variant's last boxes, which evict no public one beside a private one.
+            public = {item.variant for item in self.table.variants if item.private_box_ids is None}
+            box_counts = Counter(record.variant for record in records)
+            assert {*unused, *box_counts} <= public < {item.variant for item in self.table.variants}
+            assert max(box_counts.values()) < 3
+            assert (20,) not in {record.drift_scores for record in records}
 
         routes = {number: route for number, route in routes.items() if number not in refused}
         previous_numbers = {item.variant for item in self.table.variants}

@@ -225,6 +225,7 @@ class ModelAggregator:
             base.box_count,
             base.serving_counts,
             base.skipped_round_count,
+            base.rejected_versions,
         )
 
     def _load_closer(self, architecture: Architecture, known_tasks: Tasks) -> RoundCloser:

@@ -296,6 +296,31 @@ async def test_skipped_rounds_end_when_a_variant_s_last_contributor_gets_its_own
     assert [[item.variant for item in manifest.updates] for manifest in manifests] == [[], [], [2]]
 
 
+@pytest.mark.parametrize(
+    ("uploader_ids", "expected_variants"),
+    [
+        (["bc", "ac", "ab", "abc"], [1, 1, 1]),
+        (["", "", "bc", "abc"], [1, 1, 1]),
+        (["bc", "bc", "abc", "bc", "ac", "ab", "abc"], [1, 1, 1]),
+        (["a", "", "a", "", "a"], [2]),
+    ],
+    ids=["rolling_restart", "idle_rounds", "rejections_before_a_step", "sparse_last_box"],
+)
+async def test_a_variant_forks_only_at_a_box_s_third_update_with_no_step(
+    replica, uploader_ids, expected_variants
+):
+    payload = create_novel_update(replica.model)
+    for box_id in "abc":
+        await read_directive(replica, box_id)
+    await commit_updates(replica, dict.fromkeys("abc", payload))
+    payload = replace_record(payload, variant=1, drift_scores=())
+    *earlier, last = [
+        await commit_updates(replica, dict.fromkeys(box_ids, payload)) for box_ids in uploader_ids
+    ]
+    assert {len(manifest.variants) for manifest in earlier} == {1}
+    assert [item.variant for item in last.updates] == expected_variants
+
+
 async def test_a_publish_that_outlasts_rounds_measures_its_model_once(replica, monkeypatch):
     def compare_slowly(*arguments):
         calls.append(asyncio.run_coroutine_threadsafe(close_rounds(), loop).result())

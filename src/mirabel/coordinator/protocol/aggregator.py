@@ -11,6 +11,7 @@ from mirabel.learning.aggregation.closing import RoundPlan, RoundResult
 from mirabel.learning.exchange.variants import GateReference
 from mirabel.learning.model.base_weights import ModelFiles
 from mirabel.learning.model.quality import Assessment
+from mirabel.learning.variants.lifecycle import RejectedVersions
 
 
 class RoundBase(NamedTuple):
@@ -20,9 +21,10 @@ class RoundBase(NamedTuple):
     allows_variants: bool
     known_tasks: Tasks = None  # as in `Catalog`; the gate's data is read for these
     base_content: bytes | None = None  # the base file that `models` name
-    box_count: int = 0  # these three are as in `BaseVersion`
+    box_count: int = 0  # these four are as in `BaseVersion`
     serving_counts: Mapping[int, int] = {}
     skipped_round_count: int = 0
+    rejected_versions: RejectedVersions | None = None
 
 
 class Aggregator(Protocol):

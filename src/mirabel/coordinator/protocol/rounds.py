@@ -41,6 +41,7 @@ from mirabel.coordinator.protocol.summation import (
 from mirabel.coordinator.protocol.versions import VersionReader
 from mirabel.learning.aggregation.closing import RoundPlan, RoundResult
 from mirabel.learning.exchange.variants import PUBLIC_CONTRIBUTOR_COUNT_MIN, STABLE
+from mirabel.learning.variants.lifecycle import record_rejections
 from mirabel.wire.manifest import Manifest
 
 
@@ -51,6 +52,8 @@ class Rounds:
     versions: VersionReader
     committer: Committer
     aggregator: Aggregator
+    # Of the rounds that this process decided. A missing round can only postpone a variant's fork.
+    rejected_versions: dict[str, tuple[int, ...]] = dataclasses.field(default_factory=dict)
 
     async def bootstrap_fleet(self, initial_model: bytes, frozen: bool) -> None:
         """Commit version 1, unless there is a head."""
@@ -98,6 +101,7 @@ class Rounds:
                 box_count=len(inventory.box_ids) + absent_count,
                 serving_counts=self.committer.count_boxes_by_variant(),
                 skipped_round_count=head.skipped_round_count,
+                rejected_versions=dict(self.rejected_versions),
             )
             try:
                 result = await self._aggregate_uploads(head, base, inventory)
@@ -182,7 +186,8 @@ class Rounds:
         if version is not None:
             catalog = catalog.add_version(version)
         remaining_s = compute_next_duration_s(committer.round_period_s, manifest.commit_delay_s)
-        await committer.commit_rounds(head, revision, catalog, [manifest], blobs, remaining_s)
+        if await committer.commit_rounds(head, revision, catalog, [manifest], blobs, remaining_s):
+            record_rejections(self.rejected_versions, base.version, result.rejected)
 
 
 def _record_small_fleet(base: RoundBase, skipped: Manifest, result: RoundResult) -> VersionDetails:

@@ -39,6 +39,7 @@ from mirabel.learning.datasets.datasets import read_dataset_for_model
 from mirabel.learning.exchange.variants import STABLE, VariantTable
 from mirabel.learning.model.backbone import FloatArray, Weights
 from mirabel.learning.policy.early_commits import EarlyCommitRule
+from mirabel.learning.variants.lifecycle import record_rejections
 from mirabel.scheduling.controller import TaskWeightController
 from mirabel.scheduling.report_timing import get_tick_interval_s
 from mirabel.scheduling.upload_timing import scale_to_period
@@ -66,6 +67,7 @@ class SimulatedCoordinator:
             remaining_s=context.scenario.round_period_s,
         )
         self._weights: dict[str, Weights] = {}  # by digest
+        self._rejected_versions: dict[str, tuple[int, ...]] = {}
         self._oracle_contents: dict[int, bytes] = {}
         self._unsent_version: CommittedVersion | None = None
         self._commit_version(first, self._closer.create_table(context.read_weights(content)), blobs)
@@ -117,7 +119,9 @@ class SimulatedCoordinator:
     ) -> RoundPlan:
         summaries = {box_id: update.summary for box_id, update in updates.items()}
         base = self._get_base()._replace(
-            serving_counts=serving_counts, skipped_round_count=self._head.skipped_round_count
+            serving_counts=serving_counts,
+            skipped_round_count=self._head.skipped_round_count,
+            rejected_versions=self._rejected_versions,
         )
         return self._closer.plan_round(base, summaries)
 
@@ -138,6 +142,7 @@ class SimulatedCoordinator:
         skipped = create_skip_manifest(head, task_names, digests, reason, delay_s)
         details = VersionDetails(self._table)
         version, manifest = record_result(head, blobs, details, skipped, digests, result)
+        record_rejections(self._rejected_versions, head.current.version, result.rejected)
         self._head = replace(head, round=head.round + 1, task_weights=manifest.task_weights)
         if version is not None:
             self._commit_version(version, result.table, blobs)

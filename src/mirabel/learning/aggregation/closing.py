@@ -32,7 +32,13 @@ from mirabel.learning.model.backbone import FloatArray, Weights
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.model import Model
 from mirabel.learning.policy.policies import Policy
-from mirabel.learning.variants.lifecycle import RoundUpdates, Route, advance_variants, route_updates
+from mirabel.learning.variants.lifecycle import (
+    RejectedVersions,
+    RoundUpdates,
+    Route,
+    advance_variants,
+    route_updates,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -42,8 +48,9 @@ class BaseVersion(NamedTuple):
     table: VariantTable
     weights: Mapping[int, Weights]  # by variant; one that no update names need not be loaded
     box_count: int = 0  # of the fleet, if more are known than have uploaded
-    serving_counts: Mapping[int, int] = {}  # these two are as in `RoundUpdates`
+    serving_counts: Mapping[int, int] = {}  # these three are as in `RoundUpdates`
     skipped_round_count: int = 0
+    rejected_versions: RejectedVersions | None = None
 
 
 class Contribution(Message, frozen=True):
@@ -134,6 +141,7 @@ class RoundCloser:
             shares_small_steps,
             base.serving_counts,
             base.skipped_round_count,
+            base.rejected_versions,
         )
         routing = route_updates(base.table, base.version + 1, updates, has_variants)
         plan.rejected.update(routing.rejected)

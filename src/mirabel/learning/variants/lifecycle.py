@@ -26,6 +26,9 @@ from mirabel.scheduling.detection import ALARM_SCORE, CERTAIN_SCORE
 # After this many rounds with no step, a public variant's few contributors continue it in private.
 _STALLED_ROUND_COUNT = 2
 
+# By box: the base versions of its last updates that were rejected as `too_few_contributors`.
+RejectedVersions = Mapping[str, tuple[int, ...]]
+
 
 class RoundUpdates(NamedTuple):
     summaries: Mapping[str, UpdateSummary]  # by box
@@ -33,6 +36,7 @@ class RoundUpdates(NamedTuple):
     shares_small_steps: bool = False  # a public model may take a step that few boxes made
     serving_counts: Mapping[int, int] = {}  # by variant: its boxes, with an update or without
     skipped_round_count: int = 0  # since the base version's commit
+    rejected_versions: RejectedVersions | None = None  # `None` if the caller records none
 
 
 class Route(NamedTuple):
@@ -115,6 +119,16 @@ def advance_variants(
     return tuple(variants[number] for number in sorted(variants))
 
 
+def record_rejections(
+    rejected_versions: dict[str, tuple[int, ...]], base_version: int, rejected: Mapping[str, str]
+) -> None:
+    """Add a decided round to `rejected_versions`. `rejected` has its reasons, by box."""
+    for box_id, reason in rejected.items():
+        if reason == "too_few_contributors":
+            versions = (*rejected_versions.get(box_id, ()), base_version)
+            rejected_versions[box_id] = versions[-_STALLED_ROUND_COUNT:]
+
+
 def _is_private_step(contributor_ids: Collection[str], updates: RoundUpdates) -> bool:
     is_small = 0 < len(contributor_ids) < PUBLIC_CONTRIBUTOR_COUNT_MIN
     return is_small and not updates.shares_small_steps
@@ -152,6 +166,13 @@ def _fork_stalled_group(
     box_ids = [key for key in group.box_ids if key in updates.contributor_ids]
     version_gap = version - variant.trained_version
     is_stalled = version_gap + updates.skipped_round_count > _STALLED_ROUND_COUNT
+    if (rejected_versions := updates.rejected_versions) is not None:
+        # Idle rounds, and rounds that different boxes missed, do not show that a box has left.
+        is_stalled &= any(
+            sum(item >= variant.trained_version for item in rejected_versions.get(key, ()))
+            >= _STALLED_ROUND_COUNT
+            for key in box_ids
+        )
     # A commit of zero updates resets `version_gap`. After a step of enough contributors, a low
     # serving count may only mean that a box is restarting, and a fork cannot be undone.
     if variant.contributor_count < PUBLIC_CONTRIBUTOR_COUNT_MIN:
