@@ -16,3 +16,8 @@ drift can return by chance, and then waits for its own alarm. A camera that neve
 
 **Tests.** In `tests/learning/test_selection.py`: `test_rebooted_box_keeps_its_clean_camera_on_the_stable_model` and
 `test_camera_that_moved_without_labels_is_tried_when_they_arrive`.
+
+**A failed attempt for the camera with no label (open).** We made `_select_tasks` leave a camera with no recent label on the stable model.
+On the selector alone, a clean camera then moved in 0 of 10 runs in place of 10. But so did an unlabelled camera that shared the night, which
+nothing else can move, and 21 cases of `test_selection.py` failed. The change was dropped. A comparison with the camera's earlier frames is
+untried. It cannot help after a boot, when there are none, or in a drift that changes only the labels.
