@@ -37,7 +37,6 @@ _PNG_CHUNK_COUNT_MAX = 4096
 _PNG_START = b"\x89PNG\r\n\x1a\n\0\0\0\rIHDR"
 _PNG_HEADER = struct.Struct(">16xII9x")
 _PNG_PIXEL_FORMAT = struct.Struct("24xBB")
-_PNG_CHANNEL_COUNTS = {2: 3, 4: 2, 6: 4}  # by colour type
 _EXIF_KEYWORD, _XMP_KEYWORD = b"Raw profile type exif", b"XML:com.adobe.xmp"  # of text chunks
 
 _METADATA_BYTES_MAX = 1 << 16
@@ -134,9 +133,9 @@ def _strip_jpeg(content: memoryview, input_shape: tuple[int, ...]) -> _StrippedF
 
 def _strip_png(content: memoryview) -> _StrippedFile:
     width, height = _PNG_HEADER.unpack_from(content)
-    file = _StrippedFile([content[: _PNG_HEADER.size]], width, height, 3 * len(content))
+    file = _StrippedFile([content[: _PNG_HEADER.size]], width, height, 6 * len(content))
     bit_depth, colour_type = _PNG_PIXEL_FORMAT.unpack_from(content)
-    pixel_bytes = bit_depth * _PNG_CHANNEL_COUNTS.get(colour_type, 1) / 8
+    pixel_bytes = bit_depth * png.CHANNEL_COUNTS.get(colour_type, 1) / 8
     file.decode_ns += 29 * width * height * max(1.0, pixel_bytes / 3)  # fitted to 8-bit RGB
     pixels_end = None
     for index, (chunk_type, start, end) in enumerate(png.generate_chunks(content)):

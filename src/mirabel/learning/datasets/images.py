@@ -8,10 +8,11 @@ import warnings
 import numpy as np
 from PIL import ExifTags, Image, ImageOps
 from PIL.JpegImagePlugin import JpegImageFile
+from PIL.PngImagePlugin import PngImageFile
 
 from mirabel.common.errors import InputError
 from mirabel.learning.datasets.jpeg import decode_jpeg
-from mirabel.learning.datasets.png import verify_pixel_chunks
+from mirabel.learning.datasets.png import verify_pixel_chunks, verify_row_count
 from mirabel.learning.model.backbone import Array
 
 IMAGE_PIXEL_COUNT_MAX = 64_000_000
@@ -85,6 +86,8 @@ def decode_image(
         if isinstance(image, JpegImageFile):
             image = decode_jpeg(image, input_shape, mode)
         is_deep = has_deep_pixels(image)
+        if isinstance(image, PngImageFile):
+            _load_png(image)
         image.load()
         with contextlib.suppress(Exception):  # malformed EXIF has no orientation, as in a viewer
             exif = image.getexif()
@@ -97,12 +100,29 @@ def decode_image(
             image = _reduce_bit_depth(image, 1 << (12 if allows_14_bits else 14))
         if image.mode != mode:
             image = image.convert(mode)
-        image = image.resize((width, height), Image.Resampling.BILINEAR, reducing_gap=2.0)
+        image = _resize_image(image, (width, height))
     except InputError:
         raise
     except Exception as error:  # Pillow documents only some of what a damaged file raises
         raise InputError(f"the image cannot be decoded: {error}") from None
     return np.asarray(image).reshape(input_shape)
+
+
+def _load_png(image: PngImageFile) -> None:
+    """Pillow leaves missing rows zero, so other files need no second decompression."""
+    if image.fp is None:  # an earlier call has loaded it
+        return
+    image.fp.seek(0)
+    content = image.fp.read()
+    last_row = image.crop((0, image.height - 1, image.width, image.height))
+    if image.info.get("interlace") or not any(last_row.tobytes()):
+        verify_row_count(memoryview(content))
+
+
+def _resize_image(image: Image.Image, size: tuple[int, int]) -> Image.Image:
+    if image.mode == "RGBA":  # Pillow would multiply the other channels by the fourth
+        return Image.merge("RGBA", [_resize_image(band, size) for band in image.split()])
+    return image.resize(size, Image.Resampling.BILINEAR, reducing_gap=2.0)
 
 
 def _reduce_bit_depth(image: Image.Image, peak_min: int) -> Image.Image:

@@ -1,4 +1,4 @@
-"""The chunks of a PNG file. Pillow verifies neither checksum of the pixel data."""
+"""The chunks of a PNG file. Pillow verifies neither the checksums nor the length of its pixels."""
 
 import struct
 import zlib
@@ -8,8 +8,21 @@ from mirabel.common.errors import InputError
 
 CHUNK_HEADER = struct.Struct(">I4s")  # the data's length, and the type
 CHECKSUM_BYTES = 4
+CHANNEL_COUNTS = {2: 3, 4: 2, 6: 4}  # by colour type; the others have one
 
 _SIGNATURE_BYTES = 8
+_IMAGE_HEADER = struct.Struct(">16xIIBB2xB")  # size, bit depth, colour type and interlace method
+# The first column and row of each pass of an interlaced file, and their strides.
+_ADAM7_PASSES = (
+    (0, 0, 8, 8),
+    (4, 0, 8, 8),
+    (0, 4, 4, 8),
+    (2, 0, 4, 4),
+    (0, 2, 2, 4),
+    (1, 0, 2, 2),
+    (0, 1, 1, 2),
+)
+_INFLATE_STEP_BYTES = 4096  # gives at most 4.3 MB
 
 
 def generate_chunks(content: memoryview) -> Iterator[tuple[bytes, int, int]]:
@@ -31,3 +44,28 @@ def verify_pixel_chunks(content: memoryview) -> None:
             checksum = zlib.crc32(content[start + 4 : end - CHECKSUM_BYTES])  # the type and data
             if checksum.to_bytes(CHECKSUM_BYTES) != content[end - CHECKSUM_BYTES : end]:
                 raise InputError("the image cannot be decoded: its PNG data fails a checksum")
+
+
+def verify_row_count(content: memoryview) -> None:
+    """Raise `InputError` if the zlib stream ends before the last row. This decompresses it."""
+    missing_bytes, decompressor = _compute_stream_bytes(content), zlib.decompressobj()
+    for chunk_type, start, end in generate_chunks(content):
+        data = content[start + CHUNK_HEADER.size : end - CHECKSUM_BYTES]
+        while chunk_type == b"IDAT" and data and missing_bytes and not decompressor.eof:
+            missing_bytes -= len(decompressor.decompress(data[:_INFLATE_STEP_BYTES], missing_bytes))
+            data = data[_INFLATE_STEP_BYTES:]
+    if missing_bytes:
+        raise InputError("the image cannot be decoded: its PNG data ends before the last row")
+
+
+def _compute_stream_bytes(content: memoryview) -> int:
+    """Return the length of the decompressed rows, each of which starts with a filter byte."""
+    width, height, bit_depth, colour_type, is_interlaced = _IMAGE_HEADER.unpack_from(content)
+    pixel_bits = bit_depth * CHANNEL_COUNTS.get(colour_type, 1)
+    byte_count = 0
+    for column, row, column_stride, row_stride in (
+        _ADAM7_PASSES if is_interlaced else ((0, 0, 1, 1),)
+    ):
+        if row_bits := len(range(column, width, column_stride)) * pixel_bits:
+            byte_count += len(range(row, height, row_stride)) * (1 + (row_bits + 7) // 8)
+    return byte_count
