@@ -29,7 +29,7 @@ class AdamW:
     ) -> None:
         self._step_count += 1
         # The offset keeps both moments of an inactive unit out of the slow subnormal range.
-        gradient = gradient + 1e-15
+        gradient = np.asarray(gradient + 1e-15)  # the sum is a scalar if it has no dimensions
         self._first_moment *= _FIRST_MOMENT_DECAY
         self._first_moment += gradient
         self._second_moment *= _SECOND_MOMENT_DECAY
