@@ -41,6 +41,15 @@ class ChangeRecords:
                         _write_json(self._generation_directory / box_id, generation)
                     _write_json(self._box_directory / box_id, record)
 
+    def write_ca_file(self, box_id: str, ca_file: Path) -> None:
+        paths = (str(self._directory.resolve()), str(ca_file.resolve()))
+        _write_json(self._directory / "ca-files" / box_id, paths)
+
+    def read_ca_files(self) -> set[Path]:
+        """A copy of the fleet's directory, as in a drill, does not own the original's files."""
+        records = _read_directory(self._directory / "ca-files", tuple[str, str]).values()
+        return {Path(path) for owner, path in records if Path(owner) == self._directory.resolve()}
+
     def read_boxes(self) -> dict[str, BoxSnapshot]:
         return _read_directory(self._box_directory, BoxSnapshot)
 

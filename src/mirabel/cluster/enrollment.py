@@ -10,6 +10,7 @@ import msgspec
 import tomli_w
 
 from mirabel.box.config import BoxConfig
+from mirabel.cluster.change_records import ChangeRecords
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.operator_client import OperatorClient, validate_box_id
 from mirabel.common.errors import InputError, OperationError
@@ -65,8 +66,8 @@ def enroll_and_write_files(
 ) -> Path:
     """Issue a credential for `box_id`, and return the path of its configuration file.
 
-    If the box already has a configuration in `directory`, only its credential is replaced, and
-    with `record_root` its `version_floor_file`.
+    If the box already has a configuration in `directory`, only its credential and `CA_FILE` are
+    replaced, and with `record_root` its `version_floor_file`.
     """
     if _REPLICA_ID_PATTERN.fullmatch(box_id):
         raise InputError(f"box id {box_id!r} is reserved for a coordinator; choose another id")
@@ -84,6 +85,7 @@ def enroll_and_write_files(
     if record_root is not None:
         check_record_directory(record_root, config.data_dir)
         _set_floor_file(config_file, locate_floor_file(record_root.absolute(), box_id))
+    _update_ca_file(client.config_file.absolute(), config_file, config)
     credential = client.enroll_box(box_id, tags).credential
     write_atomically(config.credential_file, f"{credential}\n".encode(), mode=PRIVATE_MODE)
     return config_file
@@ -121,6 +123,14 @@ def _locate_config_file(client: OperatorClient, box_id: str) -> Path:
     if config_file.exists() and not _REPLICA_ID_PATTERN.fullmatch(box_id):
         return config_file
     return layout.directory / "enrolled" / box_id / config_file.name
+
+
+def _update_ca_file(operator_config_file: Path, config_file: Path, config: BoxConfig) -> None:
+    """Copy the current authority, and record the file's path for `rotate authority`."""
+    ca_file, source_file = config_file.parent / CA_FILE, operator_config_file.parent / CA_FILE
+    if config.ca_file and config.ca_file.resolve() == ca_file.resolve() and source_file.exists():
+        write_atomically(ca_file, source_file.read_bytes(), mode=PRIVATE_MODE)
+        ChangeRecords(operator_config_file).write_ca_file(config.id, ca_file)
 
 
 def _set_floor_file(config_file: Path, floor_file: Path) -> None:

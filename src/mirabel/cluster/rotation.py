@@ -12,6 +12,7 @@ from typing import Literal
 from urllib.parse import urlsplit
 
 from mirabel.cluster.backups import create_replica_client, read_coordinator_configs
+from mirabel.cluster.change_records import ChangeRecords
 from mirabel.cluster.enrollment import CA_FILE, PRIVATE_MODE
 from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.plan import LOOPBACK_HOST
@@ -49,6 +50,11 @@ def rotate_authority(layout: FleetLayout, step: Step) -> list[Path]:
 
     pending_file = layout.operator_config_file.with_name("next-ca.pem")
     paths = [layout.ca_file, *sorted(layout.directory.glob(f"*/*/{CA_FILE}"))]
+    recorded = ChangeRecords(layout.operator_config_file).read_ca_files()
+    for path in sorted(recorded - {path.resolve() for path in paths}):
+        # An output directory may have been removed, or reused for another fleet.
+        if path.is_file() and any(item in path.read_bytes() for item in certificates):
+            paths.append(path)
     if step == "retire" and not pending_file.exists() and len(certificates) == 1:
         return paths
     pending_pem = _load_pending_key(pending_file, step, create_pem)
