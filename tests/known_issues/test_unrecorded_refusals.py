@@ -1,9 +1,12 @@
 """A refused frame's label reaches an answered frame with its id if the refusal has no record."""
 
+import os
+import signal
+
 import pytest
 
 from tests.box.serving.test_unanswered_ids import AMBIGUOUS
-from tests.box.storage.test_frames import post_labels, stop_server
+from tests.box.storage.test_frames import post_labels
 from tests.support.known_issues import mark_known_issue
 from tests.support.serving import create_images, encode_inference, run_server_process
 
@@ -21,11 +24,12 @@ def test_id_that_is_refused_before_its_body_is_ambiguous(tmp_path):
         assert post_labels(server, ("a", None, 1)) == AMBIGUOUS
 
 
-@mark_known_issue("refusals are recorded only in memory")
-def test_id_that_was_refused_before_a_restart_is_ambiguous(tmp_path):
+@mark_known_issue("refusals are written to the disk only at a clean stop")
+def test_id_that_was_refused_before_a_crash_is_ambiguous(tmp_path):
     with run_server_process(tmp_path, version=0, stored_frames={}) as server:
         send_frames(server, create_images(1, seed=1), 503)
-        stop_server(server)
+        os.kill(server.pid, signal.SIGKILL)
+        server.wait_for_exit()
     with run_server_process(tmp_path, stored_frames={}) as server:
         send_frames(server, create_images(1), 200)
         assert post_labels(server, ("a", None, 1)) == AMBIGUOUS

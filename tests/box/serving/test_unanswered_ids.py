@@ -166,3 +166,18 @@ def test_frame_can_repeat_in_200_different_compressed_bodies(tmp_path):
             request = encode_request(ALL_PATH, body, ["Content-Encoding: gzip"])
             assert client.send_request(request).status == 200
         assert post_labels(server, ("a", "crowding", 1)) == ACCEPTED
+
+
+@pytest.mark.parametrize("encode", [encode_inference, encode_json, encode_gzip])
+def test_refusal_before_clean_restarts_allows_only_a_retry(tmp_path, encode):
+    first, second = create_images(2)[:, None]
+    for request_ids in ("ab", "c"):
+        with run_server_process(tmp_path, version=0, stored_frames={}) as server:
+            for request_id in request_ids:
+                assert server.send_request(encode(second, id=request_id)).status == 503
+            stop_server(server)
+    with run_server_process(tmp_path, deadline_ms=2000, stored_frames={}) as server:
+        for request_id, frame in zip("abc", (first, second, first), strict=True):
+            assert server.send_request(encode(frame, id=request_id)).status == 200
+            expected = ACCEPTED if frame is second else AMBIGUOUS
+            assert post_labels(server, (request_id, None, 1)) == expected

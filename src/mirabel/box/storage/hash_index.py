@@ -24,6 +24,12 @@ class HashIndex:
             self._merge_hashes(np.array(self._unsorted_hashes, np.uint64))
             self._unsorted_hashes.clear()
 
+    def list_hashes(self) -> NDArray[np.uint64]:
+        """Return the hashes in the order of their positions."""
+        hashes = np.empty_like(self._sorted_hashes)
+        hashes[self._sorted_positions] = self._sorted_hashes
+        return np.concatenate([hashes, np.array(self._unsorted_hashes, np.uint64)])
+
     def find_positions(
         self, hashes: NDArray[np.uint64], count_max: int = 2**32
     ) -> dict[int, list[int]]:
