@@ -11,10 +11,22 @@ are written again before the next one. Ids that a read-only disk refused stay in
 are durable, and the file `incomplete` makes a restart in between empty the store. If that file cannot be created but
 deletion works, the store is emptied as before.
 
-**What remains.** A restart while fsync still fails empties the store, since the next boot cannot tell which ids were
-dropped (`test_frames_survive_a_restart_while_fsync_fails`). So does an fsync that fails for 60 s, because one bad
-file would otherwise stop all labels until it expires.
+After 60 s the store syncs a temporary file. If that fails too, it keeps its frames and retries, and they still expire.
+Otherwise one file is at fault, and each index with unsynced records is replaced by a synced copy. The store is emptied
+only if that copy fails.
 
-**Cost.** Labels are `dropped` for up to those 60 s. A failed fsync opens a new segment.
+**What remains.** A restart while fsync still fails empties the store (`test_frames_survive_a_restart_while_fsync_fails`).
 
-**Test.** The first two and the last two in tests/box/storage/test_frame_disk_faults.py.
+*Attempt.* A boot that found `incomplete` synced every segment and kept it. That test then passed, but
+`test_repeat_that_a_failed_fsync_dropped_is_not_forgotten` and
+`test_frame_whose_id_repeated_on_a_full_disk_gets_no_label_after_a_restart` failed: a label could reach another frame.
+The change was undone.
+
+*No fix exists for a crash.* Take two runs that differ only in the id of one frame, answered while the disk dropped
+writes. In one it repeats a stored frame's id. Both leave the same disk, and that run must refuse the stored frame's label,
+so both must. This holds for each stored frame. A clean stop could try to write its ids once more, which helps only if
+the disk keeps that write. That was not tried.
+
+**Cost.** Labels are `dropped` for 60 s if one file fails, and otherwise until the disk recovers. A failed fsync opens a new segment.
+
+**Test.** tests/box/storage/test_frame_disk_faults.py: the first two, and those with `fsync` in their names.

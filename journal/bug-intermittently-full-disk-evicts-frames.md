@@ -13,9 +13,11 @@ segment too, so 256 of those within `expiry_s` had the same effect.
 append first truncates what a torn write left. A failed append is also truncated at once: a complete record that it
 left was unknown to `mark_repeated`, and after a restart could take the label of another frame.
 
-**What remains.** 256 boots within `expiry_s` still evict frames if each boot's clock is earlier than the last one's.
+A time in the future also ended a segment, so 256 boots with ever earlier clocks still evicted frames. From 224 segments
+on, such a segment is reopened too, and its age counts from the boot.
 
 **Cost.** With 128 segments or more, a newest file that opens but takes no append stops the store for up to a sixteenth
-of `expiry_s`. Labels are `dropped` meanwhile.
+of `expiry_s`. Labels are `dropped` meanwhile. With 224 or more, frames that join a segment whose time is in the future
+expire with that segment, which is early or late by the difference between its time and the true time.
 
-**Test.** The first three in tests/box/storage/test_frame_durability.py.
+**Test.** The first three and the last in tests/box/storage/test_frame_durability.py.

@@ -11,14 +11,18 @@ the next boot loads the old one without the record that its ids repeated.
 **Fix.** The segment gets an empty, fsynced `.deleted` file. No boot loads it, its bytes still count against
 `bytes_max`, and its deletion is retried every minute. A failed deletion no longer stops the store from opening.
 
-Skipping a segment frees no byte, so a moment in which every deletion fails could empty a full store. It therefore skips
+Skipping a segment frees no disk space, so a moment in which every deletion fails could empty a full store. It therefore skips
 a second or later one only after it has deleted a newer segment's data file. That segment's index stays until its turn.
 
-**What remains.** The store stops if undeletable files and the newest segment fill `bytes_max`. An independent test of this fix (a model)
-showed that it also stops, at 39% of `bytes_max`, if nearly all segments are undeletable: no later data file is left to delete.
-`test_undeletable_segments_stop_no_store_that_is_half_empty` is expected to fail. No fix for that has been tried.
+An independent test of this fix (a model) showed that the store still stopped, at 39% of `bytes_max`, if nearly all segments
+were undeletable: no later data file was left to delete. A record counts as 256 bytes but takes 40, so a skip frees the
+difference. The store now also skips if its files leave a sixteenth of `bytes_max` free, and a new file can be deleted. On a real box
+with all but one segment immutable, 20 of 20 new labels were accepted, also after a restart, at `sample_fraction` 0.1 and 1.
+
+**What remains.** The store stops if undeletable files and the newest segment fill fifteen sixteenths of `bytes_max`, or if it
+is full and no file can be deleted. It must not exceed `bytes_max`.
 
 **Cost.** An earlier release ignores `.deleted` files. If one exists, empty `frames/` before a downgrade.
 
-**Test.** `test_new_frame_is_stored_although_an_expired_segment_cannot_be_deleted` and the next three, and the last two, in
+**Test.** `test_new_frame_is_stored_although_an_expired_segment_cannot_be_deleted` and the next three, and the others with `undeletable` in their names, in
 tests/box/storage/test_frame_disk_faults.py.

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import stat
 import threading
 import time
 from pathlib import Path
@@ -232,3 +233,62 @@ def test_store_with_many_undeletable_segments_keeps_its_newest_frames(tmp_path, 
     kept_numbers = list_kept_numbers(open_store(tmp_path, bytes_max=200_000), 500)
     assert kept_numbers == list(range(kept_numbers[0], 500))
     assert len(kept_numbers) >= 90
+
+
+@pytest.mark.parametrize("sample_fraction", [0.01, 0.1, 1.0])
+def test_undeletable_segments_stop_no_store_whose_files_leave_space(
+    tmp_path, monkeypatch, sample_fraction
+):
+    store = open_store(tmp_path, bytes_max=200_000, sample_fraction=sample_fraction)
+    store.add_requests(map(create_request, range(1000)))
+    fail_unlinks(monkeypatch, (tmp_path / "frames").iterdir())
+    for number in range(999, 2000):
+        store.add_requests([create_request(number)])
+        assert count_file_bytes(tmp_path) <= 200_000
+    assert list(open_store(tmp_path).find_answers(["999", "1999"])) == ["1999"]
+
+
+def fail_file_fsyncs(patch):
+    def fsync_or_fail(descriptor):
+        if stat.S_ISREG(os.fstat(descriptor).st_mode):
+            raise DISK_ERROR
+
+    patch.setattr(os, "fsync", fsync_or_fail)
+
+
+@pytest.mark.parametrize("is_one_file", [True, False])
+def test_frames_and_repeats_survive_minutes_of_failed_fsyncs(tmp_path, monkeypatch, is_one_file):
+    monkeypatch.setattr(frame_queue, "_SYNC_INTERVAL_S", 0.0)
+    clock = Clock()
+    queue = frame_queue.FrameQueue(lambda: open_store(tmp_path, clock), lambda: None)
+    for number in (0, 9):
+        write_request(queue, number)
+    (index_path,) = (tmp_path / "frames").glob("*.index")
+    synced_content = index_path.read_bytes()
+    with monkeypatch.context() as patch, index_path.open("r+b", buffering=0) as index_file:
+        if is_one_file:
+            fail_fsyncs(monkeypatch, index_path)
+        else:
+            fail_file_fsyncs(patch)
+        for number in (9, 1, 2):
+            write_request(queue, number)
+            clock.advance(60)
+            index_bytes = os.fstat(index_file.fileno()).st_size
+            os.pwrite(index_file.fileno(), synced_content.ljust(index_bytes, b"\0"), 0)
+    write_request(queue, 3)
+    store = open_store(tmp_path, clock)
+    assert list_kept_numbers(store, 4) == [0, 1, 2, 3]
+    assert len(store.find_answers(["9"])["9"]) == 2
+
+
+def test_frames_expire_while_fsync_fails(tmp_path, monkeypatch):
+    monkeypatch.setattr(frame_queue, "_SYNC_INTERVAL_S", 0.0)
+    clock = Clock()
+    queue = frame_queue.FrameQueue(lambda: open_store(tmp_path, clock), lambda: None)
+    fail_file_fsyncs(monkeypatch)
+    write_request(queue, 0)
+    (data_path,) = (tmp_path / "frames").glob("*.data")
+    with data_path.open("rb") as data_file:
+        clock.advance(86_400)
+        write_request(queue, 1)
+        assert os.fstat(data_file.fileno()).st_nlink == 0

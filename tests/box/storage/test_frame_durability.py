@@ -136,3 +136,20 @@ def test_deletion_of_the_incomplete_marker_is_synced(tmp_path, monkeypatch):
     store.mark_incomplete()
     store.sync_files()
     assert listings == [[tmp_path / "frames/incomplete"], []]
+
+
+def test_300_boots_with_ever_earlier_clocks_evict_no_frame(tmp_path, monkeypatch):
+    monkeypatch.setattr("os.fsync", lambda descriptor: None)
+    clock = Clock()
+    for number in range(300):
+        store = open_store(tmp_path, clock)
+        store.add_requests([create_request(number)])
+        clock.wall_s -= 1
+    assert list_kept_numbers(open_store(tmp_path), 300) == list(range(300))
+    for number in range(300, 315):  # a segment lasts 5,400 s
+        clock.advance(5700)
+        store.add_requests([create_request(number)])
+    assert list_kept_numbers(store, 315) == list(range(315))
+    clock.advance(900)
+    store.delete_segments()
+    assert list_kept_numbers(store, 315) == list(range(300, 315))

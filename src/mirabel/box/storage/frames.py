@@ -13,6 +13,7 @@ import logging
 import os
 import shutil
 import struct
+import tempfile
 import time
 import zlib
 from collections.abc import Callable, Iterable, Sequence
@@ -26,8 +27,8 @@ import numpy as np
 from mirabel.box.storage.hash_filter import HashFilter
 from mirabel.box.storage.hash_index import HashIndex
 from mirabel.box.storage.recent_answers import ANSWER_COUNT_MAX_PER_ID, AnsweredRequest
-from mirabel.box.storage.segment_deleter import TOMBSTONE_SUFFIX, SegmentDeleter
-from mirabel.common.files import sync_directory
+from mirabel.box.storage.segment_deleter import TOMBSTONE_SUFFIX, SegmentDeleter, can_delete_file
+from mirabel.common.files import sync_directory, write_atomically
 from mirabel.common.structs import PositiveFloat, PositiveInt, Settings
 
 logger = logging.getLogger(__name__)
@@ -293,7 +294,12 @@ class FrameStore:
             elif self._has_space(extra_bytes):
                 return
             else:
-                self._evict_oldest_segment()
+                try:
+                    self._evict_oldest_segment()
+                except OSError:
+                    if not self._can_free_space_by_deferring(extra_bytes):
+                        raise
+                    self._delete_oldest_segment()
         if self._deleter.pending_bytes and not self._has_space(extra_bytes):
             raise OSError(f"segments that cannot be deleted fill bytes_max={settings.bytes_max}")
 
@@ -338,7 +344,13 @@ class FrameStore:
         except OSError:
             if not is_timed_out:
                 raise
-            self.delete_all()
+            with contextlib.suppress(OSError):
+                self.delete_segments()  # `expiry_s` holds however long the failure lasts
+            _sync_temporary_file(self._directory)  # if no file can be synced, deletion is useless
+            try:
+                self._replace_unsynced_indices()
+            except OSError:
+                self.delete_all()
             self._sync_failed_at_s = None
 
     def sync_files(self) -> None:
@@ -351,6 +363,17 @@ class FrameStore:
                 sync_directory(self._directory)
         self.is_incomplete = False
         self._sync_loaded_segments(1)
+
+    def _replace_unsynced_indices(self) -> None:
+        for segment in self._segments:
+            if segment.unsynced_records:
+                content = segment.index_path.read_bytes()[: segment.unsynced_offset]
+                if len(content) < segment.unsynced_offset:
+                    raise OSError(f"{segment.index_path} is truncated to {len(content)} bytes")
+                header = _HEADER.pack(FORMAT_VERSION, segment.started_at_s)
+                records = content[_HEADER.size :] + segment.unsynced_records
+                write_atomically(segment.index_path, header + records)
+                segment.unsynced_records.clear()
 
     def _sync_loaded_segments(self, segment_count: int) -> None:
         """Sync the newest `segment_count` that need it. No new id is written meanwhile."""
@@ -438,8 +461,15 @@ class FrameStore:
     def _has_space(self, extra_bytes: int) -> bool:
         return self.count_bytes() + extra_bytes <= self._settings.bytes_max
 
+    def _can_free_space_by_deferring(self, extra_bytes: int) -> bool:
+        """A deferred deletion frees only what `_RECORD_CHARGE_BYTES` adds to the files' sizes."""
+        record_count = sum(len(segment.id_hashes) for segment in self._segments)
+        excess_bytes = record_count * (_RECORD_CHARGE_BYTES - _RECORD.size)
+        required_bytes = extra_bytes + self._settings.bytes_max // _SEGMENT_COUNT
+        return self._has_space(required_bytes - excess_bytes) and can_delete_file(self._directory)
+
     def _evict_oldest_segment(self) -> None:
-        """A deferred deletion frees no byte, so deferring each one would empty the store."""
+        """A deferred deletion frees no disk space, so deferring each one could empty the store."""
         try:
             self._delete_oldest_segment(can_defer=not self._deleter.pending_bytes)
         except OSError:
@@ -520,7 +550,10 @@ class FrameStore:
 
     def _get_segment_age_s(self, segment: _Segment) -> float:
         if segment.is_from_earlier_boot:
-            return self._read_wall_clock() - segment.started_at_s
+            age_s = self._read_wall_clock() - segment.started_at_s
+            # A negative age ends the segment. The last eighth is reserved for full and old ones.
+            if age_s >= 0 or len(self._segments) < _SEGMENT_COUNT_MAX * 7 // 8:
+                return age_s
         return self._read_monotonic_clock() - segment.opened_at_s
 
     def _get_append_segment(self) -> _Segment:
@@ -605,6 +638,12 @@ def _append_content(path: Path, offset: int, content: bytes | bytearray) -> None
             if path.stat().st_size > offset:
                 os.truncate(path, offset)
         raise
+
+
+def _sync_temporary_file(directory: Path) -> None:
+    with tempfile.TemporaryFile(dir=directory, buffering=0) as file:
+        file.write(b"\0")
+        os.fsync(file.fileno())
 
 
 def _read_record(index_file: BinaryIO, position: int) -> Record:

@@ -56,6 +56,17 @@ class SegmentDeleter:
             return self._default_file_bytes
 
 
+def can_delete_file(directory: Path) -> bool:
+    """Return whether a new file in `directory` can be created and deleted."""
+    path = directory / "deletion_probe"
+    try:
+        path.touch()
+        path.unlink()
+    except OSError:
+        return False
+    return True
+
+
 def _unlink_files(index_path: Path) -> None:
     index_path.with_suffix(".data").unlink(missing_ok=True)
     try:
