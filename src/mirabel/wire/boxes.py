@@ -110,6 +110,7 @@ class Directive(Message, frozen=True, array_like=True):
     signature: Signature | None = None  # of `model`, if it is above the report's `witness_version`
     lacks_update: bool = False  # the replicas have lost the box's update for this round
     # For each freeze that ended in the last two round periods, the times since its start and end.
+    # Frozen time is no part of those periods. A current freeze is last, with an end of 0.
     freeze_ages_s: tuple[tuple[float, float], ...] = ()
 
 

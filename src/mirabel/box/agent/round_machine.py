@@ -235,6 +235,10 @@ class RoundMachine:
         stop_time_s = self._get_stop_time_s()
         return self.key.round + (stop_time_s is None or now_s >= stop_time_s)
 
+    def get_next_update_round(self) -> int:
+        """Return the first round whose update has not been chosen."""
+        return self.key.round + (self._phase is not _Phase.TRAINING)
+
     def _start_round(self, key: RoundKey) -> list[Effect]:
         effects: list[Effect] = []
         if (upload := self._pending_upload) is not None:

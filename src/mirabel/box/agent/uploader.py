@@ -74,14 +74,20 @@ class Uploader:
         # A label counts in the round of its arrival, or in the next.
         age_max_s = 2 * self._context.config.fleet.round_period_s - max(directive.remaining_s, 0)
         # The replica measured the ages between `request_time_s` and `now_s`.
-        freeze_intervals_s = tuple(
+        intervals_s = [
             (request_time_s - start_s, now_s - end_s) for start_s, end_s in directive.freeze_ages_s
-        )
+        ]
+        # No round ends during a freeze, so frozen time does not count against `age_max_s`.
+        for start_age_s, end_age_s in reversed(directive.freeze_ages_s):
+            if end_age_s <= age_max_s:
+                age_max_s += max(start_age_s - end_age_s, 0.0)
+        round_number = self.machine.get_label_round(now_s)
+        # A replica of an earlier release does not list the current freeze.
+        if directive.frozen and intervals_s and directive.freeze_ages_s[-1][1] == 0:
+            round_number = self.machine.get_next_update_round()
+            intervals_s[-1] = (intervals_s[-1][0], math.inf)
         return LabelAssignment(
-            self.machine.get_label_round(now_s),
-            now_s - age_max_s,
-            freeze_intervals_s,
-            self._outbox.label_log_end,
+            round_number, now_s - age_max_s, tuple(intervals_s), self._outbox.label_log_end
         )
 
     def get_round_labels(self, round_number: int, now_s: float) -> RoundLabels:

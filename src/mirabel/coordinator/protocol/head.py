@@ -40,10 +40,20 @@ class HeadView:
         return self._deadline - asyncio.get_running_loop().time()
 
     def list_freeze_ages_s(self, age_max_s: float) -> tuple[tuple[float, float], ...]:
-        """Return the ages of the start and the end of each freeze that ended within `age_max_s`."""
+        """Return the ages of the start and the end of each freeze that ended within `age_max_s`.
+
+        Frozen time does not count against `age_max_s`. A current freeze is last, and ends at age 0.
+        """
         now = asyncio.get_running_loop().time()
-        ages_s = ((now - start, now - end) for start, end in self._freeze_intervals)
-        return tuple(item for item in ages_s if item[1] <= age_max_s)
+        intervals = list(self._freeze_intervals)
+        if self.head is not None and self.head.frozen:
+            intervals.append((self._frozen_at, now))
+        ages_s = []
+        for start, end in reversed(intervals):
+            if now - end <= age_max_s:
+                ages_s.append((now - start, now - end))
+                age_max_s += max(end - start, 0.0)
+        return tuple(reversed(ages_s))
 
     def observe_head(self, head: Head, remaining_s: float | None = None) -> None:
         """Adopt `head` if it is newer.
