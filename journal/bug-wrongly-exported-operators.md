@@ -36,7 +36,20 @@ until `fit --precision int8` measures it again.
 
 The first two keep ONNX Runtime and their stored INT8 ranges.
 
-**What remains.** No probe covers all inputs. The known case is `>>` on a value that is negative only outside the
-probes and the sampled rows.
+**Integer operators.** A comparison of 54 expressions in five datatypes, on 361 pairs of operands, found four more errors.
+The export now refuses each by its operands' types, whatever the probes show:
+
+| Operator | Error |
+| --- | --- |
+| `>>` on a signed tensor | Rounds toward zero |
+| A shift whose count is not a constant from 0 to 30, unless both operands are `uint8` | Overflows, or divides by zero |
+| `any` on numbers other than `uint8` | Wrong for negative and fractional values |
+| `clamp` of integers with a float bound | Truncates the bound |
+
+PyTorch serves such a module, in float32 and several times slower, even if its values never reach the error, or it
+was stored in INT8. Shifts of sizes and of `uint8` values keep ONNX Runtime.
+
+**What remains.** No probe covers all inputs. The one difference left in that comparison is `== -1` on a `uint8` tensor,
+which PyTorch reads as `== 255`. No fix for it has been tried.
 
 **Test.** tests/learning/test_exported_operators.py.

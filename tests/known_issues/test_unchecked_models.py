@@ -8,7 +8,7 @@ from tests.support.known_issues import mark_known_issue
 
 @mark_known_issue("the export is compared with the module only on probes and sampled rows")
 def test_exported_operator_is_right_outside_the_probed_range():
-    backbone = create_backbone(lambda inputs: (inputs + 100).long() >> 1)
-    weights, inputs = backbone.initialize_weights(0), np.array([[-201, 0]], np.float32)
+    backbone = create_backbone(lambda inputs: inputs.abs().byte() == -1)  # PyTorch reads 255
+    weights, inputs = backbone.initialize_weights(0), np.array([[255, 0]], np.float32)
     actual = backbone.prepare(weights, 1).compute_features(inputs)
     np.testing.assert_allclose(actual, backbone.compute_features(weights, inputs), atol=1e-3)

@@ -245,3 +245,26 @@ def test_loop_that_reads_an_outer_constant_is_served_in_int8():
     weights = backbone.initialize_weights(0)
     candidate = next(backbone.generate_int8_candidates(weights, abs(INPUTS)))
     assert backbone.prepare({**weights, INT8_RANGES: candidate.ranges}, 1).precision == "int8"
+
+
+@pytest.mark.parametrize(
+    ("function", "runtime"),
+    [
+        (lambda x: (x + 100).long() >> 1, "pytorch"),
+        (lambda x: torch.bitwise_right_shift((x + 100).int(), 2), "pytorch"),
+        (lambda x: 64 >> (x / 50).long(), "pytorch"),
+        (lambda x: (x / 50).abs().byte() << torch.arange(6, 8), "pytorch"),
+        (lambda x: (x + 100)[..., None].any(2), "pytorch"),
+        (lambda x: (x + 100).long().clamp(min=0.5), "pytorch"),
+        (lambda x: (x + 100).long().clamp_min(0.5), "pytorch"),
+        (lambda x: x.long() << 1, "onnxruntime"),
+        (lambda x: x.abs().byte() >> 1, "onnxruntime"),
+        (lambda x: x.abs().byte() >> torch.arange(2).byte(), "onnxruntime"),
+        (lambda x: x * (x.size(1) >> 1), "onnxruntime"),
+        (lambda x: x * (x > 0).any(1, keepdim=True), "onnxruntime"),
+        (lambda x: x.long().clamp(-3, 3) + x.clamp_min(0.5).clamp_max(9), "onnxruntime"),
+    ],
+)
+def test_integer_operator_is_right_outside_the_probed_range(function, runtime):
+    inputs = np.array([[-201, 0], [3, 201]], np.float32)
+    assert_served_correctly(lambda x: function(x) / 64, inputs, runtime)

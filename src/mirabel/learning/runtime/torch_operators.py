@@ -3,12 +3,15 @@
 It truncates in `//`, rounds the quotient before it takes the floor in `%` and `div`, has no case
 for zeros in `atan2`, and applies `eps` to the norms' product in `cosine_similarity`. Its nodes stay
 in the graph, each followed by a call of a function below: node names are numbered by operator, and
-stored INT8 ranges refer to those names.
+stored INT8 ranges refer to those names. Other wrong translations raise `ValueError`, so that
+PyTorch serves the module.
 """
 
 import contextlib
+import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Any
 
 import onnx
@@ -21,7 +24,11 @@ from mirabel.learning.runtime.onnx_rewrites import find_activations, index_produ
 _DOMAIN = "mirabel"
 _FLOAT_TYPES = ("Half", "Float", "Double")
 _SOFTPLUS_THRESHOLD_MIN = 8  # the exporter ignores it, with a relative error of 4e-5 at this value
+_SHIFT_COUNT_MAX = 30  # the exporter casts `2 ** count` to the operand's type
 _REGISTRY_LOCK = threading.Lock()
+# The defining modules, whose location depends on PyTorch's version, also have the private names.
+_OPSET_9 = sys.modules[symbolic_opset9.atan2.__module__]
+_OPSET_11 = sys.modules[symbolic_opset11.remainder.__module__]
 
 # `exported` is the exporter's result, and has the datatype of the operator's.
 _FUNCTION_TEMPLATE = """
@@ -96,6 +103,14 @@ def register_corrections(opset: int) -> Iterator[None]:
         "aten::cosine_similarity": _translate_cosine_similarity,
         "aten::softplus": _translate_softplus,
         "aten::binary_cross_entropy_with_logits": _reject_cross_entropy,
+        "aten::__lshift_": _translate_left_shift,
+        "aten::bitwise_left_shift": _translate_left_shift,
+        "aten::__rshift_": _translate_right_shift,
+        "aten::bitwise_right_shift": _translate_right_shift,
+        "aten::any": _translate_any,
+        "aten::clamp": partial(_translate_clamp, symbolic_opset11.clamp),
+        "aten::clamp_min": partial(_translate_clamp, symbolic_opset11.clamp_min),
+        "aten::clamp_max": partial(_translate_clamp, symbolic_opset11.clamp_max),
     }
     with _REGISTRY_LOCK, contextlib.ExitStack() as stack:
         for name, translate_operator in translations.items():
@@ -173,11 +188,52 @@ def _reject_cross_entropy(*_: Any) -> Any:
     raise ValueError("the export of binary_cross_entropy_with_logits is wrong for large logits")
 
 
+def _translate_left_shift(graph: Any, value: Any, count: Any) -> Any:
+    _check_shift_count(value, count)
+    return _OPSET_11.__lshift_(graph, value, count)
+
+
+def _translate_right_shift(graph: Any, value: Any, count: Any) -> Any:
+    _check_shift_count(value, count)
+    if _get_scalar_type(value) != "Byte" and not _is_scalar(value):
+        raise ValueError("the export of `>>` is wrong for negative values")
+    return _OPSET_11.__rshift_(graph, value, count)
+
+
+def _check_shift_count(value: Any, count: Any) -> None:
+    if _get_scalar_type(value) == _get_scalar_type(count) == "Byte":
+        return
+    node = count.node()
+    if _is_scalar(count) and (
+        _is_scalar(value)  # a size
+        or (node.kind() == "onnx::Constant" and 0 <= node.t("value") <= _SHIFT_COUNT_MAX)
+    ):
+        return
+    raise ValueError(f"the export of a shift needs a constant count from 0 to {_SHIFT_COUNT_MAX}")
+
+
+def _translate_any(graph: Any, value: Any, *options: Any) -> Any:
+    if _get_scalar_type(value) not in ("Bool", "Byte", None):
+        raise ValueError("the export of `any` is wrong for negative and fractional values")
+    return _OPSET_9._any(graph, value, *options)
+
+
+def _translate_clamp(translate: Callable[..., Any], graph: Any, value: Any, *bounds: Any) -> Any:
+    if _get_scalar_type(value) not in (*_FLOAT_TYPES, None) and _has_float_type(*bounds):
+        raise ValueError("the export of `clamp` truncates the float bounds of an integer tensor")
+    return translate(graph, value, *bounds)
+
+
+def _is_scalar(value: Any) -> bool:
+    return not isinstance(value.type(), torch.TensorType) or value.type().dim() == 0
+
+
+def _get_scalar_type(value: Any) -> str | None:
+    return value.type().scalarType() if isinstance(value.type(), torch.TensorType) else None
+
+
 def _has_float_type(*values: Any) -> bool:
-    return any(
-        isinstance(value.type(), torch.TensorType) and value.type().scalarType() in _FLOAT_TYPES
-        for value in values
-    )
+    return any(_get_scalar_type(value) in _FLOAT_TYPES for value in values)
 
 
 def _call_function(graph: Any, name: str, exported: Any, left: Any, right: Any) -> Any:
