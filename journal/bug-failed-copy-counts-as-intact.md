@@ -13,6 +13,12 @@ unchecked database. The test makes the copy fail with a dangling link; no disk w
 
 **Test.** `test_running_member_whose_files_cannot_be_copied_overwrites_no_database` and `test_copy_that_exits_on_a_full_disk_does_not_count_as_intact`.
 
-**What remains.** An independent test of this fix (a model) measured that cost. With one replica down and 50 MB free on another, a restart of the
-third ended the quorum until space was freed (2 of 2 runs). Before the fix, writes resumed after 3.6 s. The copy's etcd preallocates a 64 MB log.
-No fix has been tried. `test_quorum_returns_beside_a_member_whose_files_cannot_be_copied` is expected to fail.
+**A second bug.** An independent test of this fix (a model) measured that cost. With one replica down and 50 MB free on another, a restart of the
+third ended the quorum until space was freed (2 of 2 runs). The copy's etcd preallocates a 64 MB log. Now a running member whose check fails
+keeps running if every peer that has just started answers, and no peer that answers is damaged or behind its snapshot: it sends those only entries.
+Writes resumed after 4.1 s. See `test_quorum_returns_beside_a_member_whose_files_cannot_be_copied` and
+`test_unchecked_member_runs_only_beside_peers_that_need_no_database`.
+
+**What remains.** If the nearly full replica is the one that restarts, or its peer is behind its snapshot, it still waits for space.
+The same exception was not tried for a stopped member, whose database no read has verified since its start.
+`test_member_whose_files_cannot_be_copied_restarts_beside_a_dead_one` is expected to fail.

@@ -23,3 +23,8 @@ alike in both, so no rule can be right for both.
 | Every running disk is a copy from one moment | The fleet was switched off then, and must resume | It ran on, and nothing that saw a later version is reachable |
 
 `test_member_that_applied_a_lost_entry_changes_no_confirmed_value` runs the second row's other history.
+
+**A failed attempt.** A member whose database is damaged still has its log, so the first argument does not cover it. With the rule
+changed to let it vote beside one intact and one dead replica, etcd had a quorum and committed a write. But all six reads in 30 s failed with
+`no majority confirms the etcd member's data`, and the member was not replaced (one run). Every result needs two databases that agree, and
+a replacement needs a quorum without the member. The change was dropped.

@@ -23,5 +23,9 @@ They also wait for the operator if only the longer of two intact logs can be con
 database takes its space twice until it is confirmed. A file system without hard links logs
 `etcd_database_not_retained`, and keeps no copy.
 
+**A failed attempt to end that wait.** The damaged members voted once they could continue the longest intact log that answered. With three
+damaged databases, one intact, and an intact, lagging replica whose process was paused while its member ran, they overwrote that last database in 2 of 2 runs.
+Without the change they did not, in 90 s (2 runs). It was dropped.
+
 **Test.** `tests/coordinator/consensus/test_rebuild_vote.py`, `test_intact_databases_of_five_replicas_survive_a_staggered_start`
 and `test_intact_database_can_be_saved_after_a_damaged_leader_has_overwritten_it`.

@@ -19,3 +19,10 @@ link that heals before the next one, can still reach the intact member. `backup`
 **Cost.** A starting replica waits for one read of each running peer's database, and about 1 s more if they have no quorum.
 
 **Test.** `test_running_damaged_member_does_not_overwrite_the_only_intact_database`.
+
+**A failed attempt at the rest.** A member that had received a damaged database moved its retained one back, truncated its log before the
+received snapshot, and rejoined as unproven. `test_fleet_recovers_from_damage_that_a_leader_sends_before_its_next_check` then passed (one run).
+But the member forgot what it had acknowledged. In a second experiment its log fell from 1,115 entries to 9, and its term from 5 to 4, with its vote.
+After one more restart it formed a quorum with the third replica, which reused term 5 and lacked a key that etcd had committed (one run; the key was
+written to etcd directly). That breaks Raft, so the change was dropped. A safe version must keep the vote, stay unproven across restarts, and
+change three files atomically. That was not tried.

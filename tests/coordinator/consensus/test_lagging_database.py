@@ -216,3 +216,21 @@ def test_running_member_whose_files_cannot_be_copied_overwrites_no_database(tmp_
         link.unlink()
         wait_until_joined([running, intact], 60)
         assert intact.read_value() == "value-20"
+
+
+def test_quorum_returns_beside_a_member_whose_files_cannot_be_copied(tmp_path):
+    with create_replicas(tmp_path, has_progress_dir=True) as replicas:
+        dead, running, restarted = replicas
+        start_replicas(replicas)
+        running.call("write_entries", 1100, 3, timeout_s=60)
+        wait_until(running.get_storage().has_snapshot, 60)
+        wait_until(restarted.get_storage().has_snapshot, 60)
+        restarted.write_value("value-20")  # so its log is past the snapshot of `running`
+        # Copying the dangling link raises `OSError`, as a full disk does.
+        (running.get_storage().data_directory / "link").symlink_to("absent")
+        for replica in (dead, restarted):
+            replica.kill()
+        restarted.start()
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: restarted.get_waiting_reason() is None, 20)
+        assert restarted.get_waiting_reason() is None

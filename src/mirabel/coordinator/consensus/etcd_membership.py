@@ -80,6 +80,7 @@ class EtcdMembership:
         self._is_voter = False
         self._is_checking_database = True
         self._has_peer_started = asyncio.Event()  # since the last checksum check
+        self._started_peer_ids: set[str] = set()  # those that have set `_has_peer_started`
         self._is_monitored = False  # whether `_monitor_checksums` handles `_has_peer_started`
         self._copy_check: asyncio.Task[bool] | None = None
         self._seen_attempt_ids: dict[str, str] = {}
@@ -162,6 +163,7 @@ class EtcdMembership:
             await self._check_stopped_database()
             self._is_checking_database = False
             self._has_peer_started.clear()
+            self._started_peer_ids.clear()
             checked_attempt_ids = dict(self._peers.attempt_ids)
             self._seen_attempt_ids.update(checked_attempt_ids)
             cluster, has_waited = await self._wait_until_startable()
@@ -286,6 +288,7 @@ class EtcdMembership:
                 break
             if has_peer_started:
                 self._has_peer_started.clear()
+                self._started_peer_ids.clear()
         # On a hung disk a killed process sends nothing more, but it may never exit.
         self._is_monitored = False
         await self._process.kill()
@@ -314,7 +317,30 @@ class EtcdMembership:
             logger.warning("etcd_copy_check_timed_out", extra={"timeout_s": COPY_CHECK_TIMEOUT_S})
         except (MetadataUnavailableError, OperationError, OSError) as error:
             logger.warning("etcd_copy_not_checked", extra={"reason": str(error)})
+            if await self._are_peers_caught_up():
+                return True
         return await self._has_quorum()
+
+    async def _are_peers_caught_up(self) -> bool:
+        """Return whether no peer that has just started, or that answers, can need the database."""
+        try:
+            async with asyncio.timeout(COPY_CHECK_TIMEOUT_S):
+                snapshot = await asyncio.to_thread(self._storage.read_snapshot_position)
+                position = await asyncio.to_thread(self._storage.read_position)
+                # A poll with `read_position` would wait too long for a silent peer.
+                statuses = {
+                    peer.id: await self._peers.fetch_status(peer, read_position=True)
+                    for peer in await self._peers.poll_statuses()
+                }
+        except (OSError, PeerError):  # including `TimeoutError`
+            return False
+        # The second bound covers a snapshot that is due but not written yet.
+        index_min = max(snapshot.last_index, position.last_index - SNAPSHOT_ENTRY_COUNT, 1)
+        position_min = snapshot._replace(last_index=index_min)
+        return self._started_peer_ids <= statuses.keys() and all(
+            position_min.is_reached_by(item.position or EMPTY_LOG) and not item.is_database_damaged
+            for item in statuses.values()
+        )
 
     async def _has_damaged_copy(self) -> bool:
         return await self._needs_copy_check() and await self._trial.has_wrong_checksum()
@@ -409,6 +435,7 @@ class EtcdMembership:
         if self._seen_attempt_ids.get(peer_id) != message.attempt_id:
             self._seen_attempt_ids[peer_id] = message.attempt_id
             self._has_peer_started.set()
+            self._started_peer_ids.add(peer_id)
 
         def is_reset() -> bool:
             is_newer = self._attempt_ids_at_start.get(peer_id) == message.attempt_id

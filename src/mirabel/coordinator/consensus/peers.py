@@ -145,9 +145,10 @@ class PeerClient:
         self.errors = errors
         return statuses
 
-    async def fetch_status(self, peer: ReplicaAddress) -> PeerStatus:
-        request = StatusRequest(self.attempt_id)
-        return await self._exchange(peer, "status", request, PeerStatus, self.timeout_s)
+    async def fetch_status(self, peer: ReplicaAddress, read_position: bool = False) -> PeerStatus:
+        request = StatusRequest(self.attempt_id, read_position=read_position)
+        timeout_s = LOG_TIMEOUT_S if read_position else self.timeout_s
+        return await self._exchange(peer, "status", request, PeerStatus, timeout_s)
 
     async def request_confirmation(
         self, peer: ReplicaAddress, request: ConfirmRequest, timeout_s: float
