@@ -253,3 +253,23 @@ def test_a_first_row_without_an_image_does_not_become_the_header(tmp_path, title
     (write_class_directories(tmp_path) / "labels.csv").write_text(rows)
     with pytest.raises(InputError, match="line 1 or line 2"):
         read_dataset(tmp_path, DatasetOptions(image_shape=(2, 2)))
+
+
+@pytest.mark.parametrize("scale", [1 / 255, 4, 16, 257])
+def test_floats_on_another_scale_do_not_confirm_a_datatype(tmp_path, scale):
+    """`door` compares two pixels, which no scale changes, but rounding and clipping do."""
+    tasks = (TaskSpec("door", 2), TaskSpec("light", 4))
+    model = load_model(ModelSpec(tasks, input_shape=(8, 8), input_datatype="UINT8"))
+    weights = {
+        name: np.eye(*tensor.shape, dtype=np.float32) if tensor.ndim == 2 else 0 * tensor
+        for name, tensor in model.initialize_weights(0).items()
+    }
+    weights["layers.0.weight"][:2, :2] = [[1, -1], [-1, 1]]
+    (tmp_path / "model").write_bytes(model.serialize_version(weights))
+    inputs = np.random.default_rng(0).integers(256, size=(600, 8, 8)).astype(np.float32) * scale
+    inputs[::20, 7, 7] += 2
+    labels = (inputs[:, 0, 1] > inputs[:, 0, 0]).astype(int)
+    np.savez(tmp_path / "data.npz", inputs=inputs, labels_door=labels, labels_ramp=labels)
+    sources = ModelSources(weights_file=tmp_path / "model", dataset=tmp_path / "data.npz")
+    with pytest.raises(InputError, match="does not state whether its input is UINT8"):
+        read_model_inputs(sources)

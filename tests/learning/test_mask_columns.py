@@ -2,6 +2,7 @@
 
 import csv
 
+import numpy as np
 import pytest
 from PIL import Image
 
@@ -87,3 +88,25 @@ def test_numpy_scalars_match_the_class_names_of_a_model(tmp_path):
     task = TaskSpec("objects", 12, kind="multi_label", class_names=names)
     cells = "[np.int64(2)]", "[np.int64(0), np.int64(10)]"
     assert read_column(tmp_path, *cells, known_tasks=(task,)) == (names, [0b10000, 0b101])
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [("[1, None, None]", "[None, 1, None]"), ("1;;", ";1;"), ("[1, 0]", "[0, 1]", "[None, None]")],
+)
+def test_masks_with_empty_values_are_not_read_as_indices(tmp_path, cells):
+    with pytest.raises(InputError, match="None or an empty value"):
+        read_column(tmp_path, *cells)
+
+
+def test_unnamed_columns_do_not_match_numpy_scalars_by_index(tmp_path):
+    np.savez(tmp_path / "data.npz", inputs=np.eye(12), multilabels_objects=np.eye(12))
+    names = [f"np.int64({index})" for index in range(12)]
+
+    def read_archive(class_names):
+        task = TaskSpec("objects", 12, kind="multi_label", class_names=tuple(class_names))
+        return read_dataset(tmp_path / "data.npz", DatasetOptions(known_tasks=(task,)))[0].tasks[0]
+
+    assert read_archive(names).kind == "multi_label"
+    with pytest.raises(InputError, match="classes_objects"):
+        read_archive(sorted(names))

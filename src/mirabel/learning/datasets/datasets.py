@@ -17,6 +17,7 @@ from mirabel.common.files import open_replacement
 from mirabel.common.progress import print_step
 from mirabel.learning.datasets.array_datasets import read_array_dataset, write_archive
 from mirabel.learning.datasets.image_datasets import TABLE_SUFFIXES, read_image_dataset
+from mirabel.learning.datasets.label_columns import has_reordered_scalars
 from mirabel.learning.model.backbone import Array
 from mirabel.learning.model.examples import LabelledData
 from mirabel.learning.model.spec import NO_LABEL, ModelSpec, TaskKind, TaskSpec
@@ -179,6 +180,12 @@ def _check_known_tasks(options: DatasetOptions, spec: ModelSpec, data: LabelledD
         unknown = [name for name in file_task.class_names if task.find_class_name(name) is None]
         if unknown and options.reads_only_known_tasks:
             print_step(f"The model's task {task.name} has no class {reprlib.repr(unknown)[1:-1]}")
+        if not file_task.class_names and has_reordered_scalars(task):
+            raise InputError(
+                f"the classes of the model's task {task.name}, {reprlib.repr(task.class_names)}, "
+                f"are not in numeric order; use the CSV file, or add classes_{task.name} to the "
+                "archive"
+            )
         if not file_task.class_names and task.kind == "classification":
             labels = np.unique(data.labels[spec.tasks.index(file_task)])
             try:

@@ -70,6 +70,12 @@ def convert_columns(
     return [_Column(table, name, kind, known.get(name)).convert() for name, kind in kinds.items()]
 
 
+def has_reordered_scalars(task: TaskSpec) -> bool:
+    """Return whether a class is named like `np.int64(2)`, as by 0.3.0, but has another index."""
+    matches = enumerate(map(_NUMPY_SCALAR_PATTERN.fullmatch, task.class_names))
+    return any(match and match[1] and _parse_integer(match[1]) != index for index, match in matches)
+
+
 class _Column:
     def __init__(
         self, table: LabelTable, name: str, kind: TaskKind | None, known_task: TaskSpec | None
@@ -85,6 +91,8 @@ class _Column:
             self._refuse_identifiers()
         items = self._split_cells(unwraps_scalars=True)
         known_names = self._known_task.class_names if self._known_task else ()
+        if self._kind == "multi_label":
+            self._refuse_incomplete_masks(items)
         if self._kind == "multi_label" and _has_only_masks(items):
             task, labels = self._convert_masks(items)
         elif any(map(_NUMPY_SCALAR_PATTERN.fullmatch, known_names)):
@@ -142,13 +150,18 @@ class _Column:
         index = self._known_task.find_class_name(cell)
         return [] if index is None else [self._known_task.class_names[index]]
 
-    def _convert_masks(self, items: _Items) -> tuple[TaskSpec, dict[str, int]]:
+    def _refuse_incomplete_masks(self, items: _Items) -> None:
+        """Without its empty values, a mask could pass for a list of the indices 0 and 1."""
+        if not all(item in _MASK_VALUES for cell_items in items.values() for item in cell_items):
+            return
         for cell in filter(_has_empty_mask_value, items):
             with self._describe_errors(cell):
                 raise ValueError(
                     "is a mask with None or an empty value; write 0 for an absent class, or NA "
                     "as the whole cell for no label"
                 )
+
+    def _convert_masks(self, items: _Items) -> tuple[TaskSpec, dict[str, int]]:
         class_count, known = max(map(len, items.values())), self._known_task
         if known and known.class_count != class_count:
             raise self._create_error(

@@ -96,8 +96,10 @@ def _measure_other_datatype(
         conversions = [data.inputs / np.float32(divisor) for divisor in (1, 255)]
     else:
         # Rounding errors, noise or resampling can move pixels outside 0 to 1, or 0 to 255.
-        maximum = data.inputs.max()
-        scales = [255] if maximum <= 1 else [1, 255] if maximum < 2 else [1]
+        peak = float(np.quantile(data.inputs, 0.99))
+        scales = [255.0] if data.inputs.max() <= 1 else [1.0, 255.0] if peak < 2 else [1.0]
+        if peak >= 512:  # pixels of over 8 bits
+            scales.append(255 / peak)
         conversions = [
             np.rint(scale * data.inputs).clip(0, 255).astype(np.uint8) for scale in scales
         ]
