@@ -6,8 +6,10 @@
 
 **Cause.** `rotate` knew only the fleet's directory, and `enroll` wrote `ca.pem` only for a new box.
 
-**Fix.** `enroll` always writes `ca.pem`, and records its path in `operator/ca-files/`. `rotate` writes and lists each recorded file that still
+**Fix.** A successful `enroll` writes `ca.pem`, unless the operator or the template names another authority, and records its path in `operator/ca-files/`. `rotate` writes and lists each recorded file that still
 has one of the fleet's authorities. A copy of the fleet's directory ignores the original's records.
+
+An independent test of a first version (a model) showed that it overwrote a company's authority, also in a failed `enroll`, and kept one path for each box.
 
 **Limit.** The path is unknown if 0.3.0 enrolled the box, or either directory has moved. The runbook has the step for those.
 

@@ -10,6 +10,7 @@ from mirabel.cluster.layout import FleetLayout
 from mirabel.cluster.ports import PortReservation
 from mirabel.cluster.provisioning import provision_fleet
 from mirabel.cluster.rotation import rotate_authority
+from mirabel.common.errors import OperationError
 from tests.support.clusters import create_plan
 
 
@@ -21,9 +22,10 @@ def layout(tmp_path):
     return FleetLayout(tmp_path / "fleet")
 
 
-def enroll_box(layout):
+def enroll_box(layout, directory_name="outbox", error=None):
     client = MagicMock(config_file=layout.operator_config_file)
-    output_directory = layout.directory.with_name("outbox")
+    client.config.ca_file, client.enroll_box.side_effect = layout.ca_file, error
+    output_directory = layout.directory.with_name(directory_name)
     return enroll_and_write_files(client, "bus-7", output_directory).with_name("ca.pem")
 
 
@@ -55,3 +57,30 @@ def test_rotation_in_a_copy_of_the_fleet_omits_the_originals_boxes(layout, tmp_p
     copy = FleetLayout(shutil.copytree(layout.directory, tmp_path / "copy"))
     assert ca_file not in rotate_authority(copy, "add")
     assert ca_file.read_bytes() == layout.ca_file.read_bytes()
+
+
+def test_failed_enroll_keeps_the_authority(layout):
+    ca_file = enroll_box(layout)
+    ca_file.write_bytes(b"newer authority")
+    with pytest.raises(OperationError):
+        enroll_box(layout, error=OperationError("certificate verify failed"))
+    assert ca_file.read_bytes() == b"newer authority"
+
+
+def test_enroll_keeps_the_authority_that_the_template_names(layout):
+    layout.ca_file.with_name("company.pem").write_bytes(b"company authority")
+    template_file = layout.ca_file.with_name("box-template.toml")
+    template_file.write_text(template_file.read_text().replace("ca.pem", "company.pem"))
+    for _ in range(2):
+        assert enroll_box(layout).read_bytes() == b"company authority"
+
+
+def test_rotation_writes_each_directory_of_one_box(layout):
+    ca_files = {enroll_box(layout, name) for name in ("first", "second")}
+    assert ca_files <= set(rotate_authority(layout, "add"))
+
+
+def test_enroll_succeeds_if_its_record_cannot_be_written(layout, caplog):
+    layout.ca_file.with_name("ca-files").touch()
+    assert enroll_box(layout).with_name("credential").exists()
+    assert "rotate authority" in caplog.text

@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from mirabel.common.errors import InputError
-from mirabel.common.files import create_directory, write_atomically
+from mirabel.common.files import compute_digest, create_directory, write_atomically
 from mirabel.coordinator.registry import BoxSnapshot
 from mirabel.learning.model.spec import TaskSpec, find_task_conflict
 from mirabel.security.credentials import Role
@@ -41,9 +41,9 @@ class ChangeRecords:
                         _write_json(self._generation_directory / box_id, generation)
                     _write_json(self._box_directory / box_id, record)
 
-    def write_ca_file(self, box_id: str, ca_file: Path) -> None:
+    def write_ca_file(self, ca_file: Path) -> None:
         paths = (str(self._directory.resolve()), str(ca_file.resolve()))
-        _write_json(self._directory / "ca-files" / box_id, paths)
+        _write_json(self._directory / "ca-files" / compute_digest(os.fsencode(paths[1])), paths)
 
     def read_ca_files(self) -> set[Path]:
         """A copy of the fleet's directory, as in a drill, does not own the original's files."""

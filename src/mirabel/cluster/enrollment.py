@@ -1,5 +1,6 @@
 """Write one node's files, and enroll or revoke a box of a running fleet."""
 
+import logging
 import os
 import re
 import zlib
@@ -17,6 +18,8 @@ from mirabel.common.errors import InputError, OperationError
 from mirabel.common.files import create_directory, write_atomically
 from mirabel.common.toml_files import encode_toml, read_toml
 from mirabel.security.label_credentials import generate_label_credential
+
+logger = logging.getLogger(__name__)
 
 BOX_TEMPLATE_NAME = "box-template.toml"
 CA_FILE = Path("ca.pem")
@@ -85,9 +88,9 @@ def enroll_and_write_files(
     if record_root is not None:
         check_record_directory(record_root, config.data_dir)
         _set_floor_file(config_file, locate_floor_file(record_root.absolute(), box_id))
-    _update_ca_file(client.config_file.absolute(), config_file, config)
     credential = client.enroll_box(box_id, tags).credential
     write_atomically(config.credential_file, f"{credential}\n".encode(), mode=PRIVATE_MODE)
+    _update_ca_file(client, config_file, config)
     return config_file
 
 
@@ -125,12 +128,22 @@ def _locate_config_file(client: OperatorClient, box_id: str) -> Path:
     return layout.directory / "enrolled" / box_id / config_file.name
 
 
-def _update_ca_file(operator_config_file: Path, config_file: Path, config: BoxConfig) -> None:
-    """Copy the current authority, and record the file's path for `rotate authority`."""
-    ca_file, source_file = config_file.parent / CA_FILE, operator_config_file.parent / CA_FILE
-    if config.ca_file and config.ca_file.resolve() == ca_file.resolve() and source_file.exists():
-        write_atomically(ca_file, source_file.read_bytes(), mode=PRIVATE_MODE)
-        ChangeRecords(operator_config_file).write_ca_file(config.id, ca_file)
+def _update_ca_file(client: OperatorClient, config_file: Path, config: BoxConfig) -> None:
+    """Copy the fleet's authority, unless another is configured, and record the copy's path."""
+    operator_directory = client.config_file.absolute().parent
+    ca_file, source_file = config_file.parent / CA_FILE, operator_directory / CA_FILE
+    if not (config.ca_file and config.ca_file.resolve() == ca_file.resolve()):
+        return
+    try:
+        template = read_toml(operator_directory / BOX_TEMPLATE_NAME, BoxConfig)
+        if all(
+            path and source_file.samefile(path)
+            for path in (template.ca_file, client.config.ca_file)
+        ):
+            write_atomically(ca_file, source_file.read_bytes(), mode=PRIVATE_MODE)
+            ChangeRecords(client.config_file).write_ca_file(ca_file)
+    except (InputError, OSError) as error:  # the enrollment has succeeded
+        logger.warning("`rotate authority` will not update %s: %s", ca_file, error)
 
 
 def _set_floor_file(config_file: Path, floor_file: Path) -> None:
