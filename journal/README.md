@@ -141,6 +141,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A backbone that subtracts its batch's minimum was accepted](bug-batch-minimum-accepted.md)
 - [A boot's fsyncs kept new ids from the disk](bug-boot-syncs-delay-new-ids.md)
 - [A booting box replied late](bug-booting-box-replies-late.md)
+- [A busy box answers clean cameras with its variant (open)](bug-busy-box-mixes-cameras.md)
 - [A canary moved untagged boxes back to a variant that they had left](bug-canary-returns-founders.md)
 - [A canary's new task had no live error](bug-canary-task-has-no-live-error.md)
 - [A canary's requests were answered with the stable weights](bug-canary-with-stable-weights.md)
@@ -149,6 +150,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`mirabel check` missed some collapses, and a wait on a nearly full device](bug-check-misses-collapses.md)
 - [Activation checkpointing crashed the trainer of scales](bug-checkpointing-crashes-trainer.md)
 - [Class directories overwrote a model's only task](bug-class-directories-get-wrong-task.md)
+- [A change of the class mix raises false alarms (open)](bug-class-mix-raises-false-alarms.md)
 - [An outage left clean cameras on a variant](bug-clean-cameras-on-variant-in-outage.md)
 - [A clock that was days ahead at boot deleted the stored frames](bug-clock-ahead-expires-frames.md)
 - [A close overtook a rollback whose client was failing over](bug-close-overtakes-a-retried-command.md)
@@ -159,6 +161,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A connection that was opened during a pause stayed unread after it](bug-connection-from-pause-unread.md)
 - [A replica's descriptors grew without a plateau](bug-connection-pools-never-shrink.md)
 - [A random constant differed in each process](bug-constant-differs-by-process.md)
+- [`convert-dataset` permuted the classes of a model from 0.3.0](bug-converted-dataset-permutes-classes.md)
 - [A crash of three coordinators stalled a box on the same machine](bug-coordinator-crash-stalls-a-box.md)
 - [The server answered from a damaged model file](bug-corrupt-model-served.md)
 - [A cut link made a replica discard its intact etcd log](bug-cut-link-discards-log.md)
@@ -205,9 +208,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After a gap in coverage, one box's alarm ended the fleet's round](bug-first-box-is-the-whole-fleet.md)
 - [Some fixes narrowed promises of 0.3.0 (open)](bug-fixes-narrow-promises.md)
 - [Float images with a maximum just above 1 became black](bug-float-images-become-black.md)
+- [Floats on another scale confirmed a model's datatype wrongly](bug-float-scale-confirms-datatype.md)
 - [`logsigmoid` in float64 lost ONNX Runtime and INT8](bug-float64-logsigmoid-lost-int8.md)
 - [Temporary files stayed on the floor's storage](bug-floor-temporary-files.md)
-- [Labels from before a freeze add no weight if the box first connects during it (open)](bug-freeze-discards-unassigned-labels.md)
+- [Labels from before a freeze added no weight if the box first connected during it](bug-freeze-discards-unassigned-labels.md)
 - [One failed write emptied the stored frames](bug-full-disk-empties-stored-frames.md)
 - [Full disks and a restart deadlocked the fleet](bug-full-disks-deadlock-recovery.md)
 - [With 1,000 boxes on one full machine, updates miss their round (open)](bug-full-host-drops-updates.md)
@@ -231,7 +235,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A hung server left no trace for the operator](bug-hung-server-leaves-no-trace.md)
 - [A revoked or dead box prevented a small fleet's early commit](bug-inactive-box-prevents-early-commit.md)
 - [A power cut after a disk's recovery emptied the frame store](bug-incomplete-marker-returns.md)
+- [Masks with `None` were read as class indices](bug-incomplete-masks-read-as-indices.md)
 - [INT8 ignored what a TorchScript loop reads](bug-int8-ignores-subgraph-reads.md)
+- [INT8 probabilities differ from the float model's (open)](bug-int8-probabilities-differ.md)
 - [Two damaged databases were not rebuilt from a lagging intact one](bug-intact-log-behind-snapshots.md)
 - [An intermittently full disk evicted the stored frames](bug-intermittently-full-disk-evicts-frames.md)
 - [An intermittently full disk evicted accepted labels](bug-intermittently-full-disk-evicts-labels.md)
@@ -320,7 +326,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Intact webcam frames got 400](bug-padded-jpeg-rejected.md)
 - [With 1,000 boxes on one machine, many servers stall together (open)](bug-page-migration-stalls-boxes.md)
 - [A pause made an intact member look hung](bug-pause-counts-as-hang.md)
-- [A database whose check is paused counts as intact (open)](bug-paused-check-counts-as-intact.md)
+- [A database whose check was paused counted as intact](bug-paused-check-counts-as-intact.md)
 - [After a pause, a replica with little spare CPU stayed out of the fleet](bug-paused-replica-stays-overloaded.md)
 - [Under periodic stops, replies left only 6 ms before their deadline](bug-periodic-stops-use-the-clients-margin.md)
 - [With a latency target, periodic stops made requests late](bug-periodic-stops-with-a-target.md)
@@ -328,9 +334,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A periodically stopped box answered pipelined requests late, with 200](bug-pipeline-dated-after-stop.md)
 - [A pipelined connection got version n after version n + 1](bug-pipelined-version-order.md)
 - [A module that indexes with a plain mask lost its graph](bug-plain-mask-loses-the-graph.md)
+- [A PNG that lacked most of its rows got an answer](bug-png-lacks-rows.md)
 - [A power cut made a box forget its variant](bug-power-cut-forgets-variant.md)
 - [A box refused every request while it measured another precision](bug-precision-change-refuses.md)
 - [A mislabelling box stayed on a private variant with a healthy one](bug-private-variant-never-split.md)
+- [Private variants of one drift never merge (open)](bug-private-variants-never-merge.md)
 - [The probe altered the user's normalisation constants](bug-probe-alters-shared-tensors.md)
 - [`init` deleted files that were added after a killed attempt](bug-provisioning-deletes-later-files.md)
 - [`publish` silently changed the fleet's precision](bug-publish-changes-precision.md)
@@ -373,6 +381,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A request that crossed the close of its connection got no reply](bug-request-crosses-close.md)
 - [A request whose client had given up was answered, and not counted as late](bug-request-dated-by-fin.md)
 - [No round closed after a restore that reserved a later task](bug-reserved-task-blocks-gate.md)
+- [Resizing erased the colours of a 4-channel image where its last channel was 0](bug-resize-multiplies-by-channel-4.md)
 - [A restarted replica counted old commits again](bug-restart-counts-old-commits.md)
 - [After a restart of the replicas, equal boxes got weights 25 times apart](bug-restart-skews-update-weights.md)
 - [A server's restart waited for the idle-priority trainer to exit](bug-restart-waits-for-trainer.md)
@@ -403,7 +412,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A rollback after `gate-data` raised a drift alarm on every box](bug-rollback-restores-old-error-rates.md)
 - [A rollback gives a box that joined a small fleet the steps that it undoes (open)](bug-rollback-reveals-a-small-step.md)
 - [A rollback always failed if replicating the old base outlasted a round](bug-rollback-transfer-outlasts-round.md)
-- [A rolling restart splits a variant of three boxes (open)](bug-rolling-restart-splits-variant.md)
+- [A rolling restart split a variant of three boxes](bug-rolling-restart-splits-variant.md)
+- [`rotate authority` omitted the boxes from `enroll --output-dir`](bug-rotation-omits-output-directories.md)
 - [A round closed as soon as a quorum returned, while the boxes were retrying](bug-round-closes-as-quorum-returns.md)
 - [Requests that routing rejected leaked their bodies](bug-routing-errors-leak-bodies.md)
 - [A backbone that depends on the row's index was accepted](bug-row-index-dependence.md)
@@ -411,6 +421,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A running damaged member overwrote the only intact database](bug-running-damaged-member-overwrites.md)
 - [One update erased the others' running statistics](bug-running-statistics-cancelled.md)
 - [A batch waited for the runtime's idle threads](bug-runtime-threads-spin.md)
+- [A parameter with no dimensions crashed `fit`](bug-scalar-parameter-crashes-adam.md)
 - [A scalar tensor as a size moved a module to PyTorch](bug-scalar-size-loses-graph.md)
 - [`%` in a TorchScript loop lost INT8](bug-scripted-loop-loses-int8.md)
 - [A box on a variant was not isolated when another of its cameras failed](bug-second-camera-never-isolated.md)

@@ -31,6 +31,7 @@ A model that had made none of these changes reviewed them. Each existing test ke
 | The trainer's base is resident only while it is read | The same file: it keeps one verified copy, unless it shares the server's |
 | A box downloads only the deltas of the variant that it serves | The same file: 5 deltas against 2, unless the variant is harmless |
 | Two boxes that alarm stay in their variant if no number is free | The same file: that now takes three |
+| In the lifecycle's random test, `no_free_variant` implies that every number is in use | `test_variant_rules.py`: a variant's last boxes evict no unused public one beside a private one |
 | The expiry of frames with a doubtful time, a round's deadline after a reboot, labels in a disk stall, and connections to a booting box | `test_narrowed_promises.py`: [each is the cost of a fix](bug-fixes-narrow-promises.md) |
 
 ## Changes that stand
