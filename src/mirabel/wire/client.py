@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import random
 import socket
@@ -55,6 +56,9 @@ RETURN_COUNT_MAX = 3
 # A replica shows received bytes up to 2 s late. A connection that has moved none for this multiple
 # of the timeout, although the replica answers on another, is dead.
 DEAD_CONNECTION_TIMEOUT_FACTOR = 1.5
+# In an outage, an upload probes a majority of the replicas within this time, and so a member of any
+# quorum. A round waits only `BOX_FAILOVER_S` after a quorum's return.
+MAJORITY_PROBE_DURATION_S = 5.0
 
 _NO_TIMEOUT = aiohttp.ClientTimeout()
 
@@ -160,6 +164,8 @@ class CoordinatorClient:
         self._failover_time_s = 0.0
         self._slow_reply_s = 0.0  # the shortest since one exceeded `timeout_s`
         self.upload_start_time_s = time.monotonic()  # of the latest `upload_update`
+        self.needs_directive = False  # whether a suspended upload waits for a report's reply
+        self._probe_interval_s = MAJORITY_PROBE_DURATION_S / (len(self.urls) // 2 + 1)
 
     @property
     def current_url(self) -> str:
@@ -194,6 +200,9 @@ class CoordinatorClient:
             async with self._request("POST", f"{url}/v1/reports", data=body) as response:
                 return msgspec.msgpack.decode(await _read_reply(response), type=Directive)
 
+        async def post_hedged_report(url: str) -> Directive:
+            return (await self._send_hedged(post_report, url, lambda: self.needs_directive))[1]
+
         if self._replica_index and time.monotonic() > self._failover_time_s + REBALANCE_INTERVAL_S:
             self._failover_time_s = time.monotonic()
             # Concurrent transfers stay on the current replica until the first one has answered.
@@ -201,7 +210,7 @@ class CoordinatorClient:
                 directive = await post_report(self.urls[0])
                 self._replica_index = 0
                 return directive
-        return await self._try_replicas(post_report)
+        return await self._try_replicas(post_hedged_report)
 
     async def read_current_model(self) -> ModelPointer:
         """Return the newest committed version. The read is linearizable."""
@@ -278,7 +287,7 @@ class CoordinatorClient:
                 # Thousands of boxes that probe twice a second would slow a replica's recovery.
                 factor = (time.monotonic() - self.upload_start_time_s) / self._base_timeout_s
                 factor = 1 if self.is_connected else min(max(factor, 1), TIMEOUT_FACTOR_MAX)
-                await asyncio.sleep(factor * backoff_s)
+                await asyncio.sleep(min(factor * backoff_s, self._probe_interval_s))
 
         starter = asyncio.create_task(start_attempts())
         try:
@@ -422,10 +431,13 @@ class CoordinatorClient:
 
     async def _check_health(self, url: str) -> Health | None:
         try:
-            return await self._get(f"{url}/v1/health", Health)
+            healthy_url, health = await self._send_hedged(
+                lambda item: self._get(f"{item}/v1/health", Health), url
+            )
         except (UnavailableError, RefusedError):
             self._record_failure(url)
             return None
+        return health if healthy_url == url else None
 
     async def _read_received_bytes(self, url: str, upload: Upload) -> int:
         with contextlib.suppress(RefusedError):
@@ -487,6 +499,52 @@ class CoordinatorClient:
                 return result
         refusal = next((error for error in errors if isinstance(error, RefusedError)), None)
         raise refusal or UnavailableError("; ".join(sorted(map(str, errors))))
+
+    async def _send_hedged(
+        self,
+        send: Callable[[str], Awaitable[T]],
+        url: str,
+        should_hedge: Callable[[], bool] = lambda: True,
+    ) -> tuple[str, T]:
+        """Call `send` on `url`. Return the URL of the replica that answered, and its reply.
+
+        An outage raises the timeout above a round's grace. While `url` is silent, the others then
+        get the request too, one per interval, and the client moves to the first that succeeds.
+        Only an error from `url` is raised.
+        """
+        if self.is_connected:
+            return url, await send(url)
+        index = self.urls.index(url)
+        other_urls = itertools.cycle(self.urls[index + 1 :] + self.urls[:index])
+        interval_s = max(self._probe_interval_s, self._link_timeout_s)
+        urls_by_task: dict[asyncio.Future[T], str] = {}
+
+        def start_request(replica_url: str) -> None:
+            if replica_url not in urls_by_task.values():
+                task = asyncio.ensure_future(send(replica_url))
+                # asyncio logs an exception that is never retrieved.
+                task.add_done_callback(lambda _: task.cancelled() or task.exception())
+                urls_by_task[task] = replica_url
+
+        start_request(url)
+        try:
+            while True:
+                done, _ = await asyncio.wait(
+                    urls_by_task, timeout=interval_s, return_when=asyncio.FIRST_COMPLETED
+                )
+                for task in [item for item in urls_by_task if item in done]:
+                    if (replica_url := urls_by_task.pop(task)) == url:
+                        return url, task.result()
+                    with contextlib.suppress(UnavailableError, RefusedError):
+                        reply = task.result()
+                        self._replica_index, self._failure_count = self.urls.index(replica_url), 0
+                        self._failover_time_s = time.monotonic()
+                        return replica_url, reply
+                if not done and should_hedge():
+                    start_request(next(other_urls, url))
+        finally:
+            for task in urls_by_task:
+                task.cancel()
 
     def _record_failure(self, url: str) -> None:
         self._failure_count += 1

@@ -58,6 +58,7 @@ class Reporter:
 
     def sample_demand(self, needs_directive: bool) -> None:
         """Call once per tick. A round waits for less than a report interval after an outage."""
+        self._context.client.needs_directive = needs_directive
         demand = self._read_demand()
         report = self._create_report(demand)
         # The round's manifest keeps only a result that arrives before the decision.

@@ -96,9 +96,11 @@ class RoundMachine:
         models: ModelPlanner,
         stored: Upload | None,
         was_refused: bool = False,
+        agent_start_time_s: float = -math.inf,
     ) -> None:
         """`stored` is the update on disk, which an earlier agent may or may not have sent."""
         self._round_period_s = round_period_s
+        self._agent_start_time_s = agent_start_time_s
         self._models = models
         self._planner = UploadPlanner(round_period_s)
         self._pending_upload = stored  # until the box knows whether it was accepted
@@ -122,9 +124,13 @@ class RoundMachine:
 
     def is_awaiting_directive(self, now_s: float) -> bool:
         """Whether a directive could still resume a suspended upload after the round's end."""
-        is_overdue = 0 < now_s - self._end_time_s < get_backlog_limit_s(self._round_period_s)
-        is_frozen = self._directive is not None and self._directive.frozen
-        return self._phase is _Phase.SUSPENDED and is_overdue and not is_frozen
+        if self._phase is not _Phase.SUSPENDED:
+            return False
+        limit_s = get_backlog_limit_s(self._round_period_s)
+        if self._directive is None:
+            # A restarted agent assumes that the round ends at most `limit_s` after its start.
+            return now_s - self._agent_start_time_s < 2 * limit_s
+        return 0 < now_s - self._end_time_s < limit_s and not self._directive.frozen
 
     def is_stale(self, directive: Directive) -> bool:
         """A stale directive must not replace the stored update, or its round could get a second."""

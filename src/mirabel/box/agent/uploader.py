@@ -55,7 +55,7 @@ class Uploader:
         period_s = context.config.fleet.round_period_s
         stored = self._outbox.read_upload()
         was_refused = stored is not None and self._outbox.was_refused(stored)
-        self.machine = RoundMachine(period_s, models, stored, was_refused)
+        self.machine = RoundMachine(period_s, models, stored, was_refused, self._start_time_s)
         if flushes := context.shared_state.list_label_flushes():
             self._outbox.initialize_label_log_end(flushes[-1].end)
         self._labels_by_round: dict[int, RoundLabels] = {}
