@@ -83,3 +83,17 @@ def test_a_rollback_that_removes_a_task_ends_its_alarm(gate_error_rate):
     assert [add_labels(alarms, 1, 2, error_rate) for error_rate in (0.1, 0.9)] == [False, True]
     alarms.accept_pointer(ModelPointer(3, "3", error_rates=(0.1,)), 0, 2)
     assert not add_labels(alarms, 1, 2, 1)
+
+
+@pytest.mark.parametrize("gate_error_rate", [0.1, None])
+def test_rollback_ends_an_alarm_that_the_gate_could_not_measure(gate_error_rate):
+    alarms, error_rates = TaskAlarms(), (gate_error_rate,)
+    for version, digest, error_rate in ((1, "good", 0.1), (2, "bad", 0.9)):
+        alarms.accept_pointer(ModelPointer(version, digest, error_rates=error_rates), 0, 1)
+        add_labels(alarms, 0, version, error_rate)
+    for version, digest in ((3, "bad"), (5, "trained")):  # unchanged, and then a skipped version
+        alarms.accept_pointer(ModelPointer(version, digest, error_rates=error_rates), 0, 1)
+        assert alarms.list_tasks() == (0,)
+    alarms.accept_pointer(ModelPointer(6, "good", error_rates=error_rates), 0, 1)
+    assert not add_labels(alarms, 0, 5, 0.9)
+    assert add_labels(alarms, 0, 6, 0.9, count=30)

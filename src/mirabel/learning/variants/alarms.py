@@ -1,7 +1,7 @@
 """A box's drift alarms: one detector for each task, on the model that answers that task."""
 
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Collection
 from functools import partial
 from statistics import fmean
@@ -18,6 +18,7 @@ from mirabel.scheduling.detection import RATIO_MIN, ErrorDetector
 _REPEAT_DIFFERENCE_MAX = 0.25
 # A larger change in the gate's accuracy comes from other gate data or another model.
 _GATE_CHANGE_MAX = 0.04
+_EARLIER_DIGEST_COUNT_MAX = 1024  # over a day of rounds
 
 
 class TaskAlarms:
@@ -31,6 +32,7 @@ class TaskAlarms:
         # By task: the newest version that has had a label, or that replaced a different model.
         self._labelled_versions: dict[int, int] = {}
         self._stable_digest = ""
+        self._earlier_digests: deque[str] = deque(maxlen=_EARLIER_DIGEST_COUNT_MAX)
         self._lineage_version = 0  # since which only rounds have changed the stable model
 
     def list_tasks(self) -> tuple[int, ...]:
@@ -45,6 +47,10 @@ class TaskAlarms:
             self._lineage_version = pointer.version
         if pointer.models[variant] != self._served:
             self._variant_estimators.clear()
+        is_rollback = False
+        if pointer.digest != self._stable_digest:
+            is_rollback = pointer.digest in self._earlier_digests
+            self._earlier_digests.append(pointer.digest)
         self._served, self._stable_digest = pointer.models[variant], pointer.digest
         for task in range(task_count):
             has_gate_data = _get_rate(self._gate_rates, task, -1) >= 0
@@ -55,8 +61,9 @@ class TaskAlarms:
             if is_removed or abs(change) > _GATE_CHANGE_MAX:
                 self.detectors[task].reset_ratio(has_gate_data)
                 if old_rates and (is_removed or self._lineage_version > self._rated_version):
-                    self.detectors[task].reset_scores()
-                    self._labelled_versions[task] = pointer.version
+                    self._discard_evidence(task, pointer.version)
+            if is_rollback:  # the gate may not have measured the replaced model's fault
+                self._discard_evidence(task, pointer.version)
         if pointer.error_rates:
             self._rated_version = pointer.version
 
@@ -90,6 +97,10 @@ class TaskAlarms:
     def predict_stable_error(self, tasks: Collection[int]) -> float:
         """Return the stable model's mean error on `tasks` of this box, before they drifted."""
         return fmean(self.detectors[i].predict_error_rate(self._get_accuracy(i)) for i in tasks)
+
+    def _discard_evidence(self, task: int, version_min: int) -> None:
+        self.detectors[task].reset_scores()
+        self._labelled_versions[task] = version_min
 
     def _get_accuracy(self, task: int) -> float:
         return 1 - _get_rate(self._gate_rates, task, 0)

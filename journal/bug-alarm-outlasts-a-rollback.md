@@ -1,0 +1,15 @@
+# The alarms of a bad model that passed the gate outlasted its rollback
+
+**Found by** an independent test of the operator's tools (a model).
+
+**Symptom.** A published model swapped two classes that the gate's data lacked. After its rollback the boxes founded a variant, which gave 3,240 of
+4,241 answers. With the fix it gave none, in two runs.
+
+**Cause.** Scores were [reset](bug-rollback-raises-false-drift.md) only if the gate's accuracy changed.
+
+**Fix.** A box also resets them, and ignores older versions' labels, when the stable model returns to one that it has had.
+It does not recognize a model from before its agent started.
+
+**Cost.** After a rollback, a real drift must raise its alarm again.
+
+**Test.** `test_rollback_ends_an_alarm_that_the_gate_could_not_measure`.
