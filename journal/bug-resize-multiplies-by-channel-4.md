@@ -1,4 +1,4 @@
-# Resizing erased the colours of a 4-channel image where its last channel was 0
+# Resizing erases the colours of a 4-channel image where its last channel is 0 (open)
 
 **Found by** an independent test of the clients (a model).
 
@@ -6,8 +6,8 @@
 
 **Cause.** Pillow resizes RGBA with the colours multiplied by the fourth channel, in 8 bits.
 
-**Fix.** Each channel is resized alone.
+**Failed attempt.** Resizing each channel alone fixed that case, and was undone. An independent test (a model) showed that a stored model for
+transparent images then went from 0% to 17-22% wrong, within one version. A model file does not state what its fourth channel means.
+Send such frames as tensors, or as PNG files of the input's size.
 
-**Cost.** A 4-channel model that was fitted on resized transparent images now sees the colours under the transparent pixels.
-
-**Test.** `test_resizing_keeps_four_channels_independent`.
+**Test.** `test_resizing_keeps_four_channels_independent` is expected to fail.

@@ -100,7 +100,7 @@ def decode_image(
             image = _reduce_bit_depth(image, 1 << (12 if allows_14_bits else 14))
         if image.mode != mode:
             image = image.convert(mode)
-        image = _resize_image(image, (width, height))
+        image = image.resize((width, height), Image.Resampling.BILINEAR, reducing_gap=2.0)
     except InputError:
         raise
     except Exception as error:  # Pillow documents only some of what a damaged file raises
@@ -117,12 +117,6 @@ def _load_png(image: PngImageFile) -> None:
     last_row = image.crop((0, image.height - 1, image.width, image.height))
     if image.info.get("interlace") or not any(last_row.tobytes()):
         verify_row_count(memoryview(content))
-
-
-def _resize_image(image: Image.Image, size: tuple[int, int]) -> Image.Image:
-    if image.mode == "RGBA":  # Pillow would multiply the other channels by the fourth
-        return Image.merge("RGBA", [_resize_image(band, size) for band in image.split()])
-    return image.resize(size, Image.Resampling.BILINEAR, reducing_gap=2.0)
 
 
 def _reduce_bit_depth(image: Image.Image, peak_min: int) -> Image.Image:
