@@ -268,3 +268,10 @@ def test_loop_that_reads_an_outer_constant_is_served_in_int8():
 def test_integer_operator_is_right_outside_the_probed_range(function, runtime):
     inputs = np.array([[-201, 0], [3, 201]], np.float32)
     assert_served_correctly(lambda x: function(x) / 64, inputs, runtime)
+
+
+def test_clamp_of_a_count_to_a_whole_number_keeps_its_runtime():
+    def compute_masked_mean(inputs):
+        return inputs.relu() / (inputs > 0).sum(1, keepdim=True).clamp(min=1.0)
+
+    assert_served_correctly(compute_masked_mean, INPUTS, "onnxruntime")

@@ -110,3 +110,13 @@ def test_unnamed_columns_do_not_match_numpy_scalars_by_index(tmp_path):
     assert read_archive(names).kind == "multi_label"
     with pytest.raises(InputError, match="classes_objects"):
         read_archive(sorted(names))
+
+
+@pytest.mark.parametrize("cells", [("[1, , ]", "[, 1, ]"), ("[1,,0]", "[0,,1]")])
+def test_bracketed_masks_with_gaps_are_refused(tmp_path, cells):
+    with pytest.raises(InputError, match="None or an empty value"):
+        read_column(tmp_path, *cells)
+
+
+def test_trailing_commas_and_spaces_are_not_gaps(tmp_path):
+    assert read_column(tmp_path, "(1,)", "[0, 1, ]", "[ ]", "['0', 1]", "[0]")[1] == [2, 3, 0, 3, 1]

@@ -324,7 +324,8 @@ def _split_collection(cell: str, unwraps_scalars: bool) -> list[str]:
         rest = _NUMPY_SCALAR_PATTERN.sub(r"\1\2", rest)
     words, literals = rest.replace(",", " ").split(), {*_MASK_VALUES, "nan"}
     if all(_NUMBER_PATTERN.fullmatch(word) or word.lower() in literals for word in words):
-        return quoted + words
+        has_gap = not quoted and re.search(r"(?:^|,)\s*,", rest)
+        return ["", *words] if has_gap else quoted + words
     return _SEPARATOR_PATTERN.split(rest)
 
 

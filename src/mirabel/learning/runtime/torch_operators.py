@@ -219,9 +219,18 @@ def _translate_any(graph: Any, value: Any, *options: Any) -> Any:
 
 
 def _translate_clamp(translate: Callable[..., Any], graph: Any, value: Any, *bounds: Any) -> Any:
-    if _get_scalar_type(value) not in (*_FLOAT_TYPES, None) and _has_float_type(*bounds):
+    value_type = _get_scalar_type(value)
+    inexact = [item for item in bounds if not (value_type == "Long" and _is_whole_constant(item))]
+    if value_type not in (*_FLOAT_TYPES, None) and _has_float_type(*inexact):
         raise ValueError("the export of `clamp` truncates the float bounds of an integer tensor")
     return translate(graph, value, *bounds)
+
+
+def _is_whole_constant(value: Any) -> bool:
+    if value.node().kind() != "onnx::Constant" or not _has_float_type(value):
+        return False
+    tensor = value.node().t("value")
+    return bool(((tensor == tensor.round()) & (tensor.abs() < 2**24)).all())
 
 
 def _is_scalar(value: Any) -> bool:
