@@ -16,6 +16,7 @@ from mirabel.common.logs import configure_logging
 from mirabel.common.toml_files import read_toml
 from mirabel.coordinator.config import CoordinatorConfig
 from mirabel.coordinator.consensus import agreement, etcd_membership
+from mirabel.coordinator.consensus.etcd_client import EtcdGateway
 from mirabel.coordinator.consensus.etcd_storage import MemberStorage
 from mirabel.coordinator.consensus.membership import Membership
 from mirabel.coordinator.consensus.peers import PeerClient
@@ -39,6 +40,21 @@ def install_crash(step):
     MemberStorage.switch_to_empty = lambda self, is_learner: crash_after(
         "switch", switch(self, is_learner)
     )
+
+
+def install_slow_link(path):
+    """While `path` exists, delay quorum checks and report a round trip of 0.7 s."""
+    has_quorum, measure_round_trip = EtcdGateway.has_quorum, PeerClient.measure_majority_round_trip
+
+    async def check_quorum_slowly(self):
+        await asyncio.sleep(0.3 if path.exists() else 0)
+        return await has_quorum(self)
+
+    async def report_round_trip(self):
+        return 0.7 if path.exists() else await measure_round_trip(self)
+
+    EtcdGateway.has_quorum = check_quorum_slowly
+    PeerClient.measure_majority_round_trip = report_round_trip
 
 
 def is_timeout(error):
@@ -123,5 +139,7 @@ if __name__ == "__main__":
         agreement.DATABASE_CHECK_INTERVAL_S = float(interval)
     if count := os.environ.get("CATCH_UP_TIMEOUT_COUNT"):
         etcd_membership.CATCH_UP_TIMEOUT_COUNT = int(count)
+    if os.environ.get("SIMULATE_SLOW_LINK"):
+        install_slow_link(replica_config.data_dir.with_suffix(".slow"))
     install_crash(sys.argv[2] if len(sys.argv) > 2 else None)
     asyncio.run(run_replica(replica_config))

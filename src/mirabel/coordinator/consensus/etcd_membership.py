@@ -36,6 +36,7 @@ from mirabel.coordinator.consensus.peers import (
     StatusRequest,
 )
 from mirabel.coordinator.consensus.progress import ProgressCounter
+from mirabel.coordinator.consensus.slow_leader import SlowLeaderMonitor
 from mirabel.coordinator.metadata import Entry, MetadataUnavailableError
 
 logger = logging.getLogger(__name__)
@@ -72,6 +73,7 @@ class EtcdMembership:
         self._peers = PeerClient(config, secret)
         self._record = LogRecord(self._storage.log_record_path, config.id, progress)
         self._agreement = Agreement(config, self._gateway, self._peers, self._record)
+        self._slow_leader = SlowLeaderMonitor(config.peers, self._gateway, self._peers)
         self._join = rejoin.JoinProcedure(
             config, self._peers, self._storage, progress, self._record
         )
@@ -94,6 +96,7 @@ class EtcdMembership:
             "status": self._handle_status,
             "confirm": self._handle_confirm,
             "barrier": self._handle_barrier,
+            "round-trip": self._handle_round_trip,
             "member/{action:list|remove|add|promote}": self._handle_member,
         }
 
@@ -265,6 +268,7 @@ class EtcdMembership:
                 self._has_joined.set()
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(self._agreement.record_log_periodically())
+                    tasks.create_task(self._slow_leader.check_link_periodically())
                     while True:
                         self._set_waiting_reason(None)
                         await self._agreement.wait_for_next_check()
@@ -482,6 +486,11 @@ class EtcdMembership:
     async def _handle_barrier(self, request: web.Request, peer_id: str) -> web.Response:
         await self._gateway.commit_barrier()
         return web.Response(status=204)
+
+    async def _handle_round_trip(self, request: web.Request, peer_id: str) -> web.Response:
+        round_trip_s = await self._peers.measure_majority_round_trip()
+        may_lead = self._is_voter and self._has_joined.is_set() and not self._join.get_defect()
+        return web.json_response(round_trip_s if may_lead else None)
 
     async def _handle_member(self, request: web.Request, peer_id: str) -> web.Response:
         message = msgspec.json.decode(await request.read(), type=Json)

@@ -4,13 +4,17 @@ POST /v1/membership/status           StatusRequest -> PeerStatus, both MessagePa
 POST /v1/membership/confirm          ConfirmRequest -> Confirmation, both MessagePack
 POST /v1/membership/barrier          204 once a new entry is committed
 POST /v1/membership/member/{action}  etcd's member API: list, remove, add or promote
+POST /v1/membership/round-trip       JSON: seconds to a majority, or null if it must not lead
 POST /v1/membership/trust            204; the operator declares this replica's disk current
 """
 
 import asyncio
 import contextlib
 import secrets
+import socket
+import struct
 from typing import Any, TypeVar
+from urllib.parse import urlsplit
 
 import aiohttp
 import msgspec
@@ -28,6 +32,7 @@ CLUSTER_HEADER = "Mirabel-Cluster"  # on every request between replicas; release
 CLUSTER_MISMATCH = "its [restore] table differs from this replica's"
 LOG_TIMEOUT_S = 10.0  # for requests that read the log, which has up to two 64 MB segments
 CONNECTIONS_PER_PEER_MAX = 100
+_TCP_INFO_RTT = struct.Struct("68xI")  # `tcpi_rtt` of Linux's `tcp_info`, in microseconds
 
 
 class PeerError(Exception):
@@ -109,12 +114,13 @@ class PeerClient:
             ),
             headers=headers,
         )
+        self._resolver = LastAddressResolver()
         # Confirmations are too frequent for a TLS handshake each. Those of a paused peer hold their
         # connections until they time out, so the peers must not share one limit.
         connector = aiohttp.TCPConnector(
             ssl=tls_context,
             use_dns_cache=False,
-            resolver=LastAddressResolver(),
+            resolver=self._resolver,
             limit=0,
             limit_per_host=CONNECTIONS_PER_PEER_MAX,
         )
@@ -163,6 +169,36 @@ class PeerClient:
             if (digest := status.digest) is None:
                 raise PeerError("its etcd member does not answer")
         return Confirmation(peer.id, self._cluster_suffix, digest, 0)
+
+    async def measure_majority_round_trip(self) -> float | None:
+        """Return the round trip in seconds to the nearest majority, or `None` if none answers."""
+        results = await asyncio.gather(*map(self._measure_round_trip, self._peers))
+        round_trips_s = [0.0, *sorted(filter(None, results))]  # 0.0 is this replica's
+        index = (len(self._peers) + 1) // 2
+        return round_trips_s[index] if index < len(round_trips_s) else None
+
+    async def _measure_round_trip(self, peer: ReplicaAddress) -> float | None:
+        """Return the duration in seconds of a TCP handshake, as the kernel has measured it."""
+        url = urlsplit(peer.url)
+        port = url.port or (443 if url.scheme == "https" else 80)
+        with contextlib.suppress(OSError):  # including `TimeoutError`
+            async with asyncio.timeout(3 * self.timeout_s):
+                hosts = await self._resolver.resolve(url.hostname or "", port, socket.AF_UNSPEC)
+                for host in hosts:
+                    with contextlib.suppress(OSError), socket.socket(host["family"]) as probe:
+                        probe.setblocking(False)
+                        await asyncio.get_running_loop().sock_connect(probe, (host["host"], port))
+                        info = probe.getsockopt(socket.SOL_TCP, socket.TCP_INFO, _TCP_INFO_RTT.size)
+                        return int(_TCP_INFO_RTT.unpack(info)[0]) / 1e6 or None
+        return None
+
+    async def fetch_round_trip(self, peer: ReplicaAddress) -> float | None:
+        """Return the peer's `measure_majority_round_trip`, or `None` unless it can lead."""
+        try:
+            body = await self._post(peer, "round-trip", b"", 15 * self.timeout_s)
+            return msgspec.json.decode(body, type=float)
+        except (PeerError, msgspec.DecodeError):  # including a reply of `null`
+            return None
 
     async def call_member_api(self, peer: ReplicaAddress, action: str, request: Json) -> Json:
         body = await self._post(

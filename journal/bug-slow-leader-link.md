@@ -1,0 +1,18 @@
+# A slow link on the etcd leader's replica stopped every receipt and commit
+
+**Found by.** An independent test that checked a record of clients' requests (a model).
+
+**Symptom.** With 350 ms each way on the leader's link, three replicas gave no commit and no receipt in 60 s. With 200 ms they gave one of each.
+
+**Cause.** Raft's heartbeats still arrived regularly, so no election started. Every read of the two healthy replicas passed through the leader, and timed out.
+
+**Fix.** Such a leader [transfers the leadership](../src/mirabel/coordinator/consensus/README.md#a-leader-with-a-slow-link) to a peer with much faster links.
+In one run each, the same minute then had 4 commits and 79 receipts at 350 ms, and 4 and 104 at 200 ms. A round trip of 400 ms between all replicas caused no transfer.
+
+**Cost.** Each member answers one more status request a second, and the leader one more read. The replicas have a new route, `round-trip`;
+a replica of an earlier release neither transfers the leadership nor receives it.
+
+**What remains.** These follow from the code, and were not run. The handshake ends at a TCP proxy, so a delay behind one is not measured.
+Neither is a delay on etcd's port alone.
+
+**Test.** `tests/coordinator/consensus/test_slow_leader.py`, whose delays are simulated.
