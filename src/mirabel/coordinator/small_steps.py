@@ -8,11 +8,18 @@ from collections.abc import Collection
 from itertools import pairwise
 
 from mirabel.coordinator.protocol.messages import UnavailableError
-from mirabel.coordinator.protocol.records import Head, StoredModel, StoredVersion
+from mirabel.coordinator.protocol.records import Catalog, Head, StoredModel, StoredVersion
 from mirabel.coordinator.protocol.replica import Replica
 from mirabel.learning.exchange.variants import PUBLIC_CONTRIBUTOR_COUNT_MIN, STABLE
 
 CACHED_STEP_COUNT_MAX = 256
+
+
+def _list_published_digests(catalog: Catalog) -> set[str]:
+    """Return the digests of the models, other than version 1, that no stored delta leads to."""
+    models = [item for version in catalog.versions for item in version.models.values()]
+    trained = {item.model.digest for item in models if item.delta}
+    return {item.model.digest for item in models} - trained - {catalog.versions[0].model.digest}
 
 
 class SmallSteps:
@@ -28,15 +35,25 @@ class SmallSteps:
         """Return whether `model` precedes or follows a step without `box_id`.
 
         Its delta also reveals the model that it starts from, which may precede another such step.
+        A published model may share tensors with any earlier one, although their digests differ.
         """
         revealed = {model.model.digest, model.delta_base_digest if is_delta else None} - {None}
         catalog = await self._replica.archive.read_catalog(head)
+        published = _list_published_digests(catalog)
+        earlier: set[str | None] = set()  # those of `revealed` that precede `new`
         for old, new in pairwise(catalog.versions):
             old_models = old.models
+            earlier |= revealed & {item.model.digest for item in old_models.values()}
+            # A rollback, which has no delta, may restore the source of a published model.
+            may_follow_source = old.delta is None and not published.isdisjoint(earlier)
             for variant, stored in new.models.items():
                 parent = old_models[variant].model.digest if variant in old_models else None
-                is_involved = stored.model.digest == model.model.digest or not revealed.isdisjoint(
-                    (stored.delta_base_digest, parent)
+                origins = (stored.delta_base_digest, parent)
+                is_involved = (
+                    stored.model.digest == model.model.digest
+                    or not revealed.isdisjoint(origins)
+                    or (bool(earlier) and not published.isdisjoint(origins))
+                    or (may_follow_source and old.model.digest in origins)
                 )
                 if is_involved and stored.model.digest != parent:
                     box_ids = await self._read_fleet_ids(head, new, variant)

@@ -4,6 +4,7 @@ import asyncio
 import json
 
 import pytest
+import safetensors.numpy
 
 from mirabel.cluster.backups import write_backup
 from mirabel.common.files import compute_digest
@@ -176,3 +177,34 @@ async def test_undeployed_box_from_after_a_restores_first_round_does_not_count(r
     await asyncio.to_thread(replica.operator.enroll_box, "later")
     await asyncio.to_thread(replica.operator.revoke_box, "later")
     assert await decide_single_step(replica) is None
+
+
+async def publish_with_same_backbone(replica, version):
+    content = await asyncio.to_thread(replica.operator.download_model, version)
+    weights = safetensors.numpy.load(content)
+    weights["heads.bias"] = weights["heads.bias"] + 1
+    content = safetensors.numpy.save(weights)
+    await asyncio.to_thread(replica.operator.publish_content, content, "force=true")
+    _, version = await replica.get_open_round()
+    return compute_digest(await asyncio.to_thread(replica.operator.download_model, version))
+
+
+async def test_source_of_a_published_parent_is_withheld(replica):
+    source, _ = [await commit_step(replica, "abc") for _ in range(2)]
+    await publish_with_same_backbone(replica, 2)
+    await asyncio.to_thread(replica.operator.revoke_box, "c")
+    assert await list_download_statuses(replica, "new", source) == [200, 200]
+    current = await commit_step(replica, "a")
+    assert await list_download_statuses(replica, "new", source) == [404, 404]
+    assert await list_download_statuses(replica, "new", current) == [200, 404]
+    assert await list_download_statuses(replica, "a", source) == [200, 200]
+
+
+async def test_model_published_from_a_restored_parent_is_withheld(replica):
+    await commit_step(replica, "abc")
+    published = await publish_with_same_backbone(replica, 2)
+    await asyncio.to_thread(replica.operator.roll_back, 2)
+    await asyncio.to_thread(replica.operator.revoke_box, "c")
+    await commit_step(replica, "a")
+    assert await list_download_statuses(replica, "new", published) == [404, 404]
+    assert await list_download_statuses(replica, "a", published) == [200, 404]
