@@ -73,6 +73,10 @@ class StoredVersion(StoredModel, frozen=True, kw_only=True):
         return ModelPointer(self.version, self.model.digest, self.delta_base_digest, variants)
 
     @property
+    def has_canary(self) -> bool:
+        return any(item.canary_tag is not None for item in self.variants)
+
+    @property
     def models(self) -> dict[int, StoredModel]:
         """By variant, the stable model included."""
         return {STABLE: self} | {item.variant: item for item in self.variants}
@@ -145,7 +149,11 @@ class Catalog(Message, frozen=True):
         first, *others = (*self.versions, version)
         older, newest = others[:-RETAINED_VERSION_COUNT], others[-RETAINED_VERSION_COUNT:]
         multiples = [item for item in older if item.version % RETAINED_VERSION_COUNT == 0]
-        return replace(self, versions=(first, *multiples[-RETAINED_MULTIPLE_COUNT:], *newest))
+        # A canary is withdrawn by a rollback to the last version without one.
+        without_canary = [item for item in others if not item.has_canary]
+        retained = (*multiples[-RETAINED_MULTIPLE_COUNT:], *without_canary[-1:])
+        older = [item for item in older if item in retained]
+        return replace(self, versions=(first, *older, *newest))
 
 
 class Head(Message, frozen=True, kw_only=True):
