@@ -1,6 +1,7 @@
 """The dashboard of a real replica with TLS and 1,000 boxes, in a browser."""
 
 import asyncio
+from importlib import resources
 
 from selenium.webdriver.support.expected_conditions import alert_is_present
 from selenium.webdriver.support.wait import WebDriverWait
@@ -128,3 +129,61 @@ async def test_tile_shows_every_digit_of_a_restored_version(replica):
             return overflows
 
     assert await asyncio.to_thread(measure_overflows) == {0}
+
+
+async def test_rollback_waits_while_the_replica_renews_its_lease(replica):
+    # Runs operator.js on a simulated clock, and returns the seconds until it aborts the command.
+    script = """
+        const [command, lastRenewalS, returnResult] = arguments;
+        let nowMs = 0, nextId = 0, abortedAtS = null;
+        const timers = new Map();
+        const addTimer = (callback, delayMs, periodMs = Infinity) => {
+          timers.set(++nextId, { callback, dueMs: nowMs + delayMs, periodMs });
+          return nextId;
+        };
+        const globals = {
+          performance: { now: () => nowMs },
+          setTimeout: addTimer,
+          setInterval: (callback, periodMs) => addTimer(callback, periodMs, periodMs),
+          clearTimeout: (id) => timers.delete(id),
+          clearInterval: (id) => timers.delete(id),
+          AbortSignal: { timeout(delayMs) {
+            const controller = new AbortController();
+            addTimer(() => controller.abort(), delayMs);
+            return controller.signal;
+          } },
+          confirm: () => true,
+          showMessage() {},
+          fetch: (path, { signal }) => new Promise((resolve) => {
+            if (path.includes("revision=")) signal.onabort = () => (abortedAtS = nowMs / 1000);
+            else if (nowMs <= 1000 * lastRenewalS) {
+              resolve({ ok: true, json: async () => 1, headers: new Headers() });
+            }
+          }),
+        };
+        (async () => {
+          const { performance, setTimeout, setInterval, clearTimeout, clearInterval } = globals;
+          const { AbortSignal, confirm, showMessage, fetch } = globals;
+          OPERATOR_SOURCE
+          credential = "v1.operator.";
+          ({ rollBack, freezeRounds })[command](1);
+          for (; abortedAtS === null && nowMs < 700000; nowMs += 1000) {
+            for (const timer of [...timers.values()].filter((item) => item.dueMs <= nowMs)) {
+              timer.dueMs += timer.periodMs;
+              timer.callback();
+            }
+            for (let count = 0; count < 100; count++) await null; // runs the pending microtasks
+          }
+          returnResult(abortedAtS);
+        })();
+    """
+    source = resources.files("mirabel.coordinator.monitoring") / "static/operator.js"
+    script = script.replace("OPERATOR_SOURCE", source.read_text("utf-8"))
+    cases = [("rollBack", 700), ("rollBack", 0), ("rollBack", 50), ("freezeRounds", 700)]
+
+    def measure_timeouts():
+        with open_browser(accepts_any_certificate=True) as browser:
+            browser.get(replica.urls[0])
+            return [browser.execute_async_script(script, *case) for case in cases]
+
+    assert await asyncio.to_thread(measure_timeouts) == [600, 30, 80, 30]

@@ -3,6 +3,7 @@
 
 const REQUEST_TIMEOUT_MS = 5000;
 const COMMAND_TIMEOUT_MS = 30000;
+const ROLLBACK_DURATION_MAX_MS = 600000;
 const MESSAGE_DURATION_MS = 30000;
 const FIGURES_AGE_MAX_MS = 1500; // of a replica's cached figures
 const TABLE_ROWS_MAX = 100;
@@ -19,10 +20,10 @@ class ReplyError extends Error {
 }
 
 // `lease.id` is sent if it is set, and is otherwise taken from the reply.
-async function fetchJson(path, method = "GET", lease = {}) {
+async function fetchJson(path, method = "GET", lease = {}, signal = null) {
   const headers = credential ? { Authorization: `Bearer ${credential}` } : {};
   if (lease.id) headers["Mirabel-Lease"] = lease.id;
-  const signal = AbortSignal.timeout(method === "GET" ? REQUEST_TIMEOUT_MS : COMMAND_TIMEOUT_MS);
+  signal ??= AbortSignal.timeout(method === "GET" ? REQUEST_TIMEOUT_MS : COMMAND_TIMEOUT_MS);
   let response, reply;
   try {
     response = await fetch(path, { method, headers, signal });
@@ -143,9 +144,22 @@ function expireCommandMessage(state, requestedAt) {
   if (isOutdated || requestedAt > endedAt + MESSAGE_DURATION_MS) showMessage("command-message", "");
 }
 
+// `signal` aborts `COMMAND_TIMEOUT_MS` after the last `restart`, or after `durationMaxMs` in total.
+function createCommandTimeout(durationMaxMs) {
+  const controller = new AbortController();
+  const deadline = performance.now() + durationMaxMs;
+  let timer;
+  const restart = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => controller.abort(), Math.min(COMMAND_TIMEOUT_MS, deadline - performance.now()));
+  };
+  restart();
+  return { signal: controller.signal, restart };
+}
+
 // The revision keeps a request that timed out from taking effect after a later command,
 // and the lease makes it expire.
-async function runCommand(path, getQuestion, describeResult) {
+async function runCommand(path, getQuestion, describeResult, durationMaxMs = COMMAND_TIMEOUT_MS) {
   let result = null;
   let renewalTimer;
   try {
@@ -155,9 +169,10 @@ async function runCommand(path, getQuestion, describeResult) {
     showMessage("command-message", "Working…", "muted");
     const lease = {};
     const revision = await fetchJson(`v1/admin/${path}`, "GET", lease);
+    const timeout = createCommandTimeout(durationMaxMs);
     // The command's own reply reports a lease that has expired.
-    renewalTimer = setInterval(() => fetchJson("v1/lease", "POST", lease).catch(() => {}), 1000);
-    result = await fetchJson(`v1/admin/${path}?revision=${revision}`, "POST", lease);
+    renewalTimer = setInterval(() => fetchJson("v1/lease", "POST", lease).then(timeout.restart, () => {}), 1000);
+    result = await fetchJson(`v1/admin/${path}?revision=${revision}`, "POST", lease, timeout.signal);
     showMessage("command-message", describeResult(result), "good");
   } catch (error) {
     showMessage("command-message", `Not confirmed: ${error.message}`, "bad");
@@ -182,6 +197,7 @@ const rollBack = (version) =>
     `rollback/${version}`,
     () => describeRollback(version),
     (state) => `Version ${state.model.version} has the weights of version ${version}.`,
+    ROLLBACK_DURATION_MAX_MS,
   );
 
 function rollBackToTypedVersion() {
