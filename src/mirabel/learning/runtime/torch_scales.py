@@ -4,6 +4,7 @@ Layers are intercepted as calls of `torch.nn.functional`, and identified by thei
 hook would not do: some libraries apply the activation inside the normalisation module.
 """
 
+import contextlib
 import functools
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
@@ -189,15 +190,20 @@ class TorchScaledNetwork:
 
     def run_forward(self, inputs: Array, gain: FloatArray, shift: FloatArray) -> ScaledPass:
         if self._is_optimized:
-            try:
+            # Such as from `view` of a channels-last tensor, or the module's check of a dtype.
+            with contextlib.suppress(Exception):
                 if not self._is_backward_checked:
                     trial = self._run_forward(inputs[:2], gain, shift)
                     trial.backward(np.ones_like(trial.features))
                     self._is_backward_checked = True
-                return self._run_forward(inputs, gain, shift)
-            except (RuntimeError, TypeError):  # such as `view` of a channels-last tensor
-                self._is_optimized, self._kernels = False, {}
+                result = self._run_forward(inputs, gain, shift)
+                if _are_finite(result.features, result.mean, result.log_deviation):
+                    return result
+            self._disable_optimizations()
         return self._run_forward(inputs, gain, shift)
+
+    def _disable_optimizations(self) -> None:
+        self._is_optimized, self._kernels = False, {}
 
     def _run_forward(self, inputs: Array, gain: FloatArray, shift: FloatArray) -> ScaledPass:
         kernels = self._low_rank.compute_kernels(self._weights)
@@ -250,6 +256,8 @@ class TorchScaledNetwork:
             features, targets, torch.from_numpy(gradient), materialize_grads=True
         )
         gain, shift, *others = (item.detach().to_dense().contiguous().numpy() for item in results)
+        if self._is_optimized and not _are_finite(gain, shift, *others):
+            self._disable_optimizations()  # the optimiser skips this step
         gradients = dict(zip(tensors, others, strict=True))
         if self._anchoring.kernel_names:
             gradients = {COEFFICIENTS: self._low_rank.project_gradients(gradients)}
@@ -311,6 +319,10 @@ def has_fast_bfloat16() -> bool:
     """Without these instructions, bfloat16 is emulated and slower than float32."""
     flags = Path("/proc/cpuinfo").read_text().split()
     return not {"avx512_bf16", "amx_bf16", "bf16"}.isdisjoint(flags)
+
+
+def _are_finite(*arrays: FloatArray) -> bool:
+    return all(np.isfinite(array).all() for array in arrays)
 
 
 def _describe_normalization(call: _Call) -> tuple[Any, Any, float]:
