@@ -35,3 +35,12 @@ def test_name_of_a_task_that_moved_to_a_lower_index_has_only_that_index():
         engine.loaded.model = model.replace_tasks((*model.spec.tasks, *added))
         tasks = endpoint.get_tasks()
     assert [index for index, task in tasks.items() if task == WEATHER] == [model.task_count]
+
+
+def test_class_names_stay_known_after_a_rollback_to_numbered_classes():
+    model, engine = load_small_model(), Mock()
+    endpoint = InferenceEndpoint(model, engine, Mock(), None, 0.15, 1)
+    for item in (TaskSpec("weather", 3), WEATHER, TaskSpec("weather", 3)):
+        engine.loaded.model = model.replace_tasks((*model.spec.tasks, item))
+        tasks = endpoint.get_tasks()
+    assert tasks[model.task_count] == WEATHER

@@ -97,7 +97,7 @@ class InferenceEndpoint:
                 del self._tasks[index], self.class_counts_min[index]
         for index, task in enumerate(served):
             known = self._tasks.get(index, task)
-            smaller, larger = sorted((known, task), key=lambda item: item.class_count)
+            smaller, larger = sorted((known, task), key=lambda t: (t.class_count, t.class_names))
             is_reused = find_task_conflict((smaller,), (larger,))  # as it may be after a restore
             self._tasks[index] = task if is_reused else larger
             if is_reused or task.class_count <= self.class_counts_min.get(index, task.class_count):
