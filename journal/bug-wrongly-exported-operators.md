@@ -49,7 +49,9 @@ The export now refuses each by its operands' types, whatever the probes show:
 PyTorch serves such a module, in float32 and several times slower, even if its values never reach the error, or it
 was stored in INT8. Shifts of sizes and of `uint8` values keep ONNX Runtime.
 
-**What remains.** No probe covers all inputs. The one difference left in that comparison is `== -1` on a `uint8` tensor,
-which PyTorch reads as `== 255`. No fix for it has been tried.
+The export also refuses a comparison of an integer tensor with a constant outside its datatype's range, at the same
+cost: PyTorch reads `== -1` on a `uint8` tensor as `== 255`, and the exporter does not.
+
+**What remains.** No probe covers all inputs, so other operators may be wrong. No such case is known.
 
 **Test.** tests/learning/test_exported_operators.py.

@@ -275,3 +275,13 @@ def test_clamp_of_a_count_to_a_whole_number_keeps_its_runtime():
         return inputs.relu() / (inputs > 0).sum(1, keepdim=True).clamp(min=1.0)
 
     assert_served_correctly(compute_masked_mean, INPUTS, "onnxruntime")
+
+
+@pytest.mark.parametrize("compare", [torch.eq, torch.ne, torch.lt, torch.le, torch.gt, torch.ge])
+@pytest.mark.parametrize(
+    ("dtype", "constant", "runtime"),
+    [(torch.uint8, -1, "pytorch"), (torch.int8, 383, "pytorch"), (torch.uint8, 255, "onnxruntime")],
+)
+def test_comparison_with_a_constant_that_wraps_is_right(compare, dtype, constant, runtime):
+    inputs = np.array([[255, 0], [3, 127]], np.float32)
+    assert_served_correctly(lambda x: compare(x.abs().long().to(dtype), constant), inputs, runtime)

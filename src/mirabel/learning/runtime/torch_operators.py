@@ -17,7 +17,7 @@ from typing import Any
 import onnx
 import onnx.inliner
 import torch
-from torch.onnx import symbolic_opset9, symbolic_opset10, symbolic_opset11
+from torch.onnx import symbolic_opset9, symbolic_opset10, symbolic_opset11, symbolic_opset12
 
 from mirabel.learning.runtime.onnx_rewrites import find_activations, index_producers
 
@@ -25,6 +25,7 @@ _DOMAIN = "mirabel"
 _FLOAT_TYPES = ("Half", "Float", "Double")
 _SOFTPLUS_THRESHOLD_MIN = 8  # the exporter ignores it, with a relative error of 4e-5 at this value
 _SHIFT_COUNT_MAX = 30  # the exporter casts `2 ** count` to the operand's type
+_NARROW_DTYPES = {"Byte": torch.uint8, "Char": torch.int8, "Short": torch.int16, "Int": torch.int32}
 _REGISTRY_LOCK = threading.Lock()
 # The defining modules, whose location depends on PyTorch's version, also have the private names.
 _OPSET_9 = sys.modules[symbolic_opset9.atan2.__module__]
@@ -111,6 +112,12 @@ def register_corrections(opset: int) -> Iterator[None]:
         "aten::clamp": partial(_translate_clamp, symbolic_opset11.clamp),
         "aten::clamp_min": partial(_translate_clamp, symbolic_opset11.clamp_min),
         "aten::clamp_max": partial(_translate_clamp, symbolic_opset11.clamp_max),
+        "aten::eq": partial(_translate_comparison, symbolic_opset9.eq),
+        "aten::ne": partial(_translate_comparison, symbolic_opset9.ne),
+        "aten::lt": partial(_translate_comparison, symbolic_opset9.lt),
+        "aten::gt": partial(_translate_comparison, symbolic_opset9.gt),
+        "aten::le": partial(_translate_comparison, symbolic_opset12.le),
+        "aten::ge": partial(_translate_comparison, symbolic_opset12.ge),
     }
     with _REGISTRY_LOCK, contextlib.ExitStack() as stack:
         for name, translate_operator in translations.items():
@@ -224,6 +231,16 @@ def _translate_clamp(translate: Callable[..., Any], graph: Any, value: Any, *bou
     if value_type not in (*_FLOAT_TYPES, None) and _has_float_type(*inexact):
         raise ValueError("the export of `clamp` truncates the float bounds of an integer tensor")
     return translate(graph, value, *bounds)
+
+
+def _translate_comparison(translate: Callable[..., Any], graph: Any, left: Any, right: Any) -> Any:
+    for value, other in ((left, right), (right, left)):
+        dtype, node = _NARROW_DTYPES.get(_get_scalar_type(value) or ""), other.node()
+        if dtype and node.kind() == "onnx::Constant" and _get_scalar_type(other) == "Long":
+            limits, constant = torch.iinfo(dtype), node.t("value")
+            if constant.ndim == 0 and not limits.min <= int(constant) <= limits.max:
+                raise ValueError(f"the export of a comparison does not wrap {constant} to {dtype}")
+    return translate(graph, left, right)
 
 
 def _is_whole_constant(value: Any) -> bool:
