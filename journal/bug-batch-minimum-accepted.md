@@ -19,5 +19,13 @@ speed of batching. The check takes 7 rows in 4 passes, or 15 in 8 for FP32.
 
 **What remains.** Such a fleet still computes gradients in batches. A dependence that no probe triggers is not seen.
 
+*Attempts.* Both passed the known issue's test, and were undone.
+
+1. Every user's backbone ran one row at a time. `test_independent_rows_share_one_pass` failed: every correct module
+   loses batching.
+2. Only modules that PyTorch serves did so, which include those that branch on a tensor's values. The tests of batch
+   dependence passed, but the same dependence written with `torch.where` was still answered wrongly. Correct modules
+   that cannot be exported would also lose batching.
+
 **Test.** `test_dependence_on_the_extreme_values_of_a_batch_is_refused` in tests/cli/test_reproducible_features.py, and
 tests/learning/test_batch_dependence.py.
