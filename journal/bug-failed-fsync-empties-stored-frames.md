@@ -15,7 +15,8 @@ After 60 s the store syncs a temporary file. If that fails too, it keeps its fra
 Otherwise one file is at fault, and each index with unsynced records is replaced by a synced copy. The store is emptied
 only if that copy fails.
 
-**What remains.** A restart while fsync still fails empties the store (`test_frames_survive_a_restart_while_fsync_fails`).
+**What remains.** A crash while fsync still fails, or a clean stop while every fsync does, empties the store
+(`test_frames_survive_a_restart_while_fsync_fails`).
 
 *Attempt.* A boot that found `incomplete` synced every segment and kept it. That test then passed, but
 `test_repeat_that_a_failed_fsync_dropped_is_not_forgotten` and
@@ -24,8 +25,10 @@ The change was undone.
 
 *No fix exists for a crash.* Take two runs that differ only in the id of one frame, answered while the disk dropped
 writes. In one it repeats a stored frame's id. Both leave the same disk, and that run must refuse the stored frame's label,
-so both must. This holds for each stored frame. A clean stop could try to write its ids once more, which helps only if
-the disk keeps that write. That was not tried.
+so both must. This holds for each stored frame. It also holds for a clean stop on a disk that keeps no write.
+
+*A clean stop* writes its ids once more, and replaces the unsynced indices without waiting 60 s. The frames then survive
+if the disk has recovered or only an index file fails (`test_clean_stop_records_the_ids_of_a_failed_fsync`).
 
 **Cost.** Labels are `dropped` for 60 s if one file fails, and otherwise until the disk recovers. A failed fsync opens a new segment.
 

@@ -292,3 +292,23 @@ def test_frames_expire_while_fsync_fails(tmp_path, monkeypatch):
         clock.advance(86_400)
         write_request(queue, 1)
         assert os.fstat(data_file.fileno()).st_nlink == 0
+
+
+@pytest.mark.parametrize(("fault", "expected_count"), [("ended", 2), ("file", 2), ("disk", 0)])
+def test_clean_stop_records_the_ids_of_a_failed_fsync(tmp_path, monkeypatch, fault, expected_count):
+    monkeypatch.setattr(frame_queue, "_SYNC_INTERVAL_S", 0.0)
+    queue = create_queue(tmp_path)
+    write_request(queue, 2)
+    index_path = max((tmp_path / "frames").glob("*.index"))
+    synced_content = index_path.read_bytes()
+    with monkeypatch.context() as patch:
+        fail_fsyncs(patch, index_path)
+        write_request(queue, 0)
+        index_path.write_bytes(synced_content.ljust(index_path.stat().st_size, b"\0"))
+        if fault == "ended":
+            patch.undo()
+        elif fault == "disk":
+            patch.setattr("os.fsync", Mock(side_effect=DISK_ERROR))
+        queue.start_drain()
+        queue.submit(lambda store: None).result()
+    assert len(open_store(tmp_path).find_answers(["0"]).get("0", [])) == expected_count

@@ -153,7 +153,7 @@ class FrameQueue:
             self._mark_incomplete(store)
         if has_lost_ids:
             self._frameless_count = request_count  # a lost id may repeat one of these
-        store.retry_failed_sync()
+        store.retry_failed_sync(self._is_draining)
         self._write_requests(store, request_count)
         if has_lost_ids:
             try:

@@ -329,7 +329,7 @@ class FrameStore:
             self.is_incomplete = True
         return True
 
-    def retry_failed_sync(self) -> None:
+    def retry_failed_sync(self, is_draining: bool = False) -> None:
         """Write the unsynced records again, since Linux drops the writes whose fsync has failed."""
         if self._sync_failed_at_s is None:
             return
@@ -342,7 +342,7 @@ class FrameStore:
                     _rewrite_unsynced_records(segment)
             self._sync_segments()
         except OSError:
-            if not is_timed_out:
+            if not (is_timed_out or is_draining):  # a drain ends before the timeout
                 raise
             with contextlib.suppress(OSError):
                 self.delete_segments()  # `expiry_s` holds however long the failure lasts
