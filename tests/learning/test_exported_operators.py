@@ -285,3 +285,10 @@ def test_clamp_of_a_count_to_a_whole_number_keeps_its_runtime():
 def test_comparison_with_a_constant_that_wraps_is_right(compare, dtype, constant, runtime):
     inputs = np.array([[255, 0], [3, 127]], np.float32)
     assert_served_correctly(lambda x: compare(x.abs().long().to(dtype), constant), inputs, runtime)
+
+
+def test_exported_operator_is_right_outside_the_probed_range():
+    backbone = create_backbone(lambda inputs: inputs.abs().byte() == -1)  # PyTorch reads 255
+    weights, inputs = backbone.initialize_weights(0), np.array([[255, 0]], np.float32)
+    actual = backbone.prepare(weights, 1).compute_features(inputs)
+    np.testing.assert_allclose(actual, backbone.compute_features(weights, inputs), atol=1e-3)
