@@ -123,6 +123,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An agent with no free descriptor discarded its updates](bug-agent-out-of-descriptors.md)
 - [After an agent's restart, the labels of its zero update added weight to a second round](bug-agent-restart-counts-labels-twice.md)
 - [The alarm of a task that a rollback removed stopped training](bug-alarm-of-a-removed-task.md)
+- [The alarms of a bad model that passed the gate outlasted its rollback](bug-alarm-outlasts-a-rollback.md)
 - [An in-place write through a view was missing from the served graph](bug-aliased-write-exported-away.md)
 - [A client with no credential pinned a coordinator's memory](bug-anonymous-client-pins-memory.md)
 - [A replica that refused a credential was shown as unreachable](bug-answering-replica-is-unreachable.md)
@@ -139,9 +140,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A published model's base file ignored the byte budget](bug-base-exceeds-budget.md)
 - [A backbone that brightens dark batches was accepted](bug-batch-maximum-accepted.md)
 - [A backbone that subtracts its batch's minimum was accepted](bug-batch-minimum-accepted.md)
+- [A module that is valid in float32 never learned on a CPU with bfloat16](bug-bfloat16-breaks-valid-modules.md)
 - [A boot's fsyncs kept new ids from the disk](bug-boot-syncs-delay-new-ids.md)
 - [A booting box replied late](bug-booting-box-replies-late.md)
 - [A busy box answers clean cameras with its variant (open)](bug-busy-box-mixes-cameras.md)
+- [After 32 commits, a canary could not be withdrawn](bug-canary-cannot-be-withdrawn.md)
 - [A canary moved untagged boxes back to a variant that they had left](bug-canary-returns-founders.md)
 - [A canary's new task had no live error](bug-canary-task-has-no-live-error.md)
 - [A canary's requests were answered with the stable weights](bug-canary-with-stable-weights.md)
@@ -173,6 +176,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One damaged etcd database and one lagging replica stopped the fleet](bug-damaged-snapshot-stops-fleet.md)
 - [A box kept a witness with a damaged version](bug-damaged-witness-stays.md)
 - [One dark FP32 camera discarded the other cameras' examples](bug-dark-camera-discards-labels.md)
+- [The dashboard cancelled a rollback after 30 s](bug-dashboard-cancels-slow-rollback.md)
 - [The dashboard cut off the last digit of a restored version](bug-dashboard-clips-version.md)
 - [The dashboard kept box ids on the page after a sign-in as the viewer](bug-dashboard-keeps-participants.md)
 - [A data row became the header of a CSV file](bug-data-row-becomes-header.md)
@@ -345,6 +349,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`publish` did not check boxes that had not reported](bug-publish-ignores-unreported-boxes.md)
 - [`publish` refused a file for its input's name](bug-publish-refuses-another-input-name.md)
 - [`publish` removed tasks and classes, and reported a gain](bug-publish-removes-tasks.md)
+- [After a publish that kept the backbone, a new box could derive one box's step](bug-publish-reveals-a-small-step.md)
 - [A branch on `torch.numel` or on the length of `unbind` was exported](bug-python-values-traced-away.md)
 - [Queued label requests timed out on a healthy disk](bug-queued-labels-time-out.md)
 - [A box's kernel cut an upload that waited for its turn](bug-queued-upload-timed-out.md)
@@ -381,11 +386,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A request that crossed the close of its connection got no reply](bug-request-crosses-close.md)
 - [A request whose client had given up was answered, and not counted as late](bug-request-dated-by-fin.md)
 - [No round closed after a restore that reserved a later task](bug-reserved-task-blocks-gate.md)
-- [Resizing erased the colours of a 4-channel image where its last channel was 0](bug-resize-multiplies-by-channel-4.md)
+- [Resizing erases the colours of a 4-channel image where its last channel is 0 (open)](bug-resize-multiplies-by-channel-4.md)
 - [A restarted replica counted old commits again](bug-restart-counts-old-commits.md)
 - [After a restart of the replicas, equal boxes got weights 25 times apart](bug-restart-skews-update-weights.md)
 - [A server's restart waited for the idle-priority trainer to exit](bug-restart-waits-for-trainer.md)
 - [An agent that restarted late in a round lost that round's update](bug-restarted-agent-loses-checkpoint.md)
+- [A box that restarted in an outage reported too rarely to resend its update](bug-restarted-box-misses-returned-quorum.md)
 - [One restarted replica's wrong clock ended the round early](bug-restarted-clock-shortens-round.md)
 - [A live error omitted labels that came 60 to 70 s after the previous ones](bug-restarted-live-counts-are-subtracted.md)
 - [After a restore, a box that another directory revoked leaves the rule of three](bug-restore-forgets-a-revoked-box.md)
@@ -407,6 +413,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A box that was revoked and enrolled again got one other box's step](bug-revoked-box-derives-a-small-step.md)
 - [A revoked box left the rule of three if the closer lacked its report](bug-revoked-box-without-a-report.md)
 - [A replica with no quorum served a revoked credential](bug-revoked-credential-without-quorum.md)
+- [A label with a class name got 400 after a rollback to numbered classes](bug-rollback-forgets-class-names.md)
 - [A rollback on the dashboard restored a canary without naming it](bug-rollback-hides-canary.md)
 - [After a rollback, the bad model's late labels moved every box to a variant](bug-rollback-raises-false-drift.md)
 - [A rollback after `gate-data` raised a drift alarm on every box](bug-rollback-restores-old-error-rates.md)
@@ -433,11 +440,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One box's short absence split a variant of three boxes](bug-short-absence-splits-variant.md)
 - [A fleet with no running box looked healthy](bug-silent-fleet-looks-healthy.md)
 - [A replica that died silently lost its boxes' updates](bug-silent-replica-drops-uploads.md)
+- [Boxes waited for a silent replica while the quorum returned, and the round was lost](bug-silent-replica-hides-returned-quorum.md)
 - [Two databases that differed in one revision waited for a third](bug-slightly-raised-revision.md)
 - [Two slow boxes keep a round open for over 15 s (open)](bug-slow-boxes-delay-a-round.md)
 - [A slow command erased the record of a later revocation](bug-slow-command-erases-record.md)
 - [A replica with a slow disk kept uploads in memory without a bound](bug-slow-disk-queues-uploads.md)
 - [With stored frames, a slow disk made the box refuse every request](bug-slow-disk-refuses-inference.md)
+- [A slow link on the etcd leader's replica stopped every receipt and commit](bug-slow-leader-link.md)
 - [With DNS names, one dead replica and slow lookups stopped the healthy majority](bug-slow-lookups-stop-the-majority.md)
 - [A replica never obtained a file whose transfer took over 60 s](bug-slow-peer-transfer.md)
 - [A probe that timed out made a box send its update twice](bug-slow-probe-repeats-upload.md)

@@ -13,3 +13,4 @@ It does not recognize a model from before its agent started.
 **Cost.** After a rollback, a real drift must raise its alarm again.
 
 **Test.** `test_rollback_ends_an_alarm_that_the_gate_could_not_measure`.
+`test_rollback_ends_the_alarm_of_a_box_that_booted_on_the_bad_model` is expected to fail.

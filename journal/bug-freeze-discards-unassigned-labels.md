@@ -17,3 +17,4 @@ counts in neither a label's age nor the two periods for which a replica lists fr
 dates labels by their flush, which can follow a freeze's end. No fix for that has been tried.
 
 **Test.** `test_labels_from_before_a_freeze_count_if_the_box_connects_in_it` and `test_frozen_time_does_not_count_in_the_age_of_a_label`.
+`test_labels_from_before_a_freeze_count_with_a_replica_of_0_3_0` is expected to fail.

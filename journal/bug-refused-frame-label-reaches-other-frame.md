@@ -26,12 +26,18 @@ saved within `expiry_s`. The hashes are the same SipHash as before, with a key t
   [proofs for answered ids](bug-late-label-reaches-reused-id.md) apply. A crash loses every refusal since the start;
   periodic writes would narrow that, and were not tried. A clean restart loses the record if the box has no stored frames,
   the file cannot be written or read, the clock is ahead by `expiry_s`, or Python's minor version changes.
+  So does a stop on a slow disk, with exit status 0: the supervisor kills the server after 4 s, and the file is written last.
+  In an independent test (a model) with fsyncs of 2.5 s, 20 of 20 labels reached the other frame.
 - *The checksums are equal.* They have 32 bits, and cover 256 KiB of a larger input, in 64 evenly spaced blocks.
 
 **Cost.** Up to 22 MB. An entry takes 3 µs. Finding the id and the checksum takes 1 µs for a binary 28x28 frame, 43 µs
 for 224x224x3, and 95 to 145 µs for the largest bodies. An answered binary tensor that matches a template pays
 neither. A label becomes `ambiguous` if an unanswered request had its id and another encoding of its frame, or an
 encoded frame whose only answer preceded a restart. For a compressed body, or JSON over 32 KiB, any change counts.
+
+**An open regression.** The file outlives the start that loads it. After a crash it has a refusal, but not the retry that was answered
+since, so a JSON frame's label is `ambiguous` (20 of 20 in an independent test by a model). No fix was tried for this, or for the slow disk.
+tests/known_issues/test_unrecorded_refusals.py shows both.
 
 A full record is a file of 22 MB, and adds 0.27 s to a stop and 0.24 s to a start. With the fixed key, recording a
 request and its answer takes 4.8 µs against 4.6 for 784 bytes, and 3.9 against 4.4 for 3 kB.

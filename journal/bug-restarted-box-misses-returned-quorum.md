@@ -15,3 +15,4 @@ restarts over 60 s before the end with its update already stored can reach that 
 **Cost.** Up to four times the reports in those 120 s, also if the stored update already has a receipt.
 
 **Tests.** `tests/box/agent/test_suspended_reports.py`. With real processes, six of six updates counted in two of two runs.
+`test_agent_that_restarts_70_s_before_the_end_awaits_a_directive_55_s_after_it` is expected to fail.
