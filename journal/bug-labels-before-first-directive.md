@@ -16,6 +16,10 @@ lists the freezes that ended in the last two periods, and their labels get no ro
 from 0.3.0, up to two rounds of that freeze's labels count: `test_replica_that_starts_after_a_resume_reports_the_freeze`.
 One that started during the freeze does not know its start, so the labels before it add no weight.
 
+*Attempt.* A replica listed all time before its first head as a freeze. The known issue's test passed, as did the agent's
+tests of these labels. But labels that a box accepted before a replica's restart, outside any freeze, then counted in no round,
+which is the original bug. They counted without the change, so it was undone. Storing the times of freezes in the head was not tried.
+
 **Test.** `test_labels_before_the_first_directive_count_unless_they_are_two_rounds_old`,
 `test_labels_before_the_first_directive_count_after_a_second_restart`,
 `test_unassigned_labels_of_an_earlier_boot_count_unless_uploaded_old_or_frozen` and
