@@ -14,3 +14,6 @@ It does not recognize a model from before its agent started.
 
 **Test.** `test_rollback_ends_an_alarm_that_the_gate_could_not_measure`.
 `test_rollback_ends_the_alarm_of_a_box_that_booted_on_the_bad_model` is expected to fail.
+
+**Still open.** A corrective `publish` ends no alarm either (`test_corrective_publish_ends_the_alarm_of_a_bad_model`). In another independent
+test (a model), a variant then gave 3,002 of 3,693 answers, and 3,107 of 3,839 after a restart and a rollback. No fix was tried for those.

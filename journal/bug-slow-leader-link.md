@@ -12,7 +12,7 @@ In one run each, the same minute then had 4 commits and 79 receipts at 350 ms, a
 **Cost.** Each member answers one more status request a second, and the leader one more read. The replicas have a new route, `round-trip`;
 a replica of an earlier release neither transfers the leadership nor receives it.
 
-**What remains.** These follow from the code, and were not run. The handshake ends at a TCP proxy, so a delay behind one is not measured.
-Neither is a delay on etcd's port alone.
+**What remains.** The handshake ends at a TCP proxy, so a delay behind one is not measured
+(`test_majority_serves_reads_beside_a_slow_leader_behind_a_proxy`, with 600 ms each way). By the code, neither is a delay on etcd's port alone.
 
 **Test.** `tests/coordinator/consensus/test_slow_leader.py`, whose delays are simulated.

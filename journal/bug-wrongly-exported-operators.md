@@ -47,11 +47,13 @@ The export now refuses each by its operands' types, whatever the probes show:
 | `clamp` of integers with a float bound | Truncates the bound |
 
 PyTorch serves such a module, in float32 and several times slower, even if its values never reach the error, or it
-was stored in INT8. Shifts of sizes and of `uint8` values keep ONNX Runtime.
+was stored in INT8. Shifts of sizes and of `uint8` values keep ONNX Runtime. So does a `clamp` of `int64` values to a constant
+whole number, as in `mask.sum().clamp(min=1.0)`, which an independent test (a model) found to lose INT8 needlessly.
 
 The export also refuses a comparison of an integer tensor with a constant outside its datatype's range, at the same
 cost: PyTorch reads `== -1` on a `uint8` tensor as `== 255`, and the exporter does not.
 
-**What remains.** No probe covers all inputs, so other operators may be wrong. No such case is known.
+**What remains.** No probe covers all inputs, so other operators may be wrong. One constructed case is known: `log1p` of 2.55e-7 is about 7% too small,
+and is served if no probe reaches it (`test_log1p_of_a_tiny_value_is_right_outside_the_probed_range`).
 
 **Test.** tests/learning/test_exported_operators.py.

@@ -1,0 +1,77 @@
+"""See journal/bug-slow-leader-link.md."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from mirabel.harness.faults.partitions import find_socket_inode
+from tests.support.known_issues import mark_known_issue
+from tests.support.replica_network import ReplicaNetwork
+from tests.support.replicas import (
+    UnavailableError,
+    create_replicas,
+    move_leadership,
+    start_replicas,
+)
+from tests.support.waiting import wait_until
+
+DELAY_S = 0.6  # each way
+
+
+class DelayedNetwork(ReplicaNetwork):
+    """Delays every connection of `slow_replica`, without limiting its throughput."""
+
+    slow_replica = None
+
+    async def _relay_connection(self, target, kind, port, source_reader, source_writer):
+        async def write_chunk(writer, chunk, previous_write):
+            await asyncio.sleep(DELAY_S * (self.slow_replica in (source, target)))
+            if previous_write:
+                await previous_write
+            if not writer.is_closing():
+                writer.write(chunk)
+
+        async def copy_stream(reader, writer):
+            write = None
+            with contextlib.suppress(OSError), contextlib.closing(writer):
+                while chunk := await reader.read(1 << 18):
+                    write = asyncio.create_task(write_chunk(writer, chunk, write))
+                if write:
+                    await write
+
+        addresses = map(source_writer.get_extra_info, ("peername", "sockname"))
+        with (
+            contextlib.suppress(OSError, asyncio.CancelledError),
+            contextlib.closing(source_writer),
+        ):
+            if source := self._find_owner(find_socket_inode(*addresses), kind):
+                target_reader, target_writer = await asyncio.open_connection("127.0.0.1", port)
+                await asyncio.gather(
+                    copy_stream(source_reader, target_writer),
+                    copy_stream(target_reader, source_writer),
+                )
+
+
+def can_read(replica):
+    with contextlib.suppress(UnavailableError):
+        return all(replica.call("read_value", "version")[0] == "value-20" for _ in range(5))
+    return False
+
+
+# Not strict, because a stall of the host can start an election.
+@pytest.mark.cluster
+@mark_known_issue("the measured round trip ends at the proxy", is_deterministic=False)
+def test_majority_serves_reads_beside_a_slow_leader_behind_a_proxy(tmp_path):
+    with (
+        create_replicas(tmp_path, election_timeout_ms=2000) as replicas,
+        DelayedNetwork(replicas) as network,
+    ):
+        leader, follower, _ = replicas
+        start_replicas(replicas)
+        move_leadership(replicas, leader)
+        follower.write_value("value-20")
+        network.slow_replica = leader
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: can_read(follower), 20)
+        assert can_read(follower)
