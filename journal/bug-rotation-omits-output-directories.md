@@ -10,6 +10,7 @@
 has one of the fleet's authorities. A copy of the fleet's directory ignores the original's records.
 
 An independent test of a first version (a model) showed that it overwrote a company's authority, also in a failed `enroll`, and kept one path for each box.
+Two more showed that an earlier copy of `operator/` removed an added authority. So `enroll` keeps a file that contains its own, and only `retire` shortens it.
 
 **Limit.** The path is unknown if 0.3.0 enrolled the box, or either directory has moved. The runbook has the step for those.
 

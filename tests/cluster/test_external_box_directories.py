@@ -84,3 +84,11 @@ def test_enroll_succeeds_if_its_record_cannot_be_written(layout, caplog):
     layout.ca_file.with_name("ca-files").touch()
     assert enroll_box(layout).with_name("credential").exists()
     assert "rotate authority" in caplog.text
+
+
+def test_enroll_from_an_earlier_copy_keeps_an_added_authority(layout, tmp_path):
+    ca_file = enroll_box(layout)
+    copy = FleetLayout(shutil.copytree(layout.directory, tmp_path / "copy"))
+    rotate_authority(layout, "add")
+    assert enroll_box(copy) == ca_file
+    assert ca_file.read_bytes() == layout.ca_file.read_bytes()

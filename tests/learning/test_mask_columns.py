@@ -119,4 +119,4 @@ def test_bracketed_masks_with_gaps_are_refused(tmp_path, cells):
 
 
 def test_trailing_commas_and_spaces_are_not_gaps(tmp_path):
-    assert read_column(tmp_path, "(1,)", "[0, 1, ]", "[ ]", "['0', 1]", "[0]")[1] == [2, 3, 0, 3, 1]
+    assert read_column(tmp_path, "(1,)", "[0, 1, ]", "[ ]", "[0  1]", "[0]")[1] == [2, 3, 0, 3, 1]

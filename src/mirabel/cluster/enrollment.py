@@ -140,7 +140,10 @@ def _update_ca_file(client: OperatorClient, config_file: Path, config: BoxConfig
             path and source_file.samefile(path)
             for path in (template.ca_file, client.config.ca_file)
         ):
-            write_atomically(ca_file, source_file.read_bytes(), mode=PRIVATE_MODE)
+            content = source_file.read_bytes()
+            # `operator_directory` may be a copy from before another authority was added.
+            if not (ca_file.exists() and content.strip() in ca_file.read_bytes()):
+                write_atomically(ca_file, content, mode=PRIVATE_MODE)
             ChangeRecords(client.config_file).write_ca_file(ca_file)
     except (InputError, OSError) as error:  # the enrollment has succeeded
         logger.warning("`rotate authority` will not update %s: %s", ca_file, error)
