@@ -228,6 +228,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [SIGTERM to a whole box lost the labels of its drain](bug-group-sigterm-loses-labels.md)
 - [Different gzip bodies had one checksum](bug-gzip-bodies-share-a-checksum.md)
 - [Three minor faults of a box](bug-gzip-members-and-dual-stack.md)
+- [After all replicas restart, one database that hangs etcd can block the fleet (open)](bug-hanging-database-blocks-a-restart.md)
 - [One box moved other boxes' clean cameras to a variant that nobody had measured](bug-harmless-with-no-evidence.md)
 - [A head was fitted at 224 px and served at 96](bug-head-fitted-at-another-size.md)
 - [A peer's hung database check kept an intact replica from starting](bug-hung-check-blocks-a-restart.md)
@@ -451,6 +452,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A replica never obtained a file whose transfer took over 60 s](bug-slow-peer-transfer.md)
 - [A probe that timed out made a box send its update twice](bug-slow-probe-repeats-upload.md)
 - [A command with a large body expired on a slow uplink](bug-slow-uplink-expires-command.md)
+- [A round closes with no grace although slow uploads are arriving (open)](bug-slow-uplink-gets-no-grace.md)
 - [A box swapped to a version that was too slow for it](bug-slower-version-refuses-all.md)
 - [A box with sparse labels never trained its scales](bug-sparse-frames-train-no-scales.md)
 - [A box with under five labels in a round never counted them](bug-sparse-labels-never-count.md)
