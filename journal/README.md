@@ -346,6 +346,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Private variants of one drift never merge (open)](bug-private-variants-never-merge.md)
 - [The probe altered the user's normalisation constants](bug-probe-alters-shared-tensors.md)
 - [`init` deleted files that were added after a killed attempt](bug-provisioning-deletes-later-files.md)
+- [After pruning, a box gets models from before a small fleet's step (open)](bug-pruning-reveals-a-small-step.md)
 - [`publish` silently changed the fleet's precision](bug-publish-changes-precision.md)
 - [`publish` did not check boxes that had not reported](bug-publish-ignores-unreported-boxes.md)
 - [`publish` refused a file for its input's name](bug-publish-refuses-another-input-name.md)
