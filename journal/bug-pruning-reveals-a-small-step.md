@@ -1,13 +1,13 @@
-# After pruning, a box gets models from before a small fleet's step (open)
+# Pruning a small step's version released the model before it
 
-**Found by** an independent test of the operator's tools (a model).
+**Found by** an independent test of the retention for canaries (a model).
 
-**Symptom.** A box joined a fleet of one that had a canary. Over 32 versions later, it could download the last version without that canary, and
-derive the first box's step bit for bit (2 of 2 runs). That is a regression of [retaining that version](bug-canary-cannot-be-withdrawn.md).
-By then such a box also gets version 1, with or without a canary.
+**Symptom.** In a fleet of one, a later box downloaded the version that was retained for a canary, and derived the first box's step bit for bit.
 
-**Cause.** `SmallSteps.is_file_withheld` infers steps from adjacent entries of the catalog. The version that lists the step's boxes is pruned before its parent.
+**Cause.** A regression of that retention, although version 1 had the same fault. The version that lists a step's boxes was pruned before the step's parent.
 
-**Fix.** None was tried. A replica could withhold each model that precedes a gap in the catalog.
+**Fix.** No box gets a replaced model that precedes a gap in the stored versions, unless `variants.shares_small_steps` is set.
 
-**Test.** `test_version_that_is_retained_for_a_canary_stays_withheld` is expected to fail.
+**Cost.** Such a model needs the operator's credential in a large fleet too.
+
+**Test.** `test_model_stays_withheld_after_its_small_step_is_pruned`.

@@ -22,6 +22,12 @@ def _list_published_digests(catalog: Catalog) -> set[str]:
     return {item.model.digest for item in models} - trained - {catalog.versions[0].model.digest}
 
 
+def _precedes_pruned_steps(model: StoredModel, old: StoredVersion, new: StoredVersion) -> bool:
+    """The boxes of the steps between `old` and `new` are unknown, if there were any."""
+    old_digests, new_digests = ({m.model.digest for m in v.models.values()} for v in (old, new))
+    return new.version > old.version + 1 and model.model.digest in old_digests - new_digests
+
+
 class SmallSteps:
     def __init__(self, replica: Replica, shares_small_steps: bool) -> None:
         self._replica = replica
@@ -43,6 +49,8 @@ class SmallSteps:
         earlier: set[str | None] = set()  # those of `revealed` that precede `new`
         for old, new in pairwise(catalog.versions):
             old_models = old.models
+            if _precedes_pruned_steps(model, old, new) and not self._shares_small_steps:
+                return True
             earlier |= revealed & {item.model.digest for item in old_models.values()}
             # A rollback, which has no delta, may restore the source of a published model.
             may_follow_source = old.delta is None and not published.isdisjoint(earlier)

@@ -76,5 +76,6 @@ class UploadBody(aiohttp.Payload):
 
     async def write(self, writer: AbstractStreamWriter) -> None:
         self._connection.attach_transport(cast(StreamWriter, writer).transport)
+        writer.send_headers()  # or they share a TLS record with 16 KiB, which may take seconds
         for offset in range(0, len(self._content), CHUNK_BYTES):
             await writer.write(self._content[offset : offset + CHUNK_BYTES])

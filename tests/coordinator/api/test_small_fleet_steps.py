@@ -208,3 +208,13 @@ async def test_model_published_from_a_restored_parent_is_withheld(replica):
     await commit_step(replica, "a")
     assert await list_download_statuses(replica, "new", published) == [404, 404]
     assert await list_download_statuses(replica, "a", published) == [200, 404]
+
+
+async def test_model_stays_withheld_after_its_small_step_is_pruned(replica, monkeypatch):
+    monkeypatch.setattr("mirabel.coordinator.protocol.records.RETAINED_VERSION_COUNT", 3)
+    parent = compute_digest(await asyncio.to_thread(replica.operator.download_model, 1))
+    await commit_step(replica, "a")
+    for _ in range(4):
+        current = await commit_step(replica, "abc")
+        assert await list_download_statuses(replica, "b", parent) == [404, 404]
+    assert await list_download_statuses(replica, "b", current) == [200, 200]

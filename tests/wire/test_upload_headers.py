@@ -7,11 +7,8 @@ from aiohttp.http import StreamWriter
 from multidict import CIMultiDict
 
 from mirabel.wire.upload_connection import UploadBody
-from tests.support.known_issues import mark_known_issue
 
 
-# Not strict, because it depends on the release of aiohttp.
-@mark_known_issue("the headers share a write, and so a TLS record", is_deterministic=False)
 async def test_upload_headers_are_written_before_the_body():
     writes = []
     transport = Mock(
