@@ -346,7 +346,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Private variants of one drift never merge (open)](bug-private-variants-never-merge.md)
 - [The probe altered the user's normalisation constants](bug-probe-alters-shared-tensors.md)
 - [`init` deleted files that were added after a killed attempt](bug-provisioning-deletes-later-files.md)
-- [After pruning, a box gets models from before a small fleet's step (open)](bug-pruning-reveals-a-small-step.md)
+- [Pruning a small step's version released the model before it](bug-pruning-reveals-a-small-step.md)
 - [`publish` silently changed the fleet's precision](bug-publish-changes-precision.md)
 - [`publish` did not check boxes that had not reported](bug-publish-ignores-unreported-boxes.md)
 - [`publish` refused a file for its input's name](bug-publish-refuses-another-input-name.md)
@@ -453,7 +453,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A replica never obtained a file whose transfer took over 60 s](bug-slow-peer-transfer.md)
 - [A probe that timed out made a box send its update twice](bug-slow-probe-repeats-upload.md)
 - [A command with a large body expired on a slow uplink](bug-slow-uplink-expires-command.md)
-- [A round closes with no grace although slow uploads are arriving (open)](bug-slow-uplink-gets-no-grace.md)
+- [A round closed with no grace although slow uploads were arriving](bug-slow-uplink-gets-no-grace.md)
 - [A box swapped to a version that was too slow for it](bug-slower-version-refuses-all.md)
 - [A box with sparse labels never trained its scales](bug-sparse-frames-train-no-scales.md)
 - [A box with under five labels in a round never counted them](bug-sparse-labels-never-count.md)

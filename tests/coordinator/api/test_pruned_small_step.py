@@ -8,10 +8,8 @@ from mirabel.learning.model.spec import TaskSpec
 from tests.coordinator.api.conftest import replica as replica
 from tests.coordinator.api.test_publishing import run_command, write_model
 from tests.coordinator.api.test_small_fleet_steps import commit_step, list_download_statuses
-from tests.support.known_issues import mark_known_issue
 
 
-@mark_known_issue("the version that lists the step's boxes is pruned before its parent")
 async def test_version_that_is_retained_for_a_canary_stays_withheld(replica):
     _, stable_file = write_model(replica, "stable")
     _, canary_file = write_model(replica, "canary", TaskSpec("doors", 2))
