@@ -5,7 +5,6 @@ import asyncio
 import pytest
 
 from mirabel.learning.model.spec import TaskSpec
-from tests.coordinator.api.conftest import replica as replica
 from tests.coordinator.api.test_publishing import run_command, write_model
 from tests.coordinator.api.test_small_fleet_steps import commit_step, list_download_statuses
 
