@@ -30,6 +30,10 @@ so both must. This holds for each stored frame. It also holds for a clean stop o
 *A clean stop* writes its ids once more, and replaces the unsynced indices without waiting 60 s. The frames then survive
 if the disk has recovered or only an index file fails (`test_clean_stop_records_the_ids_of_a_failed_fsync`).
 
+An independent test (a model) found that emptying the store after a failed copy bypassed the queue, which then stored frames whose ids repeated
+deleted ones. Their labels reached the wrong frames. The queue now does that deletion
+(`test_repeat_of_an_id_in_an_unreplaceable_index_has_no_frame`).
+
 **Cost.** Labels are `dropped` for 60 s if one file fails, and otherwise until the disk recovers. A failed fsync opens a new segment.
 
 **Test.** tests/box/storage/test_frame_disk_faults.py: the first two, and those with `fsync` in their names.

@@ -312,3 +312,23 @@ def test_clean_stop_records_the_ids_of_a_failed_fsync(tmp_path, monkeypatch, fau
         queue.start_drain()
         queue.submit(lambda store: None).result()
     assert len(open_store(tmp_path).find_answers(["0"]).get("0", [])) == expected_count
+
+
+@pytest.mark.parametrize("is_draining", [False, True])
+def test_repeat_of_an_id_in_an_unreplaceable_index_has_no_frame(tmp_path, monkeypatch, is_draining):
+    monkeypatch.setattr(frame_queue, "_SYNC_INTERVAL_S", 0.0)
+    clock = Clock()
+    queue = frame_queue.FrameQueue(lambda: open_store(tmp_path, clock), lambda: None)
+    write_request(queue, 1)
+    with monkeypatch.context() as patch:
+        fail_fsyncs(patch, *(tmp_path / "frames").glob("*.index"))
+        patch.setattr(Path, "read_bytes", Mock(side_effect=DISK_ERROR))
+        for number in (2, 1):
+            write_request(queue, number)
+        if is_draining:
+            queue.start_drain()
+        else:
+            clock.advance(60)
+        assert queue.submit(lambda store: True).result()
+    stored_bytes = b"".join(path.read_bytes() for path in (tmp_path / "frames").iterdir())
+    assert create_request(1).inputs not in stored_bytes

@@ -148,6 +148,7 @@ class FrameQueue:
     def _update_store(
         self, store: FrameStore, lost_count: int, request_count: int, now_s: float
     ) -> None:
+        store.on_unsyncable_index = lambda: self._delete_all(store)
         has_lost_ids = self._handled_lost_count != lost_count
         if has_lost_ids or self._must_mark_incomplete:
             self._mark_incomplete(store)

@@ -171,6 +171,7 @@ class FrameStore:
         self._deleter = SegmentDeleter(settings.bytes_max // _SEGMENT_COUNT)
         self._deletion_retry_at_s = self._read_retry_at_s = self._allowed_at_s
         self._sync_failed_at_s: float | None = None
+        self.on_unsyncable_index: Callable[[], None] = self.delete_all  # it must empty the store
         self._directory.mkdir(mode=0o700, exist_ok=True)
         self._load_segments()
         self._sync_loaded_segments(2)
@@ -350,7 +351,7 @@ class FrameStore:
             try:
                 self._replace_unsynced_indices()
             except OSError:
-                self.delete_all()
+                self.on_unsyncable_index()
             self._sync_failed_at_s = None
 
     def sync_files(self) -> None:
