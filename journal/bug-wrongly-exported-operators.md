@@ -48,7 +48,8 @@ The export now refuses each by its operands' types, whatever the probes show:
 
 PyTorch serves such a module, in float32 and several times slower, even if its values never reach the error, or it
 was stored in INT8. Shifts of sizes and of `uint8` values keep ONNX Runtime. So does a `clamp` of `int64` values to a constant
-whole number, as in `mask.sum().clamp(min=1.0)`, which an independent test (a model) found to lose INT8 needlessly.
+whole number, as in `mask.sum().clamp(min=1.0)`, which an independent test (a model) found to lose INT8 needlessly. Its result is cast to float32,
+since another found that a later `masked_fill` with 0.9 gave 0.
 
 The export also refuses a comparison of an integer tensor with a constant outside its datatype's range, at the same
 cost: PyTorch reads `== -1` on a `uint8` tensor as `== 255`, and the exporter does not.

@@ -292,3 +292,12 @@ def test_exported_operator_is_right_outside_the_probed_range():
     weights, inputs = backbone.initialize_weights(0), np.array([[255, 0]], np.float32)
     actual = backbone.prepare(weights, 1).compute_features(inputs)
     np.testing.assert_allclose(actual, backbone.compute_features(weights, inputs), atol=1e-3)
+
+
+def test_clamp_of_a_count_to_a_whole_number_gives_floats():
+    def replace_rare_count(inputs):
+        count = (inputs > 1e5).sum(1, keepdim=True)
+        return count.clamp(min=1.0).masked_fill(count == 2, 0.9).expand(-1, 2)
+
+    inputs = np.array([[2e5, 2e5], [0, 1]], np.float32)
+    assert_served_correctly(replace_rare_count, inputs, "onnxruntime")

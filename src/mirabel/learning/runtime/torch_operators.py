@@ -230,7 +230,10 @@ def _translate_clamp(translate: Callable[..., Any], graph: Any, value: Any, *bou
     inexact = [item for item in bounds if not (value_type == "Long" and _is_whole_constant(item))]
     if value_type not in (*_FLOAT_TYPES, None) and _has_float_type(*inexact):
         raise ValueError("the export of `clamp` truncates the float bounds of an integer tensor")
-    return translate(graph, value, *bounds)
+    result = translate(graph, value, *bounds)
+    if value_type == "Long" and _has_float_type(*bounds):  # PyTorch promotes the result
+        return graph.op("Cast", result, to_i=onnx.TensorProto.FLOAT)
+    return result
 
 
 def _translate_comparison(translate: Callable[..., Any], graph: Any, left: Any, right: Any) -> Any:
