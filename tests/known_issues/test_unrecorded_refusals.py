@@ -47,7 +47,7 @@ def test_id_that_was_refused_before_a_stop_on_a_slow_disk_is_ambiguous(tmp_path,
         os.kill(server.pid, signal.SIGTERM)
         time.sleep(STOP_TIMEOUT_S)  # the block's end kills the server, as the supervisor does
     marker.unlink()
-    with run_server_process(tmp_path, deadline_ms=2000, stored_frames={}) as server:
+    with run_server_process(tmp_path, stored_frames={}) as server:
         send_frames(server, create_images(1), 200)
         assert post_labels(server, ("a", None, 1)) == AMBIGUOUS
 
@@ -56,7 +56,7 @@ def test_id_that_was_refused_before_a_stop_on_a_slow_disk_is_ambiguous(tmp_path,
 def test_label_of_a_frame_that_was_retried_before_a_crash_is_accepted(tmp_path):
     checksum_file, contents = tmp_path / "request_checksums", []
     for version, expected_status in ((0, 503), (1, 200)):
-        with run_server_process(tmp_path, version, deadline_ms=2000, stored_frames={}) as server:
+        with run_server_process(tmp_path, version, stored_frames={}) as server:
             status = server.send_request(encode_json(create_images(1), id="a")).status
             if status != expected_status:
                 pytest.fail(f"status = {status}, expected {expected_status}")
