@@ -111,10 +111,12 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 - [The known faults of 0.1.0](known-faults.md)
 - [The known faults of 0.2.0](known-faults-0.2.0.md)
 - [The coordinators' figures of 0.1.0](coordinator-figures-0.1.0.md)
+- [Twelve suspected faults, tried on real processes](suspected-faults.md)
 
 ## Bugs of 0.3.0
 
-Each entry says who found the bug, how it showed, its cause, its fix and its test.
+Each entry says who found the bug, how it showed, its cause, its fix and its test. "Open" marks a bug with no fix, and
+"partly open" one whose fix leaves a case in the [known issues](../README.md#known-issues).
 
 - [14-bit images were read at a quarter of their brightness](bug-14-bit-images-are-dark.md)
 - [A 14-bit frame was answered at a quarter of its brightness](bug-14-bit-request-answered.md)
@@ -123,7 +125,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An agent with no free descriptor discarded its updates](bug-agent-out-of-descriptors.md)
 - [After an agent's restart, the labels of its zero update added weight to a second round](bug-agent-restart-counts-labels-twice.md)
 - [The alarm of a task that a rollback removed stopped training](bug-alarm-of-a-removed-task.md)
-- [The alarms of a bad model that passed the gate outlasted its rollback](bug-alarm-outlasts-a-rollback.md)
+- [The alarms of a bad model that passed the gate outlasted its rollback (partly open)](bug-alarm-outlasts-a-rollback.md)
 - [An in-place write through a view was missing from the served graph](bug-aliased-write-exported-away.md)
 - [A client with no credential pinned a coordinator's memory](bug-anonymous-client-pins-memory.md)
 - [A replica that refused a credential was shown as unreachable](bug-answering-replica-is-unreachable.md)
@@ -132,14 +134,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An upgrade changed the answers of a module with `atan2`](bug-atan2-amplifies-rounding-errors.md)
 - [Requests that followed a pause got no reply for over a second](bug-backlog-after-pause-is-paced.md)
 - [A round closed before its limit while the replicas were still copying timely updates](bug-backlog-given-up-early.md)
-- [Timely updates missed their round when the replicas' backlog outlasted 20 s](bug-backlog-outlasts-grace.md)
+- [Timely updates missed their round when the replicas' backlog outlasted 20 s (partly open)](bug-backlog-outlasts-grace.md)
 - [A commit during a backup made it fail](bug-backup-during-commits.md)
 - [`backup` never succeeded if a file took over 3 s to read](bug-backup-read-timeout.md)
 - [Backup and restore crashed with an unset clock](bug-backup-unset-clock.md)
 - [One lost old file prevented every backup](bug-backup-with-lost-file.md)
 - [A published model's base file ignored the byte budget](bug-base-exceeds-budget.md)
 - [A backbone that brightens dark batches was accepted](bug-batch-maximum-accepted.md)
-- [A backbone that subtracts its batch's minimum was accepted](bug-batch-minimum-accepted.md)
+- [A backbone that subtracts its batch's minimum was accepted (partly open)](bug-batch-minimum-accepted.md)
 - [A module that is valid in float32 never learned on a CPU with bfloat16](bug-bfloat16-breaks-valid-modules.md)
 - [A boot's fsyncs kept new ids from the disk](bug-boot-syncs-delay-new-ids.md)
 - [A booting box replied late](bug-booting-box-replies-late.md)
@@ -155,17 +157,18 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Class directories overwrote a model's only task](bug-class-directories-get-wrong-task.md)
 - [A change of the class mix raises false alarms (open)](bug-class-mix-raises-false-alarms.md)
 - [An outage left clean cameras on a variant](bug-clean-cameras-on-variant-in-outage.md)
-- [A clock that was days ahead at boot deleted the stored frames](bug-clock-ahead-expires-frames.md)
+- [A clock that was days ahead at boot deleted the stored frames (partly open)](bug-clock-ahead-expires-frames.md)
 - [A close overtook a rollback whose client was failing over](bug-close-overtakes-a-retried-command.md)
 - [An interrupted `rollback` took effect rounds later](bug-command-expiry.md)
 - [A rollback through a distant follower committed the round that it should skip](bug-command-fence-starts-a-close.md)
 - [`gate-data` always failed if its replication outlasted a round](bug-command-transfer-outlasts-round.md)
 - [Earlier commits were drawn at a replica's restart](bug-commits-are-drawn-at-the-restart.md)
+- [A comparison whose operand wraps is exported wrongly, unless that is an int64 constant (open)](bug-comparison-operand-wraps.md)
 - [A connection that was opened during a pause stayed unread after it](bug-connection-from-pause-unread.md)
 - [A replica's descriptors grew without a plateau](bug-connection-pools-never-shrink.md)
 - [A random constant differed in each process](bug-constant-differs-by-process.md)
 - [`convert-dataset` permuted the classes of a model from 0.3.0](bug-converted-dataset-permutes-classes.md)
-- [A crash of three coordinators stalled a box on the same machine](bug-coordinator-crash-stalls-a-box.md)
+- [A crash of three coordinators stalled a box on the same machine (open)](bug-coordinator-crash-stalls-a-box.md)
 - [The server answered from a damaged model file](bug-corrupt-model-served.md)
 - [A cut link made a replica discard its intact etcd log](bug-cut-link-discards-log.md)
 - [A cut link between two replicas hid boxes from the controller](bug-cut-link-hides-demand.md)
@@ -183,9 +186,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A dataset replaced the input datatype of a model file](bug-dataset-replaced-input-datatype.md)
 - [`fit` refused a dataset with 150 labels of a kept task](bug-datatype-check-counted-only-gate-rows.md)
 - [After a replica's restart or pause, it listed dead boxes as serving](bug-dead-box-serves-after-an-outage.md)
-- [A dead box kept its rates, and was explained as making no attempt](bug-dead-box-still-counts.md)
+- [A dead box kept its rates, and was explained as making no attempt (partly open)](bug-dead-box-still-counts.md)
 - [An upload waited on a dead connection or a hung replica](bug-dead-upload-connection.md)
-- [Decoding was not limited to 30% of the server's time](bug-decoding-time-share.md)
+- [Decoding was not limited to 30% of the server's time (partly open)](bug-decoding-time-share.md)
 - [PNG files with many bytes per pixel took far longer than admission predicted](bug-deep-png-underpredicted.md)
 - [Bursts on several pipelined connections were refused late](bug-deferred-pipelines-late.md)
 - [A delayed report of a box's previous boot doubles the live error's counts](bug-delayed-report-repeats-live-counts.md)
@@ -194,20 +197,20 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A running box lost later labels after its files were deleted](bug-deleted-files-of-a-running-box.md)
 - [An overloaded host of many boxes collapses at a lower load than with 0.3.0 (open)](bug-dense-host-collapses-sooner.md)
 - [A slow download started again at each version](bug-download-restarts.md)
-- [A request that was refused before its decoding counted as one row](bug-early-refusal-counts-one-row.md)
+- [A request that was refused before its decoding counted as one row (partly open)](bug-early-refusal-counts-one-row.md)
 - [A quiet box reported `nothing_new` in an early round](bug-early-round-is-nothing-new.md)
 - [An election in etcd used up the grace](bug-election-ended-the-grace.md)
 - [A replaced machine with an emptied disk displaced its stopped successor](bug-emptied-machine-takes-over.md)
 - [A branch on `torch.equal` was served as one of its sides](bug-equal-branch-traced-away.md)
 - [A connection with unread replies was evicted as idle](bug-eviction-discards-replies.md)
-- [A database whose copy could not be checked counted as intact](bug-failed-copy-counts-as-intact.md)
+- [A database whose copy could not be checked counted as intact (partly open)](bug-failed-copy-counts-as-intact.md)
 - [A box with a read-only disk downloaded a model in every round](bug-failed-disk-downloads.md)
 - [A failed ONNX export printed its graph](bug-failed-export-prints-graph.md)
 - [A failed fork stopped a serving box](bug-failed-fork.md)
-- [One failed fsync, or one repeated id on a read-only disk, emptied the stored frames](bug-failed-fsync-empties-stored-frames.md)
+- [One failed fsync, or one repeated id on a read-only disk, emptied the stored frames (partly open)](bug-failed-fsync-empties-stored-frames.md)
 - [A failed model load exhausted the server's descriptors](bug-failed-load-loop.md)
 - [A model factory that raised did not stop the box](bug-failing-factory.md)
-- [With no free number, a mislabelling box counted in a shared variant](bug-faulty-box-with-no-free-variant.md)
+- [With no free number, a mislabelling box counted in a shared variant (partly open)](bug-faulty-box-with-no-free-variant.md)
 - [A valid FP32 model could never commit](bug-finiteness-probe-out-of-range.md)
 - [After a gap in coverage, one box's alarm ended the fleet's round](bug-first-box-is-the-whole-fleet.md)
 - [Some fixes narrowed promises of 0.3.0 (open)](bug-fixes-narrow-promises.md)
@@ -240,14 +243,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A hung server left no trace for the operator](bug-hung-server-leaves-no-trace.md)
 - [A revoked or dead box prevented a small fleet's early commit](bug-inactive-box-prevents-early-commit.md)
 - [A power cut after a disk's recovery emptied the frame store](bug-incomplete-marker-returns.md)
-- [Masks with `None` were read as class indices](bug-incomplete-masks-read-as-indices.md)
+- [Masks with `None` were read as class indices (partly open)](bug-incomplete-masks-read-as-indices.md)
 - [INT8 ignored what a TorchScript loop reads](bug-int8-ignores-subgraph-reads.md)
 - [INT8 probabilities differ from the float model's (open)](bug-int8-probabilities-differ.md)
-- [Two damaged databases were not rebuilt from a lagging intact one](bug-intact-log-behind-snapshots.md)
+- [Two damaged databases were not rebuilt from a lagging intact one (partly open)](bug-intact-log-behind-snapshots.md)
 - [An intermittently full disk evicted the stored frames](bug-intermittently-full-disk-evicts-frames.md)
 - [An intermittently full disk evicted accepted labels](bug-intermittently-full-disk-evicts-labels.md)
 - [Ctrl-C during `publish` did not stop it](bug-interrupted-publish.md)
-- [A restore revived a credential whose `revoke` was interrupted](bug-interrupted-revoke-is-not-recorded.md)
+- [A restore revived a credential whose `revoke` was interrupted (partly open)](bug-interrupted-revoke-is-not-recorded.md)
 - [`explain` told operators to check the labels and cameras of healthy boxes](bug-isolated-box-is-blamed.md)
 - [An isolated replica said that rounds had stopped](bug-isolated-replica-says-rounds-stopped.md)
 - [A tiny JPEG blocked the device for 300 ms](bug-jpeg-cost-at-full-size.md)
@@ -257,7 +260,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A killed `init` or `up` left files that it then refused](bug-killed-provisioning.md)
 - [A label was logged twice after a restart](bug-label-logged-twice-after-restart.md)
 - [Labels lost their weight after a round with no step](bug-labels-after-the-stop.md)
-- [Labels from before an agent's first directive counted in no round](bug-labels-before-first-directive.md)
+- [Labels from before an agent's first directive counted in no round (partly open)](bug-labels-before-first-directive.md)
 - [A booted box's labels counted in no round if its model arrived in the next](bug-labels-before-first-job.md)
 - [Labels that waited for a full disk were lost](bug-labels-queued-for-full-disk-lost.md)
 - [Labels were read with the classes of a task that a restore had removed](bug-labels-read-for-replaced-task.md)
@@ -266,18 +269,18 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A large first version ended training](bug-large-first-version.md)
 - [One or two boxes on a public variant never learned again](bug-last-boxes-of-a-variant.md)
 - [The frames of a server's last second were never fsynced](bug-last-frames-are-never-synced.md)
-- [A late label was stored with a later frame that reused its id](bug-late-label-reaches-reused-id.md)
+- [A late label was stored with a later frame that reused its id (partly open)](bug-late-label-reaches-reused-id.md)
 - [Late labels of an ended drift moved clean cameras to its variant](bug-late-labels-move-clean-cameras.md)
 - [Late labels raised no alarm beside prompt ones](bug-late-labels-never-alarm.md)
-- [Throttled boxes refuse late after a pause](bug-late-refusals-after-a-pause.md)
+- [Throttled boxes refuse late after a pause (partly open)](bug-late-refusals-after-a-pause.md)
 - [Most late requests were counted as refused](bug-late-refusals-are-not-counted.md)
-- [Some late refusals were counted twice, and others not at all](bug-late-refusals-miscounted.md)
+- [Some late refusals were counted twice, and others not at all (partly open)](bug-late-refusals-miscounted.md)
 - [A box's late report changed what `explain` said about a decided round](bug-late-report-changes-explanation.md)
 - [A branch on `len(tensor)` was missing from the served graph](bug-length-branch-traced-away.md)
 - [Refusals at a limit reached no metric](bug-limit-refusals-not-counted.md)
-- [Four limits of what replicas can know](bug-limits-of-a-minority.md)
+- [Four limits of what replicas can know (open)](bug-limits-of-a-minority.md)
 - [Bodies with many line ends got their connection to a replica closed](bug-line-ends-close-connection.md)
-- [A model's live error omitted the labels that followed the next commit](bug-live-error-omits-late-labels.md)
+- [A model's live error omitted the labels that followed the next commit (partly open)](bug-live-error-omits-late-labels.md)
 - [Real-time servers waited behind a model's load](bug-load-blocks-real-time-server.md)
 - [The project's load clients did not post labels again](bug-load-clients-do-not-repeat-labels.md)
 - [On several cores, a model's load starved the event loop](bug-load-starves-event-loop.md)
@@ -285,6 +288,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One logarithm made a SiLU network four times slower](bug-logarithm-slowed-silu-network.md)
 - [A network with `LogSigmoid` activations is three times slower than with 0.3.0](bug-logsigmoid-activations-are-slower.md)
 - [A box with a round trip of 2.4 s had no update counted](bug-long-round-trip-counts-no-update.md)
+- [With a round trip of 1 s, uploads miss a quorum that returns beside a silent replica (open)](bug-long-round-trip-misses-returned-quorum.md)
 - [A lossless JPEG killed a box that had Pillow before 13](bug-lossless-jpeg-kills-box.md)
 - [A round whose updates were all corrupt was skipped for `no_updates`](bug-lost-updates-reported-as-none.md)
 - [Old copies with a bootstrap mark started a second cluster](bug-marked-copies-bootstrap-again.md)
@@ -308,8 +312,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [With no quorum, a valid credential got no dashboard](bug-no-figures-without-quorum.md)
 - [`[None, None, None]` among masks was read as no class](bug-none-mask-read-as-no-class.md)
 - [An upgrade permuted classes that were NumPy scalars](bug-numpy-class-ids-permuted.md)
-- [A box that is too old for the current version refuses everything after a reboot](bug-old-box-refuses-after-reboot.md)
-- [A rollback through a replica of 0.3.0 committed the round that it should skip](bug-old-command-fence-starts-a-close.md)
+- [A box that is too old for the current version refuses everything after a reboot (open)](bug-old-box-refuses-after-reboot.md)
+- [A rollback through a replica of 0.3.0 committed the round that it should skip (partly open)](bug-old-command-fence-starts-a-close.md)
 - [A signature from a restore drill of 0.2.0 halted the original fleet](bug-old-drill-signature.md)
 - [After a restore, old late requests were reported as new](bug-old-late-requests-after-restore.md)
 - [An old, read-only floor lowered the version](bug-old-read-only-floor.md)
@@ -320,7 +324,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One replica with another secret stopped its boxes and every command](bug-one-replica-refuses-credentials.md)
 - [One box's odd counter outweighed a surge of 300 boxes](bug-one-report-sets-task-weights.md)
 - [The close ignored uploads on a replica that no peer could call](bug-one-way-cut-skips-the-grace.md)
-- [Labels were `ambiguous` after two answered `_all` requests for one frame](bug-other-outputs-make-labels-ambiguous.md)
+- [Labels were `ambiguous` after two answered `_all` requests for one frame (partly open)](bug-other-outputs-make-labels-ambiguous.md)
 - [One float outside 0 to 255 skipped the datatype check](bug-out-of-range-floats-skipped-datatype-check.md)
 - [A replica's outage made running boxes silent](bug-outage-makes-boxes-silent.md)
 - [Admission ignored the cost of heads and replies](bug-output-cost-not-admitted.md)
@@ -360,14 +364,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One retry on a read-only disk discarded all waiting frames](bug-read-only-disk-discards-waiting-frames.md)
 - [After a read-only interval, labels reached other frames](bug-read-only-disk-mismatches-labels.md)
 - [A temporary file on a read-only disk stopped every boot](bug-read-only-disk-stops-boot.md)
-- [An overloaded real-time box on one core loaded no new version](bug-real-time-loader-starves.md)
+- [An overloaded real-time box on one core loaded no new version (partly open)](bug-real-time-loader-starves.md)
 - [A reboot moved a clean camera to its box's variant](bug-reboot-moves-clean-camera.md)
-- [A rebuild of five replicas overwrote both intact databases](bug-rebuild-overwrites-intact-databases.md)
+- [A rebuild of five replicas overwrote both intact databases (partly open)](bug-rebuild-overwrites-intact-databases.md)
 - [A single replica read its progress records only once](bug-record-read-once.md)
 - [`fit --refit-heads` needed `--force` if classes were numbered from 1](bug-refit-needs-force-for-unused-class.md)
 - [A memory refusal took the position of a job's reply, and with TLS killed the box](bug-refusal-overtakes-job.md)
 - [A refused `enroll` changed tags](bug-refused-enroll-tags.md)
-- [A refused frame's label was stored with another frame that had its id](bug-refused-frame-label-reaches-other-frame.md)
+- [A refused frame's label was stored with another frame that had its id (partly open)](bug-refused-frame-label-reaches-other-frame.md)
 - [An update that got `conflicting_update` was counted](bug-refused-update-counted.md)
 - [A restarted agent sent a refused update again](bug-refused-update-resent-after-a-restart.md)
 - [A live error counted labels twice beside older replicas](bug-relayed-report-repeats-live-counts.md)
@@ -393,11 +397,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After a restart of the replicas, equal boxes got weights 25 times apart](bug-restart-skews-update-weights.md)
 - [A server's restart waited for the idle-priority trainer to exit](bug-restart-waits-for-trainer.md)
 - [An agent that restarted late in a round lost that round's update](bug-restarted-agent-loses-checkpoint.md)
-- [A box that restarted in an outage reported too rarely to resend its update](bug-restarted-box-misses-returned-quorum.md)
+- [A box that restarted in an outage reported too rarely to resend its update (partly open)](bug-restarted-box-misses-returned-quorum.md)
 - [One restarted replica's wrong clock ended the round early](bug-restarted-clock-shortens-round.md)
 - [A live error omitted labels that came 60 to 70 s after the previous ones](bug-restarted-live-counts-are-subtracted.md)
 - [After a restore, a box that another directory revoked leaves the rule of three](bug-restore-forgets-a-revoked-box.md)
-- [After a restore, the rule of three ignored boxes that first reported after the backup](bug-restore-forgets-later-boxes.md)
+- [After a restore, the rule of three ignored boxes that first reported after the backup (partly open)](bug-restore-forgets-later-boxes.md)
 - [`versions --since` omitted a restore's commit](bug-restore-has-no-time.md)
 - [A restore discarded later tags](bug-restore-later-tags.md)
 - [A restore forgot parked boxes](bug-restore-parked-boxes.md)
@@ -410,10 +414,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restore revived a replaced viewer credential](bug-restore-viewer-credential.md)
 - [A restored copy and its original adopted each other's state](bug-restored-peer-is-believed.md)
 - [A retried frame's label was accepted again](bug-retried-frame-labelled-again.md)
-- [Boxes that returned to one variant evicted the other unused variants](bug-returning-boxes-evict-variants.md)
+- [Boxes that returned to one variant evicted the other unused variants (partly open)](bug-returning-boxes-evict-variants.md)
 - [`fleet_boxes` counted revoked boxes as silent](bug-revoked-box-counted-as-silent.md)
 - [A box that was revoked and enrolled again got one other box's step](bug-revoked-box-derives-a-small-step.md)
-- [A revoked box left the rule of three if the closer lacked its report](bug-revoked-box-without-a-report.md)
+- [A revoked box left the rule of three if the closer lacked its report (partly open)](bug-revoked-box-without-a-report.md)
 - [A replica with no quorum served a revoked credential](bug-revoked-credential-without-quorum.md)
 - [A label with a class name got 400 after a rollback to numbered classes](bug-rollback-forgets-class-names.md)
 - [A rollback on the dashboard restored a canary without naming it](bug-rollback-hides-canary.md)
@@ -421,13 +425,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A rollback after `gate-data` raised a drift alarm on every box](bug-rollback-restores-old-error-rates.md)
 - [A rollback gives a box that joined a small fleet the steps that it undoes (open)](bug-rollback-reveals-a-small-step.md)
 - [A rollback always failed if replicating the old base outlasted a round](bug-rollback-transfer-outlasts-round.md)
-- [A rolling restart split a variant of three boxes](bug-rolling-restart-splits-variant.md)
+- [A rolling restart split a variant of three boxes (partly open)](bug-rolling-restart-splits-variant.md)
 - [`rotate authority` omitted the boxes from `enroll --output-dir`](bug-rotation-omits-output-directories.md)
 - [A round closed as soon as a quorum returned, while the boxes were retrying](bug-round-closes-as-quorum-returns.md)
 - [Requests that routing rejected leaked their bodies](bug-routing-errors-leak-bodies.md)
 - [A backbone that depends on the row's index was accepted](bug-row-index-dependence.md)
 - [A run with faults could end before any round had followed them](bug-run-ends-before-rounds-resume.md)
-- [A running damaged member overwrote the only intact database](bug-running-damaged-member-overwrites.md)
+- [A running damaged member overwrote the only intact database (partly open)](bug-running-damaged-member-overwrites.md)
 - [One update erased the others' running statistics](bug-running-statistics-cancelled.md)
 - [A batch waited for the runtime's idle threads](bug-runtime-threads-spin.md)
 - [A parameter with no dimensions crashed `fit`](bug-scalar-parameter-crashes-adam.md)
@@ -438,7 +442,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A restore revived credentials that its backup showed as replaced](bug-second-restore-revives-credentials.md)
 - [`Model.serialize` stated no input for numbered classes](bug-serialized-model-states-no-input.md)
 - [`mirabel served` named a version for all times since 1970](bug-served-spans-decades.md)
-- [With a latency target, throughput collapses beside busy processes](bug-shedding-beside-other-work.md)
+- [With a latency target, throughput collapses beside busy processes (open)](bug-shedding-beside-other-work.md)
 - [One box's short absence split a variant of three boxes](bug-short-absence-splits-variant.md)
 - [A fleet with no running box looked healthy](bug-silent-fleet-looks-healthy.md)
 - [A replica that died silently lost its boxes' updates](bug-silent-replica-drops-uploads.md)
@@ -448,7 +452,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A slow command erased the record of a later revocation](bug-slow-command-erases-record.md)
 - [A replica with a slow disk kept uploads in memory without a bound](bug-slow-disk-queues-uploads.md)
 - [With stored frames, a slow disk made the box refuse every request](bug-slow-disk-refuses-inference.md)
-- [A slow link on the etcd leader's replica stopped every receipt and commit](bug-slow-leader-link.md)
+- [A slow link on the etcd leader's replica stopped every receipt and commit (partly open)](bug-slow-leader-link.md)
 - [With DNS names, one dead replica and slow lookups stopped the healthy majority](bug-slow-lookups-stop-the-majority.md)
 - [A replica never obtained a file whose transfer took over 60 s](bug-slow-peer-transfer.md)
 - [A probe that timed out made a box send its update twice](bug-slow-probe-repeats-upload.md)
@@ -491,7 +495,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One obsolete file that could not be deleted blocked every later version](bug-undeletable-file-blocks-updates.md)
 - [One undeletable segment stopped the stored frames](bug-undeletable-segment-stops-stored-frames.md)
 - [After a restore, revoking an undeployed box no longer makes a fleet small (open)](bug-undeployed-box-counts-after-a-restore.md)
-- [A clean camera that moved to a variant without labels stayed there](bug-unlabelled-camera-stays-on-variant.md)
+- [A clean camera that moved to a variant without labels stayed there (partly open)](bug-unlabelled-camera-stays-on-variant.md)
 - [`publish` replaced a task with a wrong head, once the gate had no label for it](bug-unlabelled-task-is-replaced.md)
 - [Unread replies had no memory limit](bug-unread-replies-unbounded.md)
 - [One unreadable block stopped a replica at every start](bug-unreadable-block-stops-replica.md)
@@ -502,8 +506,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One flipped bit in the stored update pinned a box's version](bug-update-header-pins-version.md)
 - [An update with a receipt that every disk has lost is not counted (partly open)](bug-update-lost-on-every-disk.md)
 - [A stored update was not resent to a round that was held open](bug-update-not-resent-after-round-end.md)
-- [An upgrade keeps three kinds of faulty state that 0.2.0 stored](bug-upgrade-keeps-faulty-state.md)
+- [An upgrade keeps three kinds of faulty state that 0.2.0 stored (open)](bug-upgrade-keeps-faulty-state.md)
 - [A cut upload resumed only if the link was back within 20 ms](bug-upload-restarts-after-outage.md)
+- [After a gap in coverage on a slow link, an upload stays stalled and repeats bytes (open)](bug-upload-stalls-after-a-coverage-gap.md)
 - [Two valid spellings of a label were refused](bug-valid-label-spellings-refused.md)
 - [The dashboard named a box to a viewer](bug-viewer-reads-witness-id.md)
 - [A damaged replica that waited for a silent one did not report its damage](bug-waiting-reason-omits-damage.md)
@@ -514,4 +519,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The served graph lost `|=` on a view, and an assignment to `.data`](bug-write-lost-by-the-tracer.md)
 - [After every replica restarted, one wrong clock shortened the round](bug-wrong-clock-after-full-restart.md)
 - [An unset or far advanced clock expired stored frames](bug-wrong-clock-expires-frames.md)
-- [`//`, `%` and `atan2` were served wrongly](bug-wrongly-exported-operators.md)
+- [`//`, `%` and `atan2` were served wrongly (partly open)](bug-wrongly-exported-operators.md)

@@ -10,4 +10,4 @@
 
 **Cost.** Such a model needs the operator's credential in a large fleet too.
 
-**Test.** `test_model_stays_withheld_after_its_small_step_is_pruned`.
+**Test.** `test_model_stays_withheld_after_its_small_step_is_pruned` and `test_version_that_is_retained_for_a_canary_stays_withheld`.

@@ -27,4 +27,6 @@ slow replicas.
 was not measured. If all replicas drop packets until the instant of the quorum's return, the delay also depends
 on TCP's retransmissions.
 
+**What remains.** Updates [can still miss the round](bug-long-round-trip-misses-returned-quorum.md) with a round trip of 1 s.
+
 **Tests.** `tests/wire/test_quorum_return.py`. With real processes, six of six updates counted in four of four runs.

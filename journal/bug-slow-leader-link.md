@@ -15,4 +15,9 @@ a replica of an earlier release neither transfers the leadership nor receives it
 **What remains.** The handshake ends at a TCP proxy, so a delay behind one is not measured
 (`test_majority_serves_reads_beside_a_slow_leader_behind_a_proxy`, with 600 ms each way). By the code, neither is a delay on etcd's port alone.
 
+Independent tests (models) left two more limits as leads, and did not show either as a broken promise:
+
+- With 100 ms between the peers and a leader at 370 ms, no transfer occurs. The successor's round trip must be at most a quarter of the leader's.
+- The transfer may choose a replica with a hung disk, since the leader compares only round trips.
+
 **Test.** `tests/coordinator/consensus/test_slow_leader.py`, whose delays are simulated.

@@ -52,9 +52,9 @@ whole number, as in `mask.sum().clamp(min=1.0)`, which an independent test (a mo
 since another found that a later `masked_fill` with 0.9 gave 0.
 
 The export also refuses a comparison of an integer tensor with a constant outside its datatype's range, at the same
-cost: PyTorch reads `== -1` on a `uint8` tensor as `== 255`, and the exporter does not.
+cost: PyTorch reads `== -1` on a `uint8` tensor as `== 255`, and the exporter does not. That covers [only `int64` constants](bug-comparison-operand-wraps.md).
 
-**What remains.** No probe covers all inputs, so other operators may be wrong. One constructed case is known: `log1p` of 2.55e-7 is about 7% too small,
+**What remains.** No probe covers all inputs, so other operators may be wrong. One more constructed case is known: `log1p` of 2.55e-7 is about 7% too small,
 and is served if no probe reaches it (`test_log1p_of_a_tiny_value_is_right_outside_the_probed_range`).
 
 **Test.** tests/learning/test_exported_operators.py.
