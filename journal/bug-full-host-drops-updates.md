@@ -10,6 +10,9 @@ every trainer was late.
 their round's end. In the flood, about 1,000 threads waited for the one disk, which the boxes' fsyncs of labels share with etcd, and the two
 remaining replicas were not ready. With the directories in memory, a flood with a stopped leader counted all 1,000 updates of both rounds with a fault.
 
+Two later floods with the directories in memory dropped 12 and 21 updates. In one on the disk, while the hypervisor withheld 34 to 50% of the CPU time,
+nearly no answer was on time and no round committed.
+
 This is probably a regression. In one shorter flood on that machine and disk, 0.3.0 counted every update. It left 6 to 19% of the CPU time idle,
 since it has no fsync per label request and [cheaper requests](bug-dense-host-collapses-sooner.md).
 
