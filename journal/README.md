@@ -112,6 +112,7 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 - [The known faults of 0.2.0](known-faults-0.2.0.md)
 - [The coordinators' figures of 0.1.0](coordinator-figures-0.1.0.md)
 - [Twelve suspected faults, tried on real processes](suspected-faults.md)
+- [A check of clients' records on the final source of 0.4.0](final-record-check.md)
 
 ## Bugs of 0.3.0
 
@@ -350,7 +351,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Private variants of one drift never merge (open)](bug-private-variants-never-merge.md)
 - [The probe altered the user's normalisation constants](bug-probe-alters-shared-tensors.md)
 - [`init` deleted files that were added after a killed attempt](bug-provisioning-deletes-later-files.md)
-- [Pruning a small step's version released the model before it](bug-pruning-reveals-a-small-step.md)
+- [Pruning a small step's version released the model before it (partly open)](bug-pruning-reveals-a-small-step.md)
 - [`publish` silently changed the fleet's precision](bug-publish-changes-precision.md)
 - [`publish` did not check boxes that had not reported](bug-publish-ignores-unreported-boxes.md)
 - [`publish` refused a file for its input's name](bug-publish-refuses-another-input-name.md)
@@ -520,3 +521,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [After every replica restarted, one wrong clock shortened the round](bug-wrong-clock-after-full-restart.md)
 - [An unset or far advanced clock expired stored frames](bug-wrong-clock-expires-frames.md)
 - [`//`, `%` and `atan2` were served wrongly (partly open)](bug-wrongly-exported-operators.md)
+- [An INT8 model with an integer `clamp` loses INT8 at the upgrade (open)](bug-clamp-cast-renames-ranges.md)

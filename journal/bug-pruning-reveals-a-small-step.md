@@ -11,3 +11,6 @@
 **Cost.** Such a model needs the operator's credential in a large fleet too.
 
 **Test.** `test_model_stays_withheld_after_its_small_step_is_pruned` and `test_version_that_is_retained_for_a_canary_stays_withheld`.
+
+**Open.** An independent test of this fix (a model) published a version 2 with version 1's backbone, and then a canary. Only version 2 precedes the gap,
+so version 1 revealed the step (2 of 2 runs). Withholding every earlier model at a gap was not tried. `test_source_of_a_retained_published_model_stays_withheld` is expected to fail.
