@@ -1,7 +1,7 @@
 """Have a released version write one of everything that it stores, for tests/compatibility.
 
-Usage: PYTHONPATH=RELEASE_CHECKOUT/src:. python tools/write_release_fixture.py OUTPUT.tar.xz
-It imports the modules of the newest release, 0.3.0, and needs GNU tar and the oldest supported
+Usage: PYTHONPATH=RELEASE_CHECKOUT/src:$PWD python tools/write_release_fixture.py OUTPUT.tar.xz
+It imports the modules of the newest release, 0.4.0, and needs GNU tar and the oldest supported
 etcd series. The keys in the archive protect nothing.
 """
 
@@ -12,6 +12,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import urllib.error
 import urllib.request
 from pathlib import Path
 
@@ -42,6 +43,7 @@ label_delay_s = 0.1
 """
 PERCEPTRON = "mirabel.learning.reference:create_small_backbone"
 PYTORCH_BACKBONE = "tests.compatibility.backbones:create_backbone"
+RESIDUAL_BACKBONE = "tests.compatibility.backbones:create_residual_backbone"
 SCALES_OPTIONS = ("--model", PYTORCH_BACKBONE, "--policy", "dpp,training.parameters=scales")
 IMAGE = np.arange(64).reshape(1, 8, 8) * 4
 
@@ -61,6 +63,17 @@ def request_answer(box_url):
     url = f"{box_url}/v2/models/left/infer"
     with urllib.request.urlopen(url, json.dumps(request).encode()) as response:
         return {"request": request, "reply": json.load(response)}
+
+
+def request_refusal(box_url):
+    """The box records the id of a request that it refuses."""
+    tensor = {"name": "image", "datatype": "UINT8", "shape": IMAGE.shape, "data": [0]}
+    body = json.dumps({"id": "refused-frame", "inputs": [tensor]}).encode()
+    try:
+        urllib.request.urlopen(f"{box_url}/v2/models/left/infer", body).close()
+    except urllib.error.HTTPError:
+        return
+    sys.exit("the box answered a tensor that has too few values")
 
 
 async def send_upload(config, box_id, credential, state, payload):
@@ -100,18 +113,50 @@ def fill_catalog(directory, client, config):
         sys.exit("the version has fewer than three variants")
 
 
-def write_fleet(root, name, coordinator_count, trains_scales=False):
-    """The fleet that trains scales has no variants, and its revocation follows its backup."""
-    directory = root / name
+def run_scenario(directory, coordinator_count, *options):
+    """Return the directory of a fleet of two boxes that has trained for three rounds."""
     directory.mkdir()
     (directory / "scenario.toml").write_text(SCENARIO.format(coordinator_count=coordinator_count))
     run_command(
         directory,
         *("run", "scenario.toml", "--output-dir", "results", "--keep-data"),
-        *("--dataset", "../dataset.npz"),
-        *(SCALES_OPTIONS if trains_scales else ("--model", PERCEPTRON)),
+        *("--dataset", "../dataset.npz", *options),
     )
-    fleet = (directory / "results/cluster").rename(directory / "fleet")
+    return (directory / "results/cluster").rename(directory / "fleet")
+
+
+def write_pair(root):
+    """Write a fleet that never had a third box, so that two boxes made each of its steps."""
+    directory = root / "pair"
+    fleet = run_scenario(directory, 1, "--model", PERCEPTRON)
+    with LocalCluster(fleet) as cluster:
+        client = cluster.create_operator_client()
+        state = client.freeze_fleet()
+        if state.model.version == 1:
+            sys.exit("no round of the pair has committed")
+        time.sleep(3)  # the boxes install it
+        versions = range(1, state.model.version + 1)
+        expected = {
+            "state": state,
+            "manifests": client.list_manifests(),
+            "digests": {item: compute_digest(client.download_model(item)) for item in versions},
+            "answers": [request_answer(box.url) for box in cluster.read_nodes().boxes],
+        }
+        run_command(directory, "backup", "backup.zip", "--data-dir", fleet)
+    (directory / "expected.json").write_bytes(msgspec.json.encode(expected))
+    shutil.rmtree(fleet / "logs")
+    shutil.rmtree(directory / "results")
+    (fleet / "scenario.json").unlink()
+
+
+def write_fleet(root, name, coordinator_count, trains_scales=False):
+    """The fleet that trains scales has no variants, and its revocation follows its backup.
+
+    In every fleet, a tag and a viewer's credential are only in the records beside the backup.
+    """
+    directory = root / name
+    options = SCALES_OPTIONS if trains_scales else ("--model", PERCEPTRON)
+    fleet = run_scenario(directory, coordinator_count, *options)
     (fleet / "records").mkdir()
     prepend_line(fleet / "nodes/coordinator-0/config.toml", 'progress_dir = "../../records/0"')
     prepend_line(fleet / "nodes/box-0001/config.toml", 'version_floor_file = "../../records/1"')
@@ -145,7 +190,11 @@ def write_fleet(root, name, coordinator_count, trains_scales=False):
             ),
             "answers": [request_answer(box.url) for box in cluster.read_nodes().boxes],
         }
+        request_refusal(cluster.read_nodes().boxes[0].url)
+        replaced_viewer = client.issue_viewer_credential()
         run_command(directory, "backup", "backup.zip", "--data-dir", fleet)
+        expected["viewers"] = [client.issue_viewer_credential(), replaced_viewer]
+        expected["kept_tags"] = client.tag_box("kept", ["route=7"])
         if trains_scales:
             client.revoke_box("revoked")
         run_command(
@@ -163,8 +212,22 @@ def write_fleet(root, name, coordinator_count, trains_scales=False):
         path.unlink()
 
 
+def write_int8_model(root, name, factory):
+    run_command(
+        root,
+        *("fit", "--dataset", "dataset.npz", "--model", factory),
+        *("-o", f"{name}.safetensors", "--precision", "int8"),
+    )
+    spec, data = read_dataset(root / "dataset.npz")
+    model = load_model(msgspec.structs.replace(spec, factory=factory))
+    prepared = model.prepare(model.deserialize((root / f"{name}.safetensors").read_bytes()))
+    if prepared.precision != "int8":
+        sys.exit(f"{factory} is served in {prepared.precision}")
+    np.save(root / f"{name}-answers.npy", prepared.predict_all(data.inputs[:32]))
+
+
 def write_models(root):
-    """Write the datasets, a model with one more task, and an INT8 model with its answers."""
+    """Write the datasets, a model with one more task, and INT8 models with their answers."""
     # Uniform quadrants are easy to learn. The commands refuse a model that is near chance.
     quadrants = np.random.default_rng(1).integers(256, size=(800, 2, 2), dtype=np.uint8)
     images = quadrants.repeat(4, axis=1).repeat(4, axis=2)
@@ -182,15 +245,8 @@ def write_models(root):
         *("fit", "--dataset", "wider.npz", "--model", PERCEPTRON),
         *("-o", "wider.safetensors", "--validation-output", "gate.npz"),
     )
-    run_command(
-        root,
-        *("fit", "--dataset", "dataset.npz", "--model", PYTORCH_BACKBONE),
-        *("-o", "int8.safetensors", "--precision", "int8"),
-    )
-    spec = msgspec.structs.replace(read_dataset(root / "dataset.npz")[0], factory=PYTORCH_BACKBONE)
-    model = load_model(spec)
-    prepared = model.prepare(model.deserialize((root / "int8.safetensors").read_bytes()))
-    np.save(root / "int8-answers.npy", prepared.predict_all(images[:32]))
+    write_int8_model(root, "int8", PYTORCH_BACKBONE)
+    write_int8_model(root, "int8-residual", RESIDUAL_BACKBONE)
     (root / "wider.npz").unlink()
 
 
@@ -202,6 +258,7 @@ def main():
         write_fleet(root, "replicated", 3)
         write_fleet(root, "single", 1)
         write_fleet(root, "anchored", 1, trains_scales=True)
+        write_pair(root)
         options = ["--sparse", "--hole-detection=raw", "--owner=0", "--group=0", "--xz"]
         subprocess.run(
             ["tar", "--create", *options, "--file", output_file, "."], cwd=root, check=True

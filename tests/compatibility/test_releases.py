@@ -44,7 +44,7 @@ def move_to_free_ports(fleet, ports):
         path.write_text(text)
 
 
-@pytest.fixture(scope="module", params=["0.1.0", "0.2.0", "0.3.0"])
+@pytest.fixture(scope="module", params=["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def root(tmp_path_factory, request):
     tmp_path = tmp_path_factory.mktemp("release")
     # etcd's files name their ports, so simultaneous test runs take turns.
@@ -67,7 +67,7 @@ def read_expected(directory):
     return json.loads((directory / "expected.json").read_text())
 
 
-def assert_history_and_credentials(cluster, expected):
+def assert_history(cluster, expected):
     client = cluster.create_operator_client()
     manifests = msgspec.convert(expected["manifests"], list[Manifest])
     assert client.list_manifests()[: len(manifests)] == manifests
@@ -76,6 +76,10 @@ def assert_history_and_credentials(cluster, expected):
     for item in expected["state"]["model"].get("variants", ()):
         content = client.download_model(expected["state"]["model"]["version"], item["variant"])
         assert compute_digest(content) == item["digest"]
+
+
+def assert_history_and_credentials(cluster, expected):
+    assert_history(cluster, expected)
     kept, revoked = (
         OperatorClient(cluster.layout.operator_config_file, credential=credential)
         for credential in expected["credentials"].values()
@@ -83,6 +87,9 @@ def assert_history_and_credentials(cluster, expected):
     assert kept.send_with_failover("GET", "/v1/model")
     with pytest.raises(OperationError, match="revoked"):
         revoked.send_with_failover("GET", "/v1/model")
+    if "kept_tags" in expected:  # they followed the backup
+        tags = {box.id: box.tags for box in cluster.create_operator_client().list_boxes()}
+        assert tags["kept"] == expected["kept_tags"]
 
 
 def assert_same_answers(cluster, expected):
@@ -158,12 +165,24 @@ def test_backup_restores(root):
 
 
 @pytest.mark.cluster
-@pytest.mark.parametrize("root", ["0.3.0"], indirect=True)
+@pytest.mark.parametrize("root", ["0.3.0", "0.4.0"], indirect=True)
 def test_fleet_that_trains_scales_resumes_and_restores(root):
     fleet = shutil.copytree(root / "anchored/fleet", root / "anchored/restored")
     assert list(fleet.glob("data/box-0000/models/*.base"))
     assert_fleet_resumes(root, "anchored")
     assert_backup_restores(root, "anchored", fleet)
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("root", ["0.4.0"], indirect=True)
+def test_fleet_of_two_boxes_resumes_and_its_boxes_get_later_versions(root):
+    expected = read_expected(root / "pair")
+    with LocalCluster(root / "pair/fleet") as cluster:
+        assert_history(cluster, expected)
+        version = expected["state"]["model"]["version"]
+        assert assert_same_answers(cluster, expected) == {version}
+        later_version = cluster.create_operator_client().roll_back(version).model.version
+        wait_until(lambda: assert_same_answers(cluster, expected) == {later_version})
 
 
 def test_box_keeps_its_labels_and_its_update(root):
@@ -173,23 +192,30 @@ def test_box_keeps_its_labels_and_its_update(root):
     assert Outbox(data_dir).read_upload().digest == expected["outbox_digest"]
 
 
-@pytest.mark.parametrize("root", ["0.2.0", "0.3.0"], indirect=True)
+@pytest.mark.parametrize("root", ["0.2.0", "0.3.0", "0.4.0"], indirect=True)
 def test_box_keeps_its_record_of_served_versions(root):
     output = invoke_command("served", root / "unstarted/nodes/box-0000/config.toml", "--json")
     expected = read_expected(root / "single")["served"]
     assert [{key: item[key] for key in expected[0]} for item in json.loads(output)] == expected
 
 
-@pytest.mark.parametrize("root", ["0.2.0", "0.3.0"], indirect=True)
-def test_int8_model_file_gives_the_same_answers(root):
+def assert_same_int8_answers(root, name, factory):
     spec, data = read_dataset(root / "dataset.npz")
-    model = load_model(
-        msgspec.structs.replace(spec, factory=f"{backbones.__name__}:create_backbone")
-    )
-    prepared = model.prepare(model.deserialize((root / "int8.safetensors").read_bytes()))
+    model = load_model(msgspec.structs.replace(spec, factory=f"{backbones.__name__}:{factory}"))
+    prepared = model.prepare(model.deserialize((root / f"{name}.safetensors").read_bytes()))
     assert prepared.precision == "int8"
-    expected = np.load(root / "int8-answers.npy")
+    expected = np.load(root / f"{name}-answers.npy")
     np.testing.assert_allclose(prepared.predict_all(data.inputs[:32]), expected, 1e-4, 1e-4)
+
+
+@pytest.mark.parametrize("root", ["0.2.0", "0.3.0", "0.4.0"], indirect=True)
+def test_int8_model_file_gives_the_same_answers(root):
+    assert_same_int8_answers(root, "int8", "create_backbone")
+
+
+@pytest.mark.parametrize("root", ["0.4.0"], indirect=True)
+def test_int8_residual_network_gives_the_same_answers(root):
+    assert_same_int8_answers(root, "int8-residual", "create_residual_backbone")
 
 
 def test_model_file_and_dataset_create_a_fleet(root):
