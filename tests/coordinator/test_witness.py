@@ -64,8 +64,8 @@ async def test_signed_version_above_the_head_halts_the_fleet_until_a_restore(tmp
         await restored.start()
         assert not await send_report(restored, store, 2)
         assert (await get_status(restored)).ready
-        # Release 0.2.0 signed the versions of a restored fleet without naming the restore.
-        claims = f"witness1.{restored.config.fleet.fleet_id}.{10**10}.{'0' * 64}".encode()
+        # The fleet that the backup was taken from has committed a later version.
+        claims = f"witness2.{restored.config.fleet.fleet_id}.{10**10}.{'0' * 64}".encode()
         key = read_secret(restored.config.secret_file).split()[0]
         witness = Witness(10**10, "0" * 64, hmac.digest(key, claims, "sha256")[:16].hex())
         with pytest.raises(UnavailableError, match=f"bus-7 proves that version {10**10}"):
@@ -131,9 +131,10 @@ async def test_witness_with_a_damaged_version_is_replaced(tmp_path):
     assert path.read_bytes() == expected
 
 
-async def test_signature_from_a_restore_drill_of_release_0_2_0_halts_nothing(tmp_path):
+@pytest.mark.parametrize("version", [1000, 10**9])
+async def test_signature_from_a_restore_drill_of_release_0_2_0_halts_nothing(tmp_path, version):
     async with run_embedded_replica(tmp_path) as replica:
-        version, digest = 10**9, "0" * 64
+        digest = "0" * 64
         claims = f"witness1.{replica.config.fleet.fleet_id}.{version}.{digest}".encode()
         key = read_secret(replica.config.secret_file).split()[0]
         witness = Witness(version, digest, hmac.digest(key, claims, "sha256")[:16].hex())

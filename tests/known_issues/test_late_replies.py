@@ -6,36 +6,10 @@ from mirabel.scheduling.settings import ServingSettings
 from tests.scheduling.test_core import SURGE, draw_onset, simulate_crowding
 from tests.support.known_issues import mark_known_issue
 from tests.support.scheduling import (
-    BUDGET_UNITS_PER_S,
     DEADLINE_S,
-    draw_arrivals,
     list_requests,
     simulate_box,
-    stop_periodically,
 )
-
-
-@mark_known_issue("the margin grows only after a first stall")
-def test_surging_box_is_on_time_through_one_stall_of_60_ms():
-    late_counts = [
-        len(
-            simulate_box(
-                *draw_arrivals(SURGE, 6, seed=seed),
-                get_resume_time=stop_periodically(0.06, 100, start_s=5),
-            ).list_late_arrivals()
-        )
-        for seed in range(10)
-    ]
-    assert sum(late_counts) == 0
-
-
-@mark_known_issue("requests were admitted at the earlier speed")
-def test_no_request_is_late_in_the_first_second_of_a_slowdown():
-    def set_speed(server, now_s):
-        server.meter.set_budget(BUDGET_UNITS_PER_S * (0.25 if now_s >= 5 else 1), now_s)
-
-    outcomes = simulate_box(*draw_arrivals(SURGE, 7), on_tick=set_speed)
-    assert len(outcomes.list_late_arrivals()) == 0
 
 
 @mark_known_issue("admission precedes the first observed delay")

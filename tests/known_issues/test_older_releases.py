@@ -1,7 +1,5 @@
-"""Boxes, signatures and programs of other releases."""
+"""Boxes and programs of other releases."""
 
-import contextlib
-import hmac
 import json
 
 import pytest
@@ -10,13 +8,8 @@ import safetensors.numpy
 from mirabel.common.errors import OperationError
 from mirabel.coordinator.consensus.etcd_process import _find_executable
 from mirabel.learning.model.model_files import _METADATA_KEY, NEWEST_FORMAT
-from mirabel.security.credentials import read_secret
-from mirabel.wire.boxes import Witness
-from mirabel.wire.client import UnavailableError
 from tests.box.agent.conftest import box as box
 from tests.box.agent.conftest import fleet as fleet
-from tests.coordinator.api.conftest import replica as replica
-from tests.coordinator.test_witness import create_report, get_status
 from tests.support.known_issues import mark_known_issue
 
 
@@ -33,17 +26,6 @@ async def test_box_that_cannot_load_the_current_version_serves_after_a_reboot(bo
     await box.boot()
     await box.wait_for_requests("/v1/reports", 12)
     assert box.get_version() == 1
-
-
-@mark_known_issue("a signature of release 0.2.0 does not name its restore")
-async def test_signature_from_a_drill_of_0_2_0_with_a_low_first_version_halts_nothing(replica):
-    version, digest = 1000, "0" * 64
-    claims = f"witness1.{replica.config.fleet.fleet_id}.{version}.{digest}".encode()
-    key = read_secret(replica.config.secret_file).split()[0]
-    witness = Witness(version, digest, hmac.digest(key, claims, "sha256")[:16].hex())
-    with contextlib.suppress(UnavailableError):
-        await replica.create_client("bus-7").send_report(create_report(replica, 0, witness=witness))
-    assert (await get_status(replica)).waiting_reason is None
 
 
 @pytest.mark.xfail(reason="only etcd 3.4 and 3.5 are supported", strict=True, raises=OperationError)

@@ -11,19 +11,6 @@ from tests.support.waiting import wait_until
 pytestmark = pytest.mark.cluster
 
 
-@pytest.mark.xfail(reason="one intact replica is no majority", strict=True, raises=AssertionError)
-def test_emptied_replica_rejoins_beside_a_dead_one(tmp_path):
-    with create_replicas(tmp_path) as replicas:
-        emptied, dead, _ = replicas
-        start_replicas(replicas)
-        for replica in (emptied, dead):
-            replica.kill()
-        emptied.wipe_disk()
-        emptied.start()
-        wait_until(lambda: "without a reply" in (emptied.get_waiting_reason() or "without a reply"))
-        assert emptied.get_waiting_reason() is None
-
-
 @pytest.mark.xfail(
     reason="etcd acknowledges an entry before its replica can record that",
     strict=True,

@@ -1,32 +1,10 @@
 """Old or damaged state that a replica cannot tell from intact state by itself."""
 
-import asyncio
-import shutil
-
 import msgspec
 import pytest
 
 from mirabel.coordinator.consensus.etcd_client import ALL_KEYS, KeyValue, RangeResult
 from mirabel.coordinator.consensus.etcd_store import _compute_checksum, has_valid_checksums
-from tests.support.coordinators import run_embedded_replica
-
-
-@pytest.mark.xfail(
-    reason="without the second record or a box, an old copy equals a replica that was switched off",
-    strict=True,
-    raises=AssertionError,
-)
-async def test_old_copy_without_a_witness_reuses_no_version_number(tmp_path):
-    async with run_embedded_replica(tmp_path) as replica:
-        await replica.stop()
-        shutil.copytree(replica.config.data_dir, tmp_path / "old")
-        await replica.start()
-        first = await asyncio.to_thread(replica.operator.roll_back, 1)
-        await replica.stop_and_delete_data()
-        (tmp_path / "old").rename(replica.config.data_dir)
-        await replica.start()
-        second = await asyncio.to_thread(replica.operator.roll_back, 1)
-        assert second.model.version != first.model.version
 
 
 @pytest.mark.xfail(

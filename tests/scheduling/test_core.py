@@ -536,3 +536,10 @@ def test_a_batch_that_was_divided_between_two_models_takes_no_more_requests():
         ([0], 0),
         ([2], 1),
     ]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_first_stall_makes_only_requests_late_that_were_admitted_before_it(seed):
+    get_resume_time = stop_periodically(0.06, 100, start_s=5)
+    outcomes = simulate_box(*draw_arrivals(SURGE, 6, seed=seed), get_resume_time=get_resume_time)
+    assert all(5 - DEADLINE_S < time_s < 5 for time_s in outcomes.list_late_arrivals())

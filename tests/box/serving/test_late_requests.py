@@ -86,3 +86,15 @@ def test_request_whose_client_gave_up_in_a_stop_is_counted_as_late(tmp_path):
                 client.socket.shutdown(socket.SHUT_WR)
         assert [client.read_reply().status for client, _ in requests] == [503, 503]
         assert read_counters(server) == {"late": 2, "refused": 0}
+
+
+def test_late_request_is_counted_although_timely_ones_are_read_with_it(tmp_path):
+    """They share one kernel timestamp, so the box may count those too."""
+    with run_server_process(tmp_path, deadline_ms=DEADLINE_MS) as server:
+        client = server.connect()
+        client.send_request(INFERENCE)
+        with server.pause(0):
+            requests = [send_inference(client)]
+            time.sleep(2.1)
+            requests += [send_inference(client) for _ in range(3)]
+        assert 1 <= read_outcomes(requests)["late"] <= read_counters(server)["late"] <= 4
