@@ -65,6 +65,38 @@ unreadable update and counting a superseded acknowledgement. Each needs particul
 together. Faults now come in bursts, and the search for those five uses only the relevant kinds. Any
 change to the code reshuffles the schedules, so the hardest may need a higher `--seeds`.
 
+## Successive disk losses during one recovery
+
+A review of 0.4.0 found that recovery combined inventories from different moments. With five replicas
+and never more than two lost disks, A hears from an empty B, B recovers from C, C is wiped, and A then
+hears from an empty C. Every peer has answered, and A has copied nothing. A script that forces this
+schedule ended with one copy of an acknowledged blob.
+
+The random faults had missed it in 6,000 seeds, since it takes three losses in ring order within one
+delayed message. A new kind of fault empties the next disk as soon as the limit of a minority allows.
+
+| Delayed message | Violations on 0.4.0, of 300 seeds | After both changes, of 600 |
+| --- | --- | --- |
+| `Recover` | 12 | 0 |
+| `ReadUpload` | 17 | 0 |
+| None in particular | 3 | 0 |
+
+The first column predates a change that restarts these replicas within 10 ms, which makes the race more likely.
+The second row is a second hole, which the review had not seen: C lists the item, and is wiped before
+it sends it. The fix for seed 1523 skipped an item once every peer had answered, but B may have
+recovered the item since its answer.
+
+| Option | Verdict |
+| --- | --- |
+| Collect twice, and count only peers whose boot did not change | Chosen. It costs one round trip at boot. By itself it leaves the second hole |
+| Compare incarnation numbers instead of random boot ids | A replica answers before it has one, so two boots would look equal. Counting only peers that have one would make recovery wait for a peer that cannot join etcd |
+| Skip an item if the failing holder's boot did not change | A file can also be damaged under a running replica, after another has copied it |
+| Skip an item only if each holder's boot failed to read it in an earlier attempt | Chosen. A pruned item costs one retry of 0.1 s |
+
+Each change is a planted bug when removed, and the simulation catches both.
+
+## What the simulation omits
+
 The simulation does not cover the HTTP layer, and missed a bug there that a check on a real cluster
 found: a paused replica executed an operator's abandoned rollback when it woke up. Commands now carry
 the count of earlier commands.

@@ -50,6 +50,31 @@ async def test_recovery_does_not_skip_an_update_whose_holder_is_wiped_after_it_a
         await recover_from(Reply(incarnations={}, entries=(entry,)))
 
 
+async def test_recovery_skips_an_update_only_once_the_same_boot_failed_to_read_it_before():
+    entry = UploadEntry(1, "box-a", "0" * 64, 16, b"")
+    replies = {"c": Reply(incarnations={})}
+    replicas = ReplicaSet("a", "abc", None, WipedPeers(replies))
+    uploads, blobs = UploadLog(SimulatedDisk(Random(0))), BlobStore(SimulatedDisk(Random(0)))
+    recovery = Recovery(replicas, uploads, blobs, HeadView(), None)
+    for boot_id in ("first", "second"):
+        replies["b"] = Reply(incarnations={}, boot_id=boot_id, entries=(entry,))
+        with pytest.raises(UnavailableError, match="b can no longer read"):
+            await recovery.recover_data(2, disk_is_current=False)
+    await recovery.recover_data(2, disk_is_current=False)
+
+
+async def test_recovery_does_not_count_a_peer_that_restarts_between_its_two_answers():
+    class RestartingPeers:
+        call_count = 0
+
+        async def call(self, replica_id, request, payload=b""):
+            self.call_count += 1
+            return Reply(incarnations={}, boot_id=str(self.call_count * (replica_id == "b"))), b""
+
+    assert await try_recovery(RestartingPeers(), "abc", False) is None
+    assert await try_recovery(RestartingPeers(), "abcde", False) == []
+
+
 async def test_recovery_adopts_the_highest_fence():
     assert (await recover_from(Reply(incarnations={}, fenced_round=7))).fenced_round == 7
 

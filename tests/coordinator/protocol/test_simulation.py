@@ -12,6 +12,7 @@ from tests.support.protocol_simulation.runs import (
     create_sweep_world,
     list_sweep_cases,
 )
+from tests.support.protocol_simulation.world import World
 
 
 @pytest.mark.parametrize("first_seed", range(0, 200, 50))
@@ -28,6 +29,12 @@ def test_single_faults_across_the_steps_break_no_promise(replica_count):
     assert {f"send {name} reply" for name in ("upload", "Append", "Fence", "Sum")} <= labels
     for case in list_sweep_cases(replica_count)[::149]:
         create_sweep_world(*case).run()
+
+
+@pytest.mark.parametrize("slow_label", ["Recover request", "ReadUpload request"])
+def test_successive_disk_losses_break_no_promise(slow_label):
+    worlds = [World(seed, 5, ["successive_empty_disks"], slow_label).run() for seed in range(50)]
+    assert sum(world.fault_counts["empty_disk"] for world in worlds) > 200
 
 
 def test_a_seed_replays_exactly():
@@ -48,6 +55,8 @@ def test_a_seed_replays_exactly():
         "stale_leader_overwrites",
         "recovery_skips_uploads",
         "recovery_skips_blobs",
+        "recovery_counts_restarted_peers",
+        "recovery_skips_at_first_failure",
     ],
 )
 def test_the_simulation_catches_a_planted_bug(bug):

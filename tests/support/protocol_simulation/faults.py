@@ -16,6 +16,7 @@ FAULT_KINDS = (
     "partition",
     "cluster_power_loss",
 )
+SUCCESSIVE_LOSS_COUNT = 4
 
 
 def inject_fault(world, machine, kind):
@@ -28,7 +29,8 @@ def inject_fault(world, machine, kind):
         others_lost >= len(machines) // 2 or any(item.has_damaged_round for item in machines)
     ):
         return False
-    if kind in ("damaged_trusted_disk", "hung_disk") and not all(map(_is_healthy, machines)):
+    needs_healthy_fleet = kind in ("damaged_trusted_disk", "hung_disk", "successive_empty_disks")
+    if needs_healthy_fleet and not all(map(_is_healthy, machines)):
         return False
     world.fault_counts[kind] += 1
     match kind:
@@ -38,6 +40,8 @@ def inject_fault(world, machine, kind):
             _crash_machine(world, machine, loses_power=True)
             snapshots = machine.snapshots[-4:] if kind == "old_disk" else machine.snapshots[:1]
             machine.restore_snapshot(random.choice(snapshots))
+        case "successive_empty_disks":  # only in worlds that name it
+            world.start_outside(_empty_disks_successively(world, machine))
         case "cluster_power_loss":
             for item in machines:
                 if item.process is not None:
@@ -72,6 +76,18 @@ def _damage_trusted_disk(world, machine):
     )
     peer = world.random.choice([item for item in world.machines.values() if item is not machine])
     _crash_machine(world, peer, loses_power=False, delay_min_s=3)
+
+
+async def _empty_disks_successively(world, first_machine):
+    """Empty the disks in ring order, each as soon as the limit of a minority allows."""
+    machines = list(world.machines.values())
+    first_index = machines.index(first_machine)
+    world.restart_delay_max_s = 0.01  # several boots must fit in one delayed message
+    for index in range(first_index, first_index + SUCCESSIVE_LOSS_COUNT):
+        while sum(item.has_lost_data for item in machines) >= len(machines) // 2:
+            await asyncio.sleep(0.005)
+        if world.is_faulty:
+            inject_fault(world, machines[index % len(machines)], "empty_disk")
 
 
 def _crash_machine(world, machine, loses_power, delay_min_s=0):

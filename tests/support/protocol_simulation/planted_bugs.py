@@ -92,6 +92,18 @@ PLANTED_BUGS = {
     "recovery_skips_uploads": (Recovery, "_find_missing", "reply.entries", "()"),
     "recovery_skips_blobs": (Recovery, "_find_missing", "reply.blobs", "()"),
     "recovery_trusts_recovering_peers": (Recovery, "recover_data", "reply.ready", "True"),
+    "recovery_counts_restarted_peers": (
+        Recovery,
+        "recover_data",
+        "reply.boot_id == first_replies[replica_id].boot_id",
+        "True",
+    ),
+    "recovery_skips_at_first_failure": (
+        Recovery,
+        "_check_unreadable",
+        "boot_ids <= self._failed_boot_ids[item]",
+        "True",
+    ),
     "superseded_acknowledgement_counts": (
         quorum,
         "remove_superseded",
@@ -116,6 +128,8 @@ FOCUSED_SEARCHES = {
     "superseded_acknowledgement_counts": (3, ["empty_disk"]),
     "incarnation_repeats": (3, ["empty_disk"]),
     "recovery_trusts_recovering_peers": (5, ["empty_disk", "partition"]),
+    "recovery_counts_restarted_peers": (5, ["successive_empty_disks"], "Recover request"),
+    "recovery_skips_at_first_failure": (5, ["successive_empty_disks"], "ReadUpload request"),
 }
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import secrets
 from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
@@ -46,6 +47,7 @@ class Acceptor:
         self._view = view
         self._aggregator = aggregator
         self._incarnations: dict[str, int] = {}
+        self._boot_id = secrets.token_hex(8)
         self.loaded = False  # the stores are indexed
         self.ready = False  # recovery is complete
         self.command_fenced_round = 0  # the newest that a command has fenced since the boot
@@ -118,6 +120,7 @@ class Acceptor:
         self.observe_incarnations({request.replica_id: request.incarnation})
         return Reply(
             incarnations=dict(self._incarnations),
+            boot_id=self._boot_id,
             ready=self.ready,
             entries=tuple(self._uploads.list_entries()),
             fenced_round=self._uploads.fenced_round,

@@ -88,6 +88,7 @@ class Reply(Message, frozen=True, kw_only=True, omit_defaults=True):
     unreadable_box_ids: tuple[str, ...] = ()  # Sum
     offset: NonNegativeInt = 0  # of the payload; release 0.3.0 always sends all of it
     # The rest answers Recover.
+    boot_id: str = ""  # random, since a replica answers before it has an incarnation
     ready: bool = True
     fenced_round: int = 0
     blobs: tuple[BlobKey, ...] = ()

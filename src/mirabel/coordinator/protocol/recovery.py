@@ -5,6 +5,11 @@ that it acknowledged. Each such write is also on half of the other replicas, so 
 others includes a copy, provided that they have forgotten nothing themselves. Hence only recovered
 replicas count. If too few are, as after a restart of the whole cluster, it hears from all of them,
 which finds every write while only a minority of the disks is old or empty.
+
+That bound holds at each instant, but one disk after another may be lost during a recovery. So the
+peers are asked twice, and one counts only if both answers come from the same boot: at an instant
+between the two collections, all counted peers had the disks that their second answers describe.
+Likewise, an item is skipped only if each of its holders failed to read it before that instant.
 """
 
 import asyncio
@@ -130,6 +135,7 @@ class Recovery:
     ) -> None:
         self._receipts = receipts
         self._disk_full_since_s: float | None = None
+        self._failed_boot_ids: dict[BlobKey | UploadEntry, set[str]] = defaultdict(set)
         self._replicas = replicas
         self._uploads = uploads
         self._blobs = blobs
@@ -140,7 +146,14 @@ class Recovery:
 
         With `disk_is_current` it copies from whichever replicas answer, which repairs corruption.
         """
-        inventories = await self._collect_inventories(incarnation)
+        first_replies = await self._collect_inventories(incarnation, self._replicas.peer_ids)
+        inventories = {
+            replica_id: reply
+            for replica_id, reply in (
+                await self._collect_inventories(incarnation, list(first_replies))
+            ).items()
+            if reply.boot_id == first_replies[replica_id].boot_id
+        }
         replica_count = len(self._replicas.peer_ids) + 1
 
         def may_omit(omitted_ids: Collection[str]) -> bool:
@@ -178,7 +191,8 @@ class Recovery:
         if not registered:
             return set()
         lacking_counts: Counter[str] = Counter()
-        for reply in (await self._collect_inventories(incarnation)).values():
+        inventories = await self._collect_inventories(incarnation, self._replicas.peer_ids)
+        for reply in inventories.values():
             held_ids = {entry.box_id for entry in reply.entries if entry.round == round_number}
             lacking_counts.update(registered.keys() - held_ids)
         return {
@@ -191,10 +205,17 @@ class Recovery:
     async def _copy_missing(
         self, inventories: Mapping[str, Reply], reader: _PeerReader, disk_is_current: bool
     ) -> None:
-        # A holder may have lost its disk since it answered, and a silent peer may have a copy.
-        may_skip = disk_is_current or len(inventories) == len(self._replicas.peer_ids)
+        async def copy_items(holders: Mapping[BlobKey | UploadEntry, Sequence[str]]) -> None:
+            unreadable = await self._copy_items(holders, reader)
+            if not disk_is_current:
+                self._check_unreadable(unreadable, inventories)
+            for item in unreadable:
+                logger.warning(
+                    "recovery_item_skipped", extra={"round": item.round, "digest": item.digest}
+                )
+
         try:
-            await self._copy_items(self._find_missing(inventories), reader, may_skip)
+            await copy_items(self._find_missing(inventories))
             return
         except OSError as error:
             if error.errno != errno.ENOSPC or not (disk_is_current or self._may_seal(inventories)):
@@ -209,7 +230,23 @@ class Recovery:
             for item, holders in self._find_missing(inventories).items()
             if isinstance(item, BlobKey) or item.box_id in registered
         }
-        await self._copy_items(required, reader, may_skip)
+        await copy_items(required)
+
+    def _check_unreadable(
+        self,
+        holders_by_item: Mapping[BlobKey | UploadEntry, Sequence[str]],
+        inventories: Mapping[str, Reply],
+    ) -> None:
+        """Raise if a silent peer, or one that has recovered since it answered, may have a copy."""
+        do_all_answer = len(inventories) == len(self._replicas.peer_ids)
+        problem = None
+        for item, holders in holders_by_item.items():
+            boot_ids = {inventories[replica_id].boot_id for replica_id in holders}
+            if not (do_all_answer and boot_ids <= self._failed_boot_ids[item]):
+                problem = f"{', '.join(holders)} can no longer read {item.digest}"
+            self._failed_boot_ids[item] |= boot_ids
+        if problem:
+            raise UnavailableError(problem)
 
     def _may_seal(self, inventories: Mapping[str, Reply]) -> bool:
         """Return whether the round has stopped, and cannot close without this full disk."""
@@ -222,9 +259,10 @@ class Recovery:
             and (self._view.get_head().frozen or self._view.get_remaining_s() <= 0)
         )
 
-    async def _collect_inventories(self, incarnation: int) -> dict[str, Reply]:
+    async def _collect_inventories(
+        self, incarnation: int, peer_ids: Sequence[str]
+    ) -> dict[str, Reply]:
         request = Recover(self._replicas.own_id, incarnation)
-        peer_ids = self._replicas.peer_ids
         results = await asyncio.gather(
             *(self._replicas.try_call(item, request) for item in peer_ids)
         )
@@ -253,22 +291,17 @@ class Recovery:
         return {item: ids for item, ids in holders.items() if len(ids) < self._replicas.majority}
 
     async def _copy_items(
-        self,
-        holders_by_item: Mapping[BlobKey | UploadEntry, Sequence[str]],
-        reader: _PeerReader,
-        may_skip: bool,
-    ) -> None:
+        self, holders_by_item: Mapping[BlobKey | UploadEntry, Sequence[str]], reader: _PeerReader
+    ) -> dict[BlobKey | UploadEntry, Sequence[str]]:
+        """Return the part of `holders_by_item` that no holder can read."""
         remaining = iter(holders_by_item.items())
+        unreadable = {}
 
         async def copy_remaining() -> None:
             for item, holders in remaining:
                 content = await reader.read_item(item, holders)
-                if content is None and not may_skip:
-                    raise UnavailableError(f"{', '.join(holders)} can no longer read {item.digest}")
                 if content is None:
-                    logger.warning(
-                        "recovery_item_skipped", extra={"round": item.round, "digest": item.digest}
-                    )
+                    unreadable[item] = holders
                 elif isinstance(item, BlobKey):
                     await self._blobs.write_blob(item, content)
                 else:
@@ -278,3 +311,4 @@ class Recovery:
         for result in await asyncio.gather(*workers, return_exceptions=True):
             if result is not None:
                 raise result
+        return unreadable
