@@ -114,411 +114,6 @@ choice. An entry describes the code of its day. The [manual](../README.md#docume
 - [Twelve suspected faults, tried on real processes](suspected-faults.md)
 - [A check of clients' records on the final source of 0.4.0](final-record-check.md)
 
-## Bugs of 0.3.0
+## Single bugs
 
-Each entry says who found the bug, how it showed, its cause, its fix and its test. "Open" marks a bug with no fix, and
-"partly open" one whose fix leaves a case in the [known issues](../README.md#known-issues).
-
-- [14-bit images were read at a quarter of their brightness](bug-14-bit-images-are-dark.md)
-- [A 14-bit frame was answered at a quarter of its brightness](bug-14-bit-request-answered.md)
-- [`init` with an absolute DNS name made a fleet that never formed](bug-absolute-dns-name.md)
-- [An accepted label was lost by a crash or a power cut](bug-accepted-label-not-on-disk.md)
-- [An agent with no free descriptor discarded its updates](bug-agent-out-of-descriptors.md)
-- [After an agent's restart, the labels of its zero update added weight to a second round](bug-agent-restart-counts-labels-twice.md)
-- [The alarm of a task that a rollback removed stopped training](bug-alarm-of-a-removed-task.md)
-- [The alarms of a bad model that passed the gate outlasted its rollback (partly open)](bug-alarm-outlasts-a-rollback.md)
-- [An in-place write through a view was missing from the served graph](bug-aliased-write-exported-away.md)
-- [A client with no credential pinned a coordinator's memory](bug-anonymous-client-pins-memory.md)
-- [A replica that refused a credential was shown as unreachable](bug-answering-replica-is-unreachable.md)
-- [A module with `atan(x / 2)` lost ONNX Runtime and INT8](bug-arctangent-lost-int8.md)
-- [`atan2` after a downscale was served differently from the module](bug-atan2-after-a-downscale.md)
-- [An upgrade changed the answers of a module with `atan2`](bug-atan2-amplifies-rounding-errors.md)
-- [Requests that followed a pause got no reply for over a second](bug-backlog-after-pause-is-paced.md)
-- [A round closed before its limit while the replicas were still copying timely updates](bug-backlog-given-up-early.md)
-- [Timely updates missed their round when the replicas' backlog outlasted 20 s (partly open)](bug-backlog-outlasts-grace.md)
-- [A commit during a backup made it fail](bug-backup-during-commits.md)
-- [`backup` never succeeded if a file took over 3 s to read](bug-backup-read-timeout.md)
-- [Backup and restore crashed with an unset clock](bug-backup-unset-clock.md)
-- [One lost old file prevented every backup](bug-backup-with-lost-file.md)
-- [A published model's base file ignored the byte budget](bug-base-exceeds-budget.md)
-- [A backbone that brightens dark batches was accepted](bug-batch-maximum-accepted.md)
-- [A backbone that subtracts its batch's minimum was accepted (partly open)](bug-batch-minimum-accepted.md)
-- [A module that is valid in float32 never learned on a CPU with bfloat16](bug-bfloat16-breaks-valid-modules.md)
-- [A boot's fsyncs kept new ids from the disk](bug-boot-syncs-delay-new-ids.md)
-- [A booting box replied late](bug-booting-box-replies-late.md)
-- [A busy box answers clean cameras with its variant (open)](bug-busy-box-mixes-cameras.md)
-- [After 32 commits, a canary could not be withdrawn](bug-canary-cannot-be-withdrawn.md)
-- [A canary moved untagged boxes back to a variant that they had left](bug-canary-returns-founders.md)
-- [A canary's new task had no live error](bug-canary-task-has-no-live-error.md)
-- [A canary's requests were answered with the stable weights](bug-canary-with-stable-weights.md)
-- [A cancelled call to a peer kept its upload in memory](bug-cancelled-call-keeps-payload.md)
-- [The second chaos test committed nothing in half of its runs](bug-chaos-test-commits-nothing.md)
-- [`mirabel check` missed some collapses, and a wait on a nearly full device](bug-check-misses-collapses.md)
-- [Activation checkpointing crashed the trainer of scales](bug-checkpointing-crashes-trainer.md)
-- [Class directories overwrote a model's only task](bug-class-directories-get-wrong-task.md)
-- [A change of the class mix raises false alarms (open)](bug-class-mix-raises-false-alarms.md)
-- [An outage left clean cameras on a variant](bug-clean-cameras-on-variant-in-outage.md)
-- [A clock that was days ahead at boot deleted the stored frames (partly open)](bug-clock-ahead-expires-frames.md)
-- [A close overtook a rollback whose client was failing over](bug-close-overtakes-a-retried-command.md)
-- [An interrupted `rollback` took effect rounds later](bug-command-expiry.md)
-- [A rollback through a distant follower committed the round that it should skip](bug-command-fence-starts-a-close.md)
-- [`gate-data` always failed if its replication outlasted a round](bug-command-transfer-outlasts-round.md)
-- [Earlier commits were drawn at a replica's restart](bug-commits-are-drawn-at-the-restart.md)
-- [A comparison whose operand wraps is exported wrongly, unless that is an int64 constant (open)](bug-comparison-operand-wraps.md)
-- [A connection that was opened during a pause stayed unread after it](bug-connection-from-pause-unread.md)
-- [A replica's descriptors grew without a plateau](bug-connection-pools-never-shrink.md)
-- [A random constant differed in each process](bug-constant-differs-by-process.md)
-- [`convert-dataset` permuted the classes of a model from 0.3.0](bug-converted-dataset-permutes-classes.md)
-- [A crash of three coordinators stalled a box on the same machine (open)](bug-coordinator-crash-stalls-a-box.md)
-- [The server answered from a damaged model file](bug-corrupt-model-served.md)
-- [A cut link made a replica discard its intact etcd log](bug-cut-link-discards-log.md)
-- [A cut link between two replicas hid boxes from the controller](bug-cut-link-hides-demand.md)
-- [A cut transfer between replicas restarted from its first byte](bug-cut-peer-transfer.md)
-- [One flipped bit in a stored frame's index refused a whole body of labels](bug-damaged-index-refuses-labels.md)
-- [A JPEG without most of its pixel data got an answer](bug-damaged-jpeg-answered.md)
-- [A PNG with a zeroed tail was answered, and its label accepted](bug-damaged-png-answered.md)
-- [One damaged etcd database and one lagging replica stopped the fleet](bug-damaged-snapshot-stops-fleet.md)
-- [A box kept a witness with a damaged version](bug-damaged-witness-stays.md)
-- [One dark FP32 camera discarded the other cameras' examples](bug-dark-camera-discards-labels.md)
-- [The dashboard cancelled a rollback after 30 s](bug-dashboard-cancels-slow-rollback.md)
-- [The dashboard cut off the last digit of a restored version](bug-dashboard-clips-version.md)
-- [The dashboard kept box ids on the page after a sign-in as the viewer](bug-dashboard-keeps-participants.md)
-- [A data row became the header of a CSV file](bug-data-row-becomes-header.md)
-- [A dataset replaced the input datatype of a model file](bug-dataset-replaced-input-datatype.md)
-- [`fit` refused a dataset with 150 labels of a kept task](bug-datatype-check-counted-only-gate-rows.md)
-- [After a replica's restart or pause, it listed dead boxes as serving](bug-dead-box-serves-after-an-outage.md)
-- [A dead box kept its rates, and was explained as making no attempt (partly open)](bug-dead-box-still-counts.md)
-- [An upload waited on a dead connection or a hung replica](bug-dead-upload-connection.md)
-- [Decoding was not limited to 30% of the server's time (partly open)](bug-decoding-time-share.md)
-- [PNG files with many bytes per pixel took far longer than admission predicted](bug-deep-png-underpredicted.md)
-- [Bursts on several pipelined connections were refused late](bug-deferred-pipelines-late.md)
-- [A delayed report of a box's previous boot doubles the live error's counts](bug-delayed-report-repeats-live-counts.md)
-- [A delayed attempt of `tag` overwrote a later one](bug-delayed-tag.md)
-- [A command's write could take effect at any time after the command had ended](bug-delayed-write-of-a-command.md)
-- [A running box lost later labels after its files were deleted](bug-deleted-files-of-a-running-box.md)
-- [An overloaded host of many boxes collapses at a lower load than with 0.3.0 (open)](bug-dense-host-collapses-sooner.md)
-- [A slow download started again at each version](bug-download-restarts.md)
-- [A request that was refused before its decoding counted as one row (partly open)](bug-early-refusal-counts-one-row.md)
-- [A quiet box reported `nothing_new` in an early round](bug-early-round-is-nothing-new.md)
-- [An election in etcd used up the grace](bug-election-ended-the-grace.md)
-- [A replaced machine with an emptied disk displaced its stopped successor](bug-emptied-machine-takes-over.md)
-- [A branch on `torch.equal` was served as one of its sides](bug-equal-branch-traced-away.md)
-- [A connection with unread replies was evicted as idle](bug-eviction-discards-replies.md)
-- [A database whose copy could not be checked counted as intact (partly open)](bug-failed-copy-counts-as-intact.md)
-- [A box with a read-only disk downloaded a model in every round](bug-failed-disk-downloads.md)
-- [A failed ONNX export printed its graph](bug-failed-export-prints-graph.md)
-- [A failed fork stopped a serving box](bug-failed-fork.md)
-- [One failed fsync, or one repeated id on a read-only disk, emptied the stored frames (partly open)](bug-failed-fsync-empties-stored-frames.md)
-- [A failed model load exhausted the server's descriptors](bug-failed-load-loop.md)
-- [A model factory that raised did not stop the box](bug-failing-factory.md)
-- [With no free number, a mislabelling box counted in a shared variant (partly open)](bug-faulty-box-with-no-free-variant.md)
-- [A valid FP32 model could never commit](bug-finiteness-probe-out-of-range.md)
-- [After a gap in coverage, one box's alarm ended the fleet's round](bug-first-box-is-the-whole-fleet.md)
-- [Some fixes narrowed promises of 0.3.0 (open)](bug-fixes-narrow-promises.md)
-- [Float images with a maximum just above 1 became black](bug-float-images-become-black.md)
-- [Floats on another scale confirmed a model's datatype wrongly](bug-float-scale-confirms-datatype.md)
-- [`logsigmoid` in float64 lost ONNX Runtime and INT8](bug-float64-logsigmoid-lost-int8.md)
-- [Temporary files stayed on the floor's storage](bug-floor-temporary-files.md)
-- [Labels from before a freeze added no weight if the box first connected during it](bug-freeze-discards-unassigned-labels.md)
-- [One failed write emptied the stored frames](bug-full-disk-empties-stored-frames.md)
-- [Full disks and a restart deadlocked the fleet](bug-full-disks-deadlock-recovery.md)
-- [With 1,000 boxes on one full machine, updates miss their round (open)](bug-full-host-drops-updates.md)
-- [A box that heard late of a rollback uploaded nothing for a round](bug-full-round-taken-for-early.md)
-- [Boxes kept the old error rates after new gate data](bug-gate-data-keeps-error-rates.md)
-- [New gate data made every box alarm](bug-gate-data-raises-false-drift.md)
-- [The gate's sample could hold one class](bug-gate-sample-has-one-class.md)
-- [The grace ended while another replica drained a backlog](bug-grace-counted-one-log.md)
-- [A flood through a shared uplink was dropped 3 s after the round's end](bug-grace-ignores-arriving-uploads.md)
-- [SIGTERM to a whole box lost the labels of its drain](bug-group-sigterm-loses-labels.md)
-- [Different gzip bodies had one checksum](bug-gzip-bodies-share-a-checksum.md)
-- [Three minor faults of a box](bug-gzip-members-and-dual-stack.md)
-- [After all replicas restart, one database that hangs etcd can block the fleet (open)](bug-hanging-database-blocks-a-restart.md)
-- [One box moved other boxes' clean cameras to a variant that nobody had measured](bug-harmless-with-no-evidence.md)
-- [A head was fitted at 224 px and served at 96](bug-head-fitted-at-another-size.md)
-- [A peer's hung database check kept an intact replica from starting](bug-hung-check-blocks-a-restart.md)
-- [A disk that hung for 100,000 requests emptied the stored frames](bug-hung-disk-empties-stored-frames.md)
-- [A replica with a hung disk leaked eight connections a second](bug-hung-disk-leaks-handlers.md)
-- [A learner whose disk hung blocked the replacement of another replica](bug-hung-learner-blocks-a-replacement.md)
-- [A member that hung on a damaged database was never replaced](bug-hung-member-never-replaced.md)
-- [A peer with a hung disk kept a restarted replica from recovering](bug-hung-peer-blocks-recovery.md)
-- [A hung server left no trace for the operator](bug-hung-server-leaves-no-trace.md)
-- [A revoked or dead box prevented a small fleet's early commit](bug-inactive-box-prevents-early-commit.md)
-- [A power cut after a disk's recovery emptied the frame store](bug-incomplete-marker-returns.md)
-- [Masks with `None` were read as class indices (partly open)](bug-incomplete-masks-read-as-indices.md)
-- [INT8 ignored what a TorchScript loop reads](bug-int8-ignores-subgraph-reads.md)
-- [INT8 probabilities differ from the float model's (open)](bug-int8-probabilities-differ.md)
-- [Two damaged databases were not rebuilt from a lagging intact one (partly open)](bug-intact-log-behind-snapshots.md)
-- [An intermittently full disk evicted the stored frames](bug-intermittently-full-disk-evicts-frames.md)
-- [An intermittently full disk evicted accepted labels](bug-intermittently-full-disk-evicts-labels.md)
-- [Ctrl-C during `publish` did not stop it](bug-interrupted-publish.md)
-- [A restore revived a credential whose `revoke` was interrupted (partly open)](bug-interrupted-revoke-is-not-recorded.md)
-- [`explain` told operators to check the labels and cameras of healthy boxes](bug-isolated-box-is-blamed.md)
-- [An isolated replica said that rounds had stopped](bug-isolated-replica-says-rounds-stopped.md)
-- [A tiny JPEG blocked the device for 300 ms](bug-jpeg-cost-at-full-size.md)
-- [Two valid forms of JPEG were refused or misread](bug-jpeg-fill-and-xmp-quotes.md)
-- [JSON frames were refused after their deadline during a surge](bug-json-refused-late.md)
-- [A database whose check was killed counted as intact](bug-killed-check-counts-as-intact.md)
-- [A killed `init` or `up` left files that it then refused](bug-killed-provisioning.md)
-- [A label was logged twice after a restart](bug-label-logged-twice-after-restart.md)
-- [Labels lost their weight after a round with no step](bug-labels-after-the-stop.md)
-- [Labels from before an agent's first directive counted in no round (partly open)](bug-labels-before-first-directive.md)
-- [A booted box's labels counted in no round if its model arrived in the next](bug-labels-before-first-job.md)
-- [Labels that waited for a full disk were lost](bug-labels-queued-for-full-disk-lost.md)
-- [Labels were read with the classes of a task that a restore had removed](bug-labels-read-for-replaced-task.md)
-- [A replica's catch-up took its peers to 4 GiB](bug-large-blob-copied-for-each-read.md)
-- [4 MiB of tags stopped every replica on etcd 3.4.16](bug-large-database-stops-fleet.md)
-- [A large first version ended training](bug-large-first-version.md)
-- [One or two boxes on a public variant never learned again](bug-last-boxes-of-a-variant.md)
-- [The frames of a server's last second were never fsynced](bug-last-frames-are-never-synced.md)
-- [A late label was stored with a later frame that reused its id (partly open)](bug-late-label-reaches-reused-id.md)
-- [Late labels of an ended drift moved clean cameras to its variant](bug-late-labels-move-clean-cameras.md)
-- [Late labels raised no alarm beside prompt ones](bug-late-labels-never-alarm.md)
-- [Throttled boxes refuse late after a pause (partly open)](bug-late-refusals-after-a-pause.md)
-- [Most late requests were counted as refused](bug-late-refusals-are-not-counted.md)
-- [Some late refusals were counted twice, and others not at all (partly open)](bug-late-refusals-miscounted.md)
-- [A box's late report changed what `explain` said about a decided round](bug-late-report-changes-explanation.md)
-- [A branch on `len(tensor)` was missing from the served graph](bug-length-branch-traced-away.md)
-- [Refusals at a limit reached no metric](bug-limit-refusals-not-counted.md)
-- [Four limits of what replicas can know (open)](bug-limits-of-a-minority.md)
-- [Bodies with many line ends got their connection to a replica closed](bug-line-ends-close-connection.md)
-- [A model's live error omitted the labels that followed the next commit (partly open)](bug-live-error-omits-late-labels.md)
-- [Real-time servers waited behind a model's load](bug-load-blocks-real-time-server.md)
-- [The project's load clients did not post labels again](bug-load-clients-do-not-repeat-labels.md)
-- [On several cores, a model's load starved the event loop](bug-load-starves-event-loop.md)
-- [`load` reached no box whose name also had an IPv6 address](bug-load-tries-one-address.md)
-- [One logarithm made a SiLU network four times slower](bug-logarithm-slowed-silu-network.md)
-- [A network with `LogSigmoid` activations is three times slower than with 0.3.0](bug-logsigmoid-activations-are-slower.md)
-- [A box with a round trip of 2.4 s had no update counted](bug-long-round-trip-counts-no-update.md)
-- [With a round trip of 1 s, uploads miss a quorum that returns beside a silent replica (open)](bug-long-round-trip-misses-returned-quorum.md)
-- [A lossless JPEG killed a box that had Pillow before 13](bug-lossless-jpeg-kills-box.md)
-- [A round whose updates were all corrupt was skipped for `no_updates`](bug-lost-updates-reported-as-none.md)
-- [Old copies with a bootstrap mark started a second cluster](bug-marked-copies-bootstrap-again.md)
-- [The values of CSV masks became class names](bug-mask-values-become-class-names.md)
-- [An assignment by a mask was exported to a graph that failed or answered wrongly](bug-masked-assignment-exported-wrongly.md)
-- [A publish or a rollback made valid multi-label masks invalid](bug-masks-refused-after-rollback.md)
-- [A member that was damaged before its first quorum overwrote the only intact database](bug-member-unchecked-before-first-quorum.md)
-- [Slow readers of metadata blocked a swap without limit](bug-metadata-readers-block-swap.md)
-- [A metered box underestimated its CPU-bound batches (open)](bug-metered-calibration-mixes-limits.md)
-- [`[nan]` among lists of classes dropped negative images](bug-missing-list-dropped-negative-images.md)
-- [Without the `[restore]` table, `status` advised another restore](bug-missing-restore-table-advises-a-restore.md)
-- [`publish` committed a model that no box could download](bug-model-too-large-to-download.md)
-- [A module that wrote to a weight crashed the boxes](bug-module-writes-to-weights.md)
-- [An exception in a replica's monitoring ended its process](bug-monitor-error-ends-replica.md)
-- [Two kinds of multi-label CSV file were misread with no error](bug-multi-label-csv-misread.md)
-- [A nested "id" key hid the id of a refused request](bug-nested-id-hides-refused-request.md)
-- [A box that joined a fleet of one or two could derive each of their steps (partly open)](bug-new-box-derives-small-steps.md)
-- [A camera whose first frame came during an outage got the variant](bug-new-camera-in-outage.md)
-- [An overloaded box left new connections unread for seconds](bug-new-connections-starve.md)
-- [A new variant raised no alarm](bug-no-alarm-on-new-variant.md)
-- [With no quorum, a valid credential got no dashboard](bug-no-figures-without-quorum.md)
-- [`[None, None, None]` among masks was read as no class](bug-none-mask-read-as-no-class.md)
-- [An upgrade permuted classes that were NumPy scalars](bug-numpy-class-ids-permuted.md)
-- [A box that is too old for the current version refuses everything after a reboot (open)](bug-old-box-refuses-after-reboot.md)
-- [A rollback through a replica of 0.3.0 committed the round that it should skip (partly open)](bug-old-command-fence-starts-a-close.md)
-- [A signature from a restore drill of 0.2.0 halted the original fleet](bug-old-drill-signature.md)
-- [After a restore, old late requests were reported as new](bug-old-late-requests-after-restore.md)
-- [An old, read-only floor lowered the version](bug-old-read-only-floor.md)
-- [A single replica never became ready with SQLite before 3.35](bug-old-sqlite-never-ready.md)
-- [After the replicas restarted, one box's alarm started early commits](bug-one-alarm-after-restart.md)
-- [A step of three boxes could be one box's update](bug-one-box-dominates-a-shared-step.md)
-- [Healthy boxes with one drift were split into private variants](bug-one-drift-split-into-private-variants.md)
-- [One replica with another secret stopped its boxes and every command](bug-one-replica-refuses-credentials.md)
-- [One box's odd counter outweighed a surge of 300 boxes](bug-one-report-sets-task-weights.md)
-- [The close ignored uploads on a replica that no peer could call](bug-one-way-cut-skips-the-grace.md)
-- [Labels were `ambiguous` after two answered `_all` requests for one frame (partly open)](bug-other-outputs-make-labels-ambiguous.md)
-- [One float outside 0 to 255 skipped the datatype check](bug-out-of-range-floats-skipped-datatype-check.md)
-- [A replica's outage made running boxes silent](bug-outage-makes-boxes-silent.md)
-- [Admission ignored the cost of heads and replies](bug-output-cost-not-admitted.md)
-- [A box with no compute was no longer listed as `not_learning`](bug-overloaded-box-looks-healthy.md)
-- [A burst above a box's capacity gave the whole round to the quiet boxes](bug-overloaded-boxes-have-no-weight.md)
-- [The gate file that `fit` wrote was refused](bug-own-gate-file-refused.md)
-- [The checker blamed a paused trainer for a box that had no model](bug-p5-blames-trainer-for-boot.md)
-- [Intact webcam frames got 400](bug-padded-jpeg-rejected.md)
-- [With 1,000 boxes on one machine, many servers stall together (open)](bug-page-migration-stalls-boxes.md)
-- [A pause made an intact member look hung](bug-pause-counts-as-hang.md)
-- [A database whose check was paused counted as intact](bug-paused-check-counts-as-intact.md)
-- [After a pause, a replica with little spare CPU stayed out of the fleet](bug-paused-replica-stays-overloaded.md)
-- [Under periodic stops, replies left only 6 ms before their deadline](bug-periodic-stops-use-the-clients-margin.md)
-- [With a latency target, periodic stops made requests late](bug-periodic-stops-with-a-target.md)
-- [A request that pinned the current version got 404](bug-pinned-current-version.md)
-- [A periodically stopped box answered pipelined requests late, with 200](bug-pipeline-dated-after-stop.md)
-- [A pipelined connection got version n after version n + 1](bug-pipelined-version-order.md)
-- [A module that indexes with a plain mask lost its graph](bug-plain-mask-loses-the-graph.md)
-- [A PNG that lacked most of its rows got an answer](bug-png-lacks-rows.md)
-- [A power cut made a box forget its variant](bug-power-cut-forgets-variant.md)
-- [A box refused every request while it measured another precision](bug-precision-change-refuses.md)
-- [A mislabelling box stayed on a private variant with a healthy one](bug-private-variant-never-split.md)
-- [Private variants of one drift never merge (open)](bug-private-variants-never-merge.md)
-- [The probe altered the user's normalisation constants](bug-probe-alters-shared-tensors.md)
-- [`init` deleted files that were added after a killed attempt](bug-provisioning-deletes-later-files.md)
-- [Pruning a small step's version released the model before it (partly open)](bug-pruning-reveals-a-small-step.md)
-- [`publish` silently changed the fleet's precision](bug-publish-changes-precision.md)
-- [`publish` did not check boxes that had not reported](bug-publish-ignores-unreported-boxes.md)
-- [`publish` refused a file for its input's name](bug-publish-refuses-another-input-name.md)
-- [`publish` removed tasks and classes, and reported a gain](bug-publish-removes-tasks.md)
-- [After a publish that kept the backbone, a new box could derive one box's step](bug-publish-reveals-a-small-step.md)
-- [A branch on `torch.numel` or on the length of `unbind` was exported](bug-python-values-traced-away.md)
-- [Queued label requests timed out on a healthy disk](bug-queued-labels-time-out.md)
-- [A box's kernel cut an upload that waited for its turn](bug-queued-upload-timed-out.md)
-- [A loop over `range(x.shape[0])` was served with a fixed count](bug-range-loop-traced-away.md)
-- [One read error made a replica forget an intact file](bug-read-error-forgets-blob.md)
-- [One retry on a read-only disk discarded all waiting frames](bug-read-only-disk-discards-waiting-frames.md)
-- [After a read-only interval, labels reached other frames](bug-read-only-disk-mismatches-labels.md)
-- [A temporary file on a read-only disk stopped every boot](bug-read-only-disk-stops-boot.md)
-- [An overloaded real-time box on one core loaded no new version (partly open)](bug-real-time-loader-starves.md)
-- [A reboot moved a clean camera to its box's variant](bug-reboot-moves-clean-camera.md)
-- [A rebuild of five replicas overwrote both intact databases (partly open)](bug-rebuild-overwrites-intact-databases.md)
-- [A single replica read its progress records only once](bug-record-read-once.md)
-- [`fit --refit-heads` needed `--force` if classes were numbered from 1](bug-refit-needs-force-for-unused-class.md)
-- [A memory refusal took the position of a job's reply, and with TLS killed the box](bug-refusal-overtakes-job.md)
-- [A refused `enroll` changed tags](bug-refused-enroll-tags.md)
-- [A refused frame's label was stored with another frame that had its id (partly open)](bug-refused-frame-label-reaches-other-frame.md)
-- [An update that got `conflicting_update` was counted](bug-refused-update-counted.md)
-- [A restarted agent sent a refused update again](bug-refused-update-resent-after-a-restart.md)
-- [A live error counted labels twice beside older replicas](bug-relayed-report-repeats-live-counts.md)
-- [Releasing a module emptied a shared activation](bug-release-clears-shared-submodule.md)
-- [A repeated label was settled by a record that was only in the page cache](bug-repeat-confirmed-from-page-cache.md)
-- [Pipelined labels that were posted again got 504 indefinitely](bug-repeated-labels-livelock.md)
-- [Minor faults of the maintenance commands](bug-repeated-maintenance-steps.md)
-- [A mistyped `revoke` succeeded when it was repeated](bug-repeated-mistyped-revoke.md)
-- [Repeating an upload gave 409 after its round was skipped](bug-repeated-upload-loses-receipt.md)
-- [A replaced credential was accepted after its command had returned](bug-replaced-credential-in-cache.md)
-- [A replaced machine displaced its successor](bug-replaced-machine-returns.md)
-- [A replayed `enroll` returned the current credential](bug-replayed-enroll.md)
-- [The runbook's change of the replica count lost versions](bug-replica-count-loses-commits.md)
-- [A replica never exited if SIGTERM arrived as its database check ended](bug-replica-ignores-sigterm-after-a-check.md)
-- [A slow first directive gave weight to a freeze's first labels](bug-reply-latency-shifts-freeze.md)
-- [The report added the weights of separate averages](bug-report-adds-separate-averages.md)
-- [The report named the wrong promise and box](bug-report-blames-wrong-promise-and-box.md)
-- [A request that crossed the close of its connection got no reply](bug-request-crosses-close.md)
-- [A request whose client had given up was answered, and not counted as late](bug-request-dated-by-fin.md)
-- [No round closed after a restore that reserved a later task](bug-reserved-task-blocks-gate.md)
-- [Resizing erases the colours of a 4-channel image where its last channel is 0 (open)](bug-resize-multiplies-by-channel-4.md)
-- [A restarted replica counted old commits again](bug-restart-counts-old-commits.md)
-- [After a restart of the replicas, equal boxes got weights 25 times apart](bug-restart-skews-update-weights.md)
-- [A server's restart waited for the idle-priority trainer to exit](bug-restart-waits-for-trainer.md)
-- [An agent that restarted late in a round lost that round's update](bug-restarted-agent-loses-checkpoint.md)
-- [A box that restarted in an outage reported too rarely to resend its update (partly open)](bug-restarted-box-misses-returned-quorum.md)
-- [One restarted replica's wrong clock ended the round early](bug-restarted-clock-shortens-round.md)
-- [A live error omitted labels that came 60 to 70 s after the previous ones](bug-restarted-live-counts-are-subtracted.md)
-- [After a restore, a box that another directory revoked leaves the rule of three](bug-restore-forgets-a-revoked-box.md)
-- [After a restore, the rule of three ignored boxes that first reported after the backup (partly open)](bug-restore-forgets-later-boxes.md)
-- [`versions --since` omitted a restore's commit](bug-restore-has-no-time.md)
-- [A restore discarded later tags](bug-restore-later-tags.md)
-- [A restore forgot parked boxes](bug-restore-parked-boxes.md)
-- [A restore replaced a tag of its backup with an older one](bug-restore-prefers-older-tag.md)
-- [A restore kept a later credential, but not the revoked flag](bug-restore-revoked-flag.md)
-- [Each timeout started a restore's seeding again](bug-restore-seeding-restarts.md)
-- [After a restore, labels of one task trained another](bug-restore-task-index.md)
-- [A restore undid a tag that was set during an upgrade](bug-restore-undoes-tag-of-mixed-fleet.md)
-- [After a restore, a box served another group's variant](bug-restore-variant-number.md)
-- [A restore revived a replaced viewer credential](bug-restore-viewer-credential.md)
-- [A restored copy and its original adopted each other's state](bug-restored-peer-is-believed.md)
-- [A retried frame's label was accepted again](bug-retried-frame-labelled-again.md)
-- [Boxes that returned to one variant evicted the other unused variants (partly open)](bug-returning-boxes-evict-variants.md)
-- [`fleet_boxes` counted revoked boxes as silent](bug-revoked-box-counted-as-silent.md)
-- [A box that was revoked and enrolled again got one other box's step](bug-revoked-box-derives-a-small-step.md)
-- [A revoked box left the rule of three if the closer lacked its report (partly open)](bug-revoked-box-without-a-report.md)
-- [A replica with no quorum served a revoked credential](bug-revoked-credential-without-quorum.md)
-- [A label with a class name got 400 after a rollback to numbered classes](bug-rollback-forgets-class-names.md)
-- [A rollback on the dashboard restored a canary without naming it](bug-rollback-hides-canary.md)
-- [After a rollback, the bad model's late labels moved every box to a variant](bug-rollback-raises-false-drift.md)
-- [A rollback after `gate-data` raised a drift alarm on every box](bug-rollback-restores-old-error-rates.md)
-- [A rollback gives a box that joined a small fleet the steps that it undoes (open)](bug-rollback-reveals-a-small-step.md)
-- [A rollback always failed if replicating the old base outlasted a round](bug-rollback-transfer-outlasts-round.md)
-- [A rolling restart split a variant of three boxes (partly open)](bug-rolling-restart-splits-variant.md)
-- [`rotate authority` omitted the boxes from `enroll --output-dir`](bug-rotation-omits-output-directories.md)
-- [A round closed as soon as a quorum returned, while the boxes were retrying](bug-round-closes-as-quorum-returns.md)
-- [Requests that routing rejected leaked their bodies](bug-routing-errors-leak-bodies.md)
-- [A backbone that depends on the row's index was accepted](bug-row-index-dependence.md)
-- [A run with faults could end before any round had followed them](bug-run-ends-before-rounds-resume.md)
-- [A running damaged member overwrote the only intact database (partly open)](bug-running-damaged-member-overwrites.md)
-- [One update erased the others' running statistics](bug-running-statistics-cancelled.md)
-- [A batch waited for the runtime's idle threads](bug-runtime-threads-spin.md)
-- [A parameter with no dimensions crashed `fit`](bug-scalar-parameter-crashes-adam.md)
-- [A scalar tensor as a size moved a module to PyTorch](bug-scalar-size-loses-graph.md)
-- [`%` in a TorchScript loop lost INT8](bug-scripted-loop-loses-int8.md)
-- [A box on a variant was not isolated when another of its cameras failed](bug-second-camera-never-isolated.md)
-- [etcd's log outgrew the documented 256 MB](bug-second-record-fills.md)
-- [A restore revived credentials that its backup showed as replaced](bug-second-restore-revives-credentials.md)
-- [`Model.serialize` stated no input for numbered classes](bug-serialized-model-states-no-input.md)
-- [`mirabel served` named a version for all times since 1970](bug-served-spans-decades.md)
-- [With a latency target, throughput collapses beside busy processes (open)](bug-shedding-beside-other-work.md)
-- [One box's short absence split a variant of three boxes](bug-short-absence-splits-variant.md)
-- [A fleet with no running box looked healthy](bug-silent-fleet-looks-healthy.md)
-- [A replica that died silently lost its boxes' updates](bug-silent-replica-drops-uploads.md)
-- [Boxes waited for a silent replica while the quorum returned, and the round was lost](bug-silent-replica-hides-returned-quorum.md)
-- [Two databases that differed in one revision waited for a third](bug-slightly-raised-revision.md)
-- [Two slow boxes keep a round open for over 15 s (open)](bug-slow-boxes-delay-a-round.md)
-- [A slow command erased the record of a later revocation](bug-slow-command-erases-record.md)
-- [A replica with a slow disk kept uploads in memory without a bound](bug-slow-disk-queues-uploads.md)
-- [With stored frames, a slow disk made the box refuse every request](bug-slow-disk-refuses-inference.md)
-- [A slow link on the etcd leader's replica stopped every receipt and commit (partly open)](bug-slow-leader-link.md)
-- [With DNS names, one dead replica and slow lookups stopped the healthy majority](bug-slow-lookups-stop-the-majority.md)
-- [A replica never obtained a file whose transfer took over 60 s](bug-slow-peer-transfer.md)
-- [A probe that timed out made a box send its update twice](bug-slow-probe-repeats-upload.md)
-- [A command with a large body expired on a slow uplink](bug-slow-uplink-expires-command.md)
-- [A round closed with no grace although slow uploads were arriving](bug-slow-uplink-gets-no-grace.md)
-- [A box swapped to a version that was too slow for it](bug-slower-version-refuses-all.md)
-- [A box with sparse labels never trained its scales](bug-sparse-frames-train-no-scales.md)
-- [A box with under five labels in a round never counted them](bug-sparse-labels-never-count.md)
-- [One flipped bit in SQLite's log undid confirmed writes](bug-sqlite-loses-writes.md)
-- [A version was served with a tensor of an earlier one](bug-stale-graph-constants.md)
-- [Stale connections made a ready majority refuse uploads](bug-stale-peer-connections.md)
-- [A majority confirmed stale reads](bug-stale-reads-confirmed.md)
-- [Concurrent changes of a box left a replica's tags stale](bug-stale-registry-cache.md)
-- [A stale selection let an old floor lower the version](bug-stale-selection-lowers-version.md)
-- [A box whose trainer got no CPU time had no weight](bug-starved-trainer-has-no-weight.md)
-- [Subnormal FP32 inputs made requests late](bug-subnormal-inputs.md)
-- [A surge evicted frames before their labels came](bug-surge-evicts-unlabelled-frames.md)
-- [A suspend moved the dates of earlier swaps](bug-suspend-moves-swaps.md)
-- [A swap disconnected a client that read slowly](bug-swap-drops-slow-reader.md)
-- [A change of precision during a probe batch crashed the box](bug-swap-during-probe.md)
-- [`served` lost more than 40 s at a power cut](bug-swap-log-is-never-synced.md)
-- [The example units stopped a node for faults that it survives](bug-systemd-stops-node.md)
-- [The first round of a drift recorded task weights that no box used](bug-task-weights-after-recentering.md)
-- [A manifest's task weights included those of rejected updates](bug-task-weights-of-rejected-updates.md)
-- [Serving threads inherited the loader's niceness](bug-thread-pool-niceness.md)
-- [Three more statements were exported to a graph that answers differently](bug-three-more-traces-differ.md)
-- [A task that ignores the input's scale confirmed a wrong datatype](bug-tie-confirmed-input-datatype.md)
-- [TLS input after close_notify was kept without limit](bug-tls-input-unbounded.md)
-- [One TLS connection could kill a box](bug-tls-write-kills-box.md)
-- [A power cut after a swap hid the previous entry](bug-torn-swap-hides-previous-entry.md)
-- [Two checks of a trace took the graph, and INT8, from modules that it represents](bug-traceable-module-loses-its-graph.md)
-- [The count of trained values included unnamed ones](bug-trained-value-count.md)
-- [The trainer trained from damaged weights](bug-trainer-corrupt-base.md)
-- [Under a CPU quota, requests waited on training](bug-trainer-spends-cpu-quota.md)
-- [A transient read error on two disks stopped the fleet](bug-transient-read-error-stops-fleet.md)
-- [The dashboard gave two reasons for one absence](bug-two-reasons-for-one-absence.md)
-- [Two sparse rows hid a constant that differed in each process](bug-two-rows-hide-a-random-constant.md)
-- [Labels from before the first directive counted in two rounds](bug-unassigned-labels-count-twice.md)
-- [A surge of the whole fleet committed the unchanged model in every round](bug-unchanged-model-is-committed.md)
-- [One obsolete file that could not be deleted blocked every later version](bug-undeletable-file-blocks-updates.md)
-- [One undeletable segment stopped the stored frames](bug-undeletable-segment-stops-stored-frames.md)
-- [After a restore, revoking an undeployed box no longer makes a fleet small (open)](bug-undeployed-box-counts-after-a-restore.md)
-- [A clean camera that moved to a variant without labels stayed there (partly open)](bug-unlabelled-camera-stays-on-variant.md)
-- [`publish` replaced a task with a wrong head, once the gate had no label for it](bug-unlabelled-task-is-replaced.md)
-- [Unread replies had no memory limit](bug-unread-replies-unbounded.md)
-- [One unreadable block stopped a replica at every start](bug-unreadable-block-stops-replica.md)
-- [One unreadable index emptied the stored frames at a boot](bug-unreadable-index-empties-stored-frames.md)
-- [An unreadable model header killed the agent](bug-unreadable-model-header.md)
-- [A command was not recorded if the fleet failed just after it](bug-unrecorded-command.md)
-- [`images.data` and `torch.tensor([tensor])` became constants of the exported graph](bug-untraced-copy-becomes-constant.md)
-- [One flipped bit in the stored update pinned a box's version](bug-update-header-pins-version.md)
-- [An update with a receipt that every disk has lost is not counted (partly open)](bug-update-lost-on-every-disk.md)
-- [A stored update was not resent to a round that was held open](bug-update-not-resent-after-round-end.md)
-- [An upgrade keeps three kinds of faulty state that 0.2.0 stored (open)](bug-upgrade-keeps-faulty-state.md)
-- [A cut upload resumed only if the link was back within 20 ms](bug-upload-restarts-after-outage.md)
-- [After a gap in coverage on a slow link, an upload stays stalled and repeats bytes (open)](bug-upload-stalls-after-a-coverage-gap.md)
-- [Two valid spellings of a label were refused](bug-valid-label-spellings-refused.md)
-- [The dashboard named a box to a viewer](bug-viewer-reads-witness-id.md)
-- [A damaged replica that waited for a silent one did not report its damage](bug-waiting-reason-omits-damage.md)
-- [One of a variant's last two boxes fell back to the stable model](bug-withdrawal-erases-signatures.md)
-- [With DNS down, a worker that had not yet copied an upload could not reach its peer](bug-worker-has-no-peer-address.md)
-- [A replica exited if it could not restart a worker](bug-worker-restart-exits-replica.md)
-- [Any local user could exhaust a replica's descriptors](bug-worker-socket-open-to-local-users.md)
-- [The served graph lost `|=` on a view, and an assignment to `.data`](bug-write-lost-by-the-tracer.md)
-- [After every replica restarted, one wrong clock shortened the round](bug-wrong-clock-after-full-restart.md)
-- [An unset or far advanced clock expired stored frames](bug-wrong-clock-expires-frames.md)
-- [`//`, `%` and `atan2` were served wrongly (partly open)](bug-wrongly-exported-operators.md)
-- [An INT8 model with an integer `clamp` loses INT8 at the upgrade (open)](bug-clamp-cast-renames-ranges.md)
+Since 0.5.0, a bug goes into the entry of the design that it concerns. [The earlier notes](bugs.md) have their own index.
