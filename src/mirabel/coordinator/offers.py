@@ -31,11 +31,9 @@ def create_box_pointer(
                 )
             )
     founded = (key for key, item in visible.items() if box_id in item.assigned_box_ids)
-    return ModelPointer(
-        version.version,
-        version.model.digest,
-        version.delta_base_digest,
-        tuple(variants),
-        canary or next(founded, None),
-        table.error_rates,
+    return replace(
+        version.pointer,
+        variants=tuple(variants),
+        assigned_variant=canary or next(founded, None),
+        error_rates=table.error_rates,
     )

@@ -460,3 +460,26 @@ async def test_rollback_takes_effect_although_each_transfer_outlasts_a_round(rep
     await asyncio.to_thread(replica.operator.resume_fleet)
     await run_command(replica, "rollback", 1)
     assert (await read_directive(replica, "box-a")).model.version == 3
+
+
+async def test_the_pointer_names_the_last_version_in_which_a_command_replaced_the_models(
+    replica, tmp_path
+):
+    async def read_versions():
+        pointer = (await read_directive(replica, "quiet")).model
+        return pointer.version, pointer.command_version
+
+    _, path = write_model(replica, "new.safetensors")
+    assert await read_versions() == (1, 0)
+    await run_command(replica, "publish", path)
+    await commit_updates(replica, create_three_updates(replica.model))
+    await run_command(replica, "publish", path, "--canary", "depot=north")
+    assert await read_versions() == (4, 2)
+    await run_command(replica, "promote")
+    assert await read_versions() == (5, 5)
+    await asyncio.to_thread(replica.operator.roll_back, 1)
+    assert await read_versions() == (6, 6)
+    assert (await replica.create_client("quiet").read_version(3)).command_version == 2
+    await asyncio.to_thread(write_backup, replica.operator, tmp_path / "backup.zip")
+    version = await restore_replica(replica, tmp_path / "backup.zip")
+    assert await read_versions() == (version, version)

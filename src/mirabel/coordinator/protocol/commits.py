@@ -164,6 +164,7 @@ def create_version(
         version=head.current.version + 1,
         variants=variants,
         details=blobs.add_blob("details", content) if head.format > 1 else None,
+        command_version=head.current.command_version,
     )
 
 

@@ -286,6 +286,8 @@ class Operations:
                 catalog = replace(catalog, known_tasks=candidate.known_tasks)
             check_change(change)
             version = create_version(head, blobs, new.models, new.details)
+            if new.canary_tag is None:  # a canary replaces no other box's model
+                version = replace(version, command_version=version.version)
             catalog = catalog.add_version(version)
             # The fence stops uploads and starts a timeout, so everything slow comes before it.
             await command_blobs.replicate_blobs(blobs)

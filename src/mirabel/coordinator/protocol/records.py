@@ -65,12 +65,18 @@ class StoredVersion(StoredModel, frozen=True, kw_only=True):
     version: int
     variants: tuple[StoredVariant, ...] = ()
     details: BlobKey | None = None  # a `VersionDetails`
+    command_version: int = 0  # as in `ModelPointer`
 
     @property
     def pointer(self) -> ModelPointer:
         """With every variant, as the operator sees it."""
-        variants = tuple(item.pointer for item in self.variants)
-        return ModelPointer(self.version, self.model.digest, self.delta_base_digest, variants)
+        return ModelPointer(
+            self.version,
+            self.model.digest,
+            self.delta_base_digest,
+            tuple(item.pointer for item in self.variants),
+            command_version=self.command_version,
+        )
 
     @property
     def has_canary(self) -> bool:

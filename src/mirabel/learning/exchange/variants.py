@@ -32,6 +32,8 @@ class ModelPointer(Message, frozen=True):
     variants: tuple[VariantPointer, ...] = ()  # a box is shown only those that it may download
     assigned_variant: int | None = None  # the box's canary, or a variant that its update founded
     error_rates: tuple[float | None, ...] = ()  # as in `VariantTable`
+    # The last version in which a publish, promote, rollback or restore replaced the models, or 0.
+    command_version: int = 0
 
     @property
     def models(self) -> dict[int, VariantPointer]:
