@@ -454,7 +454,7 @@ def test_a_camera_that_never_drifted_does_not_keep_its_box_on_the_variant():
 @pytest.mark.parametrize(("version", "variant", "is_alarmed"), [(5, 0, 0), (6, 1, 0), (6, 0, 1)])
 def test_late_labels_for_another_model_raise_no_alarm(version, variant, is_alarmed):
     box = Box()
-    box.start_version(0)
+    box.start_version(0, command_version=6)
     box.run(5, [0.1])
     for _ in range(40):
         box.add_label(0, True, version, variant)

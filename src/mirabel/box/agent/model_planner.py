@@ -66,7 +66,9 @@ class ModelPlanner:
         if pointer and installed and pointer.version == installed.version:
             # The pointer omits the installed canary once the box's tag is removed.
             if self.is_on_canary or installed.variant not in pointer.models:
-                self.selector.start_model(ModelPointer(pointer.version, ""), STABLE, now_s)
+                # A command gave the box its canary, so the stable model's alarms end.
+                empty = ModelPointer(pointer.version, "", command_version=pointer.version)
+                self.selector.start_model(empty, STABLE, now_s)
             else:
                 self.selector.start_model(pointer, installed.variant, now_s)
         self.selector.review_choice(now_s)

@@ -1,7 +1,7 @@
 """A box's drift alarms: one detector for each task, on the model that answers that task."""
 
 import math
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Collection
 from functools import partial
 from statistics import fmean
@@ -18,7 +18,6 @@ from mirabel.scheduling.detection import RATIO_MIN, ErrorDetector
 _REPEAT_DIFFERENCE_MAX = 0.25
 # A larger change in the gate's accuracy comes from other gate data or another model.
 _GATE_CHANGE_MAX = 0.04
-_EARLIER_DIGEST_COUNT_MAX = 1024  # over a day of rounds
 
 
 class TaskAlarms:
@@ -29,11 +28,9 @@ class TaskAlarms:
         self.detectors: list[ErrorDetector] = []
         # By task. They only estimate the served variant's error rate, while it states none.
         self._variant_estimators = defaultdict[int, ErrorDetector](partial(ErrorDetector, False))
-        # By task: the newest version that has had a label, or that replaced a different model.
-        self._labelled_versions: dict[int, int] = {}
-        self._stable_digest = ""
-        self._earlier_digests: deque[str] = deque(maxlen=_EARLIER_DIGEST_COUNT_MAX)
-        self._lineage_version = 0  # since which only rounds have changed the stable model
+        self._labelled_versions: dict[int, int] = {}  # by task: the newest that has had a label
+        self._command_version = 0  # the highest of any pointer
+        self._switch_version = 0  # in which the box last moved to another variant
 
     def list_tasks(self) -> tuple[int, ...]:
         """Return the tasks that alarm."""
@@ -42,16 +39,13 @@ class TaskAlarms:
     def accept_pointer(self, pointer: ModelPointer, variant: int, task_count: int) -> None:
         old_rates = self._gate_rates
         self._gate_rates = pointer.error_rates or old_rates  # a publish has none at first
-        is_trained = self._stable_digest in {pointer.digest, pointer.delta_base_digest} - {""}
-        if not is_trained or variant != self._served.variant:
-            self._lineage_version = pointer.version
+        is_replaced = pointer.command_version > self._command_version
+        self._command_version = max(self._command_version, pointer.command_version)
+        if variant != self._served.variant:
+            self._switch_version = pointer.version
         if pointer.models[variant] != self._served:
             self._variant_estimators.clear()
-        is_rollback = False
-        if pointer.digest != self._stable_digest:
-            is_rollback = pointer.digest in self._earlier_digests
-            self._earlier_digests.append(pointer.digest)
-        self._served, self._stable_digest = pointer.models[variant], pointer.digest
+        self._served = pointer.models[variant]
         for task in range(task_count):
             has_gate_data = _get_rate(self._gate_rates, task, -1) >= 0
             if task == len(self.detectors):
@@ -60,10 +54,11 @@ class TaskAlarms:
             is_removed = len(self._gate_rates) <= task < len(old_rates)
             if is_removed or abs(change) > _GATE_CHANGE_MAX:
                 self.detectors[task].reset_ratio(has_gate_data)
-                if old_rates and (is_removed or self._lineage_version > self._rated_version):
-                    self._discard_evidence(task, pointer.version)
-            if is_rollback:  # the gate may not have measured the replaced model's fault
-                self._discard_evidence(task, pointer.version)
+                # Labels since the command were judged against the replaced model's rate.
+                if old_rates and (is_removed or self._command_version > self._rated_version):
+                    self.detectors[task].reset_scores()
+            if is_replaced:  # the gate may not have measured the replaced model's fault
+                self.detectors[task].reset_scores()
         if pointer.error_rates:
             self._rated_version = pointer.version
 
@@ -78,7 +73,8 @@ class TaskAlarms:
             expected = STABLE if task in stable else self._served.variant
             newest = self._labelled_versions.get(task, 0)
             # Unlike a variant, the stable model changes little from round to round.
-            version_min = min(newest, self._lineage_version) if variant == STABLE else newest
+            version_min = min(newest, self._switch_version) if variant == STABLE else newest
+            version_min = max(version_min, self._command_version)
             if variant != expected or version < version_min or task >= len(detectors):
                 continue
             self._labelled_versions[task] = max(newest, version)
@@ -97,10 +93,6 @@ class TaskAlarms:
     def predict_stable_error(self, tasks: Collection[int]) -> float:
         """Return the stable model's mean error on `tasks` of this box, before they drifted."""
         return fmean(self.detectors[i].predict_error_rate(self._get_accuracy(i)) for i in tasks)
-
-    def _discard_evidence(self, task: int, version_min: int) -> None:
-        self.detectors[task].reset_scores()
-        self._labelled_versions[task] = version_min
 
     def _get_accuracy(self, task: int) -> float:
         return 1 - _get_rate(self._gate_rates, task, 0)
